@@ -1,6 +1,6 @@
-# Half the viewers leave for 20 s and return at once. Aim it at two replicas with --view-on.
+# 15,000 viewers leave for 20 s and return at once, and 3,000 stay.
 topics: 750000
-viewers: {count: 30000, topics_each: 6, skew: 0.6}
+viewers: {count: 18000, topics_each: 6, skew: 0.6}
 publish: {rate: 150000, skew: 0.6, array: 500, linger_ms: 2, connections: 64}
 payloads:   # 400 bytes on average
   - {kind: edit, bytes: 360, weight: 979}
@@ -11,6 +11,6 @@ phases:
   - {name: start, seconds: 10, rate: 0.1}
   - {name: warm-up, seconds: 20}
   - {name: calm, seconds: 20}
-  - {name: away, seconds: 20, away: 0.5}
+  - {name: away, seconds: 20, away: 0.834}
   - {name: return, seconds: 5}
   - {name: after, seconds: 15}

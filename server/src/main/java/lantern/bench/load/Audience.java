@@ -28,7 +28,9 @@ final class Audience extends Crew {
   /** Frames are copied here to be read. */
   final byte[] scratch = new byte[Session.FRAME_MAX_BYTES];
 
-  private final List<Viewer> viewers = new ArrayList<>();
+  final boolean restless;
+
+ private final List<Viewer> viewers = new ArrayList<>();
   private final ArrayDeque<Viewer> toConnect = new ArrayDeque<>();
   private int opening;
   private int sweptUpTo;
@@ -40,6 +42,7 @@ final class Audience extends Crew {
 
   Audience(Setting setting, boolean restless, SplittableRandom random) {
     super(setting, TICK_MICROS, random);
+this.restless = restless;
     List<Site> sites = setting.plan().sites();
     pairs =
         sites.stream()

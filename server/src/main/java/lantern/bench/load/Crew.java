@@ -1,5 +1,8 @@
 package lantern.bench.load;
 
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -139,7 +142,7 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
   Channel dial(Address address, List<ChannelHandler> handlers) {
     var tls = setting.credentials().tls();
     ChannelFuture connecting =
-        new Bootstrap()
+        spreadOverLoopback(new Bootstrap(), address)
             .group(thread)
             .channel(Sockets.channel())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
@@ -157,6 +160,17 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
                 })
             .connect(address.host(), address.port());
     return connecting.addListener(ChannelFutureListener.CLOSE_ON_FAILURE).channel();
+  }
+
+  /**
+   * Linux searches ever longer for a free port once a pair of addresses has 14,000 connections, open
+   * or just closed. On loopback, any address will do as the source.
+   */
+  private Bootstrap spreadOverLoopback(Bootstrap bootstrap, Address to) {
+    if (!Epoll.isAvailable() || !to.host().startsWith("127.")) return bootstrap;
+    return bootstrap
+        .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
+        .localAddress("127.0.0." + random.nextInt(1, 255), 0);
   }
 
   HttpHeaders headers(Address address) {

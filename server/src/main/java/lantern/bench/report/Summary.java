@@ -122,6 +122,10 @@ public final class Summary {
           phase.worstP99Ms(),
           phase.worstFiveSecondsP99Ms());
     }
+    Spread stayed = phase.times().get(Time.STAYED);
+    if (stayed != null && stayed.count() < phase.latency().count()) {
+      spread("to those who stayed", phase, Time.STAYED);
+    }
     if (phase.pairs().size() > 1) pairs(phase);
     if (phase.serverBytes() > 0) {
       out.printf(

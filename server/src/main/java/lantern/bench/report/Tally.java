@@ -43,6 +43,8 @@ public final class Tally {
     RESUMED,
     /** From a storm's return until a viewer has all that it missed. */
     CATCH_UP,
+    /** From the scheduled publish to its delivery, for viewers who neither leave nor stall. */
+    STAYED,
     /** How late the generator's own timers ran. */
     LATE
   }

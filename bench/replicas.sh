@@ -1,0 +1,36 @@
+# shellcheck shell=bash
+# Runs replicas on loopback, each sized for 8 GiB, until the calling script ends.
+
+./lantern --version
+folder=$(mktemp -d)
+pids=()
+admins=()
+trap 'kill "${pids[@]}"; wait; rm -rf "$folder"' EXIT
+
+# configure REGION:REPLICAS...
+configure() {
+  local region i port=$((10000 + RANDOM % 200 * 30)) # Below the ports that connections take.
+  printf '%s\n' 'auth: none' 'client_tls: none' 'peer_tls: none' 'regions:'
+  for region; do
+    echo "  ${region%:*}:"
+    for ((i = 0; i < ${region#*:}; i++, port += 3)); do
+      admins+=("127.0.0.1:$((port + 2))")
+      echo "    - {id: ${region%:*}-$i, client: '127.0.0.1:$port'," \
+        "peer: '127.0.0.1:$((port + 1))', admin: '${admins[-1]}'}"
+    done
+  done
+} >"$folder/lantern.yaml"
+
+# serve REPLICA CORES
+serve() {
+  JAVA_OPTS="-XX:MaxRAM=8g ${JAVA_OPTS:-}" taskset -c "$2" \
+    ./lantern serve --config "$folder/lantern.yaml" --replica "$1" --data "$folder/$1" &
+  pids+=($!)
+}
+
+await_ready() {
+  local admin
+  for admin in "${admins[@]}"; do
+    curl -sf --retry 60 --retry-delay 1 --retry-all-errors -o /dev/null "$admin/readyz"
+  done
+}
