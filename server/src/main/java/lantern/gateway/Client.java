@@ -34,6 +34,12 @@ abstract class Client extends ChannelInboundHandlerAdapter {
 
   abstract void closed();
 
+  /** About how much memory it holds with input that has not been dealt with. */
+  abstract int inputBytes();
+
+  /** Lets go of that input now, and tells the client to come back later. */
+  abstract void shedInput();
+
   @Override
   public final void channelRead(ChannelHandlerContext context, Object message) {
     try {
@@ -44,7 +50,18 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public final void channelReadComplete(ChannelHandlerContext context) {
+    if (wire.channel().isActive()) shard.heldInput.measure(this);
+  }
+
+  @Override
+  public final void handlerRemoved(ChannelHandlerContext context) {
+    shard.heldInput.forget(this);
+  }
+
+  @Override
   public final void channelInactive(ChannelHandlerContext context) {
+    wire.discard();
     closed();
     cancelAlarm();
   }

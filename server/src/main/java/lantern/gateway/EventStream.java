@@ -85,6 +85,14 @@ final class EventStream extends Subscriber {
   void read(Object message) {}
 
   @Override
+  int inputBytes() {
+    return 0;
+  }
+
+  @Override
+  void shedInput() {}
+
+  @Override
   public void send(Frame frame) {
     if (failed) return;
     switch (frame) {
@@ -185,6 +193,7 @@ final class EventStream extends Subscriber {
   }
 
   private void refuse(Refusal refusal) {
+    if (closing) return;
     send(new Frame.Failure(refusal.code(), refusal.advice(), null));
     close();
   }

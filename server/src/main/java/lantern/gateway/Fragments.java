@@ -27,6 +27,10 @@ final class Fragments {
     return true;
   }
 
+  int heldBytes() {
+    return bytes.length;
+  }
+
   byte[] whole() {
     return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
   }

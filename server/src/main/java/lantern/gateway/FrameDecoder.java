@@ -21,6 +21,10 @@ final class FrameDecoder extends WebSocket13FrameDecoder {
     this.valve = valve;
   }
 
+  int heldBytes() {
+    return internalBuffer().capacity();
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {

@@ -13,7 +13,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,8 @@ public final class Gateway implements AutoCloseable {
    * @param ready whether to take new readers; called on the port's threads, so it must not block
    * @param tls gives the current certificate for each new connection
    * @param allowedOrigins pages that may call, besides local ones, while auth is off
+   * @param wallClock what tokens expire by
+   * @param spillFile a name for scratch space, in a folder that is ours alone
    */
   public record Parts(
       Topology topology,
@@ -53,11 +57,14 @@ public final class Gateway implements AutoCloseable {
       BooleanSupplier ready,
       Access access,
       Optional<Supplier<SslContext>> tls,
-      List<String> allowedOrigins) {}
+      List<String> allowedOrigins,
+      InstantSource wallClock,
+      Path spillFile) {}
 
   private final Limits limits;
   final Admission admission;
   private final Counters publishResults = Publishes.newResults();
+  private final SpillFile spill;
   private final EventLoopGroup loops;
   private final List<Shard> shards = new ArrayList<>();
   private final ServerSocketChannel listener;
@@ -65,6 +72,7 @@ public final class Gateway implements AutoCloseable {
   private Gateway(Parts parts, Limits limits, Transport transport) {
     this.limits = limits;
     this.admission = new Admission(limits, parts.ready());
+    this.spill = new SpillFile(parts.spillFile());
     int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);
     var threads = new DefaultThreadFactory("gateway");
     this.loops = new MultiThreadIoEventLoopGroup(count, threads, transport.handlers());
@@ -72,7 +80,7 @@ public final class Gateway implements AutoCloseable {
       EventLoop loop = loops.next();
       Publisher publisher =
           i < limits.shards() ? parts.publisher() : new Pacer(parts.publisher(), loop);
-      shards.add(new Shard(loop, parts, publisher, limits, admission, publishResults));
+      shards.add(new Shard(loop, parts, publisher, limits, admission, publishResults, spill));
     }
     this.listener = transport.newListener();
   }
@@ -142,6 +150,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    spill.close();
   }
 
   private static void waitWhile(BooleanSupplier condition, long deadlineNanos) {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import lantern.access.Access;
 import lantern.access.Grant;
 import lantern.delivery.ErrorCode;
+import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's HTTP requests, until one of them turns it into a subscriber. */
 final class HttpConnection extends Client {
@@ -46,12 +47,14 @@ final class HttpConnection extends Client {
 
   private final boolean surplus;
   private final ReplyQueue replies;
+  private @Nullable RequestDecoder decoder;
   private Reading reading = new Reading.Head();
   private long lastRequestNanos;
 
   private HttpConnection(Shard shard, Wire wire, boolean surplus) {
     super(shard, wire);
     this.surplus = surplus;
+    this.decoder = new RequestDecoder(wire.valve);
     this.replies = new ReplyQueue(wire, this::hangUp);
     this.lastRequestNanos = System.nanoTime() + FIRST_REQUEST_NANOS - NEXT_REQUEST_NANOS;
   }
@@ -61,7 +64,7 @@ final class HttpConnection extends Client {
    */
   static void install(Shard shard, Wire wire, boolean surplus) {
     var connection = new HttpConnection(shard, wire, surplus);
-    wire.channel().pipeline().addLast("http", new RequestDecoder(wire.valve));
+    wire.channel().pipeline().addLast("http", connection.decoder);
     wire.channel().pipeline().addLast("routes", connection);
     connection.closeIfIdle();
   }
@@ -99,6 +102,30 @@ final class HttpConnection extends Client {
   void closed() {
     if (reading instanceof Reading.Publish publish) publish.upload.release();
     replies.sendAnswered();
+  }
+
+  @Override
+  int inputBytes() {
+    return (decoder == null ? 0 : decoder.heldBytes())
+        + (reading instanceof Reading.Publish publish ? publish.upload.heldBytes() : 0)
+        + replies.heldBytes();
+  }
+
+  /** An unfinished head gets no answer: it may be an event stream's, which any error would end. */
+  @Override
+  void shedInput() {
+    Refusal refusal = shard.admission.refuse(Admission.Reason.MEMORY);
+    if (reading instanceof Reading.Publish publish) {
+      publish.upload.release();
+      shard.publishes.countRefused(refusal);
+      refuse(publish.exchange, refusal, true);
+    } else {
+      reading = new Reading.Nothing();
+      replies.takeNoMore();
+    }
+    if (decoder != null) wire.remove(decoder);
+    decoder = null;
+    if (wire.isBlocked()) wire.channel().close();
   }
 
   private void begin(HttpRequest request) {

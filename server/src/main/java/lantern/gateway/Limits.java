@@ -10,16 +10,18 @@ import lantern.delivery.Delivery;
  *
  * @param shards for subscribers; publishers get half as many again
  * @param sockets past this many, subscribers are turned away and other calls get one answer each
- * @param requestBytes of publishes that are being read or await their answer
+ * @param requestBytes of publishes that await their answer
  * @param historyBytes of pages that are being read or sent
- * @param stalledBytes of large events that readers have stalled in the middle of
+ * @param inputBytes for each shard, of requests that are half read or not yet taken up
+ * @param stashBytes for each shard, of large frames that are half sent. The rest go to disk.
  */
 record Limits(
     int shards,
     long sockets,
     long requestBytes,
     long historyBytes,
-    long stalledBytes,
+    long inputBytes,
+    long stashBytes,
     Delivery.Limits eachShard) {
   /** Telling a client to come back later takes a socket too. Past these, accepting pauses. */
   static final int SURPLUS_SOCKETS = 200;
@@ -51,7 +53,8 @@ record Limits(
         Math.min(filesForClients, heapBytes / HEAP_BYTES_PER_SOCKET),
         Math.clamp(heapBytes / 8, 2L * PublishBody.MAX_BYTES, 256L << 20),
         Math.min(heapBytes / 16, 128L << 20),
-        heapBytes / 4,
+        Math.clamp(heapBytes / 12 / shards, 2L * PublishBody.MAX_BYTES, 256L << 20),
+        Math.min(heapBytes / 32, 32L << 20) / shards,
         new Delivery.Limits(
             heapBytes / HEAP_BYTES_PER_SUBSCRIPTION / shards,
             Math.min(heapBytes / 16, 64L << 20) / shards));

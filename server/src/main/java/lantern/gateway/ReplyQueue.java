@@ -7,6 +7,9 @@ final class ReplyQueue {
   /** Past this many requests that await their reply, no more are read. */
   private static final int MAX_PIPELINED = 128;
 
+  /** With a reply of the size of a refusal. */
+  private static final int EXCHANGE_BYTES = 512;
+
   private final Wire wire;
   private final Runnable afterLast;
   private final Runnable onAnswer = this::sendAnswered;
@@ -26,6 +29,17 @@ final class ReplyQueue {
     exchanges.addLast(exchange);
     if (exchanges.size() == MAX_PIPELINED) wire.valve.shut();
     return exchange;
+  }
+
+  /** Ends the connection after the replies that are owed. */
+  void takeNoMore() {
+    if (exchanges.isEmpty()) afterLast.run();
+    else exchanges.getLast().last = true;
+  }
+
+  /** Pages of history and publishes have quotas of their own. */
+  int heldBytes() {
+    return exchanges.size() * EXCHANGE_BYTES;
   }
 
   int size() {

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
@@ -14,6 +15,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   static final String LIMITS = "the URL is at most 32 KiB, and so are the headers, 128 at most";
 
   private static final int MAX_HEADERS = 128;
+  private static final int HEADER_OVERHEAD_BYTES = 128;
   private static final HttpDecoderConfig DECODING =
       new HttpDecoderConfig()
           .setMaxInitialLineLength(32 * 1024)
@@ -23,15 +25,35 @@ final class RequestDecoder extends HttpRequestDecoder {
   private final Valve valve;
   private int headers;
 
+  private boolean inBody;
+
+  /** Of the line and headers of the request that is being read. */
+  private int headBytes;
+
+  private int largestHeadBytes;
+
   RequestDecoder(Valve valve) {
     super(DECODING);
     this.valve = valve;
   }
 
+  /** Netty parses in a buffer that never shrinks, and copies each header out of it. */
+  int heldBytes() {
+    int parsed = headBytes == 0 ? 0 : headBytes + headers * HEADER_OVERHEAD_BYTES;
+    return internalBuffer().capacity() + 2 * largestHeadBytes + parsed;
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
-    if (!valve.isShut()) super.decode(context, in, out);
+    if (valve.isShut()) return;
+    int before = in.readerIndex();
+    super.decode(context, in, out);
+    if (!inBody) headBytes += in.readerIndex() - before;
+    largestHeadBytes = Math.max(largestHeadBytes, headBytes);
+    if (out.isEmpty()) return;
+    inBody = !(out.getLast() instanceof LastHttpContent);
+    if (!inBody) headBytes = 0;
   }
 
   @Override

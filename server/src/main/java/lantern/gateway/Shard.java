@@ -9,9 +9,6 @@ import io.netty.handler.ssl.SslContext;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.delivery.Delivery;
 import lantern.delivery.Tally;
@@ -34,7 +31,8 @@ final class Shard {
   final Delivery delivery;
   final Publishes publishes;
   final Histories histories;
-  final Set<Subscriber> subscribers = new HashSet<>();
+  final Subscribers subscribers;
+  final HeldInput heldInput;
 
   private final Stage stage;
   private final ArrayDeque<Arrival> lobby = new ArrayDeque<>();
@@ -48,14 +46,14 @@ final class Shard {
       Publisher publisher,
       Limits limits,
       Admission admission,
-      Counters results) {
+      Counters results,
+      SpillFile spill) {
     this.loop = loop;
     this.parts = parts;
     this.admission = admission;
-    this.stage =
-        new Stage(
-            limits.stalledBytes() / limits.shards(),
-            () -> admission.count(Admission.Reason.MEMORY));
+    this.subscribers = new Subscribers(admission, parts.wallClock());
+    this.heldInput = new HeldInput(limits.inputBytes());
+    this.stage = new Stage(new Stash(limits.stashBytes(), spill, loop));
     this.names = new TopicNames(parts.topology());
     this.publishes = new Publishes(publisher, names, admission, results, loop);
     this.histories = new Histories(parts.topics(), parts.freshness(), names, admission, loop);
@@ -84,17 +82,7 @@ final class Shard {
 
   /** Sends its subscribers away, evenly over that time. Safe on any thread. */
   void dismissSubscribers(Duration over) {
-    loop.execute(
-        () -> {
-          var leaving = new ArrayList<>(subscribers);
-          for (int i = 0; i < leaving.size(); i++) {
-            Subscriber subscriber = leaving.get(i);
-            loop.schedule(
-                () -> subscriber.dismiss(Admission.Reason.STOPPING),
-                over.toNanos() / leaving.size() * i,
-                NANOSECONDS);
-          }
-        });
+    loop.execute(() -> subscribers.dismissAll(over, loop));
   }
 
   private void wake() {
@@ -110,6 +98,7 @@ final class Shard {
     woken.set(false);
     long nowNanos = System.nanoTime();
     try {
+      subscribers.rejectExpired();
       boolean more = delivery.work(nowNanos);
       startArrivals(nowNanos);
       // The loop runs a plain task at once, and a scheduled one only after it has polled the
@@ -140,7 +129,12 @@ final class Shard {
   private void start(Arrival arrival) {
     Channel channel = arrival.channel;
     SslContext tls = parts.tls().isPresent() ? parts.tls().get().get() : null;
-    if (tls != null) channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    if (tls != null) {
+      if (Transport.socketOf(channel) instanceof DirectSocket socket) {
+        channel.pipeline().addLast(new DirectWrites(socket));
+      }
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
     loop.register(channel);
     if (!channel.isOpen()) return;
     channel.pipeline().addLast("usher", new Usher(arrival.publishers, arrival.surplus));

@@ -1,7 +1,5 @@
 package lantern.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Optional;
 import lantern.access.Grant;
@@ -13,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What WebSockets and event streams have in common: a session, and a token that runs out. */
 abstract class Subscriber extends Client implements Outlet {
-  /** Alarms follow the monotonic clock, so a distant expiry is looked at again by the wall's. */
-  private static final long EXPIRY_RECHECK_MILLIS = 600_000;
+  private long expiresAtEpochMillis = Long.MAX_VALUE;
 
   /** Null until it is admitted, and again once it has been sent away. */
   private @Nullable Session session;
@@ -45,7 +42,7 @@ abstract class Subscriber extends Client implements Outlet {
     Session opened = shard.delivery.open(this, System.nanoTime());
     session = opened;
     shard.subscribers.add(this);
-    shard.admission.subscribers.incrementAndGet();
+
     wire.onDrained(this::drained);
     begin(request, opened);
     wire.flush();
@@ -78,16 +75,17 @@ abstract class Subscriber extends Client implements Outlet {
   @Override
   final void closed() {
     closeSession();
-    if (shard.subscribers.remove(this)) shard.admission.subscribers.decrementAndGet();
+    shard.subscribers.remove(this);
   }
 
-  /** Rejects the client when the grant runs out, unless another alarm is set first. */
+  /** Has the client rejected when the grant runs out, unless another replaces it first. */
   final void expireWith(Grant grant) {
-    long leftMillis = grant.expiresAtEpochMillis() - System.currentTimeMillis();
-    if (grant.expiresAtEpochMillis() == Long.MAX_VALUE) cancelAlarm();
-    else if (leftMillis <= 0) reject();
-    else
-      setAlarm(() -> expireWith(grant), Math.min(leftMillis, EXPIRY_RECHECK_MILLIS), MILLISECONDS);
+    expiresAtEpochMillis = grant.expiresAtEpochMillis();
+    shard.subscribers.noteExpiry(expiresAtEpochMillis);
+  }
+
+  final long expiresAtEpochMillis() {
+    return expiresAtEpochMillis;
   }
 
   private void closeSession() {

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import lantern.delivery.ErrorCode;
 
-/** A publish's body as it arrives. It draws on the quota for bytes received, not bytes promised. */
+/** A publish's body. While it arrives it is {@link HeldInput}; once whole, it draws on a quota. */
 final class Upload {
   /** What a request holds besides its text, so that tiny ones are bounded too. */
   private static final int OVERHEAD_BYTES = 512;
@@ -30,20 +30,23 @@ final class Upload {
     int needed = length + part.readableBytes();
     checkLength(needed);
     if (needed > text.length) {
-      int capacity = Math.clamp(2L * text.length, needed, PublishBody.MAX_BYTES);
-      long more = capacity + OVERHEAD_BYTES - drawnBytes;
-      if (!admission.requestBytes.tryTake(more)) throw admission.refuse(Admission.Reason.MEMORY);
-      drawnBytes += more;
-      text = Arrays.copyOf(text, capacity);
+      text = Arrays.copyOf(text, Math.clamp(2L * text.length, needed, PublishBody.MAX_BYTES));
     }
     part.readBytes(text, length, needed - length);
     length = needed;
   }
 
-  /** The drafts take the text's place in memory, and so keep its share of the quota. */
+  int heldBytes() {
+    return text.length;
+  }
+
+  /** The drafts take the text's place in memory, and are counted by its length. */
   PublishBody parse(TopicNames names) throws Refusal {
     byte[] whole = text;
     text = EMPTY;
+    int bytes = length + OVERHEAD_BYTES;
+    if (!admission.requestBytes.tryTake(bytes)) throw admission.refuse(Admission.Reason.MEMORY);
+    drawnBytes = bytes;
     return PublishBody.parse(whole, length, names);
   }
 

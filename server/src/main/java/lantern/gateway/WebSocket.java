@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class WebSocket extends Subscriber {
   private static final int MAX_WAITING_REQUESTS = 64;
   private static final int MAX_WAITING_BYTES = 32 * 1024;
+  private static final int REQUEST_OVERHEAD_BYTES = 256;
   private static final long AUTH_WITHIN_SECONDS = 10;
 
   // From RFC 6455, sections 1.3 and 5.2.
@@ -51,6 +52,7 @@ final class WebSocket extends Subscriber {
       Reply.of(Refusal.badRequest("connect with a version 13 WebSocket"))
           .with("sec-websocket-version: 13\r\n");
 
+  private @Nullable FrameDecoder decoder;
   private boolean authenticated;
   private boolean closing;
   private @Nullable Fragments unfinished;
@@ -75,10 +77,8 @@ final class WebSocket extends Subscriber {
 
   @Override
   void greet(HttpRequest request) {
-    wire.channel()
-        .pipeline()
-        .addLast("frames", new FrameDecoder(wire.valve))
-        .addLast("subscriber", this);
+    decoder = new FrameDecoder(wire.valve);
+    wire.channel().pipeline().addLast("frames", decoder).addLast("subscriber", this);
     String response =
         "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
             + "Sec-WebSocket-Accept: "
@@ -111,6 +111,22 @@ final class WebSocket extends Subscriber {
           close(WebSocketCloseStatus.valueOf(Math.max(1000, goodbye.statusCode())));
       default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
     }
+  }
+
+  @Override
+  int inputBytes() {
+    int waiting = waitingRequests();
+    return (decoder == null ? 0 : decoder.heldBytes())
+        + (unfinished == null ? 0 : unfinished.heldBytes())
+        + (waiting == 0 ? 0 : waitingBytes + waiting * REQUEST_OVERHEAD_BYTES);
+  }
+
+  @Override
+  void shedInput() {
+    dismiss(shard.admission.count(Admission.Reason.MEMORY));
+    if (decoder != null) wire.remove(decoder);
+    decoder = null;
+    unfinished = null;
   }
 
   @Override
@@ -199,13 +215,18 @@ final class WebSocket extends Subscriber {
       return false;
     }
     authenticated = true;
+    cancelAlarm();
     session.permit(grant::maySubscribe);
     expireWith(grant);
     return true;
   }
 
+  private int waitingRequests() {
+    return session() instanceof Session session ? session.waitingRequests() : 0;
+  }
+
   private void holdBackIfFlooded() {
-    int waiting = session() instanceof Session session ? session.waitingRequests() : 0;
+    int waiting = waitingRequests();
     boolean flooded =
         waiting > MAX_WAITING_REQUESTS || (waiting > 0 && waitingBytes > MAX_WAITING_BYTES);
     if (flooded) wire.valve.shut();

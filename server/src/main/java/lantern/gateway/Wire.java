@@ -3,15 +3,15 @@ package lantern.gateway;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The way out to one client. Bytes gather on the shard's stage, which every connection of the
  * thread shares, and leave in one write. Netty, whose queue has no bound, is handed at most one
- * stageful, so a client that stops reading holds that and the rest of one frame.
+ * stageful, so a client that stops reading holds that, and the rest of one frame if it is small.
+ * The rest of a large one is in the {@link Stash}.
  */
 final class Wire {
   /** A turn ends here, which leaves room on the stage for most last frames. */
@@ -26,8 +26,8 @@ final class Wire {
   private final @Nullable DirectSocket socket;
   private Runnable onDrained = () -> {};
 
-  /** What follows the stage, or the write that Netty holds. The arrays are shared, not copied. */
-  private @Nullable ArrayDeque<ByteBuffer> overflow;
+  /** What follows the stage, or the write that Netty holds. */
+  private @Nullable Overflow overflow;
 
   private boolean blocked;
 
@@ -38,7 +38,7 @@ final class Wire {
     this.channel = channel;
     this.valve = new Valve(channel);
     this.stage = stage;
-    this.staged = stage.buffer;
+    this.staged = stage.buffer();
     this.socket = socket;
   }
 
@@ -62,7 +62,7 @@ final class Wire {
   /** The caller must flush before it lets another connection run. */
   void put(byte[] bytes) {
     if (fits(bytes.length)) staged.put(bytes);
-    else overflow().addLast(ByteBuffer.wrap(bytes));
+    else if (channel.isActive()) overflow().add(bytes);
   }
 
   void put(int oneByte) {
@@ -73,8 +73,8 @@ final class Wire {
   /** False if some bytes have to wait. */
   boolean flush() {
     while (!blocked && (staged.position() > 0 || overflow != null)) {
-      refillStage();
-      writeStage();
+      if (overflow != null) refillStage(overflow);
+      if (staged.position() > 0) writeStage();
     }
     return !blocked;
   }
@@ -85,23 +85,34 @@ final class Wire {
     channel.close();
   }
 
+  /** Takes a decoder out of the pipeline, with the input that it holds. */
+  void remove(ChannelHandler decoder) {
+    if (channel.pipeline().context(decoder) != null) channel.pipeline().remove(decoder);
+  }
+
+  /** Call it once the channel has closed. */
+  void discard() {
+    blocked = true;
+    if (overflow != null) overflow.discard();
+    overflow = null;
+  }
+
   private boolean fits(int length) {
     return overflow == null && !blocked && length <= staged.remaining();
   }
 
-  private ArrayDeque<ByteBuffer> overflow() {
-    if (overflow == null) overflow = new ArrayDeque<>(4);
+  private Overflow overflow() {
+    if (overflow == null) overflow = new Overflow(stage.stash());
     return overflow;
   }
 
-  private void refillStage() {
-    while (overflow != null && staged.hasRemaining()) {
-      ByteBuffer next = overflow.getFirst();
-      int length = Math.min(next.remaining(), staged.remaining());
-      staged.put(next.slice(next.position(), length));
-      if (next.position(next.position() + length).hasRemaining()) return;
-      overflow.removeFirst();
-      if (overflow.isEmpty()) overflow = null;
+  private void refillStage(Overflow from) {
+    from.moveTo(staged);
+    if (from.isEmpty()) {
+      overflow = null;
+    } else if (staged.position() == 0) {
+      blocked = true;
+      from.fetch(this::carryOn);
     }
   }
 
@@ -119,28 +130,12 @@ final class Wire {
     ChannelFuture written = channel.writeAndFlush(rest);
     if (written.isSuccess()) return;
     blocked = true;
-    List<byte[]> large = largeArrays();
-    boolean affordable = stage.hold(large);
-    written.addListener(
-        _ -> {
-          stage.release(large);
-          channel.eventLoop().execute(() -> carryOn(written.isSuccess()));
-        });
-    // Half a frame cannot be taken back. The client loses nothing: it returns with its cursors.
-    if (!affordable) channel.close();
+    written.addListener(_ -> channel.eventLoop().execute(() -> carryOn(written.isSuccess())));
   }
 
-  private List<byte[]> largeArrays() {
-    if (overflow == null) return List.of();
-    return overflow.stream()
-        .map(ByteBuffer::array)
-        .filter(array -> array.length > Stage.BYTES)
-        .toList();
-  }
-
-  /** A wire whose write has failed stays blocked for good. */
+  /** After a failure the wire stays blocked for good. The client returns with its cursors. */
   private void carryOn(boolean written) {
-    if (written) {
+    if (written && channel.isActive()) {
       blocked = false;
       if (flush()) onDrained.run();
     } else {

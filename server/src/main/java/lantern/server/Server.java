@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Optional;
 import lantern.access.Security;
 import lantern.admin.Admin;
@@ -48,7 +49,9 @@ public final class Server {
                 () -> replica.isReady() && security.hasKeys(),
                 security.access(),
                 security.clientTls(),
-                config.allowedOrigins()));
+                config.allowedOrigins(),
+                InstantSource.system(),
+                data.resolve("spill")));
     replica.start(bound(listed.peer(), bindHost));
     Admin.start(
         bound(listed.admin(), bindHost),

@@ -41,7 +41,7 @@ public final class StoredTopics implements Topics {
   }
 
   /** Stores events that pass no tap. */
-  synchronized void jump(Topic topic, int count) {
+  public synchronized void jump(Topic topic, int count) {
     for (int i = 0; i < count; i++) store(topic, nextData(topic));
     announce(topic, new Change.Jumped(topic, headOf(topic)));
   }

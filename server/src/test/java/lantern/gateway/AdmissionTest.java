@@ -3,12 +3,13 @@ package lantern.gateway;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -53,20 +54,32 @@ class AdmissionTest {
   }
 
   @Test
-  void readersStalledInLargeEventsShareThemAndAreBounded() throws Exception {
-    try (var port = new Port(limits(100, 1 << 20), Transport.best())) {
-      for (int i = 0; i < 20; i++) port.viewer();
-      publishLarge(port, Port.BOARD);
-      Port.await(() -> port.gateway.report().laggards() == 20);
+  void halfSentRequestsAreShedOldestFirstAndTheRestGoOn() throws Exception {
+    var limits = new Limits(1, 1000, 1 << 20, 1 << 20, 200_000, 1 << 20, Port.ROOMY.eachShard());
+    try (var port = new Port(limits, Transport.best())) {
+      Caller viewer = port.viewer();
+      Caller idlePublisher = port.connect().post(EVENT).expect(200, "'seq':1");
+      byte[] frame = Caller.masked(0x81, new byte[30_000]);
+      Caller inFrame = port.webSocket().write(Arrays.copyOf(frame, 20_000));
+      Caller inMessage = port.webSocket().frame(0x01, new byte[20_000]);
+      Caller inHead = port.connect().write("GET /v1/events HTTP/1.1\r\nA: " + "a".repeat(20_000));
+      Caller inBody = port.connect().request("POST /v1/publish", "Content-Length: 900000");
+      inBody.write(" ".repeat(20_000));
+      port.waitForEveryShard();
       assertEquals(0, port.gateway.report().refusals().get("memory"));
 
       for (int i = 0; i < 20; i++) {
-        port.webSocket()
-            .say("{'type':'subscribe','topic':'lisbon/" + i + "'}")
-            .expectFrame("subscribed");
-        publishLarge(port, Topic.parse("lisbon/" + i).orElseThrow());
+        port.webSocket().frame(0x01, new byte[20_000]);
+        port.connect().request("POST /v1/publish", "Content-Length: 90000").write(new byte[20_000]);
       }
-      Port.await(() -> port.gateway.report().refusals().get("memory") > 0);
+      inFrame.expectClose(1013);
+      inMessage.expectClose(1013);
+      assertEquals("", inHead.rest());
+      assertEquals("", inBody.expect(429, "'overloaded'").rest());
+
+      idlePublisher.post("{'topic':'lisbon/board','data':'" + "x".repeat(50_000) + "'}");
+      idlePublisher.expect(200, "'seq':1");
+      assertTrue(viewer.event().contains("'seq':1"));
     }
   }
 
@@ -102,11 +115,7 @@ class AdmissionTest {
     return answers;
   }
 
-  private static void publishLarge(Port port, Topic topic) {
-    for (int i = 0; i < 20; i++) port.topics.publish(topic, new byte[256 * 1024]);
-  }
-
   private static Limits limits(int sockets, int requestBytes) {
-    return new Limits(2, sockets, requestBytes, 1 << 20, 2 * 700_000, Port.ROOMY.eachShard());
+    return new Limits(2, sockets, requestBytes, 1 << 20, 1 << 20, 1 << 20, Port.ROOMY.eachShard());
   }
 }

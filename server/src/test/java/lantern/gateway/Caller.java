@@ -23,10 +23,11 @@ final class Caller implements AutoCloseable {
 
   record Message(int opcode, byte[] payload) {}
 
-  private final Socket socket = new Socket();
+  private final Socket socket;
   private final DataInputStream in;
 
-  Caller(InetSocketAddress address) throws IOException {
+  Caller(Socket socket, InetSocketAddress address) throws IOException {
+    this.socket = socket;
     socket.setReceiveBufferSize(64 * 1024);
     socket.setTcpNoDelay(true);
     socket.connect(address);

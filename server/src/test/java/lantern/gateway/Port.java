@@ -1,8 +1,19 @@
 package lantern.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +23,14 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import javax.net.SocketFactory;
 import lantern.access.Access;
+import lantern.access.Authority;
 import lantern.access.Grant;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
+import lantern.config.Config.KeyFile;
 import lantern.delivery.StoredTopics;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
@@ -40,11 +54,19 @@ final class Port implements AutoCloseable {
   final Gateway.Parts parts;
   final Gateway gateway;
   volatile boolean ready = true;
+  volatile Duration clockJump = Duration.ZERO;
+  final Path folder = Files.createTempDirectory("lantern-port");
   volatile Publisher publisher = (drafts, answer) -> answer.accept(store(drafts));
 
+  private SocketFactory sockets = SocketFactory.getDefault();
   private final List<Caller> callers = new ArrayList<>();
 
   Port(Limits limits, Transport transport) throws IOException {
+    this(limits, transport, false);
+  }
+
+  Port(Limits limits, Transport transport, boolean withTls) throws IOException {
+    Optional<SslContext> tls = withTls ? Optional.of(certify()) : Optional.empty();
     var access =
         new Access() {
           @Override
@@ -67,8 +89,10 @@ final class Port implements AutoCloseable {
             (drafts, answer) -> publisher.publish(drafts, answer),
             () -> ready,
             access,
-            Optional.empty(),
-            List.of("https://boards.example"));
+            tls.map(context -> () -> context),
+            List.of("https://boards.example"),
+            () -> Instant.now().plus(clockJump),
+            folder.resolve("spill"));
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     gateway = Gateway.start(anyPort, parts, limits, transport);
   }
@@ -85,7 +109,7 @@ final class Port implements AutoCloseable {
   }
 
   Caller connect() throws IOException {
-    callers.add(new Caller(gateway.address()));
+    callers.add(new Caller(sockets.createSocket(), gateway.address()));
     return callers.getLast();
   }
 
@@ -113,6 +137,30 @@ final class Port implements AutoCloseable {
   public void close() throws IOException {
     for (Caller caller : callers) caller.close();
     gateway.close();
+    Files.deleteIfExists(folder);
+  }
+
+  /** Also makes callers trust the certificate. */
+  private SslContext certify() throws IOException {
+    var cert = new KeyFile(folder.resolve("cert"), "cert");
+    var key = new KeyFile(folder.resolve("key"), "key");
+    try {
+      var root = Authority.create();
+      Files.writeString(cert.path(), root.cert());
+      Files.writeString(key.path(), root.key());
+      sockets = Authority.trusting(cert).getSocketFactory();
+      var own = new Authority(cert, key).issue(List.of("127.0.0.1"));
+      return SslContextBuilder.forServer(
+              new ByteArrayInputStream(own.cert().getBytes(UTF_8)),
+              new ByteArrayInputStream(own.key().getBytes(UTF_8)))
+          .sslProvider(SslProvider.OPENSSL)
+          .build();
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e);
+    } finally {
+      Files.delete(cert.path());
+      Files.delete(key.path());
+    }
   }
 
   private static Topology topology() {

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
@@ -172,6 +173,21 @@ class WebSocketTest {
     assertEquals(65, port.tokensChecked.get());
 
     for (int authed = 0; authed < 1000; ) if (socket.event().contains("authed")) authed++;
+  }
+
+  @Test
+  void aClockThatJumpsPastATokenEndsDeliveryBeforeTheNextEvent() throws IOException {
+    long inAnHour = System.currentTimeMillis() + 3_600_000;
+    port.grants.put("hour", new Grant(List.of("*"), List.of(), false, inAnHour));
+    port.grants.put("longer", new Grant(List.of("*"), List.of(), false, inAnHour + 3_600_000));
+    Caller expired = port.viewer("Authorization: Bearer hour");
+    Caller valid = port.viewer("Authorization: Bearer longer");
+    port.clockJump = Duration.ofMinutes(61);
+    port.topics.publish(BOARD, 1);
+    expired.expectClose(4401);
+    valid.expectFrame("'seq':1");
+    port.clockJump = Duration.ofMinutes(121);
+    valid.expectClose(4401);
   }
 
   @Test

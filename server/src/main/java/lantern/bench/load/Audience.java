@@ -30,7 +30,7 @@ final class Audience extends Crew {
 
   final boolean restless;
 
- private final List<Viewer> viewers = new ArrayList<>();
+  private final List<Viewer> viewers = new ArrayList<>();
   private final ArrayDeque<Viewer> toConnect = new ArrayDeque<>();
   private int opening;
   private int sweptUpTo;
@@ -42,7 +42,7 @@ final class Audience extends Crew {
 
   Audience(Setting setting, boolean restless, SplittableRandom random) {
     super(setting, TICK_MICROS, random);
-this.restless = restless;
+    this.restless = restless;
     List<Site> sites = setting.plan().sites();
     pairs =
         sites.stream()

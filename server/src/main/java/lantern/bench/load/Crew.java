@@ -1,8 +1,5 @@
 package lantern.bench.load;
 
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
-
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -12,6 +9,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -163,8 +162,8 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
   }
 
   /**
-   * Linux searches ever longer for a free port once a pair of addresses has 14,000 connections, open
-   * or just closed. On loopback, any address will do as the source.
+   * Linux searches ever longer for a free port once a pair of addresses has 14,000 connections,
+   * open or just closed. On loopback, any address will do as the source.
    */
   private Bootstrap spreadOverLoopback(Bootstrap bootstrap, Address to) {
     if (!Epoll.isAvailable() || !to.host().startsWith("127.")) return bootstrap;

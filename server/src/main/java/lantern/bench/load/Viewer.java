@@ -242,7 +242,7 @@ final class Viewer {
     if (!opening && scheduledMicros >= liveFromMicros) {
       String pair = crew.pairs[site][crew.catalog.home(topic)];
       crew.tally.recordDelivery(pair, heardMicros - scheduledMicros);
-if (!crew.restless) crew.tally.record(Time.STAYED, heardMicros - scheduledMicros);
+      if (!crew.restless) crew.tally.record(Time.STAYED, heardMicros - scheduledMicros);
       return;
     }
     crew.tally.add(Count.REPLAYED, 1);

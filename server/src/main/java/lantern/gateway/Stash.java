@@ -1,0 +1,83 @@
+package lantern.gateway;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The large arrays that one shard's clients are in the middle of being sent. Half a frame cannot be
+ * taken back, and the log may expire its event first, so the rest has to be kept however long the
+ * client stalls. Past a budget, the oldest are kept on disk.
+ */
+final class Stash {
+  /** One array, shared by all who are being sent it. */
+  final class Item {
+    private final int length;
+    private byte @Nullable [] array;
+    private SpillFile.@Nullable Extent extent;
+    private int holders;
+
+    private Item(byte[] array) {
+      this.length = array.length;
+      this.array = array;
+    }
+
+    int length() {
+      return length;
+    }
+
+    /** Null once it has to be {@link #fetch}ed. */
+    byte @Nullable [] array() {
+      return array;
+    }
+
+    /** Later gives some bytes from an offset on, or nothing if the disk has failed. */
+    void fetch(int offset, Consumer<Optional<ByteBuffer>> answer) {
+      if (extent != null) extent.read(offset, bytes -> loop.execute(() -> answer.accept(bytes)));
+    }
+
+    void release() {
+      if (--holders > 0) return;
+      if (extent != null) extent.free();
+      leaveMemory();
+    }
+
+    private void leaveMemory() {
+      if (array == null) return;
+      inMemory.remove(array);
+      memoryBytes -= length;
+      array = null;
+    }
+  }
+
+  /** Oldest first. */
+  @SuppressWarnings("UndefinedEquals") // Identity is what is meant.
+  private final SequencedMap<byte[], Item> inMemory = new LinkedHashMap<>();
+
+  private final long memoryMaxBytes;
+  private final SpillFile file;
+  private final Executor loop;
+  private long memoryBytes;
+
+  Stash(long memoryMaxBytes, SpillFile file, Executor loop) {
+    this.memoryMaxBytes = memoryMaxBytes;
+    this.file = file;
+    this.loop = loop;
+  }
+
+  /** Keeps an array until the item is released. */
+  Item hold(byte[] array) {
+    Item item = inMemory.computeIfAbsent(array, _ -> new Item(array));
+    if (item.holders++ == 0) memoryBytes += item.length;
+    while (memoryBytes > memoryMaxBytes) {
+      var oldest = inMemory.firstEntry();
+      oldest.getValue().extent = file.write(oldest.getKey());
+      oldest.getValue().leaveMemory();
+    }
+    return item;
+  }
+}

@@ -1,0 +1,59 @@
+package lantern.gateway;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** One shard's subscribers, and the two things that end them from our side: tokens and drains. */
+final class Subscribers {
+  private final Set<Subscriber> members = new HashSet<>();
+  private final Admission admission;
+  private final InstantSource wallClock;
+
+  /** No member's token runs out before this. */
+  private long nextExpiryMillis = Long.MAX_VALUE;
+
+  Subscribers(Admission admission, InstantSource wallClock) {
+    this.admission = admission;
+    this.wallClock = wallClock;
+  }
+
+  void add(Subscriber subscriber) {
+    if (members.add(subscriber)) admission.subscribers.incrementAndGet();
+  }
+
+  void remove(Subscriber subscriber) {
+    if (members.remove(subscriber)) admission.subscribers.decrementAndGet();
+  }
+
+  void noteExpiry(long epochMillis) {
+    nextExpiryMillis = Math.min(nextExpiryMillis, epochMillis);
+  }
+
+  /** Call it before delivering. A timer would not do, since the wall clock may jump past it. */
+  void rejectExpired() {
+    long nowMillis = wallClock.millis();
+    if (nowMillis < nextExpiryMillis) return;
+    nextExpiryMillis = Long.MAX_VALUE;
+    var expired = new ArrayList<Subscriber>();
+    for (Subscriber member : members) {
+      if (member.expiresAtEpochMillis() <= nowMillis) expired.add(member);
+      else noteExpiry(member.expiresAtEpochMillis());
+    }
+    expired.forEach(Subscriber::reject);
+  }
+
+  /** Sends them all away, evenly over that time. */
+  void dismissAll(Duration over, ScheduledExecutorService loop) {
+    long delayNanos = 0;
+    for (Subscriber member : members) {
+      loop.schedule(() -> member.dismiss(Admission.Reason.STOPPING), delayNanos, NANOSECONDS);
+      delayNanos += over.toNanos() / members.size();
+    }
+  }
+}

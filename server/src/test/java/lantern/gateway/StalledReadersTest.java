@@ -1,0 +1,133 @@
+package lantern.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import lantern.topic.Event;
+import lantern.topic.Topic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** More readers stall in the middle of large events than memory is allowed to hold events for. */
+@Timeout(60)
+class StalledReadersTest {
+  private static final int READERS = 12;
+  private static final int EVENTS = 20;
+  private static final int STASH_BYTES = 600_000;
+  private static final Limits TIGHT =
+      new Limits(1, 1000, 1 << 20, 1 << 20, 1 << 20, STASH_BYTES, Port.ROOMY.eachShard());
+
+  static Stream<Arguments> ports() {
+    return Stream.of(Transport.best(), Transport.NIO)
+        .distinct()
+        .flatMap(transport -> Stream.of(false, true).map(tls -> Arguments.of(transport, tls)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("ports")
+  void noneIsDroppedAndEachGetsEveryByte(Transport transport, boolean tls) throws Exception {
+    try (var port = new Port(TIGHT, transport, tls)) {
+      List<Caller> readers = stall(port);
+      for (int i = 0; i < READERS; i++) {
+        for (int seq = 1; seq <= EVENTS; seq++) assertEquals(frame(i, seq), readers.get(i).event());
+      }
+      assertEquals(READERS, port.gateway.report().connections());
+    }
+  }
+
+  @Test
+  void aFrameIsFinishedAfterItsEventHasExpiredAndThenComesAReset() throws Exception {
+    try (var port = new Port(TIGHT, Transport.best())) {
+      List<Caller> readers = stall(port);
+      for (int i = 0; i < READERS; i++) {
+        port.topics.jump(topic(i), 1);
+        port.topics.expireAll(topic(i));
+      }
+      for (int i = 0; i < READERS; i++) {
+        int seq = 1;
+        String frame = readers.get(i).event();
+        for (; frame.startsWith("{'type':'event'"); frame = readers.get(i).event()) {
+          assertEquals(frame(i, seq++), frame);
+        }
+        assertTrue(seq > 1);
+        assertTrue(frame.contains("'reason':'expired'"), frame);
+      }
+    }
+  }
+
+  @Test
+  void ifTheDiskFailsTooAReaderIsClosedRatherThanSentWrongBytes() throws Exception {
+    try (var port = new Port(TIGHT, Transport.best())) {
+      Files.delete(port.folder);
+      Caller first = stall(port).getFirst();
+      assertThrows(
+          EOFException.class,
+          () -> {
+            for (int seq = 1; seq <= EVENTS; seq++) {
+              String frame = first.event();
+              assertTrue(frame(0, seq).startsWith(frame));
+            }
+          });
+    }
+  }
+
+  @Test
+  void readersShareAnEventAndMemoryLetsGoOfTheOldest(@TempDir Path folder) {
+    try (var file = new SpillFile(folder.resolve("spill"))) {
+      var stash = new Stash(STASH_BYTES, file, Runnable::run);
+      byte[] shared = new byte[Event.MAX_DATA_BYTES];
+      List<Stash.Item> items = Stream.generate(() -> stash.hold(shared)).limit(100).toList();
+      stash.hold(new byte[Event.MAX_DATA_BYTES]);
+      items.forEach(item -> assertSame(shared, item.array()));
+      stash.hold(new byte[Event.MAX_DATA_BYTES]);
+      assertNull(items.getFirst().array());
+    }
+  }
+
+  /** One after another, each on a topic of its own. */
+  private static List<Caller> stall(Port port) throws IOException, InterruptedException {
+    var readers = new ArrayList<Caller>();
+    for (int i = 0; i < READERS; i++) {
+      readers.add(port.webSocket().say("{'type':'subscribe','topic':'" + topic(i) + "'}"));
+      readers.getLast().expectFrame("subscribed");
+      for (int seq = 1; seq <= EVENTS; seq++) {
+        port.topics.publish(topic(i), data(i, seq).getBytes(UTF_8));
+      }
+      Port.await(() -> port.gateway.report().laggards() == readers.size());
+    }
+    return readers;
+  }
+
+  private static Topic topic(int reader) {
+    return Topic.parse("lisbon/" + reader).orElseThrow();
+  }
+
+  private static String data(int reader, int seq) {
+    var digits = new StringBuilder("1");
+    new Random(reader * 1000L + seq)
+        .ints(Event.MAX_DATA_BYTES - seq, 0, 10)
+        .forEach(digits::append);
+    return digits.toString();
+  }
+
+  private static String frame(int reader, int seq) {
+    return "{'type':'event','topic':'%s','seq':%d,'data':%s}"
+        .formatted(topic(reader), seq, data(reader, seq));
+  }
+}
