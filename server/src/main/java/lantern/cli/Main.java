@@ -17,6 +17,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 
@@ -54,7 +55,18 @@ public final class Main {
         .setUsageHelpWidth(100)
         .registerConverter(Duration.class, text -> convert(Notation::duration, text))
         .registerConverter(ReplicaId.class, text -> new ReplicaId(convert(Notation::name, text)))
+        .setExecutionStrategy(Main::run)
         .setExecutionExceptionHandler(Main::explain);
+  }
+
+  private static int run(ParseResult parsed) {
+    // The JVM decodes arguments by the locale, and puts this in place of what it cannot.
+    if (parsed.originalArgs().stream().anyMatch(argument -> argument.contains("\uFFFD"))) {
+      var err = parsed.commandSpec().commandLine().getErr();
+      err.println("lantern: an argument is not valid text here; use a UTF-8 locale");
+      return 1;
+    }
+    return new RunLast().execute(parsed);
   }
 
   private static <T> T convert(Function<String, T> parser, String text) {

@@ -62,10 +62,6 @@ final class PublishCommand implements Callable<Integer> {
     if (json == null && (key != null || seq != null)) {
       throw new ConfigException("--key and --seq are for one event, given as an argument");
     }
-    // The JVM decodes arguments by the locale, and puts this in place of what it cannot.
-    if ((topic + json + key).contains("\uFFFD")) {
-      throw new ConfigException("an argument is not valid text here; use a UTF-8 locale");
-    }
     var builder = Publisher.to(client.urls().toArray(String[]::new)).timeout(RETRY_FOR);
     Credentials.given().ifPresent(token -> builder.token(() -> token));
     try (var http =

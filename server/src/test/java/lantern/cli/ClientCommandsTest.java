@@ -91,6 +91,16 @@ class ClientCommandsTest {
     assertEquals(1, queries.size());
   }
 
+  @Test
+  void aTopicThatTheLocaleGarbledIsRefusedAndNotTakenForAnother() {
+    script.add(new Answer(200, "id: e-1\ndata: " + event(1) + "\n\n"));
+
+    assertEquals(1, run("tail", "a/caf\uFFFD\uFFFD", "--count", "1"));
+    assertEquals(1, run("publish", "a/caf\uFFFD\uFFFD", "1"));
+
+    assertEquals(List.of(), queries);
+  }
+
   private static String event(int seq) {
     return "{\"type\":\"event\",\"topic\":\"a/b&c\",\"seq\":" + seq + ",\"data\":[1.10,\"é\"]}";
   }
