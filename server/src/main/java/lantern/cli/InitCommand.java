@@ -2,6 +2,7 @@ package lantern.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,9 +65,8 @@ final class InitCommand implements Callable<Void> {
   @Override
   public Void call() throws IOException, GeneralSecurityException {
     Config config = Files.exists(dir.resolve(CONFIG)) ? existingConfig() : newConfig();
-    if (Files.notExists(dir.resolve("jwt.key")))
-      write(dir.resolve("jwt.key"), Authority.newSecret());
-    if (Files.notExists(dir.resolve("ca.pem"))) {
+    if (isYetToBeMade("jwt.key", config)) write(dir.resolve("jwt.key"), Authority.newSecret());
+    if (isYetToBeMade("ca.pem", config)) {
       write(Authority.create(), dir.resolve("ca.pem"), dir.resolve("ca.key"));
     }
     var authority =
@@ -88,6 +88,20 @@ final class InitCommand implements Callable<Void> {
         dir.resolve(first).resolve(CONFIG),
         first);
     return null;
+  }
+
+  /** A new one would not match what the replicas hold, and would be copied over it. */
+  private boolean isYetToBeMade(String name, Config config) {
+    if (Files.exists(dir.resolve(name))) return false;
+    for (Config.Replica replica : config.replicas()) {
+      Path copy = dir.resolve(replica.id().name()).resolve(name);
+      if (Files.exists(copy)) {
+        throw new ConfigException(
+            "%s is missing; copy %s there, or delete the replicas' folders to start with new keys"
+                .formatted(dir.resolve(name), copy));
+      }
+    }
+    return true;
   }
 
   private Config existingConfig() {
@@ -175,6 +189,6 @@ final class InitCommand implements Callable<Void> {
     var ownerOnly =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
     Path draft = Files.createTempFile(folder, ".", ".new", ownerOnly);
-    Files.move(Files.write(draft, contents), file, ATOMIC_MOVE);
+    Files.move(Files.write(draft, contents, SYNC), file, ATOMIC_MOVE);
   }
 }

@@ -17,6 +17,8 @@ import lantern.access.Security;
 import lantern.config.Config;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InitCommandTest {
   @TempDir Path dir;
@@ -51,6 +53,19 @@ class InitCommandTest {
     assertEquals(
         keys, read("local-4/jwt.key") + read("local-4/ca.pem") + read("local-1/peer-key.pem"));
     assertTrue(read("local-1/lantern.yaml").contains("local-4"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jwt.key", "ca.pem"})
+  void aMissingFileThatReplicasHoldIsNotMadeAnew(String name) throws IOException {
+    init();
+    String keys = read("ca.key") + read("local-1/" + name);
+    Files.delete(dir.resolve(name));
+
+    assertEquals(1, init());
+
+    assertEquals(keys, read("ca.key") + read("local-1/" + name));
+    assertTrue(errors.toString().contains("local-1/" + name), errors.toString());
   }
 
   @Test
