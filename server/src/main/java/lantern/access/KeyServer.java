@@ -1,12 +1,16 @@
 package lantern.access;
 
-import com.nimbusds.jose.util.DefaultResourceRetriever;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.text.ParseException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import lantern.config.SmallFiles;
 
 /** Token keys from a JWKS URL. A replica starts without them, and keeps them through an outage. */
@@ -16,7 +20,8 @@ final class KeyServer extends KeySource<Verifiers> {
   /** Anyone can send a token with an unknown key id, so that must not flood the server. */
   private static final Duration EAGER_GAP = Duration.ofSeconds(5);
 
-  private static final int TIMEOUT_MILLIS = 3000;
+  /** For the whole answer. A limit on each read would let one that trickles stop all refreshes. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
   private final URI url;
   private final Clock clock;
@@ -48,10 +53,7 @@ final class KeyServer extends KeySource<Verifiers> {
     askedAt = clock.instant();
     missedKey = false;
     try {
-      String answer =
-          new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, SmallFiles.MAX_BYTES)
-              .retrieveResource(url.toURL())
-              .getContent();
+      String answer = fetch();
       if (!answer.equals(lastAnswer)) {
         replace(Verifiers.ofKeySet(answer), "auth.jwks_url");
         lastAnswer = answer;
@@ -60,6 +62,28 @@ final class KeyServer extends KeySource<Verifiers> {
       else failed("auth.jwks_url lists no key for RS256 or ES256, so every token is refused");
     } catch (IOException | ParseException | RuntimeException e) {
       failed("auth.jwks_url: " + e);
+    }
+  }
+
+  private String fetch() throws IOException {
+    var http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL)
+            .build();
+    try {
+      var request = HttpRequest.newBuilder(url).header("Accept", "*/*").build();
+      var response =
+          http.sendAsync(
+                  request, BodyHandlers.limiting(BodyHandlers.ofString(), SmallFiles.MAX_BYTES))
+              .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+              .join();
+      if (response.statusCode() / 100 != 2) throw new IOException("HTTP " + response.statusCode());
+      return response.body();
+    } catch (CompletionException e) {
+      throw new IOException(e.getCause());
+    } finally {
+      http.shutdownNow();
     }
   }
 }

@@ -6,6 +6,7 @@ import static lantern.access.KeyFolder.signed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
@@ -19,9 +20,11 @@ import java.security.KeyPair;
 import java.security.interfaces.ECPublicKey;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class KeyServerTest {
@@ -93,6 +96,30 @@ class KeyServerTest {
     publish(jwk(first, "one", KeyUse.SIGNATURE));
     wait(security, Duration.ofSeconds(5));
     answer = "{}";
+    wait(security, Duration.ofMinutes(1));
+
+    assertTrue(accepts(security, first, "one"));
+    assertEquals(1, security.troubles().size());
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = SEPARATE_THREAD)
+  void anAnswerThatNeverEndsIsAnOutage() throws Exception {
+    publish(jwk(first, "one", KeyUse.SIGNATURE));
+    Security security = open();
+    server.createContext(
+        "/keys",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            while (true) {
+              exchange.getResponseBody().write(' ');
+              exchange.getResponseBody().flush();
+              LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            }
+          }
+        });
+
     wait(security, Duration.ofMinutes(1));
 
     assertTrue(accepts(security, first, "one"));
