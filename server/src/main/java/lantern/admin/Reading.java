@@ -2,7 +2,6 @@ package lantern.admin;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -80,7 +79,7 @@ record Reading(
         replica.relay().feeds().stream().map(Reading::feed).toList(),
         region.name(),
         VERSION,
-        configId(),
+        config.id(),
         uptime.toMillis(),
         notReady.orElse(null),
         replica.groups().stream().map(Reading::lane).toList(),
@@ -91,13 +90,6 @@ record Reading(
             replica.room().name().toLowerCase(Locale.ROOT), disk.usedBytes(), disk.freeBytes()),
         keyTroubles,
         expiries);
-  }
-
-  /** Leaves out addresses, which may rightly differ with the place they are dialled from. */
-  private String configId() {
-    var replicas = config.replicas().stream().map(r -> r.region() + "/" + r.id()).toList();
-    String shared = replicas + " " + config.retention() + " " + config.maxHold();
-    return HexFormat.of().toHexDigits(shared.hashCode());
   }
 
   private ReplicaState.Clients clients() {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leads the numbers of the home lanes that it leads
  * @param feeds the lanes that it pulls into its region
- * @param configId the same on replicas whose files name the same replicas and times
+ * @param configId the same on replicas whose files agree in all but addresses and paths
  * @param notReady why it takes no clients; null when it is ready
  * @param certificateExpiries in seconds since 1970, by setting
  */

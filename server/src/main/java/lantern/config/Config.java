@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +79,25 @@ public record Config(
           replica.region(), region -> in(region).stream().map(Replica::id).toList());
     }
     return new Topology(regions, Topology.LANES_PER_HOME);
+  }
+
+  /**
+   * The same for files that say the same. It leaves out addresses and paths, which may rightly
+   * differ from one machine to the next.
+   */
+  public String id() {
+    var settings =
+        List.of(
+            cluster,
+            retention,
+            maxHold,
+            drain,
+            auth.map(on -> on.keys().getClass().getSimpleName() + " " + on.audience()),
+            clientTls.isPresent(),
+            peerTls.isPresent(),
+            allowedOrigins,
+            replicas.stream().map(replica -> replica.region() + "/" + replica.id()).toList());
+    return HexFormat.of().toHexDigits(settings.toString().hashCode());
   }
 
   public List<Replica> in(Region region) {

@@ -1,6 +1,8 @@
 package lantern.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -170,6 +172,18 @@ class AdminTest {
   }
 
   @Test
+  void aReplicaThatStillHasOtherSettingsHasAnotherConfigId() throws Exception {
+    String text = Files.readString(dir.resolve("lantern.yaml"));
+    String id = configId(text);
+
+    assertNotEquals(id, configId(text.replace("{hmac_secret_file: jwt.key}", "none")));
+    assertNotEquals(id, configId(text.replace("jwt.key", "jwt.key, audience: boards")));
+    assertNotEquals(id, configId(text + "allowed_origins: [https://boards.example]"));
+    assertNotEquals(id, configId(text + "drain: 5s"));
+    assertEquals(id, configId(text.replace("jwt.key", "./jwt.key").replace("a:2", "proxy:2")));
+  }
+
+  @Test
   void servesNothingElseFromTheClassPath() throws Exception {
     assertEquals(200, send(request("/client.js")).statusCode());
     for (String path :
@@ -190,6 +204,13 @@ class AdminTest {
         """
             .formatted(adminPort, portOfAStoppedServer());
     return Config.load(Files.writeString(dir.resolve("lantern.yaml"), text));
+  }
+
+  private String configId(String text) throws Exception {
+    replica.close();
+    replica = new FakeReplica(Config.load(Files.writeString(dir.resolve("other.yaml"), text)));
+    byte[] state = send(with(adminToken, "/v1/state")).body().getBytes(UTF_8);
+    return Json.read(state, ReplicaState.class).configId();
   }
 
   private static int portOfAStoppedServer() throws IOException {
