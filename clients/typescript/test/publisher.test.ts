@@ -44,6 +44,13 @@ test('after a lost answer, retries on the next replica with the same key', async
   notEqual(home.calls[0]?.url, home.calls[1]?.url);
 });
 
+test('half of a surrogate pair survives being sent as UTF-8', async (t) => {
+  const { publisher, home } = scene(t);
+  await publisher.publishJson('lisbon/a', '"😀\ud83d"');
+  const received = await new Response(home.calls[0]?.body).json();
+  equal(received[0].data, '😀\ud83d');
+});
+
 test('waits as long as Retry-After says', async (t) => {
   const { publisher, home, pass } = scene(t);
   home.answer = (call) =>

@@ -78,7 +78,7 @@ export class Publisher {
   publishJson(topic: string, json: string, options?: PublishOptions): Promise<Receipt> {
     // Text such as `1,"topic":"x"` must not be able to reach outside its own event.
     JSON.parse(json);
-    return this.#enqueue(topic, json, options);
+    return this.#enqueue(topic, escapeHalfPairs(json), options);
   }
 
   /** Resolves when no event is pending: each has been acknowledged or has failed. */
@@ -164,6 +164,11 @@ export class Publisher {
     home.backlog.release(held);
     this.#schedule(home);
   }
+}
+
+/** UTF-8 has no form for half of a surrogate pair, and `fetch` would send U+FFFD in its place. */
+function escapeHalfPairs(json: string): string {
+  return `${json}`.replace(/\p{Cs}/gu, (half) => JSON.stringify(half).slice(1, -1));
 }
 
 const encoder = new TextEncoder();
