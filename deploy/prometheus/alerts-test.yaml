@@ -45,3 +45,33 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, region: sydney, home: oregon}
             exp_annotations: {summary: sydney is over 2 s behind oregon}
+
+  - name: a replica that has never heard a home does not hide the lag of the rest
+    interval: 1m
+    input_series:
+      - {series: 'lantern_lag_seconds{region="sydney",home="lisbon",instance="a"}', values: 5x10}
+      - {series: 'lantern_lag_seconds{region="sydney",home="lisbon",instance="b"}', values: 5x10}
+      - {series: 'lantern_lag_seconds{region="sydney",home="lisbon",instance="c"}', values: Inf Inf Inf Inf Inf Inf}
+      - {series: 'lantern_cut_off{region="sydney",home="lisbon",instance="a"}', values: 0x10}
+      - {series: 'lantern_cut_off{region="sydney",home="lisbon",instance="b"}', values: 0x10}
+      - {series: 'lantern_cut_off{region="sydney",home="lisbon",instance="c"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: LanternLagging
+        exp_alerts:
+          - exp_labels: {severity: page, region: sydney, home: lisbon}
+            exp_annotations: {summary: sydney is over 2 s behind lisbon}
+
+  - name: a region that is all down has no series of its own, and still pages
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lantern",region="lisbon",instance="a"}', values: 0x10}
+      - {series: 'up{job="lantern",region="lisbon",instance="b"}', values: 0x10}
+      - {series: 'up{job="lantern",region="sydney",instance="c"}', values: 0x10}
+      - {series: 'up{job="lantern",region="sydney",instance="d"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LanternCannotPublish
+        exp_alerts:
+          - exp_labels: {severity: page, region: lisbon}
+            exp_annotations: {summary: "lisbon has lanes with no leader, and refuses their publishes"}

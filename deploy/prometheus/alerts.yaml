@@ -9,7 +9,7 @@ groups:
   - name: lantern-page
     rules:
       - alert: LanternCannotPublish
-        expr: min by (region) (lantern_lanes_stalled) > 0
+        expr: min by (region) (lantern_lanes_stalled) > 0 or max by (region) (up{job="lantern"}) == 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -31,8 +31,9 @@ groups:
         annotations:
           summary: "{{ $labels.region }} gets no events from {{ $labels.home }}"
 
+      # Not a median, which one replica's +Inf can turn into NaN.
       - alert: LanternLagging
-        expr: quantile by (region, home) (0.5, lantern_lag_seconds and lantern_cut_off == 0) > 2
+        expr: avg by (region, home) ((lantern_lag_seconds and lantern_cut_off == 0) > bool 2) > 0.5
         for: 2m
         labels: {severity: page}
         annotations:
