@@ -1,11 +1,12 @@
 package lantern.batch;
 
-import com.github.luben.zstd.ZstdDictDecompress;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import java.nio.ByteBuffer;
 import lantern.log.Entry;
 import org.jspecify.annotations.Nullable;
 
-/** A compression dictionary that a committed batch carried. It belongs to one {@link Unpacker}. */
-public final class Dictionary {
+/** A compression dictionary that a committed batch carried. It belongs to one thread. */
+public final class Dictionary implements AutoCloseable {
   /**
    * How long, in lane time, new batches may name the entry that carried a dictionary. That entry
    * cannot be trimmed while they need it, so a leader carries its dictionary again this often.
@@ -15,7 +16,7 @@ public final class Dictionary {
   private final long position;
   private final long clockMillis;
   private final byte[] bytes;
-  private @Nullable ZstdDictDecompress digested;
+  private @Nullable ZstdDecompressCtx context;
 
   Dictionary(long position, long clockMillis, byte[] bytes) {
     this.position = position;
@@ -36,12 +37,20 @@ public final class Dictionary {
     return bytes;
   }
 
-  ZstdDictDecompress digested() {
-    if (digested == null) digested = new ZstdDictDecompress(bytes);
-    return digested;
+  /** Equal for dictionaries that decompress alike, wherever they were carried. */
+  public Object contents() {
+    return ByteBuffer.wrap(bytes);
   }
 
-  void free() {
-    if (digested != null) digested.close();
+  /** Its own, since a context that changes dictionary pulls all of it into the CPU's cache. */
+  ZstdDecompressCtx context() {
+    if (context == null) context = Unpacker.newContext().loadDict(bytes);
+    return context;
+  }
+
+  /** Frees its native memory. */
+  @Override
+  public void close() {
+    if (context != null) context.close();
   }
 }

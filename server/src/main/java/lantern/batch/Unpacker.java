@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class Unpacker implements AutoCloseable {
   private final ZstdDecompressCtx plain = newContext();
   private final byte[] scratch = new byte[Batch.MAX_DATA_BYTES];
-  private ZstdDecompressCtx primed = newContext();
-  private @Nullable Dictionary loaded;
 
   /** The dictionary in a committed batch that carries one. */
   public Dictionary dictionaryIn(Entry carrier) {
@@ -35,37 +33,20 @@ public final class Unpacker implements AutoCloseable {
       Topic topic,
       long fromSeq,
       Predicate<Event> wantsMore) {
-    var context = dictionary == null ? plain : primedWith(dictionary);
+    var context = dictionary == null ? plain : dictionary.context();
     for (long seq = group.firstSeq(); seq <= group.lastSeq(); seq++) {
       var blob = Batch.blob(bytes);
       if (seq >= fromSeq && !wantsMore.test(new Event(topic, seq, expand(blob, context)))) return;
     }
   }
 
-  /** Frees a dictionary's native memory. */
-  public void discard(Dictionary dictionary) {
-    if (dictionary.equals(loaded)) {
-      primed.close(); // A context pins the dictionary that it used last.
-      primed = newContext();
-      loaded = null;
-    }
-    dictionary.free();
-  }
-
   @Override
   public void close() {
     plain.close();
-    primed.close();
   }
 
-  private static ZstdDecompressCtx newContext() {
+  static ZstdDecompressCtx newContext() {
     return new ZstdDecompressCtx().setMagicless(true);
-  }
-
-  private ZstdDecompressCtx primedWith(Dictionary dictionary) {
-    if (!dictionary.equals(loaded)) primed.loadDict(dictionary.digested());
-    loaded = dictionary;
-    return primed;
   }
 
   private byte[] expand(Batch.Blob blob, ZstdDecompressCtx context) {

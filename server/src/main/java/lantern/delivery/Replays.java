@@ -56,7 +56,7 @@ final class Replays {
     heldBytes -= bytes(page);
   }
 
-  private static long bytes(Topics.Page page) {
+  static long bytes(Topics.Page page) {
     long bytes = 0;
     if (page instanceof Topics.Page.Events(List<Event> events, _)) {
       for (Event event : events) bytes += event.data().length + EVENT_OVERHEAD_BYTES;

@@ -53,6 +53,9 @@ public final class Session extends Bag.Member {
    */
   private int pageWindow = FIRST_PAGE_WINDOW;
 
+  /** Of those, the ones that have yet to come. */
+  private int pagesOnTheWay;
+
   private long lastSentNanos;
   private boolean awaitsTurn;
   private boolean awaitsReads;
@@ -149,6 +152,7 @@ public final class Session extends Bag.Member {
       Topics.Read read = subscription.nextRead();
       if (read == null) continue;
       pages++;
+      pagesOnTheWay++;
       delivery.replays.read(subscription, read);
     }
   }
@@ -190,10 +194,23 @@ public final class Session extends Bag.Member {
   }
 
   void enqueue(Subscription subscription) {
+    addDue(subscription);
+    askForTurn();
+  }
+
+  /**
+   * A returning client's short replays share a write: they wait for the rest of its pages, for any
+   * other reason to write, or for the next review.
+   */
+  void enqueueWithOtherPages(Subscription subscription) {
+    addDue(subscription);
+    if (pagesOnTheWay == 0) askForTurn();
+  }
+
+  private void addDue(Subscription subscription) {
     if (lastDue == null) firstDue = subscription;
     else lastDue.nextDue = subscription;
     lastDue = subscription;
-    askForTurn();
   }
 
   void opened(Subscription subscription) {
@@ -207,6 +224,7 @@ public final class Session extends Bag.Member {
   }
 
   boolean holdPage(Topics.Page page) {
+    if (--pagesOnTheWay == 0 && firstDue != null) askForTurn();
     return delivery.replays.hold(page);
   }
 

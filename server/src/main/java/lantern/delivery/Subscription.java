@@ -123,7 +123,12 @@ final class Subscription extends Bag.Member {
     page = received;
     vetted |= received instanceof Page.Events;
     if (!session.holdPage(received) || state == State.ENDED) dropPage();
-    retry();
+    if (state == State.READING && !answered && isShortAndLast(received)) {
+      state = State.DUE;
+      session.enqueueWithOtherPages(this);
+    } else {
+      retry();
+    }
   }
 
   void retry() {
@@ -167,6 +172,12 @@ final class Subscription extends Bag.Member {
     if (state != State.IDLE) feed.caughtUp();
     state = State.ENDED;
     dropPage();
+  }
+
+  private boolean isShortAndLast(Page received) {
+    return received instanceof Page.Events(List<Event> events, Cursor head)
+        && seq + events.size() == head.seq()
+        && Replays.bytes(received) < PAGE_MIN_BYTES;
   }
 
   private boolean isCaughtUp() {

@@ -3,6 +3,7 @@ package lantern.disk;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -171,8 +172,15 @@ final class Archive {
     return segment.isPresent() && segment.get().readPart(position, offset, into);
   }
 
-  void prefetch(long fromPosition, long throughPosition) {
-    for (Segment segment : segments) segment.prefetch(fromPosition, throughPosition);
+  EntryParts map(long fromPosition, long throughPosition, Arena arena) {
+    List<EntryParts> mapped =
+        segments.stream()
+            .flatMap(segment -> segment.mapped(fromPosition, throughPosition, arena).stream())
+            .toList();
+    return (position, offset, into) -> {
+      for (EntryParts parts : mapped) if (parts.readPart(position, offset, into)) return true;
+      return false;
+    };
   }
 
   OptionalLong damagedPosition() {

@@ -10,6 +10,7 @@ import static lantern.disk.Worker.Next.WHEN_WOKEN;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -198,8 +199,8 @@ public final class Disk implements AutoCloseable {
     }
 
     @Override
-    public void prefetch(long fromPosition, long throughPosition) {
-      lane.archive().prefetch(fromPosition, throughPosition);
+    public EntryParts map(long fromPosition, long throughPosition, Arena arena) {
+      return lane.archive().map(fromPosition, throughPosition, arena);
     }
   }
 }

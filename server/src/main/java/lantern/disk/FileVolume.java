@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -80,6 +81,11 @@ final class FileVolume implements Volume, Closeable {
         if (Thread.currentThread().isInterrupted()) throw closed;
       }
     }
+  }
+
+  @Override
+  public ByteBuffer map(String file, long offset, int length, Arena arena) throws IOException {
+    return PageCache.map(folder.resolve(file), offset, length, arena).asByteBuffer();
   }
 
   @Override

@@ -1,12 +1,13 @@
 package lantern.disk;
 
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import lantern.log.LaneLog;
 
 /**
  * Reads one lane's committed entries from any thread but the core's: a call may wait for a disk.
  */
-public interface LaneReader {
+public interface LaneReader extends EntryParts {
   /** The oldest position held. */
   long firstPosition();
 
@@ -19,10 +20,7 @@ public interface LaneReader {
    */
   LaneLog.Read read(long fromPosition, int maxBytes);
 
-  /**
-   * Fills a buffer with a committed entry's bytes from an offset on. They may be unchecked: the
-   * caller keeps a checksum of its own. False if they cannot be read.
-   */
+  @Override
   default boolean readPart(long position, int offset, ByteBuffer into) {
     if (!(read(position, 0) instanceof LaneLog.Read.Entries(var entries)) || entries.isEmpty())
       return false;
@@ -32,6 +30,11 @@ public interface LaneReader {
     return true;
   }
 
-  /** Pulls a stretch of the log into the page cache, since much of it is about to be read. */
-  default void prefetch(long fromPosition, long throughPosition) {}
+  /**
+   * A quicker way to the parts of a stretch that is about to be read all over, for as long as the
+   * arena is open. It may lack some of them. See {@link PageCache#map}.
+   */
+  default EntryParts map(long fromPosition, long throughPosition, Arena arena) {
+    return this;
+  }
 }

@@ -1,6 +1,7 @@
 package lantern.disk;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +17,6 @@ final class Segment {
   static final int ROSTER_OFFSET = Integer.BYTES;
 
   private static final int COPY_BYTES = 512 << 10;
-
-  /** Nobody looks at its contents, so all threads may share it. */
-  private static final ByteBuffer DISCARD = ByteBuffer.allocateDirect(COPY_BYTES);
 
   private final Volume volume;
   private final SegmentName name;
@@ -133,11 +131,24 @@ final class Segment {
     return from + into.remaining() <= map.offsetOf(position + 1) && fill(from, into);
   }
 
-  /** Reads a range only so that the page cache holds it. */
-  void prefetch(long fromPosition, long throughPosition) {
-    int end = map.offsetOf(throughPosition + 1);
-    for (int at = map.offsetOf(fromPosition); at < end; at += COPY_BYTES) {
-      if (!fill(at, DISCARD.slice(0, Math.min(COPY_BYTES, end - at)))) return;
+  /** The entries of a range that are here. Empty if there is none, or they cannot be read. */
+  Optional<EntryParts> mapped(long fromPosition, long throughPosition, Arena arena) {
+    long from = Math.max(fromPosition, firstPosition());
+    long through = Math.min(throughPosition, lastPosition());
+    if (from > through) return Optional.empty();
+    int start = map.offsetOf(from);
+    try {
+      ByteBuffer bytes = volume.map(file, start, map.offsetOf(through + 1) - start, arena);
+      return Optional.of(
+          (position, offset, into) -> {
+            if (position < from || position > through) return false;
+            int at = map.offsetOf(position) - start + offset;
+            if (into.remaining() > bytes.limit() - at) return false;
+            into.put(bytes.slice(at, into.remaining()));
+            return true;
+          });
+    } catch (IOException unreadable) {
+      return Optional.empty();
     }
   }
 

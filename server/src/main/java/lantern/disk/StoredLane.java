@@ -111,7 +111,7 @@ final class StoredLane implements LaneLog {
     }
   }
 
-  /** See {@link LaneReader#readPart}. */
+  /** See {@link EntryParts#readPart}. */
   boolean readPart(long position, int offset, ByteBuffer into) {
     Archive source;
     synchronized (this) {

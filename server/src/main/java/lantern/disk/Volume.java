@@ -1,6 +1,7 @@
 package lantern.disk;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -15,6 +16,11 @@ interface Volume {
    * Reads as much as the buffer takes or the file has. The file may stay open for the next time.
    */
   void fill(String file, long offset, ByteBuffer into) throws IOException;
+
+  /** A range that is good while the arena is open. */
+  default ByteBuffer map(String file, long offset, int length, Arena arena) throws IOException {
+    return read(file, offset, length);
+  }
 
   /** Creates the file if need be, and keeps it open until it is released or deleted. */
   void write(String file, long offset, ByteBuffer bytes) throws IOException;

@@ -258,7 +258,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   private void dropDictionary() {
-    if (dictionary != null) shared.unpacker.discard(dictionary);
+    if (dictionary != null) dictionary.close();
     dictionary = null;
   }
 

@@ -1,7 +1,6 @@
 package lantern.replay;
 
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import lantern.batch.Batch;
 import lantern.batch.Dictionary;
@@ -15,28 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills pages with events from its cache or from the log. It belongs to one thread. */
 final class Fetcher implements AutoCloseable {
-  private static final int MAX_DICTIONARIES = 192;
-
-  private record Place(Runs history, long position) {}
-
   private final Unpacker unpacker = new Unpacker();
+  private final Dictionaries dictionaries = new Dictionaries();
+  private final ByteBuffer part = ByteBuffer.allocate(Batch.MAX_GROUP_BYTES);
   private final EventCache cache;
-  private final LinkedHashMap<Place, Dictionary> dictionaries =
-      new LinkedHashMap<>(16, 0.75f, true);
-  private final ByteBuffer part = ByteBuffer.allocateDirect(Batch.MAX_GROUP_BYTES);
-  private final Warmer warmer;
+  private final Mappings mappings;
   private final LongAdder bytesRead;
-  private long unpackedBytes;
 
-  Fetcher(EventCache cache, Warmer warmer, LongAdder bytesRead) {
+  Fetcher(EventCache cache, Mappings mappings, LongAdder bytesRead) {
     this.cache = cache;
-    this.warmer = warmer;
+    this.mappings = mappings;
     this.bytesRead = bytesRead;
-  }
-
-  /** All the bytes that this has decompressed. */
-  long unpackedBytes() {
-    return unpackedBytes;
   }
 
   /** Gives a page as many of its next events as the cache has. */
@@ -48,13 +36,12 @@ final class Fetcher implements AutoCloseable {
   }
 
   /** Gives a page those of a posting's events that it still lacks. */
-  void fill(Trail.Step step) {
-    var draft = step.draft();
+  void fill(OpenPage draft, Trail.Step step) {
     var posting = step.posting();
     fillFromCache(draft);
     if (draft.isAnswered() || draft.nextSeq() > posting.group().lastSeq()) return;
     var dictionary = posting.dictionaryPosition() == 0 ? null : dictionaryOf(draft, posting);
-    var bytes = draft.isAnswered() ? null : bytesOf(step);
+    var bytes = draft.isAnswered() ? null : bytesOf(draft, step);
     if (bytes == null) return;
     var topic = draft.request.read().topic();
     unpacker.unpack(
@@ -68,51 +55,39 @@ final class Fetcher implements AutoCloseable {
 
   @Override
   public void close() {
-    dictionaries.values().forEach(unpacker::discard);
+    dictionaries.close();
     unpacker.close();
   }
 
   private boolean take(OpenPage draft, Event event, Posting posting) {
-    unpackedBytes += event.data().length;
+
     cache.put(draft, event, posting.position());
     draft.offer(event);
     return !draft.isAnswered();
   }
 
   /** Null, with the page answered, if the log cannot give the posting's bytes. */
-  private @Nullable ByteBuffer bytesOf(Trail.Step step) {
+  private @Nullable ByteBuffer bytesOf(OpenPage draft, Trail.Step step) {
     var posting = step.posting();
-    var group = posting.group();
-    var log = step.draft().view.runs().log();
-    long startNanos = System.nanoTime();
-    boolean isRead =
-        log.readPart(posting.position(), group.offset(), part.clear().limit(group.length()));
-    if (warmer.shouldWarm(step.run(), startNanos)) {
-      log.prefetch(step.run().firstPosition(), step.run().last().position());
-    }
-    bytesRead.add(group.length());
-    byte[] bytes = new byte[group.length()];
-    part.get(0, bytes);
-    if (isRead && Checksum.of(bytes, 0, bytes.length) == posting.checksum()) {
-      return ByteBuffer.wrap(bytes);
+    int length = posting.group().length();
+    var log = draft.view.runs().log();
+    part.clear().limit(length);
+    bytesRead.add(length);
+    if (mappings.readPart(log, step.run(), posting.position(), posting.group().offset(), part)
+        && Checksum.of(part.array(), 0, length) == posting.checksum()) {
+      return part.flip();
     }
     // Reading the whole entry tells trimming from damage, and has damage repaired.
-    if (entryAt(step.draft(), posting.position()) != null)
-      step.draft().stop(new Page.Unavailable());
+    if (entryAt(draft, posting.position()) != null) draft.stop(new Page.Unavailable());
     return null;
   }
 
   private @Nullable Dictionary dictionaryOf(OpenPage draft, Posting posting) {
-    var place = new Place(draft.view.runs(), posting.dictionaryPosition());
-    var dictionary = dictionaries.get(place);
-    if (dictionary == null && entryAt(draft, place.position) instanceof Entry carrier) {
-      dictionary = unpacker.dictionaryIn(carrier);
-      dictionaries.put(place, dictionary);
-      if (dictionaries.size() > MAX_DICTIONARIES) {
-        unpacker.discard(dictionaries.pollFirstEntry().getValue());
-      }
-    }
-    return dictionary;
+    var known = dictionaries.at(draft.view.runs(), posting.dictionaryPosition());
+    if (known != null) return known;
+    return entryAt(draft, posting.dictionaryPosition()) instanceof Entry carrier
+        ? dictionaries.add(draft.view.runs(), unpacker.dictionaryIn(carrier))
+        : null;
   }
 
   /** Null, with the page answered, if the log cannot give that entry. */

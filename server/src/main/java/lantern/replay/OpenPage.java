@@ -45,10 +45,6 @@ final class OpenPage {
     return isAnswered;
   }
 
-  boolean isEmpty() {
-    return events.isEmpty();
-  }
-
   /** Takes the event at {@link #nextSeq} if it fits, and answers once the page is full. */
   void offer(Event event) {
     bytes += event.data().length;
@@ -58,7 +54,7 @@ final class OpenPage {
   }
 
   /** Answers with the events so far, of which there must be some. */
-  void send() {
+  private void send() {
     answer(new Page.Events(events, view.head()));
   }
 

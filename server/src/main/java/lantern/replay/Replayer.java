@@ -1,6 +1,7 @@
 package lantern.replay;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -12,31 +13,34 @@ import lantern.topic.Topics.Page;
 import lantern.topic.Topics.Read;
 
 /**
- * Answers reads. One thread serves recent cursors, whose events are in the page cache. Another
- * serves the rest, so that a wait for the disk delays only those who need the disk.
+ * Answers reads. One thread serves recent cursors, whose events are in the page cache. Others serve
+ * the rest, so that a wait for the disk delays only those who need the disk.
  */
 public final class Replayer implements AutoCloseable {
   private static final int MAX_WAITING_READS = 250_000;
   private static final Duration RECENT = Duration.ofSeconds(60);
 
   /** A lane's window fits in the page cache where the whole log does not, so it pays to stay. */
-  private static final Duration DEEP_TURN = Duration.ofSeconds(3);
+  private static final Duration DEEP_STAY = Duration.ofSeconds(3);
+
+  /** So that some decode while others wait for the disk, or for their clients. */
+  private static final int DEEP_THREADS = 3;
 
   private final Topology topology;
   private final Function<Topic, Optional<View>> views;
   private final Backlog recent = new Backlog();
   private final Backlog deep = new Backlog();
   private final LongAdder bytesRead = new LongAdder();
-  private final List<Thread> threads;
+  private final List<Thread> threads = new ArrayList<>();
 
   /** {@code views} gives nothing for a topic that this replica cannot answer for now. */
   public Replayer(Topology topology, Function<Topic, Optional<View>> views) {
     this.topology = topology;
     this.views = views;
     var recentBeat = new Worker.Beat(RECENT, Duration.ZERO, deep::add);
-    var deepBeat = new Worker.Beat(Duration.ofMillis(Long.MAX_VALUE), DEEP_TURN, deep::add);
-    threads =
-        List.of(start("replay-recent", recent, recentBeat), start("replay-deep", deep, deepBeat));
+    var deepBeat = new Worker.Beat(Duration.ofMillis(Long.MAX_VALUE), DEEP_STAY, deep::add);
+    start("replay-recent", recent, recentBeat);
+    for (int i = 0; i < DEEP_THREADS; i++) start("replay-deep", deep, deepBeat);
   }
 
   public void read(Read read, Consumer<Page> answer) {
@@ -49,7 +53,7 @@ public final class Replayer implements AutoCloseable {
 
   /** Whether old cursors may wait so long that their events must be kept past their time. */
   public boolean isBacklogged() {
-    return deep.size() >= Warmer.CROWD_READS;
+    return deep.size() >= Worker.CROWD_READS;
   }
 
   public long waitingReads() {
@@ -72,8 +76,8 @@ public final class Replayer implements AutoCloseable {
     }
   }
 
-  private Thread start(String name, Backlog backlog, Worker.Beat beat) {
+  private void start(String name, Backlog backlog, Worker.Beat beat) {
     var worker = new Worker(backlog, beat, views, bytesRead);
-    return Thread.ofPlatform().name(name).daemon().start(worker);
+    threads.add(Thread.ofPlatform().name(name).daemon().start(worker));
   }
 }

@@ -8,30 +8,28 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 
-/**
- * One thread's means of reading run files. They are not mapped, because a thread that waits for a
- * page fault holds up the collector, and with it every other thread.
- */
+/** One thread's means of reading run files. */
 final class RunFiles implements AutoCloseable {
   /** These come out of the descriptors that the gateway keeps back from its clients. */
-  private static final int MAX_OPEN_FILES = 64;
+  private static final int MAX_OPEN_FILES = 48;
 
   private static final int BUFFER_BYTES = 192 << 10;
 
   private final LinkedHashMap<StoredRun, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
   private final ByteBuffer buffer;
-  private final Warmer warmer;
+  private final @Nullable Mappings mappings;
 
   /** For a thread that reads all the time. */
-  RunFiles(Warmer warmer) {
-    this.warmer = warmer;
+  RunFiles(Mappings mappings) {
+    this.mappings = mappings;
     this.buffer = ByteBuffer.allocateDirect(BUFFER_BYTES).order(LITTLE_ENDIAN);
   }
 
   /** For a moment's use. */
   RunFiles() {
-    this.warmer = new Warmer();
+    this.mappings = null;
     this.buffer = ByteBuffer.allocate(BUFFER_BYTES).order(LITTLE_ENDIAN);
   }
 
@@ -44,16 +42,16 @@ final class RunFiles implements AutoCloseable {
 
   /** Likewise, but the file is kept open. */
   ByteBuffer read(StoredRun run, long offset, int length) throws IOException {
+    if (mappings != null && mappings.fileOf(run) instanceof ByteBuffer whole) {
+      if (offset + length > whole.limit()) throw new EOFException();
+      return whole.slice((int) offset, length);
+    }
     var channel = open.get(run);
     if (channel == null) {
       if (open.size() == MAX_OPEN_FILES) open.pollFirstEntry().getValue().close();
       channel = FileChannel.open(run.file());
       open.put(run, channel);
     }
-    long startNanos = System.nanoTime();
-    fill(channel, offset, length);
-    if (!warmer.shouldWarm(run, startNanos)) return buffer;
-    for (long at = 0; channel.read(buffer.clear(), at) > 0; ) at += buffer.position();
     return fill(channel, offset, length);
   }
 

@@ -15,8 +15,7 @@ sealed interface Trail {
   /** That event is further back than the search was allowed to go. */
   record Deeper() implements Trail {}
 
-  /** The position repeats the posting's, to spare sorting a cache miss for each comparison. */
-  record Step(long position, OpenPage draft, Posting posting, Run.Span run) {}
+  record Step(Posting posting, Run run) {}
 
   /**
    * Searches from the newest run back, so a recent cursor touches only recent runs.
@@ -37,7 +36,7 @@ sealed interface Trail {
           posting -> {
             var group = posting.group();
             if (group.firstSeq() <= draft.throughSeq && group.lastSeq() >= fromSeq) {
-              inRun.add(new Step(posting.position(), draft, posting, span));
+              inRun.add(new Step(posting, run));
             }
             return group.lastSeq() < draft.throughSeq;
           });

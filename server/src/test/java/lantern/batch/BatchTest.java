@@ -87,8 +87,9 @@ final class BatchTest {
 
     var usedLast = unpacker.dictionaryIn(carrier);
     assertComesBack(sent, Batch.ofCommitted(small), usedLast);
-    unpacker.discard(dictionary);
-    unpacker.discard(usedLast);
+    assertEquals(dictionary.contents(), usedLast.contents());
+    dictionary.close();
+    usedLast.close();
   }
 
   @Test

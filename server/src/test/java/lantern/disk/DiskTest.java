@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,7 +63,14 @@ class DiskTest {
     try (Disk disk = open()) {
       for (LaneId lane : lanes) {
         scan(disk.reader(lane), 600);
-        disk.reader(lane).prefetch(1, 600);
+        try (var arena = Arena.ofConfined()) {
+          EntryParts mapped = disk.reader(lane).map(100, 500, arena);
+          for (long i = 99; i <= 501; i++) {
+            var part = ByteBuffer.allocate(Long.BYTES);
+            assertEquals(i >= 100 && i <= 500, mapped.readPart(i, Long.BYTES, part));
+            assertEquals(part.hasRemaining() ? 0 : i, part.getLong(0));
+          }
+        }
         var position = ByteBuffer.allocateDirect(Long.BYTES);
         assertTrue(disk.reader(lane).readPart(300, Long.BYTES, position));
         assertEquals(300, position.getLong(0));

@@ -1,0 +1,75 @@
+package lantern.replay;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import lantern.disk.EntryParts;
+import lantern.disk.LaneReader;
+import lantern.disk.PageCache;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one thread stops picking small pieces out of a run's file or its stretch of the log,
+ * and maps the whole: once the picking has cost about as much as that would, or sooner if a crowd
+ * is waiting for the same lane.
+ */
+final class Mappings implements AutoCloseable {
+  /** A seek costs about as much as 100 KiB in sequence, and a run covers up to 24 MiB of log. */
+  private static final int PICKS = 256;
+
+  private static final int PICKS_FOR_A_CROWD = 16;
+
+  private static final class Use {
+    int filePicks;
+    int logPicks;
+    @Nullable ByteBuffer file;
+    @Nullable EntryParts log;
+  }
+
+  private final Map<Run, Use> uses = new IdentityHashMap<>();
+  private @Nullable Arena arena;
+  private int maxPicks = PICKS;
+
+  void expectCrowd(boolean isCrowded) {
+    maxPicks = isCrowded ? PICKS_FOR_A_CROWD : PICKS;
+  }
+
+  /** Null if the caller should pick its piece from the file. */
+  @Nullable ByteBuffer fileOf(StoredRun run) throws IOException {
+    Use use = useOf(run);
+    if (use.file == null && ++use.filePicks > maxPicks) {
+      use.file = PageCache.map(run.file(), 0, Files.size(run.file()), arena()).asByteBuffer();
+    }
+    return use.file;
+  }
+
+  /** As {@link EntryParts#readPart}, for an entry of that run. */
+  boolean readPart(LaneReader log, Run run, long position, int offset, ByteBuffer into) {
+    Use use = useOf(run);
+    if (use.log == null && ++use.logPicks > maxPicks) {
+      use.log = log.map(run.span().firstPosition(), run.span().last().position(), arena());
+    }
+    return (use.log != null && use.log.readPart(position, offset, into))
+        || log.readPart(position, offset, into);
+  }
+
+  /** Unmaps everything, and starts counting again. */
+  @Override
+  public void close() {
+    uses.clear();
+    if (arena != null) arena.close();
+    arena = null;
+  }
+
+  private Use useOf(Run run) {
+    return uses.computeIfAbsent(run, _ -> new Use());
+  }
+
+  private Arena arena() {
+    if (arena == null) arena = Arena.ofConfined();
+    return arena;
+  }
+}
