@@ -8,12 +8,14 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import lantern.batch.Batch;
 import lantern.batch.Dictionary;
 import lantern.batch.KeyDigest;
 import lantern.batch.Packer;
 import lantern.batch.TopicDigest;
 import lantern.batch.Unpacker;
+import lantern.cluster.LaneId;
 import lantern.index.Watches.Watch;
 import lantern.log.Entry;
 import lantern.log.LaneIndex;
@@ -35,13 +37,16 @@ final class Indexer implements LaneIndex, AutoCloseable {
   /** How long past their time events are kept for a crowd of replays that came in time. */
   private static final Duration BACKLOG_HOLD = Duration.ofMinutes(3);
 
+  /** The hold outlasts the wait, since the last to be served must then read what they lack. */
+  private static final Duration HOLD_AFTER_BACKLOG = Duration.ofSeconds(30);
+
   /** What the lanes of a replica have in common. */
   record Shared(
       Unpacker unpacker,
       Executor background,
       BooleanSupplier hasRoomForKeys,
       BooleanSupplier hasRoomForTopics,
-      BooleanSupplier isReplayBacklogged) {}
+      Predicate<LaneId> isReplayBacklogged) {}
 
   private record Watched(List<Watch> watches, Batch.Group group) {}
 
@@ -52,6 +57,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private volatile History history;
   private @Nullable Dictionary dictionary;
   private @Nullable Packer packer;
+  private long holdUntilMillis;
 
   Indexer(Shelf shelf, Shared shared) {
     this.shelf = shelf;
@@ -118,7 +124,10 @@ final class Indexer implements LaneIndex, AutoCloseable {
   public long durableThrough() {
     var last = history.last();
     long needed = history.runs.oldestNeededDictionary(last);
-    if (shared.isReplayBacklogged.getAsBoolean()) {
+    if (shared.isReplayBacklogged.test(shelf.lane())) {
+      holdUntilMillis = last.clockMillis() + HOLD_AFTER_BACKLOG.toMillis();
+    }
+    if (last.clockMillis() < holdUntilMillis) {
       var held =
           history.runs.since(last.clockMillis() - shelf.retention().plus(BACKLOG_HOLD).toMillis());
       needed = Math.min(needed, Math.min(held.firstPosition(), held.oldestDictionary()));
@@ -246,6 +255,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private synchronized void replace(History next) {
     history.close();
     history = next;
+    holdUntilMillis = 0;
     dropDictionary();
   }
 

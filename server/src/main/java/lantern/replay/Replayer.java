@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import lantern.cluster.LaneId;
 import lantern.cluster.Topology;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Page;
@@ -21,7 +22,7 @@ public final class Replayer implements AutoCloseable {
   private static final Duration RECENT = Duration.ofSeconds(60);
 
   /** A lane's window fits in the page cache where the whole log does not, so it pays to stay. */
-  private static final Duration DEEP_STAY = Duration.ofSeconds(3);
+  private static final Duration DEEP_STAY = Duration.ofSeconds(5);
 
   /** So that some decode while others wait for the disk, or for their clients. */
   private static final int DEEP_THREADS = 3;
@@ -30,6 +31,7 @@ public final class Replayer implements AutoCloseable {
   private final Function<Topic, Optional<View>> views;
   private final Backlog recent = new Backlog();
   private final Backlog deep = new Backlog();
+  private final DeepCursors deepCursors = new DeepCursors();
   private final LongAdder bytesRead = new LongAdder();
   private final List<Thread> threads = new ArrayList<>();
 
@@ -37,8 +39,8 @@ public final class Replayer implements AutoCloseable {
   public Replayer(Topology topology, Function<Topic, Optional<View>> views) {
     this.topology = topology;
     this.views = views;
-    var recentBeat = new Worker.Beat(RECENT, Duration.ZERO, deep::add);
-    var deepBeat = new Worker.Beat(Duration.ofMillis(Long.MAX_VALUE), DEEP_STAY, deep::add);
+    var recentBeat = new Worker.Beat(RECENT, Duration.ZERO, this::sendDeep);
+    var deepBeat = new Worker.Beat(Duration.ofMillis(Long.MAX_VALUE), DEEP_STAY, this::sendDeep);
     start("replay-recent", recent, recentBeat);
     for (int i = 0; i < DEEP_THREADS; i++) start("replay-deep", deep, deepBeat);
   }
@@ -48,12 +50,12 @@ public final class Replayer implements AutoCloseable {
     var page = WaitingRead.answerWithoutEvents(read, view);
     if (page.isPresent()) answer.accept(page.get());
     else if (waitingReads() >= MAX_WAITING_READS) answer.accept(new Page.Unavailable());
-    else recent.add(new WaitingRead(read.topic().lane(topology), read, answer, view.orElseThrow()));
+    else enqueue(new WaitingRead(read.topic().lane(topology), read, answer, view.orElseThrow()));
   }
 
-  /** Whether old cursors may wait so long that their events must be kept past their time. */
-  public boolean isBacklogged() {
-    return deep.size() >= Worker.CROWD_READS;
+  /** Whether old cursors may wait so long that their lane must keep events past their time. */
+  public boolean isBacklogged(LaneId lane) {
+    return deep.size() >= Worker.CROWD_READS || deep.size(lane) > 0;
   }
 
   public long waitingReads() {
@@ -74,6 +76,25 @@ public final class Replayer implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void enqueue(WaitingRead request) {
+    var read = request.read();
+    if (deepCursors.contains(read.topic(), read.after().seq())) sendDeep(request);
+    else recent.add(request);
+  }
+
+  private void sendDeep(WaitingRead request) {
+    Consumer<Page> answer =
+        page -> {
+          if (page instanceof Page.Events(var events, var head)
+              && !events.isEmpty()
+              && events.getLast().seq() < head.seq()) {
+            deepCursors.add(request.read().topic(), events.getLast().seq());
+          }
+          request.answer().accept(page);
+        };
+    deep.add(new WaitingRead(request.lane(), request.read(), answer, request.asked()));
   }
 
   private void start(String name, Backlog backlog, Worker.Beat beat) {

@@ -20,7 +20,7 @@ final class Worker implements Runnable {
   private static final Duration KEEP_FILES = Duration.ofSeconds(3);
 
   /** The clients of a crowded lane come back for their next pages: wait, while it is in memory. */
-  private static final Duration LINGER = Duration.ofMillis(100);
+  private static final Duration LINGER = Duration.ofMillis(250);
 
   /**
    * @param reach how far back in lane time this worker reads

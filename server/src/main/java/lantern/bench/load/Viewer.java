@@ -37,6 +37,7 @@ final class Viewer {
   private @Nullable Session session;
   private int replica;
   private int failures;
+  private boolean shakingHands;
   private boolean opening;
   private boolean away;
   private boolean stalled;
@@ -70,6 +71,7 @@ final class Viewer {
           case NCHAN -> new NchanSession(this);
         };
     session = next;
+    shakingHands = true;
     opening = true;
     heardMicros = crew.now();
     next.dial(address());
@@ -172,8 +174,13 @@ final class Viewer {
   }
 
   private void finishOpening() {
-    if (opening) crew.opened();
+    finishHandshakes();
     opening = false;
+  }
+
+  private void finishHandshakes() {
+    if (shakingHands) crew.opened();
+    shakingHands = false;
   }
 
   // What follows is called by the session.
@@ -193,6 +200,7 @@ final class Viewer {
 
   void heard() {
     heardMicros = crew.now();
+    finishHandshakes();
   }
 
   void confirmed() {
