@@ -6,7 +6,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -34,11 +33,21 @@ abstract class Client extends ChannelInboundHandlerAdapter {
 
   abstract void closed();
 
-  /** About how much memory it holds with input that has not been dealt with. */
+  /** About how much memory it holds with plain input that has not been dealt with. */
   abstract int inputBytes();
 
   /** Lets go of that input now, and tells the client to come back later. */
   abstract void shedInput();
+
+  final int heldBytes() {
+    return inputBytes() + encryptedBytes();
+  }
+
+  /** Half a TLS record cannot be let go of while the connection lives. */
+  final void shed() {
+    shedInput();
+    if (encryptedBytes() > 0) wire.channel().close();
+  }
 
   @Override
   public final void channelRead(ChannelHandlerContext context, Object message) {
@@ -64,6 +73,8 @@ abstract class Client extends ChannelInboundHandlerAdapter {
     wire.discard();
     closed();
     cancelAlarm();
+    // In the middle of a handover, a subscriber follows.
+    context.fireChannelInactive();
   }
 
   @Override
@@ -96,9 +107,12 @@ abstract class Client extends ChannelInboundHandlerAdapter {
     else wire.onDrained(this::endOutput);
   }
 
+  private int encryptedBytes() {
+    return wire.tls == null ? 0 : wire.tls.heldBytes();
+  }
+
   private void endOutput() {
-    SslHandler tls = wire.channel().pipeline().get(SslHandler.class);
-    if (tls != null) tls.closeOutbound();
+    if (wire.tls != null) wire.tls.closeOutbound();
     else ((DuplexChannel) wire.channel()).shutdownOutput();
   }
 }

@@ -106,10 +106,11 @@ final class EventStream extends Subscriber {
       case Frame.Failure _ -> failed = true;
       case Frame.Unsubscribed _, Frame.Status _, Frame.Authed _, Frame.Ping _ -> {}
     }
-    putId();
     wire.put(DATA);
     FrameJson.of(frame).writeTo(wire);
     wire.put('\n');
+    // Last, since some parsers take an id at once, and would skip an event that is cut short.
+    putId();
     wire.put('\n');
   }
 

@@ -7,6 +7,9 @@ final class Exchange {
   /** The request came from a page that may read the reply. */
   boolean forPage;
 
+  /** The request was a HEAD. */
+  boolean withoutBody;
+
   /** The connection closes after this reply. */
   boolean last;
 

@@ -48,6 +48,7 @@ public final class Gateway implements AutoCloseable {
    * @param allowedOrigins pages that may call, besides local ones, while auth is off
    * @param wallClock what tokens expire by
    * @param spillFile a name for scratch space, in a folder that is ours alone
+   * @param diskHasRoom whether that may grow
    */
   public record Parts(
       Topology topology,
@@ -59,7 +60,8 @@ public final class Gateway implements AutoCloseable {
       Optional<Supplier<SslContext>> tls,
       List<String> allowedOrigins,
       InstantSource wallClock,
-      Path spillFile) {}
+      Path spillFile,
+      BooleanSupplier diskHasRoom) {}
 
   private final Limits limits;
   final Admission admission;
@@ -72,7 +74,7 @@ public final class Gateway implements AutoCloseable {
   private Gateway(Parts parts, Limits limits, Transport transport) {
     this.limits = limits;
     this.admission = new Admission(limits, parts.ready());
-    this.spill = new SpillFile(parts.spillFile());
+    this.spill = new SpillFile(parts.spillFile(), parts.diskHasRoom());
     int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);
     var threads = new DefaultThreadFactory("gateway");
     this.loops = new MultiThreadIoEventLoopGroup(count, threads, transport.handlers());

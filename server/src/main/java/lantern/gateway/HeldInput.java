@@ -17,6 +17,7 @@ final class HeldInput {
 
   private final long maxBytes;
   private long bytes;
+  private boolean shedding;
 
   HeldInput(long maxBytes) {
     this.maxBytes = maxBytes;
@@ -24,8 +25,9 @@ final class HeldInput {
 
   /** Call it after reading from a client. */
   void measure(Client client) {
+    if (shedding) return;
     forget(client);
-    int held = client.inputBytes();
+    int held = client.heldBytes();
     if (held <= FREE_BYTES) return;
     holders.putLast(client, held);
     bytes += held;
@@ -33,7 +35,17 @@ final class HeldInput {
       Client longestSilent = holders.firstEntry().getKey();
       forget(longestSilent);
       // Its requests may have been answered since.
-      if (longestSilent.inputBytes() > FREE_BYTES) longestSilent.shedInput();
+      if (longestSilent.heldBytes() > FREE_BYTES) shed(longestSilent);
+    }
+  }
+
+  /** A decoder that is removed passes on its bytes as one last read, which must not count. */
+  private void shed(Client client) {
+    shedding = true;
+    try {
+      client.shed();
+    } finally {
+      shedding = false;
     }
   }
 

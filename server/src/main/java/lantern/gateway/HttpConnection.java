@@ -134,8 +134,7 @@ final class HttpConnection extends Client {
         origin == null
             || shard.parts.access().isOn()
             || new Origins(shard.parts.allowedOrigins()).allow(origin);
-    String uri = request.uri();
-    String path = uri.indexOf('?') < 0 ? uri : uri.substring(0, uri.indexOf('?'));
+    String path = pathOf(request.uri());
     boolean mayUpgrade = welcome && replies.size() == 0 && request.method().equals(HttpMethod.GET);
     if (mayUpgrade && path.equals("/v1/events")) {
       reading = new Reading.Upgrade(request, new EventStream(shard, wire));
@@ -147,6 +146,7 @@ final class HttpConnection extends Client {
     }
     Exchange exchange = replies.add();
     exchange.forPage = origin != null && welcome;
+    exchange.withoutBody = request.method().equals(HttpMethod.HEAD);
     exchange.last = surplus || shard.admission.isStopping() || !isReusable(request);
     reading = exchange.last ? new Reading.Nothing() : new Reading.Head();
     try {
@@ -158,7 +158,7 @@ final class HttpConnection extends Client {
     } catch (Refusal refusal) {
       if (path.equals("/v1/publish")) shard.publishes.countRefused(refusal);
       // Its body may be endless, or held back for a 100 Continue that will not come.
-      refuse(exchange, refusal, !request.method().equals(HttpMethod.GET));
+      refuse(exchange, refusal, !isRead(request));
     }
   }
 
@@ -173,14 +173,14 @@ final class HttpConnection extends Client {
         beginPublish(request, exchange);
       }
       case "/v1/history" -> {
-        requireMethod(request, HttpMethod.GET);
+        requireGetOrHead(request);
         Grant grant = authenticate(request);
         Admission.Reason bar = shard.admission.barToReading(false).orElse(null);
         if (bar != null) throw Admission.asRefusal(bar);
         shard.histories.read(Query.of(request.uri()), grant, exchange);
       }
       case "/v1/client.js" -> {
-        requireMethod(request, HttpMethod.GET);
+        requireGetOrHead(request);
         exchange.answer(BrowserClient.REPLY);
       }
       case "/v1/ws" -> {
@@ -256,9 +256,23 @@ final class HttpConnection extends Client {
   }
 
   private static void requireMethod(HttpRequest request, HttpMethod method) throws Refusal {
-    if (!request.method().equals(method)) {
-      throw new Refusal(ErrorCode.METHOD_NOT_ALLOWED, "this path takes " + method);
-    }
+    if (!request.method().equals(method)) throw Refusal.wrongMethod(method.name());
+  }
+
+  private static void requireGetOrHead(HttpRequest request) throws Refusal {
+    if (!isRead(request)) throw Refusal.wrongMethod("GET, HEAD");
+  }
+
+  private static boolean isRead(HttpRequest request) {
+    return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+  }
+
+  /** RFC 9112, section 3.2.2: a target may also be a whole URL. */
+  private static String pathOf(String target) {
+    int end = target.indexOf('?') < 0 ? target.length() : target.indexOf('?');
+    int scheme = target.startsWith("/") ? -1 : target.indexOf("://");
+    int start = scheme < 0 ? 0 : target.indexOf('/', scheme + 3);
+    return start < 0 || start > end ? "/" : target.substring(start, end);
   }
 
   private static boolean isReusable(HttpRequest request) {

@@ -13,6 +13,7 @@ import lantern.delivery.Delivery;
  * @param requestBytes of publishes that await their answer
  * @param historyBytes of pages that are being read or sent
  * @param inputBytes for each shard, of requests that are half read or not yet taken up
+ * @param unsentBytes for each shard, of writes to full sockets. Past this, writes are small.
  * @param stashBytes for each shard, of large frames that are half sent. The rest go to disk.
  */
 record Limits(
@@ -21,6 +22,7 @@ record Limits(
     long requestBytes,
     long historyBytes,
     long inputBytes,
+    long unsentBytes,
     long stashBytes,
     Delivery.Limits eachShard) {
   /** Telling a client to come back later takes a socket too. Past these, accepting pauses. */
@@ -54,6 +56,7 @@ record Limits(
         Math.clamp(heapBytes / 8, 2L * PublishBody.MAX_BYTES, 256L << 20),
         Math.min(heapBytes / 16, 128L << 20),
         Math.clamp(heapBytes / 12 / shards, 2L * PublishBody.MAX_BYTES, 256L << 20),
+        heapBytes / 8 / shards,
         Math.min(heapBytes / 32, 32L << 20) / shards,
         new Delivery.Limits(
             heapBytes / HEAP_BYTES_PER_SUBSCRIPTION / shards,

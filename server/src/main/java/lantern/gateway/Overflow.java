@@ -24,7 +24,7 @@ final class Overflow {
   }
 
   void add(byte[] bytes) {
-    boolean isSmall = bytes.length <= Stage.BYTES;
+    boolean isSmall = bytes.length <= Stage.SMALL_BYTES;
     pieces.addLast(
         isSmall ? new Piece.Small(ByteBuffer.wrap(bytes)) : new Piece.Large(stash.hold(bytes), 0));
   }
@@ -50,10 +50,11 @@ final class Overflow {
   }
 
   /** Brings the next bytes back from the disk, and later says whether that worked. */
-  void fetch(Consumer<Boolean> done) {
+  void fetch(int maxBytes, Consumer<Boolean> done) {
     var large = (Piece.Large) pieces.getFirst();
     large.item.fetch(
         large.offset,
+        maxBytes,
         bytes -> {
           if (pieces.isEmpty()) return;
           if (bytes.isPresent()) {

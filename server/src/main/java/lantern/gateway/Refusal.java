@@ -8,18 +8,34 @@ final class Refusal extends Exception {
 
   private final ErrorCode code;
   private final String advice;
+  private final String headers;
 
   /**
    * @param advice what was wrong, and what to do
    */
   Refusal(ErrorCode code, String advice) {
+    this(code, advice, "");
+  }
+
+  private Refusal(ErrorCode code, String advice, String headers) {
     super(advice, null, false, false);
     this.code = code;
     this.advice = advice;
+    this.headers = headers;
   }
 
   static Refusal badRequest(String advice) {
     return new Refusal(ErrorCode.BAD_REQUEST, advice);
+  }
+
+  static Refusal wrongMethod(String allowed) {
+    return new Refusal(
+        ErrorCode.METHOD_NOT_ALLOWED, "this path takes " + allowed, "allow: " + allowed + "\r\n");
+  }
+
+  /** Whole lines, for when HTTP carries it. */
+  String headers() {
+    return headers;
   }
 
   ErrorCode code() {

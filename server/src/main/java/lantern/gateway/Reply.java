@@ -38,7 +38,7 @@ record Reply(int status, String headers, byte[] body) {
 
   static Reply of(Refusal refusal) {
     var json = error(new JsonWriter().open('{'), refusal.code(), refusal.advice()).close('}');
-    return json(refusal.code().httpStatus(), json);
+    return json(refusal.code().httpStatus(), json).with(refusal.headers());
   }
 
   static JsonWriter error(JsonWriter json, ErrorCode code, String advice) {
@@ -49,7 +49,7 @@ record Reply(int status, String headers, byte[] body) {
     return new Reply(status, headers + headerLines, body);
   }
 
-  void writeTo(Wire wire, boolean forPage, boolean last) {
+  void writeTo(Wire wire, Exchange exchange) {
     String head =
         "HTTP/1.1 "
             + HttpResponseStatus.valueOf(status).codeAsText()
@@ -57,12 +57,12 @@ record Reply(int status, String headers, byte[] body) {
             + HttpResponseStatus.valueOf(status).reasonPhrase()
             + "\r\n"
             + headers
-            + (forPage ? CORS : "")
-            + (last ? "connection: close\r\n" : "")
+            + (exchange.forPage ? CORS : "")
+            + (exchange.last ? "connection: close\r\n" : "")
             + "content-length: "
             + body.length
             + "\r\n\r\n";
     wire.put(head.getBytes(ISO_8859_1));
-    wire.put(body);
+    if (!exchange.withoutBody) wire.put(body);
   }
 }

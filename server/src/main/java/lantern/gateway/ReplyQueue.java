@@ -53,7 +53,7 @@ final class ReplyQueue {
       Reply reply = first.reply();
       if (reply == null) break;
       if (wire.channel().isActive()) {
-        if (!firstWritten) reply.writeTo(wire, first.forPage, first.last);
+        if (!firstWritten) reply.writeTo(wire, first);
         firstWritten = true;
         if (!wire.flush()) break;
       }

@@ -53,7 +53,8 @@ final class Shard {
     this.admission = admission;
     this.subscribers = new Subscribers(admission, parts.wallClock());
     this.heldInput = new HeldInput(limits.inputBytes());
-    this.stage = new Stage(new Stash(limits.stashBytes(), spill, loop));
+    this.stage =
+        new Stage(new Stash(limits.stashBytes(), spill, this::execute), limits.unsentBytes());
     this.names = new TopicNames(parts.topology());
     this.publishes = new Publishes(publisher, names, admission, results, loop);
     this.histories = new Histories(parts.topics(), parts.freshness(), names, admission, loop);
@@ -86,7 +87,11 @@ final class Shard {
   }
 
   private void wake() {
-    if (!woken.get() && !woken.getAndSet(true) && !loop.isShuttingDown()) loop.execute(work);
+    if (!woken.get() && !woken.getAndSet(true)) execute(work);
+  }
+
+  private void execute(Runnable task) {
+    if (!loop.isShuttingDown()) loop.execute(task);
   }
 
   private void tick() {
@@ -133,7 +138,7 @@ final class Shard {
       if (Transport.socketOf(channel) instanceof DirectSocket socket) {
         channel.pipeline().addLast(new DirectWrites(socket));
       }
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(new Tls(tls.newEngine(channel.alloc())));
     }
     loop.register(channel);
     if (!channel.isOpen()) return;

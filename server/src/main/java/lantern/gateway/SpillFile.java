@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.Closeable;
 import java.io.EOFException;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lantern.log.Checksum;
 import org.jspecify.annotations.Nullable;
@@ -29,20 +31,25 @@ final class SpillFile implements Closeable {
   private static final System.Logger LOG = System.getLogger(SpillFile.class.getName());
   private static final int BLOCK_BYTES = 16 * 1024;
 
-  /** Past this, a caller waits for the disk. */
+  /** Past this, a caller waits for the disk, but only for one that is making progress. */
   private static final int UNWRITTEN_MAX_BYTES = 16 << 20;
 
+  private static final long PATIENCE_MILLIS = 500;
+
   private final Path path;
+  private final BooleanSupplier diskHasRoom;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("spill").daemon().factory());
   private final Semaphore roomForUnwritten = new Semaphore(UNWRITTEN_MAX_BYTES);
   private final BitSet usedBlocks = new BitSet();
   private @Nullable FileChannel channel;
   private boolean isFailing;
+  private volatile boolean isStuck;
 
   /** The file is made when it is first needed. */
-  SpillFile(Path path) {
+  SpillFile(Path path, BooleanSupplier diskHasRoom) {
     this.path = path;
+    this.diskHasRoom = diskHasRoom;
   }
 
   /** Where one array lies. */
@@ -50,6 +57,7 @@ final class SpillFile implements Closeable {
     private final int length;
     private final int[] blocks;
     private final int[] checksums;
+    private int storedBlocks;
 
     private Extent(int length) {
       this.length = length;
@@ -57,32 +65,33 @@ final class SpillFile implements Closeable {
       this.checksums = new int[blocks.length];
     }
 
-    /** Gives the bytes from an offset to the end of its block, or nothing if they were lost. */
-    void read(int offset, Consumer<Optional<ByteBuffer>> answer) {
+    /** Gives some bytes from an offset on, or nothing if they were lost. */
+    void read(int offset, int maxBytes, Consumer<Optional<ByteBuffer>> answer) {
+      int at = offset % BLOCK_BYTES;
       thread.execute(
           () ->
               answer.accept(
-                  load(offset / BLOCK_BYTES).map(it -> it.position(offset % BLOCK_BYTES))));
+                  load(offset / BLOCK_BYTES)
+                      .map(block -> block.slice(at, Math.min(maxBytes, block.limit() - at)))));
     }
 
     void free() {
       thread.execute(
           () -> {
-            for (int block : blocks) usedBlocks.clear(block);
-            if (usedBlocks.isEmpty()) closeFile();
+            for (int i = 0; i < storedBlocks; i++) usedBlocks.clear(blocks[i]);
+            shrink();
           });
     }
 
     private void store(byte[] array) {
-      for (int i = 0; i < blocks.length; i++) {
-        blocks[i] = usedBlocks.nextClearBit(0);
-        usedBlocks.set(blocks[i]);
-        checksums[i] = Checksum.of(array, i * BLOCK_BYTES, lengthOf(i));
-      }
       try {
+        if (!diskHasRoom.getAsBoolean()) throw new IOException("the log needs the space");
         for (int i = 0; i < blocks.length; i++) {
+          blocks[i] = usedBlocks.nextClearBit(0);
           var bytes = ByteBuffer.wrap(array).slice(i * BLOCK_BYTES, lengthOf(i));
+          checksums[i] = Checksum.of(bytes.duplicate());
           while (bytes.hasRemaining()) file().write(bytes, startOf(i) + bytes.position());
+          usedBlocks.set(blocks[storedBlocks++]);
         }
         isFailing = false;
       } catch (IOException e) {
@@ -91,6 +100,7 @@ final class SpillFile implements Closeable {
     }
 
     private Optional<ByteBuffer> load(int i) {
+      if (i >= storedBlocks) return Optional.empty();
       var bytes = ByteBuffer.allocate(lengthOf(i));
       try {
         while (bytes.hasRemaining()) {
@@ -116,11 +126,12 @@ final class SpillFile implements Closeable {
   /** The array must not change. A write that fails shows when its bytes are read. */
   Extent write(byte[] array) {
     var extent = new Extent(array.length);
-    roomForUnwritten.acquireUninterruptibly(array.length);
+    if (!awaitRoom(array.length)) return extent;
     thread.execute(
         () -> {
           extent.store(array);
           roomForUnwritten.release(array.length);
+          isStuck = false;
         });
     return extent;
   }
@@ -128,7 +139,20 @@ final class SpillFile implements Closeable {
   @Override
   public void close() {
     thread.close();
-    closeFile();
+    usedBlocks.clear();
+    shrink();
+  }
+
+  private boolean awaitRoom(int bytes) {
+    try {
+      boolean hasRoom =
+          roomForUnwritten.tryAcquire(bytes, isStuck ? 0 : PATIENCE_MILLIS, MILLISECONDS);
+      isStuck = !hasRoom;
+      return hasRoom;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   private FileChannel file() throws IOException {
@@ -136,14 +160,17 @@ final class SpillFile implements Closeable {
     return channel;
   }
 
-  /** Gives the space back. */
-  private void closeFile() {
+  /** Gives back the space after the last block that is in use. */
+  private void shrink() {
+    FileChannel open = channel;
+    if (open == null) return;
+    if (usedBlocks.isEmpty()) channel = null;
     try {
-      if (channel != null) channel.close();
+      if (channel == null) open.close();
+      else open.truncate((long) usedBlocks.length() * BLOCK_BYTES);
     } catch (IOException e) {
       warn(e);
     }
-    channel = null;
   }
 
   private void warn(IOException failure) {

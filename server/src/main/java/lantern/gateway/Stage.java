@@ -3,10 +3,36 @@ package lantern.gateway;
 import java.nio.ByteBuffer;
 
 /** What the wires of one shard share: a buffer, and a stash for what does not fit in it. */
-record Stage(ByteBuffer buffer, Stash stash) {
-  static final int BYTES = 20 * 1024;
+final class Stage {
+  /** What a socket may hold outside any budget, in Netty and again in a frame's rest. */
+  static final int SMALL_BYTES = 2 * 1024;
 
-  Stage(Stash stash) {
-    this(ByteBuffer.allocateDirect(BYTES), stash);
+  private static final int BYTES = 20 * 1024;
+
+  final ByteBuffer buffer = ByteBuffer.allocateDirect(BYTES);
+  final Stash stash;
+
+  private final long unsentMaxBytes;
+
+  /** Of the writes that Netty holds for full sockets. */
+  private long unsentBytes;
+
+  Stage(Stash stash, long unsentMaxBytes) {
+    this.stash = stash;
+    this.unsentMaxBytes = unsentMaxBytes;
+  }
+
+  void countUnsent(int bytes) {
+    unsentBytes += bytes;
+  }
+
+  /** Writes are small while too many are stuck, so that those who stall next hold less. */
+  void clear() {
+    buffer.clear().limit(unsentBytes > unsentMaxBytes ? SMALL_BYTES : BYTES);
+  }
+
+  /** Whether a turn may go on. A fifth is left, for its last frame. */
+  boolean hasRoom() {
+    return buffer.remaining() > buffer.limit() / 5;
   }
 }

@@ -1,9 +1,13 @@
 package lantern.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +40,9 @@ final class Stash {
     }
 
     /** Later gives some bytes from an offset on, or nothing if the disk has failed. */
-    void fetch(int offset, Consumer<Optional<ByteBuffer>> answer) {
-      if (extent != null) extent.read(offset, bytes -> loop.execute(() -> answer.accept(bytes)));
+    void fetch(int offset, int maxBytes, Consumer<Optional<ByteBuffer>> answer) {
+      requireNonNull(extent)
+          .read(offset, maxBytes, bytes -> loop.execute(() -> answer.accept(bytes)));
     }
 
     void release() {
@@ -58,6 +63,10 @@ final class Stash {
   @SuppressWarnings("UndefinedEquals") // Identity is what is meant.
   private final SequencedMap<byte[], Item> inMemory = new LinkedHashMap<>();
 
+  /** For whoever is sent the same array next, as long as something else keeps it. */
+  @SuppressWarnings("UndefinedEquals")
+  private final Map<byte[], Item> onDisk = new WeakHashMap<>();
+
   private final long memoryMaxBytes;
   private final SpillFile file;
   private final Executor loop;
@@ -71,12 +80,14 @@ final class Stash {
 
   /** Keeps an array until the item is released. */
   Item hold(byte[] array) {
-    Item item = inMemory.computeIfAbsent(array, _ -> new Item(array));
+    Item item = onDisk.get(array);
+    if (item == null || item.holders == 0) item = inMemory.computeIfAbsent(array, Item::new);
     if (item.holders++ == 0) memoryBytes += item.length;
     while (memoryBytes > memoryMaxBytes) {
       var oldest = inMemory.firstEntry();
       oldest.getValue().extent = file.write(oldest.getKey());
       oldest.getValue().leaveMemory();
+      onDisk.put(oldest.getKey(), oldest.getValue());
     }
     return item;
   }

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * The rest of a large one is in the {@link Stash}.
  */
 final class Wire {
-  /** A turn ends here, which leaves room on the stage for most last frames. */
-  private static final int TURN_BYTES = 16 * 1024;
 
   /** The way in, which waits for this one. */
   final Valve valve;
+
+  final @Nullable Tls tls;
 
   private final Channel channel;
   private final Stage stage;
@@ -37,8 +37,9 @@ final class Wire {
   Wire(Channel channel, Stage stage, @Nullable DirectSocket socket) {
     this.channel = channel;
     this.valve = new Valve(channel);
+    this.tls = channel.pipeline().get(Tls.class);
     this.stage = stage;
-    this.staged = stage.buffer();
+    this.staged = stage.buffer;
     this.socket = socket;
   }
 
@@ -56,7 +57,7 @@ final class Wire {
   }
 
   boolean hasRoom() {
-    return staged.position() < TURN_BYTES && overflow == null && !blocked;
+    return stage.hasRoom() && overflow == null && !blocked;
   }
 
   /** The caller must flush before it lets another connection run. */
@@ -81,7 +82,7 @@ final class Wire {
 
   /** Closes after a failure. Bytes left on the stage would go to the next client. */
   void abort() {
-    staged.clear();
+    stage.clear();
     channel.close();
   }
 
@@ -102,7 +103,7 @@ final class Wire {
   }
 
   private Overflow overflow() {
-    if (overflow == null) overflow = new Overflow(stage.stash());
+    if (overflow == null) overflow = new Overflow(stage.stash);
     return overflow;
   }
 
@@ -112,7 +113,7 @@ final class Wire {
       overflow = null;
     } else if (staged.position() == 0) {
       blocked = true;
-      from.fetch(this::carryOn);
+      from.fetch(staged.remaining(), this::carryOn);
     }
   }
 
@@ -124,13 +125,19 @@ final class Wire {
       int left = staged.remaining();
       rest = left == 0 ? null : channel.alloc().ioBuffer(left).writeBytes(staged);
     } finally {
-      staged.clear();
+      stage.clear();
     }
     if (rest == null) return;
+    int restBytes = rest.readableBytes();
     ChannelFuture written = channel.writeAndFlush(rest);
     if (written.isSuccess()) return;
     blocked = true;
-    written.addListener(_ -> channel.eventLoop().execute(() -> carryOn(written.isSuccess())));
+    stage.countUnsent(restBytes);
+    written.addListener(
+        _ -> {
+          stage.countUnsent(-restBytes);
+          channel.eventLoop().execute(() -> carryOn(written.isSuccess()));
+        });
   }
 
   /** After a failure the wire stays blocked for good. The client returns with its cursors. */

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import lantern.disk.EntryParts;
 import lantern.disk.LaneReader;
@@ -29,7 +29,7 @@ final class Mappings implements AutoCloseable {
     @Nullable EntryParts log;
   }
 
-  private final Map<Run, Use> uses = new IdentityHashMap<>();
+  private final Map<Run, Use> uses = new HashMap<>();
   private @Nullable Arena arena;
   private int maxPicks = PICKS;
 
@@ -68,6 +68,7 @@ final class Mappings implements AutoCloseable {
     return uses.computeIfAbsent(run, _ -> new Use());
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // In close().
   private Arena arena() {
     if (arena == null) arena = Arena.ofConfined();
     return arena;

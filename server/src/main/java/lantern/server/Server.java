@@ -13,6 +13,7 @@ import lantern.config.Config;
 import lantern.disk.Disk;
 import lantern.gateway.Gateway;
 import lantern.index.Indexes;
+import lantern.log.Room;
 
 /** Builds one replica from its parts, and takes it down in order. */
 public final class Server {
@@ -51,7 +52,8 @@ public final class Server {
                 security.clientTls(),
                 config.allowedOrigins(),
                 InstantSource.system(),
-                data.resolve("spill")));
+                data.resolve("spill"),
+                () -> disk.room() == Room.PLENTY));
     replica.start(bound(listed.peer(), bindHost));
     Admin.start(
         bound(listed.admin(), bindHost),

@@ -8,10 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import lantern.access.Grant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class AdmissionTest {
@@ -55,8 +59,7 @@ class AdmissionTest {
 
   @Test
   void halfSentRequestsAreShedOldestFirstAndTheRestGoOn() throws Exception {
-    var limits = new Limits(1, 1000, 1 << 20, 1 << 20, 200_000, 1 << 20, Port.ROOMY.eachShard());
-    try (var port = new Port(limits, Transport.best())) {
+    try (var port = new Port(withInputBytes(200_000), Transport.best())) {
       Caller viewer = port.viewer();
       Caller idlePublisher = port.connect().post(EVENT).expect(200, "'seq':1");
       byte[] frame = Caller.masked(0x81, new byte[30_000]);
@@ -80,6 +83,49 @@ class AdmissionTest {
       idlePublisher.post("{'topic':'lisbon/board','data':'" + "x".repeat(50_000) + "'}");
       idlePublisher.expect(200, "'seq':1");
       assertTrue(viewer.event().contains("'seq':1"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneClientTooManyShedsOnlyAFew(boolean webSocket) throws Exception {
+    try (var port = new Port(withInputBytes(4 << 20), Transport.best())) {
+      while (port.gateway.report().refusals().get("memory") == 0) {
+        Caller caller =
+            webSocket ? port.webSocket() : port.connect().write("GET /v1/events HTTP/1.1\r\n");
+        for (int i = 0; i < 30; i++) {
+          if (webSocket) caller.frame(i == 0 ? 0x01 : 0x00, new byte[1000]);
+          else caller.write("A: " + "a".repeat(900) + "\r\n");
+        }
+        port.waitForEveryShard();
+        caller.write(webSocket ? new byte[] {0, (byte) 0xfe, 1} : new byte[] {'B'});
+        port.waitForEveryShard();
+      }
+      assertTrue(port.gateway.report().refusals().get("memory") <= 2);
+    }
+  }
+
+  @Test
+  void halfATlsRecordCountsToo() throws Exception {
+    try (var port = new Port(withInputBytes(200_000), Transport.best(), true)) {
+      Caller viewer = port.viewer();
+      byte[] halfAHello = Arrays.copyOf(HexFormat.of().parseHex("160301400001003ffc0303"), 15_000);
+      for (int i = 0; i < 40; i++) port.connectPlain().write(halfAHello);
+      Port.await(() -> port.gateway.report().refusals().get("memory") >= 40 - 200_000 / 15_000);
+      port.topics.publish(Port.BOARD, 1);
+      assertTrue(viewer.event().contains("'seq':1"));
+    }
+  }
+
+  @Test
+  void aFaultWhileASubscriberTakesOverLeavesNoneBehind() throws Exception {
+    try (var port = new Port()) {
+      port.grants.put("good", Grant.EVERYTHING);
+      port.connect()
+          .request("GET /v1/events?topic=lisbon/a&access_token=" + Port.FAULTY_TOKEN)
+          .rest();
+      port.waitForEveryShard();
+      assertEquals(0, port.gateway.report().connections());
     }
   }
 
@@ -116,6 +162,11 @@ class AdmissionTest {
   }
 
   private static Limits limits(int sockets, int requestBytes) {
-    return new Limits(2, sockets, requestBytes, 1 << 20, 1 << 20, 1 << 20, Port.ROOMY.eachShard());
+    return new Limits(
+        2, sockets, requestBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 20, Port.ROOMY.eachShard());
+  }
+
+  private static Limits withInputBytes(int bytes) {
+    return new Limits(1, 1000, 1 << 20, 1 << 20, bytes, 1 << 20, 1 << 20, Port.ROOMY.eachShard());
   }
 }

@@ -87,10 +87,13 @@ class EventStreamTest {
     assertTrue(body.contains("'error':'unauthorized'"), body);
   }
 
+  /**
+   * The id comes last, so that a parser which takes it at once skips no event that is cut short.
+   */
   private static void expect(Caller stream, String id, String inData) throws IOException {
-    assertEquals("id: " + id, stream.line());
     String data = stream.line();
     assertTrue(data.startsWith("data: {") && data.contains(inData), data);
+    assertEquals("id: " + id, stream.line());
     assertEquals("", stream.line());
   }
 }

@@ -25,6 +25,14 @@ class HttpTest {
   HttpTest() throws IOException {}
 
   @Test
+  void methodsAndTargetsFollowTheStandard() throws IOException {
+    assertTrue(port.connect().request("GET /v1/publish").response().head().contains("allow: POST"));
+    port.connect().request("GET http://lantern/v1/history?topic=lisbon/a").expect(200, "'head':0");
+    String head = port.connect().request("HEAD /v1/client.js", "Connection: close").rest();
+    assertTrue(head.startsWith("HTTP/1.1 200") && head.endsWith("\r\n\r\n"), head);
+  }
+
+  @Test
   void whatIsPublishedIsReadBack() throws IOException {
     caller.post(EVENT);
     caller.expect(200, "{'topic':'lisbon/board','seq':1,'cursor':'k3x9-1','duplicate':false}");

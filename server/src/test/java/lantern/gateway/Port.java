@@ -9,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -54,6 +55,7 @@ final class Port implements AutoCloseable {
   final Gateway.Parts parts;
   final Gateway gateway;
   volatile boolean ready = true;
+  volatile boolean diskHasRoom = true;
   volatile Duration clockJump = Duration.ZERO;
   final Path folder = Files.createTempDirectory("lantern-port");
   volatile Publisher publisher = (drafts, answer) -> answer.accept(store(drafts));
@@ -92,7 +94,8 @@ final class Port implements AutoCloseable {
             tls.map(context -> () -> context),
             List.of("https://boards.example"),
             () -> Instant.now().plus(clockJump),
-            folder.resolve("spill"));
+            folder.resolve("spill"),
+            () -> diskHasRoom);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     gateway = Gateway.start(anyPort, parts, limits, transport);
   }
@@ -110,6 +113,12 @@ final class Port implements AutoCloseable {
 
   Caller connect() throws IOException {
     callers.add(new Caller(sockets.createSocket(), gateway.address()));
+    return callers.getLast();
+  }
+
+  /** Even if the port has TLS. */
+  Caller connectPlain() throws IOException {
+    callers.add(new Caller(new Socket(), gateway.address()));
     return callers.getLast();
   }
 

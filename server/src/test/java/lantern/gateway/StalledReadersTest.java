@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** More readers stall in the middle of large events than memory is allowed to hold events for. */
 @Timeout(60)
@@ -31,7 +32,7 @@ class StalledReadersTest {
   private static final int EVENTS = 20;
   private static final int STASH_BYTES = 600_000;
   private static final Limits TIGHT =
-      new Limits(1, 1000, 1 << 20, 1 << 20, 1 << 20, STASH_BYTES, Port.ROOMY.eachShard());
+      new Limits(1, 1000, 1 << 20, 1 << 20, 1 << 20, 50_000, STASH_BYTES, Port.ROOMY.eachShard());
 
   static Stream<Arguments> ports() {
     return Stream.of(Transport.best(), Transport.NIO)
@@ -71,10 +72,30 @@ class StalledReadersTest {
     }
   }
 
+  /** With no disk to fall back on, they all survive only if they share. */
   @Test
-  void ifTheDiskFailsTooAReaderIsClosedRatherThanSentWrongBytes() throws Exception {
+  void readersStalledInTheSameEventsShareThem() throws Exception {
+    var limits =
+        new Limits(1, 1000, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 700_000, Port.ROOMY.eachShard());
+    try (var port = new Port(limits, Transport.best())) {
+      port.diskHasRoom = false;
+      var readers = new ArrayList<Caller>();
+      for (int i = 0; i < 20; i++) readers.add(port.viewer());
+      for (int i = 0; i < EVENTS; i++) port.topics.publish(Port.BOARD, new byte[256 * 1024]);
+      Port.await(() -> port.gateway.report().laggards() == 20);
+      for (Caller reader : readers) {
+        for (int i = 0; i < EVENTS; i++) assertTrue(reader.event().length() > 256 * 1024);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifTheDiskFailsTooAReaderIsClosedRatherThanSentWrongBytes(boolean isShortOfSpace)
+      throws Exception {
     try (var port = new Port(TIGHT, Transport.best())) {
-      Files.delete(port.folder);
+      if (isShortOfSpace) port.diskHasRoom = false;
+      else Files.delete(port.folder);
       Caller first = stall(port).getFirst();
       assertThrows(
           EOFException.class,
@@ -89,7 +110,7 @@ class StalledReadersTest {
 
   @Test
   void readersShareAnEventAndMemoryLetsGoOfTheOldest(@TempDir Path folder) {
-    try (var file = new SpillFile(folder.resolve("spill"))) {
+    try (var file = new SpillFile(folder.resolve("spill"), () -> true)) {
       var stash = new Stash(STASH_BYTES, file, Runnable::run);
       byte[] shared = new byte[Event.MAX_DATA_BYTES];
       List<Stash.Item> items = Stream.generate(() -> stash.hold(shared)).limit(100).toList();
@@ -97,6 +118,7 @@ class StalledReadersTest {
       items.forEach(item -> assertSame(shared, item.array()));
       stash.hold(new byte[Event.MAX_DATA_BYTES]);
       assertNull(items.getFirst().array());
+      assertSame(items.getFirst(), stash.hold(shared));
     }
   }
 
