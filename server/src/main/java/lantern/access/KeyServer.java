@@ -61,7 +61,7 @@ final class KeyServer extends KeySource<Verifiers> {
       if (hasKeys()) succeeded();
       else failed("auth.jwks_url lists no key for RS256 or ES256, so every token is refused");
     } catch (IOException | ParseException | RuntimeException e) {
-      failed("auth.jwks_url: " + e);
+      failed("auth.jwks_url: " + (e instanceof CompletionException ? e.getCause() : e));
     }
   }
 
@@ -80,8 +80,6 @@ final class KeyServer extends KeySource<Verifiers> {
               .join();
       if (response.statusCode() / 100 != 2) throw new IOException("HTTP " + response.statusCode());
       return response.body();
-    } catch (CompletionException e) {
-      throw new IOException(e.getCause());
     } finally {
       http.shutdownNow();
     }
