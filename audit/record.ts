@@ -107,7 +107,19 @@ export interface Census {
   hasLinkFailed: boolean;
 }
 
-export type ProbedPromise = 'input' | 'protocol' | 'access' | 'operation' | 'recovery';
+export const PROBED = [
+  'input',
+  'protocol',
+  'access',
+  'operation',
+  'recovery',
+  'addresses',
+  'voters',
+  'rotation',
+  'new-epoch',
+  'staging',
+] as const;
+export type ProbedPromise = (typeof PROBED)[number];
 
 /** A question with one right answer. */
 export interface Probe {
@@ -132,6 +144,10 @@ export type Span = Period &
     | { what: 'unfed'; replicas: string[]; homes: string[] } // The small side of a split region.
     | { what: 'isolated' } // One region has no link to any other.
     | { what: 'healthy' }
+    | { what: 'storm'; cohort: string } // These subscribers all came back as it began.
+    | { what: 'pressed'; by: string; bystanders: string[] } // Topics whose clients do no wrong.
+    | { what: 'flood'; topic: string }
+    | { what: 'drain'; replica: string } // From SIGTERM to its exit.
     | { what: 'deadline'; task: string; limitMs: number } // How long something took.
   );
 

@@ -1,5 +1,6 @@
-import { Agent, type IncomingHttpHeaders, request as send } from 'node:http';
+import type { IncomingHttpHeaders } from 'node:http';
 import { TOKEN } from './tokens.ts';
+import { transportTo } from './transport.ts';
 
 export interface Reply {
   /** 0 if none came. */
@@ -9,6 +10,7 @@ export interface Reply {
 }
 
 export interface Options {
+  method?: string;
   body?: string | Buffer;
   /** Empty for none. */
   token?: string;
@@ -16,13 +18,12 @@ export interface Options {
 }
 
 const GIVE_UP_MS = 12_000;
-// Idle connections are dropped at this end first, so that no request races the server's close.
-const agent = new Agent({ keepAlive: true, timeout: 3000 });
 
 export function request(port: number, path: string, options: Options = {}): Promise<Reply> {
   const { body, token = TOKEN } = options;
   const headers = { ...(token && { authorization: `Bearer ${token}` }), ...options.headers };
-  const method = body === undefined ? 'GET' : 'POST';
+  const { method = body === undefined ? 'GET' : 'POST' } = options;
+  const { send, agent } = transportTo(port);
   return new Promise((resolve) => {
     const fail = (error: Error) => resolve({ status: 0, headers: {}, text: error.message });
     const target = { host: '127.0.0.1', port, path, method, headers, agent, timeout: GIVE_UP_MS };

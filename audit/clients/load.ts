@@ -8,9 +8,10 @@ import { Publisher, type Wish } from './publisher.ts';
 import { type Habit, Subscriber } from './subscriber.ts';
 
 const BOARDS_PER_HOME = 12;
+const TAIL_EVENTS = 20;
 const HABITS: Habit[] = ['steady', 'steady', 'roaming', 'roaming', 'roaming', 'slow'];
 
-/** Every client of a run. Publishes start on a schedule, however the earlier ones fare. */
+/** The clients that every part has. Publishes start on a schedule, however the earlier ones fare. */
 export class Load {
   readonly #boards: string[];
   /** Large events, to fill slow readers' sockets and capped links. */
@@ -19,6 +20,8 @@ export class Load {
   readonly #outboxes: string[];
   /** Written at the start and at the end, and never between. */
   readonly #idle: string[];
+  /** A crowd's topics, which are browsed, counted and read back with the rest. */
+  readonly #adopted: string[] = [];
   readonly #publisher: Publisher;
   readonly #subscribers: Subscriber[] = [];
   readonly #lives: Promise<void>[] = [];
@@ -42,8 +45,21 @@ export class Load {
     this.#publisher = new Publisher(run, cluster.replicas);
   }
 
-  get #topics(): string[] {
+  get ownTopics(): string[] {
     return [...this.#boards, ...this.#bulky, ...this.#outboxes, ...this.#idle];
+  }
+
+  get #topics(): string[] {
+    return [...this.ownTopics, ...this.#adopted];
+  }
+
+  adopt(topics: string[]): void {
+    this.#adopted.push(...topics);
+  }
+
+  /** Publishes one request, and retries it if it has keys. */
+  publish(wishes: Wish[], random: Random): Promise<void> {
+    return this.#track(this.#publisher.insist(wishes, random));
   }
 
   async start(): Promise<void> {
@@ -52,10 +68,10 @@ export class Load {
         this.#subscribe(`${habit}-${replica.index}.${n}`, habit, replica);
     }
     await this.#touchIdleTopics('first');
-    this.#every(12, 'boards', (random) => this.#publish(this.#boardEvents(random), random));
+    this.#every(12, 'boards', (random) => this.publish(this.#boardEvents(random), random));
     this.#every(50, 'bulky', (random) => {
       const bytes = random.percent(1) ? 190_000 : 6000;
-      return this.#publish([{ topic: random.pick(this.#bulky), bytes }], random);
+      return this.publish([{ topic: random.pick(this.#bulky), bytes }], random);
     });
     this.#every(100, 'old keys', (random) => this.#repeatOldKey(random));
     this.#every(40, 'history', (random) => this.#browse(random));
@@ -87,8 +103,8 @@ export class Load {
     this.#isHeld = false;
   }
 
-  /** Lets every subscriber catch up, then reads all that each replica still keeps. */
-  async finish(): Promise<void> {
+  /** Lets every subscriber catch up, reads all that each replica still keeps, and returns the heads. */
+  async finish(): Promise<Map<string, number>> {
     await this.#touchIdleTopics('last');
     for (const subscriber of this.#subscribers) subscriber.hurry();
     const heads = await this.#quiesce(true);
@@ -96,6 +112,7 @@ export class Load {
     await each(this.cluster.replicas, async (replica) => {
       for (const topic of this.#topics) await this.#readAll(replica, topic);
     });
+    return heads;
   }
 
   async stop(): Promise<void> {
@@ -136,14 +153,10 @@ export class Load {
     }));
   }
 
-  #publish(wishes: Wish[], random: Random): Promise<void> {
-    return this.#track(this.#publisher.insist(wishes, random));
-  }
-
   /** Keys must outlast failovers, restarts and lost disks, so any earlier one may come again. */
   async #repeatOldKey(random: Random): Promise<void> {
     const { topic, key } = random.pick(random.pick(this.run.publishes).attempts);
-    if (key && !this.#idle.includes(topic)) await this.#publish([{ topic, key, bytes: 9 }], random);
+    if (key && !this.#idle.includes(topic)) await this.publish([{ topic, key, bytes: 9 }], random);
   }
 
   #track<T>(work: Promise<T>): Promise<T> {
@@ -153,7 +166,7 @@ export class Load {
 
   async #touchIdleTopics(key: string): Promise<void> {
     await each(this.#idle, (topic) =>
-      this.#publish([{ topic, key, bytes: 9 }], this.random.fork(topic + key)),
+      this.publish([{ topic, key, bytes: 9 }], this.random.fork(topic + key)),
     );
   }
 
@@ -202,7 +215,7 @@ export class Load {
 
   async #readAll(replica: Replica, topic: string): Promise<void> {
     const query = { topic, limit: 1000, final: true };
-    await readHistory(this.run, replica, query);
+    const { page: latest } = await readHistory(this.run, replica, query);
     let cursor = '0';
     const isDone = await eventually(PATIENCE_MS, async () => {
       for (;;) {
@@ -212,5 +225,10 @@ export class Load {
       }
     });
     if (!isDone) throw new Error(`${replica.id} cannot read ${topic} after ${cursor}`);
+    // Where the start has expired, the last events may be ones of unknown outcome that nobody saw.
+    if (latest && cursor === '0' && this.#adopted.includes(topic)) {
+      cursor = `${epochOf(latest.cursor)}-${Math.max(0, latest.head - TAIL_EVENTS)}`;
+      await readHistory(this.run, replica, { ...query, cursor });
+    }
   }
 }

@@ -4,11 +4,11 @@ import { eventually, sleep } from '../wait.ts';
 import type { Replica } from '../world/replica.ts';
 import { type Options, request } from './http.ts';
 import { openEvents, openSocket } from './streams.ts';
-import { sign, TOKEN } from './tokens.ts';
+import { expiryOf, sign, TOKEN } from './tokens.ts';
 
 const ANSWER_MS = 15_000;
 
-const gist = (frame: Frame) =>
+export const gist = (frame: Frame) =>
   frame.type === 'error' ? frame.error : frame.type === 'reset' ? frame.reason : frame.type;
 
 /** Questions with one right answer each, put to a healthy replica. They store no event. */
@@ -201,8 +201,7 @@ export class Probes {
 
   async #expiry(): Promise<void> {
     const token = sign({ subscribe: ['*'] }, 4);
-    const { exp } = JSON.parse(Buffer.from(token.split('.')[1] ?? '', 'base64url').toString());
-    const expiresAt = now() + exp * 1000 - Date.now();
+    const expiresAt = now() + expiryOf(token) - Date.now();
     const topic = `${this.replica.region}/bulky/0`;
     const port = this.replica.clientPort;
     let lastEventAt = 0;

@@ -1,29 +1,30 @@
 import type { Random } from '../random.ts';
 import { type Attempt, answerTo, now, type Publish, type Run } from '../record.ts';
 import { sleep } from '../wait.ts';
-import type { Replica } from '../world/replica.ts';
 import { makeData } from './data.ts';
 import { request } from './http.ts';
+import type { Address } from './transport.ts';
 
-export type Wish = Omit<Attempt, 'digest'> & { bytes: number };
+/** `bytes` are random, and grow by a third in the data. `filler` more compress to nothing. */
+export type Wish = Omit<Attempt, 'digest'> & { bytes: number; filler?: number };
 
 const MOST_TRIES = 4;
 
 /** Publishes through any replica, up or not, and records each request with its answer. */
 export class Publisher {
-  #serial = 0;
-
   constructor(
     private readonly run: Run,
-    private readonly replicas: Replica[],
+    private readonly replicas: Address[],
+    private serial = 0,
   ) {}
 
   /** Each attempt has data of its own, so the record shows which of them was stored. */
   async once(wishes: Wish[], random: Random): Promise<Publish> {
     const replica = random.pick(this.replicas);
     const attempts: Attempt[] = [];
-    const events = wishes.map(({ bytes, ...fields }) => {
-      const { text, digest } = makeData(this.#serial++, random.bytes(bytes).toString('base64'));
+    const events = wishes.map(({ bytes, filler = 0, ...fields }) => {
+      const padding = random.bytes(bytes).toString('base64') + 'x'.repeat(filler);
+      const { text, digest } = makeData(this.serial++, padding);
       attempts.push({ ...fields, digest });
       return `${JSON.stringify(fields).slice(0, -1)},"data":${text}}`;
     });

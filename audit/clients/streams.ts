@@ -1,7 +1,8 @@
-import { get, type IncomingMessage } from 'node:http';
+import type { IncomingMessage } from 'node:http';
 import WebSocket from 'ws';
 import { type Connection, type Frame, now } from '../record.ts';
 import { digestsIn } from './data.ts';
+import { transportTo } from './transport.ts';
 
 export interface Stream {
   /** Resolves with the close code, or 0 if there was none. */
@@ -26,7 +27,8 @@ export function openSocket(
   listener: Listener,
   headers: Record<string, string> = {},
 ): Stream & { send(message: object): void } {
-  const socket = new WebSocket(`ws://127.0.0.1:${port}/v1/ws`, { headers });
+  const { scheme, trust } = transportTo(port);
+  const socket = new WebSocket(`${scheme}://127.0.0.1:${port}/v1/ws`, { headers, ...trust });
   const send = (message: object) => socket.send(JSON.stringify(message));
   socket.on('open', () => messages.forEach(send));
   socket.on('message', (text) => listener(parseFrame(text.toString())));
@@ -63,7 +65,8 @@ export function openEvents(port: number, asks: Asks, token: string, listener: Li
     }
   };
   const path = `/v1/events?${query}`;
-  const call = get({ host: '127.0.0.1', port, path, headers, agent: false });
+  const { send, trust } = transportTo(port);
+  const call = send({ host: '127.0.0.1', port, path, headers, agent: false, ...trust }).end();
   const closed = new Promise<number>((resolve) => {
     call.on('error', () => resolve(0));
     call.on('response', (response) => {

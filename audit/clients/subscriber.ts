@@ -1,15 +1,18 @@
 import type { Random } from '../random.ts';
 import { type Connection, epochOf, type Frame, now, type Run, seqOf } from '../record.ts';
 import { sleep } from '../wait.ts';
-import type { Replica } from '../world/replica.ts';
 import { openEvents, openSocket, type Stream } from './streams.ts';
 import { TOKEN } from './tokens.ts';
+import type { Address } from './transport.ts';
 
 /**
  * A steady reader keeps to one replica. A roaming one leaves every few seconds, stays away, and
- * resumes in another region. A slow one stops reading for long spells.
+ * resumes in another region. A slow one stops reading for long spells. A viewer moves only when it
+ * must. A trickling one reads a few KiB at a time. A stalled one stops once it is subscribed.
  */
-export type Habit = 'steady' | 'roaming' | 'slow';
+export type Habit = 'steady' | 'roaming' | 'slow' | 'viewer' | 'trickling' | 'stalled';
+
+const SLOW_HABITS: Habit[] = ['slow', 'trickling', 'stalled'];
 
 const LONGEST_ABSENCE_MS = 16_000;
 
@@ -17,6 +20,7 @@ export class Subscriber {
   readonly #cursors = new Map<string, string>();
   #stream?: Stream;
   #leave = () => {};
+  #absence?: Promise<Address[]>;
   #isHurrying = false;
   #isStopped = false;
 
@@ -30,17 +34,26 @@ export class Subscriber {
     if (random.percent(70)) for (const topic of topics) this.#cursors.set(topic, '0');
   }
 
-  async live(first: Replica, replicas: Replica[]): Promise<void> {
+  async live(first: Address, replicas: Address[], awaitTurn = async () => {}): Promise<void> {
     let replica = first;
-    while (!this.#isStopped) {
+    for (await awaitTurn(); !this.#isStopped; await awaitTurn()) {
       await this.#visit(replica);
       const isAway = this.habit === 'roaming' && this.random.percent(30);
       await this.#linger(this.random.between(0, isAway ? LONGEST_ABSENCE_MS : 200));
       await sleep(100);
+      const choices = (await this.#absence) ?? replicas;
+      this.#absence = undefined;
       if (this.habit === 'steady') continue;
       const { region } = replica;
-      replica = this.random.pick(replicas.filter((other) => other.region !== region));
+      const elsewhere = choices.filter((other) => other.region !== region);
+      replica = this.random.pick(elsewhere.length ? elsewhere : choices);
     }
+  }
+
+  /** Hangs up, keeps its cursors, and comes back to one of the replicas that end the absence. */
+  depart(absence: Promise<Address[]>): void {
+    this.#absence = absence;
+    this.#leave();
   }
 
   /** From now on it stays connected, and reads at once. */
@@ -59,12 +72,12 @@ export class Subscriber {
     this.#leave();
   }
 
-  async #visit(replica: Replica): Promise<void> {
+  async #visit(replica: Address): Promise<void> {
     const connection: Connection = {
       client: this.name,
       replica: replica.id,
       transport: this.random.percent(35) ? 'sse' : 'ws',
-      slow: this.habit === 'slow',
+      slow: SLOW_HABITS.includes(this.habit),
       asks: this.topics.map((topic) => ({ topic, cursor: this.#cursors.get(topic) })),
       frames: [],
       at: now(),
@@ -76,6 +89,7 @@ export class Subscriber {
       if (connection.until) return;
       connection.frames.push(frame);
       this.#follow(frame);
+      if (this.#pausesAfter(frame, connection)) stream.setReading(false);
     });
     this.#stream = stream;
     this.#leave = () => {
@@ -88,7 +102,7 @@ export class Subscriber {
     this.run.connections.push(connection);
   }
 
-  #open(replica: Replica, { transport, asks }: Connection, listener: (frame: Frame) => void) {
+  #open(replica: Address, { transport, asks }: Connection, listener: (frame: Frame) => void) {
     const port = replica.clientPort;
     if (transport === 'sse') return openEvents(port, asks, TOKEN, listener);
     const subscribes = asks.map((ask) => ({ type: 'subscribe', ...ask }));
@@ -109,8 +123,18 @@ export class Subscriber {
     }
   }
 
+  #pausesAfter(frame: Frame, { asks }: Connection): boolean {
+    if (this.#isHurrying) return false;
+    if (this.habit === 'trickling') return frame.type === 'event';
+    return this.habit === 'stalled' && 'epoch' in frame && frame.topic === asks[0]?.topic;
+  }
+
   async #behave(connection: Connection, stream: Stream): Promise<void> {
-    while (this.habit !== 'steady') {
+    while (this.habit === 'trickling' && !connection.until) {
+      await sleep(this.random.between(1000, 4000));
+      stream.setReading(true);
+    }
+    while (this.habit === 'roaming' || this.habit === 'slow') {
       await this.#linger(this.random.between(500, 5000));
       if (connection.until || this.#isHurrying) return;
       if (this.habit === 'roaming') return this.#leave();

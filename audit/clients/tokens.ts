@@ -1,6 +1,8 @@
 import { createHmac, randomBytes } from 'node:crypto';
 
-export const SECRET = randomBytes(32).toString('hex');
+// A part's other processes inherit it.
+process.env.AUDIT_SECRET ??= randomBytes(32).toString('hex');
+export const SECRET = process.env.AUDIT_SECRET;
 
 export function sign(lantern: object, lifeSeconds: number, secret = SECRET): string {
   const exp = Math.floor(Date.now() / 1000) + lifeSeconds;
@@ -11,6 +13,11 @@ export function sign(lantern: object, lifeSeconds: number, secret = SECRET): str
     .map((part) => Buffer.from(JSON.stringify(part)).toString('base64url'))
     .join('.');
   return `${signed}.${createHmac('sha256', secret).update(signed).digest('base64url')}`;
+}
+
+/** In milliseconds of the wall clock. */
+export function expiryOf(token: string): number {
+  return JSON.parse(Buffer.from(token.split('.')[1] ?? '', 'base64url').toString()).exp * 1000;
 }
 
 /** Outlasts every wrong clock. */

@@ -52,4 +52,9 @@ export const CLUSTER_CHECKS: Check[] = [
   probed('access', 'a token allows what it names, until it expires, and nothing else'),
   probed('operation', 'SIGTERM closes with 1012 and exits 0, and a cut-off replica stays ready'),
   probed('recovery', 'no replica ends by itself, and all recover from each fault with no operator'),
+  probed('addresses', 'names are resolved again on each reconnect, and --bind replaces the hosts'),
+  probed('voters', 'voters are removed and added, and an operator vouches, as documented'),
+  probed('rotation', 'new keys and certificates are in use within 10 s'),
+  probed('new-epoch', 'a home that loses its history changes epoch, and every region resets'),
+  probed('staging', 'the audit put on the load and the faults that it meant to'),
 ];

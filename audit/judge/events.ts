@@ -1,5 +1,6 @@
-import { answerTo, type Connection, epochOf, type Run, seqOf } from '../record.ts';
+import { answerTo, type Connection, epochOf, type Read, type Run, seqOf } from '../record.ts';
 import { type AnswerCheck, seconds } from './check.ts';
+import { push } from './ledger.ts';
 import { asked, nameOf, walk } from './walk.ts';
 
 /**
@@ -27,11 +28,13 @@ export const EVENT_CHECKS: AnswerCheck[] = [
     name: 'durable',
     promise: 'every replica ends with every acknowledged event that has not expired',
     answers(ledger, expect) {
-      const finals = ledger.run.reads.filter((read) => read.final);
-      if (!finals.length) return; // The run broke off, which 'recovery' reports.
+      const finals = new Map<string, Read[]>();
+      for (const read of ledger.run.reads)
+        if (read.final) push(finals, `${read.replica} ${read.topic}`, read);
+      if (!finals.size) return; // The run broke off, which 'recovery' reports.
       for (const replica of Object.values(ledger.run.settings.regions).flat()) {
         for (const topic of ledger.topics) {
-          const reads = finals.filter((read) => read.replica === replica && read.topic === topic);
+          const reads = finals.get(`${replica} ${topic}`) ?? [];
           const wanted = ledger.head(topic);
           const head = reads.findLast((read) => read.page)?.page?.head;
           expect(head === wanted, () => `${replica} ends ${topic} at ${head}, not ${wanted}`);

@@ -1,6 +1,7 @@
 import type { Period, Run } from '../record.ts';
 import { type Check, seconds } from './check.ts';
 import { CLUSTER_CHECKS } from './cluster.ts';
+import { CROWD_CHECKS } from './crowd.ts';
 import { EVENT_CHECKS } from './events.ts';
 import { LAG_CHECKS } from './lag.ts';
 import { Ledger, overlap } from './ledger.ts';
@@ -12,6 +13,7 @@ export const CHECKS: Check[] = [
   ...PUBLISH_CHECKS,
   ...RETENTION_CHECKS,
   ...LAG_CHECKS,
+  ...CROWD_CHECKS,
   ...CLUSTER_CHECKS,
 ];
 

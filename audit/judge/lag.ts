@@ -5,7 +5,7 @@ import { nameOf, type Places, walk } from './walk.ts';
 
 type Status = Extract<Frame, { type: 'status' }>;
 
-const LIVE_MS = 1000;
+export const LIVE_MS = 1000;
 const REPEAT_MS = 2000;
 /** No promise names a time for delivery, so this only tells "flows" from "waits for the repair". */
 const FLOWING_MS = 3000;
@@ -26,7 +26,7 @@ function lackingSince(ledger: Ledger, places: Places, home: string): number {
 }
 
 /** Each acknowledged event that was due on a connection after its subscription, and its arrival. */
-function deliveries(ledger: Ledger, connection: Connection) {
+export function deliveries(ledger: Ledger, connection: Connection) {
   const found: { topic: string; seq: number; at: number; until: number }[] = [];
   const add = (topic: string, seq: number, since: number, until: number) => {
     const at = ledger.ackedAt(topic, seq);

@@ -10,8 +10,10 @@ const STATUSES: Record<string, number> = {
   outcome_unknown: 504,
 };
 
-const describe = ({ replica, at, until, status, body }: Publish) =>
+export const describe = ({ replica, at, until, status, body }: Publish) =>
   `a publish on ${replica} at ${seconds(at)} got ${status} after ${seconds(until - at)}: ${JSON.stringify(body)}`;
+
+const KEY_MS = 300_000;
 
 const isFor = ({ attempts }: Publish, homes: string[]) =>
   attempts.every(({ topic }) => homes.includes(homeOf(topic)));
@@ -85,7 +87,7 @@ export const PUBLISH_CHECKS: Check[] = [
     name: 'keys',
     promise: "a repeated key stores nothing, and gets the first one's number",
     answers(ledger, expect) {
-      const windowMs = Math.min(300_000, ledger.run.settings.retentionMs);
+      const windowMs = Math.min(KEY_MS, ledger.run.settings.retentionMs);
       for (const [key, sents] of storedByKey(ledger)) {
         const seenAt = sents.map(({ attempt }) => ledger.stored(attempt.digest)?.at ?? 0);
         const apartMs = Math.max(...seenAt) - Math.min(...sents.map(({ publish }) => publish.at));
@@ -98,6 +100,27 @@ export const PUBLISH_CHECKS: Check[] = [
         const own = ledger.stored(attempt.digest)?.seq ?? answer.seq;
         const holds = !!attempt.key && original.attempt.key === attempt.key && own === answer.seq;
         expect(holds, () => `key ${attempt.key} is no duplicate, though ${describe(publish)}`);
+      }
+    },
+  },
+  {
+    name: 'keys-last',
+    promise: 'a key is still known in the last of its 5 minutes',
+    answers(ledger, expect) {
+      if (ledger.run.settings.retentionMs < KEY_MS) return;
+      const stored = storedByKey(ledger);
+      for (const { publish, attempt, answer } of answered(ledger)) {
+        const [first] = (stored.get(keyOf({ attempt, publish })) ?? []).toSorted(
+          (a, b) => a.publish.at - b.publish.at,
+        );
+        if (!first || answer.error) continue;
+        const { at } = first.publish;
+        if (!within(publish, { at: at + KEY_MS - 60_000, until: at + KEY_MS })) continue;
+        const holds = !!answer.duplicate && answer.seq === ledger.stored(first.attempt.digest)?.seq;
+        expect(
+          holds,
+          () => `key ${attempt.key} was ${seconds(publish.at - at)} old, and ${describe(publish)}`,
+        );
       }
     },
   },

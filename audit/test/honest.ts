@@ -4,6 +4,7 @@ import {
   emptyRun,
   type Frame,
   note,
+  PROBED,
   type Publish,
   type Read,
 } from '../record.ts';
@@ -165,7 +166,7 @@ export function honest() {
     { what: 'isolated', at: 20_000, until: 26_000 },
     { what: 'unreachable', replicas: ['f'], homes: ['home'], at: 20_000, until: 26_000 },
   );
-  for (const promise of ['input', 'protocol', 'access', 'operation', 'recovery'] as const) {
+  for (const promise of PROBED) {
     note(run, promise, 'a question', 'yes', 'yes');
   }
   return { run, read, expire, ...parts };

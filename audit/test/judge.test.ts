@@ -4,9 +4,10 @@ import { digestsIn, makeData } from '../clients/data.ts';
 import { CHECKS, judge } from '../judge/judge.ts';
 import { exitCode } from '../judge/report.ts';
 import { note, type ProbedPromise } from '../record.ts';
+import { crowded } from './crowded.ts';
 import { event, honest, status, subscribed, TOPIC } from './honest.ts';
 
-type Doctor = (record: ReturnType<typeof honest>) => unknown;
+type Doctor = (record: ReturnType<typeof honest>, crowd: ReturnType<typeof crowded>) => unknown;
 
 const set = <T extends object>(target: T | undefined, change: Partial<T>) =>
   Object.assign(target ?? assert.fail(), change);
@@ -80,6 +81,11 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
     'a key stored twice': (r) => set(r.numbered.attempts[0], { key: 'k' }),
     "another event's number": (r) => set(r.repeat, { body: { seq: 2, duplicate: true } }),
   },
+  'keys-last': {
+    'a key forgotten early': (_, c) => set(c.lateRepeat, { body: { seq: 2, duplicate: false } }),
+    'a late repeat with another number': (_, c) =>
+      set(c.lateRepeat, { body: { seq: 2, duplicate: true } }),
+  },
   seq: {
     'another number than the one asked': (r) => set(r.numbered.attempts[0], { seq: 3 }),
     'a stale head': (r) => set(r.outOfTurn, { body: { error: 'wrong_seq', head: 2 } }),
@@ -133,6 +139,35 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
     'a refused read': (r) => set(r.cutOff, { status: 503 }),
   },
   reached: { 'a feed that waits': (r) => set(r.watcher.frames[5], { at: 8000 }) },
+  'storm-ends': {
+    'a slow replay': (_, c) => set(c.returner.frames[2], { at: 25_001 }),
+    'a replay that never ends': (_, c) => c.returner.frames.pop(),
+    'a subscriber that is never let in': (_, c) =>
+      set(c.returner, { frames: [], closedWith: 1013 }),
+  },
+  undisturbed: {
+    "a neighbour's publish refused": (_, c) =>
+      set(c.neighbour, { status: 429, body: { error: 'overloaded' } }),
+    "a neighbour's publish delayed": (_, c) => set(c.neighbour, { at: 2500 }),
+    'a refused read': (_, c) => set(c.read, { status: 429, page: undefined }),
+    'a delayed event': (_, c) => set(c.bystander.frames[2], { at: 5300 }),
+    'a newcomer kept waiting': (_, c) => set(c.bystander.frames[0], { at: 3300 }),
+    'a newcomer turned away': (_, c) =>
+      set(c.bystander, { frames: [], until: 2010, closedWith: 1013 }),
+  },
+  'flood-refused': {
+    'a flood with no limit': (_, c) => set(c.shed, { at: 0 }),
+    'a topic shut altogether': (_, c) =>
+      set(c.flooded, { status: 429, body: { error: 'overloaded' } }),
+    'a flood that times out': (_, c) => set(c.shed, unknown),
+  },
+  'drain-spread': {
+    'closes all at once': (_, c) => c.drained.map((one) => set(one, { until: 30_100 })),
+    'one burst between two stragglers': (_, c) =>
+      c.drained.slice(1, -1).map((one) => set(one, { until: 30_500 })),
+    'a close after drain': (_, c) => set(c.drained[0], { until: 32_001 }),
+    'another close code': (_, c) => set(c.drained[0], { closedWith: 1006 }),
+  },
   'enters-once': { 'an event admitted twice': (r) => set(r.census, { admitted: 5 }) },
   'no-second-copy': { 'a second copy': (r) => set(r.census, { received: 5 }) },
   deadlines: { 'a late end': (r) => set(r.deadline, { until: 1001 }) },
@@ -141,12 +176,17 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   access: wrongProbe('access'),
   operation: wrongProbe('operation'),
   recovery: wrongProbe('recovery'),
+  addresses: wrongProbe('addresses'),
+  voters: wrongProbe('voters'),
+  rotation: wrongProbe('rotation'),
+  'new-epoch': wrongProbe('new-epoch'),
+  staging: wrongProbe('staging'),
 };
 
 function verdictsAfter(doctor: Doctor) {
-  const record = honest();
-  doctor(record);
-  return judge([record.run]);
+  const [record, crowd] = [honest(), crowded()];
+  doctor(record, crowd);
+  return judge([record.run, crowd.run]);
 }
 
 test('an honest record passes, and gives every check a case', () => {
@@ -176,9 +216,9 @@ for (const [name, doctors] of Object.entries(VIOLATIONS)) {
 }
 
 function exitCodeWithStall(lostMs: number, doctor: Doctor): number {
-  const verdicts = verdictsAfter((record) => {
+  const verdicts = verdictsAfter((record, crowd) => {
     record.run.stalls.push({ who: 'h', at: 0, until: 30_000, lostMs });
-    doctor(record);
+    doctor(record, crowd);
   });
   return exitCode(verdicts, true);
 }

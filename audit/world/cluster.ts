@@ -2,8 +2,12 @@ import { fork } from 'node:child_process';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { SECRET } from '../clients/tokens.ts';
+import { trustAuthority } from '../clients/transport.ts';
 import { note, type Run, type Stall } from '../record.ts';
 import { each, eventually } from '../wait.ts';
+import type { Blueprint } from './blueprint.ts';
+import { Certificates } from './certificates.ts';
+import { Hosts, hostName } from './hosts.ts';
 import { Network, proxyPort } from './network.ts';
 import { PATIENCE_MS, Replica } from './replica.ts';
 
@@ -12,20 +16,25 @@ export class Cluster {
   readonly regions: string[];
   readonly replicas: Replica[];
   readonly network: Network;
+  readonly certificates: Certificates;
+  readonly hosts: Hosts;
   readonly #starvation = fork(new URL('starvation.ts', import.meta.url));
 
   constructor(
     private readonly run: Run,
-    private readonly folder: string,
+    readonly folder: string,
+    readonly blueprint: Blueprint,
   ) {
     this.regions = Object.keys(run.settings.regions);
     this.replicas = Object.entries(run.settings.regions)
       .flatMap(([region, ids]) => ids.map((id) => ({ id, region })))
       .map(({ id, region }, index) => {
         const watch = (pid: number) => this.#starvation.send([id, pid]);
-        return new Replica(id, region, index, folder, run, watch);
+        return new Replica(id, region, index, folder, run, blueprint, watch);
       });
     this.network = new Network(run);
+    this.certificates = new Certificates(folder);
+    this.hosts = new Hosts(join(folder, 'hosts'));
     this.#starvation.on('message', (stall: Stall) => run.stalls.push(stall));
   }
 
@@ -35,7 +44,13 @@ export class Cluster {
 
   async open(): Promise<void> {
     writeFileSync(join(this.folder, 'jwt.key'), SECRET);
-    await this.network.open(this.replicas);
+    if (this.blueprint.links === 'named') await this.hosts.open(this.replicas);
+    else await this.network.open(this.replicas);
+    if (this.blueprint.hasTls) {
+      await this.certificates.makeAuthority();
+      await this.certificates.issue(this.replicas);
+      trustAuthority(this.certificates.authority);
+    }
     for (const replica of this.replicas) {
       writeFileSync(replica.file('yaml'), this.#config(replica));
       await replica.disk.mount();
@@ -67,22 +82,26 @@ export class Cluster {
     this.#starvation.kill('SIGKILL');
   }
 
-  /** The replicas' files differ only in the proxies that stand for the others' peer ports. */
+  /** The replicas' files differ only in their certificates, and the proxies that stand for the others' peer ports. */
   #config(self: Replica): string {
     const { retentionMs, maxHoldMs, drainMs } = this.run.settings;
+    const { links, hasTls } = this.blueprint;
     const line = (other: Replica) => {
-      const peerPort = other === self ? self.peerPort : proxyPort(self, other);
-      const ports = { client: other.clientPort, peer: peerPort, admin: other.adminPort };
-      const addresses = Object.entries(ports).map(([use, port]) => `${use}: "127.0.0.1:${port}"`);
-      return `    - {id: ${other.id}, ${addresses.join(', ')}}`;
+      const [client, admin] = [other.clientPort, other.adminPort].map(
+        (port) => `127.0.0.1:${port}`,
+      );
+      const peer =
+        links === 'named'
+          ? `${hostName(other)}:${other.peerPort}`
+          : `127.0.0.1:${other === self ? self.peerPort : proxyPort(self, other)}`;
+      return `    - {id: ${other.id}, client: "${client}", peer: "${peer}", admin: "${admin}"}`;
     };
     return [
       `retention: ${retentionMs}ms`,
       `max_hold: ${maxHoldMs}ms`,
       `drain: ${drainMs}ms`,
       'auth: {hmac_secret_file: jwt.key}',
-      'client_tls: none',
-      'peer_tls: none',
+      ...(hasTls ? this.certificates.settings(self) : ['client_tls: none', 'peer_tls: none']),
       'regions:',
       ...this.regions.flatMap((region) => [`  ${region}:`, ...this.inside(region).map(line)]),
       '',

@@ -4,7 +4,8 @@ import type { Random } from '../random.ts';
 import { note, now, type Run } from '../record.ts';
 import { each, eventually, sleep } from '../wait.ts';
 import type { Cluster } from './cluster.ts';
-import { usualDelayMs } from './network.ts';
+import { losePackets } from './loss.ts';
+import { proxyPort, usualDelayMs } from './network.ts';
 import type { Replica } from './replica.ts';
 
 export const DAMAGES = ['empty disk', 'old disk', 'flipped bits', 'truncated files'] as const;
@@ -52,6 +53,7 @@ export class Faults {
     const exit = replica.end('SIGTERM');
     await eventually(10_000, async () => (await replica.readiness()) !== 200);
     note(this.run, 'operation', `the exit code of ${replica.id} on SIGTERM`, 0, await exit);
+    this.run.spans.push({ what: 'drain', replica: replica.id, at, until: now() });
     const closed = this.run.connections.filter(
       (c) => c.replica === replica.id && c.at < at && c.until > at && !c.slow && c.frames.length,
     );
@@ -180,6 +182,22 @@ export class Faults {
     await this.cluster.network.set([a], [b], { capKbit: 700 });
     await meanwhile();
     await this.cluster.network.set([a], [b], { capKbit: 0 });
+  }
+
+  async packetLoss(
+    where: 'between regions' | 'on every link',
+    percent: number,
+    meanwhile: () => Promise<unknown>,
+  ): Promise<void> {
+    this.#note('packet loss', `${percent}% ${where}`);
+    const { replicas } = this.cluster;
+    const ports = replicas.flatMap((from) =>
+      replicas
+        .filter((to) => where === 'on every link' || to.region !== from.region)
+        .map((to) => proxyPort(from, to)),
+    );
+    const dropped = await losePackets(ports, percent, meanwhile);
+    note(this.run, 'staging', 'packets were dropped', true, dropped > 0);
   }
 
   #note(kind: string, target: string): true {

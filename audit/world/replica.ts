@@ -3,18 +3,20 @@ import { once } from 'node:events';
 import { closeSync, existsSync, openSync, readdirSync, renameSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { request } from '../clients/http.ts';
+import { FIRST_PLAIN_PORT } from '../clients/transport.ts';
 import { note, now, type Run, type Span } from '../record.ts';
 import { eventually } from '../wait.ts';
+import type { Blueprint } from './blueprint.ts';
 import { Disk } from './disk.ts';
 
-const SMALL_JVM = '-Xmx384m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2';
+export const SMALL_JVM = '-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2';
 const WITH_OWN_SHM = 'mount --bind "$0" /dev/shm && exec "$@"';
 const NEVER = Number.MAX_SAFE_INTEGER;
 
 /** How long a cluster may take to recover before it counts as stuck. No promise names a time. */
 export const PATIENCE_MS = 90_000;
 
-function fakeTimeLibrary(): string {
+export function fakeTimeLibrary(): string {
   const found = ['.', ...readdirSync('/usr/lib')]
     .map((folder) => join('/usr/lib', folder, 'faketime/libfaketimeMT.so.1'))
     .find(existsSync);
@@ -37,10 +39,11 @@ export class Replica {
     readonly index: number,
     private readonly folder: string,
     private readonly run: Run,
+    private readonly blueprint: Blueprint,
     private readonly onStart: (pid: number) => void,
   ) {
     this.clientPort = 8000 + index;
-    this.adminPort = 9000 + index;
+    this.adminPort = FIRST_PLAIN_PORT + index;
     this.peerPort = 7000 + index;
     this.disk = new Disk(this.file('machine'));
     this.shiftClock(0);
@@ -50,12 +53,12 @@ export class Replica {
     return join(this.folder, `${this.id}.${ending}`);
   }
 
-  start(): void {
+  start(...options: string[]): void {
     if (this.#process) return;
     this.leave();
     const log = openSync(this.file('log'), 'a');
     const serve = ['serve', '--config', this.file('yaml'), '--replica', this.id];
-    const command = ['./lantern', ...serve, '--data', this.disk.data];
+    const command = ['./lantern', ...serve, '--data', this.disk.data, ...options];
     const child = spawn(
       'unshare',
       [
@@ -71,10 +74,10 @@ export class Replica {
         stdio: ['ignore', log, log],
         env: {
           ...process.env,
-          JAVA_OPTS: process.env.JAVA_OPTS ?? SMALL_JVM,
+          JAVA_OPTS: process.env.JAVA_OPTS ?? `-Xmx${this.blueprint.heapMib}m ${SMALL_JVM}`,
           LD_PRELOAD: fakeTimeLibrary(),
           FAKETIME_TIMESTAMP_FILE: this.file('clock'),
-          FAKETIME_CACHE_DURATION: '1',
+          [this.blueprint.hasExactClocks ? 'FAKETIME_NO_CACHE' : 'FAKETIME_CACHE_DURATION']: '1',
           FAKETIME_DONT_FAKE_MONOTONIC: '1',
           FAKETIME_FORCE_MONOTONIC_FIX: '0', // Its default makes the JVM's timed waits spin.
           FAKETIME_DISABLE_SHM: '1',

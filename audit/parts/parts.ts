@@ -1,0 +1,70 @@
+import type { Settings } from '../record.ts';
+import type { Stage } from '../stage.ts';
+import type { Blueprint } from '../world/blueprint.ts';
+import { playCrowd } from './crowd.ts';
+import { playExpiry } from './expiry.ts';
+import { playFaults } from './faults.ts';
+import { playPressure } from './pressure.ts';
+import { playUpkeep } from './upkeep.ts';
+
+interface Part {
+  settings: Omit<Settings, 'part' | 'seed'>;
+  blueprint: Blueprint;
+  play(stage: Stage): Promise<void>;
+}
+
+const HOUR_MS = 3_600_000;
+const USUAL: Blueprint = { heapMib: 384, hasTls: false, links: 'proxied', hasExactClocks: false };
+
+function settings(
+  sizes: Record<string, number>,
+  retentionMs = HOUR_MS,
+  maxHoldMs = HOUR_MS,
+): Part['settings'] {
+  const regions = Object.entries(sizes).map(([region, size]) => [
+    region,
+    Array.from({ length: size }, (_, n) => `${region}-${n + 1}`),
+  ]);
+  return { regions: Object.fromEntries(regions), retentionMs, maxHoldMs, drainMs: 2000 };
+}
+
+export const PARTS = {
+  faults: {
+    settings: settings({ lisbon: 5, mumbai: 3, sydney: 3 }),
+    blueprint: USUAL,
+    play: playFaults,
+  },
+  expiry: {
+    settings: settings({ lisbon: 5, mumbai: 3, sydney: 3 }, 6000, 20_000),
+    blueprint: USUAL,
+    play: playExpiry,
+  },
+  crowd: {
+    settings: settings({ lisbon: 3, mumbai: 3, sydney: 3 }, 75_000),
+    blueprint: { ...USUAL, hasTls: true },
+    play: playCrowd,
+  },
+  pressure: {
+    settings: settings({ lisbon: 3 }),
+    blueprint: { ...USUAL, heapMib: 128 },
+    play: playPressure,
+  },
+  'pressure-tls': {
+    settings: settings({ lisbon: 3 }),
+    blueprint: { ...USUAL, heapMib: 128, hasTls: true },
+    play: playPressure,
+  },
+  upkeep: {
+    settings: settings({ lisbon: 5, sydney: 1 }),
+    blueprint: { ...USUAL, hasTls: true, links: 'named', hasExactClocks: true },
+    play: playUpkeep,
+  },
+} satisfies Record<string, Part>;
+
+export type PartName = keyof typeof PARTS;
+
+/** Rounds, one after another. A round's queues play side by side, on about eight cores. */
+export const SCHEDULE: PartName[][][] = [
+  [['faults', 'expiry'], ['upkeep'], ['pressure', 'pressure-tls']],
+  [['crowd']],
+];

@@ -1,0 +1,79 @@
+import { writeFileSync } from 'node:fs';
+import { HALVES, TLS_HALVES } from '../crowd/halves.ts';
+import { note, now } from '../record.ts';
+import type { Stage } from '../stage.ts';
+import { sleep } from '../wait.ts';
+import type { Replica } from '../world/replica.ts';
+
+/** Each holds another event, so together they hold more than the replica's whole heap. */
+const LARGE_TOPICS = 350;
+const STALLED_READERS = 1000;
+const LOITERERS = 4000;
+
+/** Some clients weigh on a replica with a small heap, and the usual ones must not notice. */
+export async function playPressure(stage: Stage): Promise<void> {
+  // For this network namespace only. The readers' kernel would otherwise take whole events.
+  writeFileSync('/proc/sys/net/ipv4/tcp_rmem', '4096 32768 131072');
+  const victim = stage.random.pick(stage.all);
+  await stage.scene('calm', () => stage.served(stage.all, () => sleep(5000)));
+  await press(stage, 'a flood of one topic', () => flood(stage));
+  await press(stage, 'readers stalled in large events', () => stallReaders(stage, victim));
+  await stage.scene('the stalled readers wake', async () => {
+    await stage.crowd.wake('live');
+    await stage.crowd.wake('replaying');
+    await stage.served(stage.all, () => sleep(5000));
+  });
+  const halves = { ...HALVES, ...(stage.cluster.blueprint.hasTls && TLS_HALVES) };
+  for (const half of Object.keys(halves)) {
+    await press(stage, `sockets holding half of ${half}`, () => loiter(stage, victim, half));
+  }
+}
+
+function press(stage: Stage, by: string, play: () => Promise<void>): Promise<void> {
+  return stage.scene(by, async () => {
+    const at = now();
+    stage.run.faults.push({ at, kind: by, target: '' });
+    await play();
+    const bystanders = stage.load.ownTopics;
+    stage.run.spans.push({ what: 'pressed', by, bystanders, at, until: now() });
+  });
+}
+
+async function flood({ run, crowd, load }: Stage): Promise<void> {
+  const topic = 'lisbon/flood';
+  const at = now();
+  await crowd.press.flood(topic, 12, 6000);
+  run.spans.push({ what: 'flood', topic, at, until: now() });
+  load.adopt([topic]);
+}
+
+/** Half of the readers are there before the events, and half come to replay them. */
+async function stallReaders({ run, crowd, load }: Stage, victim: Replica): Promise<void> {
+  const topics = Array.from({ length: LARGE_TOPICS }, (_, n) => `lisbon/large/${n}`);
+  const cohort = {
+    habit: 'stalled' as const,
+    count: STALLED_READERS / 2,
+    topics: [topics],
+    first: [victim],
+  };
+  load.adopt(topics);
+  await crowd.admit({ ...cohort, name: 'live' });
+  await crowd.press.publishLargest([...topics, ...topics, ...topics]);
+  await crowd.admit({ ...cohort, name: 'replaying' });
+  await sleep(12_000);
+  const stalled = (await victim.metrics())('lantern_slow_connections');
+  note(
+    run,
+    'staging',
+    `most readers' sockets are full: ${stalled}`,
+    true,
+    stalled > STALLED_READERS / 2,
+  );
+}
+
+async function loiter({ run, crowd }: Stage, victim: Replica, half: string): Promise<void> {
+  const sent = await crowd.loiterers.gather(victim.clientPort, half, LOITERERS);
+  note(run, 'staging', `most sockets sent half of ${half}: ${sent}`, true, sent > LOITERERS / 2);
+  await sleep(4000);
+  await crowd.loiterers.disperse();
+}

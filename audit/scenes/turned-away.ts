@@ -1,0 +1,106 @@
+import { request } from '../clients/http.ts';
+import { gist } from '../clients/probes.ts';
+import { openSocket } from '../clients/streams.ts';
+import { TOKEN } from '../clients/tokens.ts';
+import { note, type Run } from '../record.ts';
+import { eventually, sleep } from '../wait.ts';
+import type { Annex } from '../world/annex.ts';
+import type { Replica } from '../world/replica.ts';
+
+const ANSWER_MS = 5000;
+/** A replica keeps 1,000 open files for itself, and 4 for each other replica. */
+const OPEN_FILES = 1304;
+const ROOM = 300;
+
+/** The first thing that a new WebSocket gets for its subscription: a frame, or a close code. */
+function subscribe(port: number, topic: string): Promise<string | number> {
+  return new Promise((resolve) => {
+    const headers = { authorization: `Bearer ${TOKEN}` };
+    const socket = openSocket(
+      port,
+      [{ type: 'subscribe', topic }],
+      (frame) => frame.type !== 'status' && resolve(gist(frame)),
+      headers,
+    );
+    void Promise.race([socket.closed, sleep(ANSWER_MS, 'nothing')]).then(resolve);
+  });
+}
+
+async function listen(port: number, topic: string): Promise<string> {
+  const events = request(port, `/v1/events?topic=${topic}`, { headers: { connection: 'close' } });
+  const reply = await Promise.race([events, sleep(ANSWER_MS, undefined)]);
+  return reply ? `${reply.status} ${reply.text.trim().replace(/\d+/, 'N')}` : 'still open';
+}
+
+async function publish(port: number, topic: string): Promise<string> {
+  const body = JSON.stringify({ topic, data: 1 });
+  const { status, text } = await request(port, '/v1/publish', {
+    body,
+    headers: { connection: 'close' },
+  });
+  return `${status} ${status ? (JSON.parse(text).error ?? 'stored') : text}`;
+}
+
+/** Asks a replica that has just been sent SIGTERM, and has enough subscribers to take over 1 s. */
+export async function askWhileDraining(run: Run, replica: Replica): Promise<void> {
+  const [port, topic] = [replica.clientPort, `${replica.region}/probe/a`];
+  await eventually(ANSWER_MS, async () => (await replica.readiness()) !== 200);
+  const answers = await Promise.all([
+    replica.readiness(),
+    publish(port, topic),
+    listen(port, topic),
+  ]);
+  const expected = [503, '503 not_ready', '200 retry: N'];
+  note(
+    run,
+    'operation',
+    '/readyz, a publish and an event stream during a drain',
+    expected,
+    answers,
+  );
+}
+
+export function fillReplica(run: Run, annex: Annex): Promise<void> {
+  const [port, topic] = [annex.port('east'), 'east/a'];
+  return annex.with(['auth: none'], async () => {
+    await annex.destroy('east');
+    await annex.start('east', OPEN_FILES);
+    await eventually(ANSWER_MS, async () => (await publish(port, topic)) === '200 stored');
+    const answers = [];
+    for (let n = 0; n < ROOM + 20; n++) answers.push(await subscribe(port, topic));
+    note(run, 'operation', 'subscribers, until a replica is full', 'subscribed,1013', [
+      ...new Set(answers),
+    ]);
+    note(
+      run,
+      'operation',
+      'an event stream on a full replica',
+      '200 retry: N',
+      await listen(port, topic),
+    );
+    note(run, 'operation', 'a publish on a full replica', '200 stored', await publish(port, topic));
+  });
+}
+
+export function askForUnheardHome(run: Run, annex: Annex): Promise<void> {
+  const port = annex.port('west');
+  return annex.with(['auth: none'], async () => {
+    await Promise.all([annex.destroy('east'), annex.destroy('west')]);
+    await annex.start('west');
+    note(
+      run,
+      'protocol',
+      'a home that was never heard',
+      'not_ready',
+      await subscribe(port, 'east/a'),
+    );
+    note(run, 'protocol', 'its own home meanwhile', 'subscribed', await subscribe(port, 'west/a'));
+    note(
+      run,
+      'protocol',
+      'a publish to a home that was never heard',
+      503,
+      Number.parseInt(await publish(port, 'east/a'), 10),
+    );
+  });
+}
