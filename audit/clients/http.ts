@@ -11,6 +11,7 @@ export interface Reply {
 
 export interface Options {
   method?: string;
+  isNewConnection?: boolean;
   body?: string | Buffer;
   /** Empty for none. */
   token?: string;
@@ -23,11 +24,12 @@ export function request(port: number, path: string, options: Options = {}): Prom
   const { body, token = TOKEN } = options;
   const headers = { ...(token && { authorization: `Bearer ${token}` }), ...options.headers };
   const { method = body === undefined ? 'GET' : 'POST' } = options;
-  const { send, agent } = transportTo(port);
+  const { send, agent: pool, trust } = transportTo(port);
+  const agent = options.isNewConnection ? false : pool;
   return new Promise((resolve) => {
     const fail = (error: Error) => resolve({ status: 0, headers: {}, text: error.message });
     const target = { host: '127.0.0.1', port, path, method, headers, agent, timeout: GIVE_UP_MS };
-    const call = send(target, (response) => {
+    const call = send({ ...target, ...trust }, (response) => {
       const chunks: Buffer[] = [];
       response.on('data', (chunk) => chunks.push(chunk));
       response.on('error', fail);

@@ -89,3 +89,13 @@ export const TLS_HALVES: Record<string, Half> = {
     return socket;
   },
 };
+
+const page = (topic: string) =>
+  head(`GET /v1/history?topic=${encodeURI(topic)}&cursor=0&limit=1000`, BEARER);
+
+/** Whole requests, where the half that is missing is reading the answer. */
+export const UNREAD: Record<string, Half> = {
+  'a large page': sending(page('lisbon/large/1')),
+  '8 pipelined pages': sending(page('lisbon/bôard/1').repeat(8)),
+  '128 pipelined pages': sending(page('lisbon/bôard/1').repeat(128)),
+};

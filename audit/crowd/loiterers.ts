@@ -1,7 +1,7 @@
 import type { Socket } from 'node:net';
 import { now } from '../record.ts';
 import { each } from '../wait.ts';
-import { HALVES, type Half, TLS_HALVES } from './halves.ts';
+import { HALVES, type Half, TLS_HALVES, UNREAD } from './halves.ts';
 
 const ARRIVING_AT_ONCE = 25;
 const GATHER_MS = 15_000;
@@ -13,7 +13,7 @@ export class Loiterers {
 
   /** Returns how many got as far as sending it. The replica may close them as it likes. */
   async gather(port: number, name: string, count: number): Promise<number> {
-    const half = HALVES[name] ?? TLS_HALVES[name];
+    const half = { ...HALVES, ...TLS_HALVES, ...UNREAD }[name];
     const end = now() + GATHER_MS;
     let [started, sent] = [0, 0];
     await each(Array.from({ length: ARRIVING_AT_ONCE }), async () => {
@@ -30,7 +30,7 @@ export class Loiterers {
     return new Promise((resolve) => {
       const socket = half(port, () => resolve(true));
       socket.on('error', () => socket.destroy());
-      socket.on('close', () => resolve(false)).resume();
+      socket.on('close', () => resolve(false));
       setTimeout(resolve, GIVE_UP_MS, false);
       this.#sockets.push(socket);
     });

@@ -73,7 +73,7 @@ export const CROWD_CHECKS: Check[] = [
             describe(publish),
           );
         }
-        for (const read of reads.filter((r) => begins(r, span) && isBystander(r))) {
+        for (const read of reads.filter((r) => begins(r, span))) {
           const { replica, at, until, status, error } = read;
           served(
             status === 200,

@@ -1,5 +1,6 @@
 import { writeFileSync } from 'node:fs';
-import { HALVES, TLS_HALVES } from '../crowd/halves.ts';
+import { request } from '../clients/http.ts';
+import { HALVES, TLS_HALVES, UNREAD } from '../crowd/halves.ts';
 import { note, now } from '../record.ts';
 import type { Stage } from '../stage.ts';
 import { sleep } from '../wait.ts';
@@ -27,6 +28,18 @@ export async function playPressure(stage: Stage): Promise<void> {
   for (const half of Object.keys(halves)) {
     await press(stage, `sockets holding half of ${half}`, () => loiter(stage, victim, half));
   }
+  // History is rationed for all alike, so here bystanders have only the general promises.
+  for (const asked of Object.keys(UNREAD)) {
+    await stage.scene(`sockets that never read ${asked}`, async () => {
+      stage.run.faults.push({ at: now(), kind: 'unread answers', target: asked });
+      const newcomers: Promise<void>[] = [];
+      const timer = setInterval(() => newcomers.push(newcomerPublishes(stage, victim)), 250);
+      await loiter(stage, victim, asked);
+      await sleep(1000);
+      clearInterval(timer);
+      await Promise.all(newcomers);
+    });
+  }
 }
 
 function press(stage: Stage, by: string, play: () => Promise<void>): Promise<void> {
@@ -42,7 +55,7 @@ function press(stage: Stage, by: string, play: () => Promise<void>): Promise<voi
 async function flood({ run, crowd, load }: Stage): Promise<void> {
   const topic = 'lisbon/flood';
   const at = now();
-  await crowd.press.flood(topic, 12, 6000);
+  await crowd.press.flood(topic, 120, 6000);
   run.spans.push({ what: 'flood', topic, at, until: now() });
   load.adopt([topic]);
 }
@@ -71,9 +84,22 @@ async function stallReaders({ run, crowd, load }: Stage, victim: Replica): Promi
   );
 }
 
+/** The usual publishers keep their connections, and might never need a new one. */
+async function newcomerPublishes({ run }: Stage, victim: Replica): Promise<void> {
+  const at = now();
+  const body = JSON.stringify({ topic: 'lisbon/newcomer', data: 1 });
+  const { status } = await request(victim.clientPort, '/v1/publish', {
+    body,
+    isNewConnection: true,
+  });
+  note(run, 'operation', 'a publish on a new connection is answered', true, status !== 0);
+  const task = 'a publish on a new connection';
+  run.spans.push({ what: 'deadline', task, at, until: now(), limitMs: 5000 });
+}
+
 async function loiter({ run, crowd }: Stage, victim: Replica, half: string): Promise<void> {
   const sent = await crowd.loiterers.gather(victim.clientPort, half, LOITERERS);
-  note(run, 'staging', `most sockets sent half of ${half}: ${sent}`, true, sent > LOITERERS / 2);
+  note(run, 'staging', `most sockets got as far as ${half}: ${sent}`, true, sent > LOITERERS / 2);
   await sleep(4000);
   await crowd.loiterers.disperse();
 }

@@ -9,8 +9,8 @@ import type { Replica } from '../world/replica.ts';
 
 const ANSWER_MS = 5000;
 /** A replica keeps 1,000 open files for itself, and 4 for each other replica. */
-const OPEN_FILES = 1304;
-const ROOM = 300;
+const OPEN_FILES = 1604;
+const ROOM = 600;
 
 /** The first thing that a new WebSocket gets for its subscription: a frame, or a close code. */
 function subscribe(port: number, topic: string): Promise<string | number> {
@@ -27,7 +27,7 @@ function subscribe(port: number, topic: string): Promise<string | number> {
 }
 
 async function listen(port: number, topic: string): Promise<string> {
-  const events = request(port, `/v1/events?topic=${topic}`, { headers: { connection: 'close' } });
+  const events = request(port, `/v1/events?topic=${topic}`, { isNewConnection: true });
   const reply = await Promise.race([events, sleep(ANSWER_MS, undefined)]);
   return reply ? `${reply.status} ${reply.text.trim().replace(/\d+/, 'N')}` : 'still open';
 }
@@ -36,7 +36,7 @@ async function publish(port: number, topic: string): Promise<string> {
   const body = JSON.stringify({ topic, data: 1 });
   const { status, text } = await request(port, '/v1/publish', {
     body,
-    headers: { connection: 'close' },
+    isNewConnection: true,
   });
   return `${status} ${status ? (JSON.parse(text).error ?? 'stored') : text}`;
 }
