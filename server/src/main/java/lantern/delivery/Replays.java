@@ -17,7 +17,7 @@ final class Replays {
   private final Topics topics;
   private final Inbox inbox;
   private final long heldMaxBytes;
-  private final ArrayDeque<Session> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Paging> waiting = new ArrayDeque<>();
   private List<Subscription> postponed = new ArrayList<>();
   private long heldBytes;
 
@@ -27,7 +27,7 @@ final class Replays {
     this.inbox = inbox;
   }
 
-  void enqueue(Session session) {
+  void enqueue(Paging session) {
     waiting.addLast(session);
   }
 

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import lantern.topic.Cursor;
 import lantern.topic.Topic;
-import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session extends Bag.Member {
   public static final int MAX_TOPICS = 1000;
-
-  private static final int FIRST_PAGE_WINDOW = 32;
 
   /** Reviews come every half second, so the first one past this is within 25 s. */
   private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(24_400);
@@ -32,6 +29,8 @@ public final class Session extends Bag.Member {
     record Say(Frame frame) implements Request {}
   }
 
+  final Paging paging;
+
   private final Delivery delivery;
   private final Bag<Session> round;
   private final Outlet outlet;
@@ -39,26 +38,15 @@ public final class Session extends Bag.Member {
   private final Statuses statuses = new Statuses();
   private Predicate<Topic> permitted = _ -> true;
 
-  // The queues are absent while empty, as they are on nearly every connection.
+  /** Absent while empty, as it is on nearly every connection. */
   private @Nullable ArrayDeque<Request> requests;
-  private @Nullable ArrayDeque<Subscription> wantingPages;
+
   private @Nullable Subscription firstDue;
   private @Nullable Subscription lastDue;
 
-  /** Pages asked for and not yet sent or dropped. */
-  private int pages;
-
-  /**
-   * The most of those. It grows while the client keeps up, and shrinks when it is found stalled.
-   */
-  private int pageWindow = FIRST_PAGE_WINDOW;
-
-  /** Of those, the ones that have yet to come. */
-  private int pagesOnTheWay;
-
   private long lastSentNanos;
   private boolean awaitsTurn;
-  private boolean awaitsReads;
+
   private boolean awaitsReview;
   private boolean blocked;
   private boolean closed;
@@ -67,6 +55,7 @@ public final class Session extends Bag.Member {
     this.round = round;
     this.delivery = delivery;
     this.outlet = outlet;
+    this.paging = new Paging(this, delivery.replays);
     this.lastSentNanos = nowNanos;
   }
 
@@ -107,7 +96,7 @@ public final class Session extends Bag.Member {
     blocked = false;
     delivery.counts.laggards--;
     askForTurn();
-    askForReads();
+    paging.joinLine();
   }
 
   /** Nothing more is sent. */
@@ -122,7 +111,7 @@ public final class Session extends Bag.Member {
   /** Looks, twice a second, for a reason to send a status or a ping. */
   void review(long nowNanos) {
     if (blocked) dropPages();
-    boolean behind = firstDue != null || wantingPages != null || pages > 0;
+    boolean behind = firstDue != null || !paging.isIdle();
     if (behind || !statuses.areLive() || isPingDue(nowNanos)) {
       awaitsReview = true;
       askForTurn();
@@ -130,7 +119,7 @@ public final class Session extends Bag.Member {
   }
 
   void takeTurn(long nowNanos) {
-    if (!closed && !blocked) {
+    if (canSend()) {
       answerRequests(nowNanos);
       while (firstDue != null && hasRoom()) nextDue(firstDue).serve(nowNanos);
       if (awaitsReview) {
@@ -144,23 +133,10 @@ public final class Session extends Bag.Member {
     if (firstDue != null || (requests != null && !mustWait(requests.getFirst()))) askForTurn();
   }
 
-  void startReads() {
-    awaitsReads = false;
-    while (wantingPages != null && pages < pageWindow && !blocked) {
-      Subscription subscription = wantingPages.removeFirst();
-      if (wantingPages.isEmpty()) wantingPages = null;
-      Topics.Read read = subscription.nextRead();
-      if (read == null) continue;
-      pages++;
-      pagesOnTheWay++;
-      delivery.replays.read(subscription, read);
-    }
-  }
-
   // What its subscriptions ask of it.
 
-  boolean isBlocked() {
-    return blocked;
+  boolean canSend() {
+    return !blocked && !closed;
   }
 
   boolean hasRoom() {
@@ -186,7 +162,7 @@ public final class Session extends Bag.Member {
 
   void flush() {
     if (outlet.flush() || closed) {
-      if (wantingPages != null) pageWindow = Math.min(MAX_TOPICS, pageWindow + 1);
+      paging.noteKeepingUp();
       return;
     }
     blocked = true;
@@ -204,34 +180,15 @@ public final class Session extends Bag.Member {
    */
   void enqueueWithOtherPages(Subscription subscription) {
     addDue(subscription);
-    if (pagesOnTheWay == 0) askForTurn();
+    if (!paging.hasPagesOnTheWay()) askForTurn();
   }
 
-  private void addDue(Subscription subscription) {
-    if (lastDue == null) firstDue = subscription;
-    else lastDue.nextDue = subscription;
-    lastDue = subscription;
+  void sendWhatIsDue() {
+    if (firstDue != null) askForTurn();
   }
 
   void opened(Subscription subscription) {
     awaitsReview |= statuses.follow(subscription.feed.home);
-  }
-
-  void wantPage(Subscription subscription) {
-    if (wantingPages == null) wantingPages = new ArrayDeque<>(8);
-    wantingPages.addLast(subscription);
-    askForReads();
-  }
-
-  boolean holdPage(Topics.Page page) {
-    if (--pagesOnTheWay == 0 && firstDue != null) askForTurn();
-    return delivery.replays.hold(page);
-  }
-
-  void releasePage(Topics.Page page) {
-    pages--;
-    delivery.replays.release(page);
-    askForReads();
   }
 
   void postpone(Subscription subscription) {
@@ -247,8 +204,8 @@ public final class Session extends Bag.Member {
 
   /** A reader that takes no bytes keeps its positions and nothing else. */
   private void dropPages() {
-    pageWindow = 1;
-    for (var due = firstDue; due != null && pages > 0; due = due.nextDue) due.dropPage();
+    paging.noteStalled();
+    for (var due = firstDue; due != null && paging.hasPages(); due = due.nextDue) due.dropPage();
   }
 
   // Requests.
@@ -338,6 +295,12 @@ public final class Session extends Bag.Member {
 
   // Waiting in line.
 
+  private void addDue(Subscription subscription) {
+    if (lastDue == null) firstDue = subscription;
+    else lastDue.nextDue = subscription;
+    lastDue = subscription;
+  }
+
   private Subscription nextDue(Subscription first) {
     firstDue = first.nextDue;
     first.nextDue = null;
@@ -350,14 +313,8 @@ public final class Session extends Bag.Member {
   }
 
   private void askForTurn() {
-    if (awaitsTurn || blocked || closed) return;
+    if (awaitsTurn || !canSend()) return;
     awaitsTurn = true;
-    delivery.enqueue(this, requests == null && wantingPages == null && pages == 0);
-  }
-
-  private void askForReads() {
-    if (awaitsReads || wantingPages == null || blocked || closed) return;
-    awaitsReads = true;
-    delivery.replays.enqueue(this);
+    delivery.enqueue(this, requests == null && paging.isIdle());
   }
 }

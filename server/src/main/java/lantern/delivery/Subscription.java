@@ -108,7 +108,7 @@ final class Subscription extends Bag.Member {
       becomeDue();
     } else {
       state = State.READING;
-      session.wantPage(this);
+      session.paging.want(this);
     }
   }
 
@@ -122,7 +122,7 @@ final class Subscription extends Bag.Member {
   void receive(Page received) {
     page = received;
     vetted |= received instanceof Page.Events;
-    if (!session.holdPage(received) || state == State.ENDED) dropPage();
+    if (!session.paging.hold(received) || state == State.ENDED) dropPage();
     if (state == State.READING && !answered && isShortAndLast(received)) {
       state = State.DUE;
       session.enqueueWithOtherPages(this);
@@ -150,7 +150,7 @@ final class Subscription extends Bag.Member {
     if (state == State.ENDED || (epoch.equals(feed.epoch()) && seq <= feed.head())) return true;
     if (state != State.IDLE || !Certainty.covers(feed.home.standing, presentedNanos)) return false;
     Cursor head = topics.head(feed.topic).orElse(null);
-    if (head == null || session.isBlocked()) return false;
+    if (head == null || !session.canSend()) return false;
     if (!head.epoch().equals(epoch) || head.seq() < seq) {
       reset(head, Frame.Reason.UNKNOWN_CURSOR);
       session.flush();
@@ -230,7 +230,7 @@ final class Subscription extends Bag.Member {
   }
 
   private void releasePage() {
-    if (page != null) session.releasePage(page);
+    if (page != null) session.paging.release(page);
     page = null;
   }
 

@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import lantern.gateway.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +40,13 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   abstract void shedInput();
 
   final int heldBytes() {
-    return inputBytes() + encryptedBytes();
+    return inputBytes() + wire.encryptedBytes();
   }
 
   /** Half a TLS record cannot be let go of while the connection lives. */
   final void shed() {
     shedInput();
-    if (encryptedBytes() > 0) wire.channel().close();
+    if (wire.encryptedBytes() > 0) wire.channel().close();
   }
 
   @Override
@@ -103,16 +103,7 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   final void hangUp() {
     setAlarm(wire.channel()::close, LINGER_SECONDS, SECONDS);
     wire.valve.open();
-    if (wire.flush()) endOutput();
-    else wire.onDrained(this::endOutput);
-  }
-
-  private int encryptedBytes() {
-    return wire.tls == null ? 0 : wire.tls.heldBytes();
-  }
-
-  private void endOutput() {
-    if (wire.tls != null) wire.tls.closeOutbound();
-    else ((DuplexChannel) wire.channel()).shutdownOutput();
+    if (wire.flush()) wire.endOutput();
+    else wire.onDrained(wire::endOutput);
   }
 }

@@ -13,6 +13,7 @@ import lantern.delivery.ErrorCode;
 import lantern.delivery.Frame;
 import lantern.delivery.Session;
 import lantern.delivery.Start;
+import lantern.gateway.wire.Wire;
 import lantern.topic.Cursor;
 import lantern.topic.Topic;
 

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import java.util.List;
+import lantern.gateway.wire.Valve;
 
 /** Netty's decoder of WebSocket frames, behind a {@link Valve}. */
 final class FrameDecoder extends WebSocket13FrameDecoder {

@@ -4,6 +4,7 @@ import java.util.OptionalLong;
 import lantern.cluster.Region;
 import lantern.delivery.ErrorCode;
 import lantern.delivery.Frame;
+import lantern.gateway.wire.Wire;
 import lantern.topic.Cursor;
 import lantern.topic.Event;
 import lantern.topic.Topic;

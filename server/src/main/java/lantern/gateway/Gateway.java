@@ -26,6 +26,8 @@ import java.util.function.Supplier;
 import lantern.access.Access;
 import lantern.cluster.Topology;
 import lantern.delivery.Tally;
+import lantern.gateway.wire.SpillFile;
+import lantern.gateway.wire.Transport;
 import lantern.publish.Publisher;
 import lantern.topic.Freshness;
 import lantern.topic.Topics;

@@ -20,6 +20,7 @@ import java.util.Optional;
 import lantern.access.Access;
 import lantern.access.Grant;
 import lantern.delivery.ErrorCode;
+import lantern.gateway.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's HTTP requests, until one of them turns it into a subscriber. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import lantern.delivery.ErrorCode;
+import lantern.gateway.wire.Wire;
 
 /**
  * An HTTP response.

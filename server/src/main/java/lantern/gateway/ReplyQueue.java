@@ -1,6 +1,7 @@
 package lantern.gateway;
 
 import java.util.ArrayDeque;
+import lantern.gateway.wire.Wire;
 
 /** Sends one connection's replies in the order of its requests, however they were answered. */
 final class ReplyQueue {

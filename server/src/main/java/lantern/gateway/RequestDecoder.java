@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
+import lantern.gateway.wire.Valve;
 
 /** Netty's decoder, which limits only the headers' bytes. A tiny header costs 50 times its size. */
 final class RequestDecoder extends HttpRequestDecoder {

@@ -5,13 +5,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.delivery.Delivery;
 import lantern.delivery.Tally;
+import lantern.gateway.wire.SpillFile;
+import lantern.gateway.wire.Stage;
+import lantern.gateway.wire.Tls;
+import lantern.gateway.wire.Wire;
 import lantern.publish.Publisher;
 
 /** One event loop, with its connections and its delivery core. */
@@ -53,8 +56,7 @@ final class Shard {
     this.admission = admission;
     this.subscribers = new Subscribers(admission, parts.wallClock());
     this.heldInput = new HeldInput(limits.inputBytes());
-    this.stage =
-        new Stage(new Stash(limits.stashBytes(), spill, this::execute), limits.unsentBytes());
+    this.stage = new Stage(limits.unsentBytes(), limits.stashBytes(), spill, this::execute);
     this.names = new TopicNames(parts.topology());
     this.publishes = new Publishes(publisher, names, admission, results, loop);
     this.histories = new Histories(parts.topics(), parts.freshness(), names, admission, loop);
@@ -133,13 +135,7 @@ final class Shard {
 
   private void start(Arrival arrival) {
     Channel channel = arrival.channel;
-    SslContext tls = parts.tls().isPresent() ? parts.tls().get().get() : null;
-    if (tls != null) {
-      if (Transport.socketOf(channel) instanceof DirectSocket socket) {
-        channel.pipeline().addLast(new DirectWrites(socket));
-      }
-      channel.pipeline().addLast(new Tls(tls.newEngine(channel.alloc())));
-    }
+    parts.tls().ifPresent(current -> Tls.install(channel, current.get()));
     loop.register(channel);
     if (!channel.isOpen()) return;
     channel.pipeline().addLast("usher", new Usher(arrival.publishers, arrival.surplus));
@@ -148,7 +144,7 @@ final class Shard {
 
   /** Starts reading HTTP from a channel that is registered with this loop. */
   void serve(Channel channel, boolean surplus) {
-    var socket = parts.tls().isPresent() ? null : Transport.socketOf(channel);
-    HttpConnection.install(this, new Wire(channel, stage, socket), surplus);
+
+    HttpConnection.install(this, new Wire(channel, stage), surplus);
   }
 }

@@ -6,6 +6,8 @@ import lantern.access.Grant;
 import lantern.delivery.ErrorCode;
 import lantern.delivery.Outlet;
 import lantern.delivery.Session;
+import lantern.gateway.wire.Transport;
+import lantern.gateway.wire.Wire;
 import lantern.topic.Topic;
 import org.jspecify.annotations.Nullable;
 

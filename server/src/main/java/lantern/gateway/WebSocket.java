@@ -28,6 +28,7 @@ import lantern.access.Grant;
 import lantern.delivery.Frame;
 import lantern.delivery.Session;
 import lantern.delivery.Start;
+import lantern.gateway.wire.Wire;
 import lantern.topic.Topic;
 import org.jspecify.annotations.Nullable;
 

@@ -28,14 +28,14 @@ final class EventCache {
   }
 
   /** The event that a page needs next. */
-  @Nullable Cached next(OpenPage draft) {
-    if (!draft.isShared) return null;
-    var cached = slots[slotOf(draft.topic, draft.nextSeq())];
+  @Nullable Cached next(OpenPage page) {
+    if (!page.isShared) return null;
+    var cached = slots[slotOf(page.topic, page.nextSeq())];
     boolean isIt =
         cached != null
-            && cached.event.seq() == draft.nextSeq()
-            && cached.history.equals(draft.view.runs())
-            && cached.event.topic().equals(draft.request.read().topic());
+            && cached.event.seq() == page.nextSeq()
+            && cached.history.equals(page.view.runs())
+            && cached.event.topic().equals(page.request.read().topic());
     return isIt ? cached : null;
   }
 

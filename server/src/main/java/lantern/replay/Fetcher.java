@@ -28,29 +28,29 @@ final class Fetcher implements AutoCloseable {
   }
 
   /** Gives a page as many of its next events as the cache has. */
-  void fillFromCache(OpenPage draft) {
-    while (!draft.isAnswered() && cache.next(draft) instanceof EventCache.Cached cached) {
-      if (cached.position() > draft.expiredThrough()) draft.offer(cached.event());
-      else draft.stop(new Page.Expired(draft.view.head()));
+  void fillFromCache(OpenPage page) {
+    while (!page.isAnswered() && cache.next(page) instanceof EventCache.Cached cached) {
+      if (cached.position() > page.expiredThrough()) page.offer(cached.event());
+      else page.stop(new Page.Expired(page.view.head()));
     }
   }
 
   /** Gives a page those of a posting's events that it still lacks. */
-  void fill(OpenPage draft, Trail.Step step) {
+  void fill(OpenPage page, Trail.Step step) {
     var posting = step.posting();
-    fillFromCache(draft);
-    if (draft.isAnswered() || draft.nextSeq() > posting.group().lastSeq()) return;
-    var dictionary = posting.dictionaryPosition() == 0 ? null : dictionaryOf(draft, posting);
-    var bytes = draft.isAnswered() ? null : bytesOf(draft, step);
+    fillFromCache(page);
+    if (page.isAnswered() || page.nextSeq() > posting.group().lastSeq()) return;
+    var dictionary = posting.dictionaryPosition() == 0 ? null : dictionaryOf(page, posting);
+    var bytes = page.isAnswered() ? null : bytesOf(page, step);
     if (bytes == null) return;
-    var topic = draft.request.read().topic();
+    var topic = page.request.read().topic();
     unpacker.unpack(
         bytes,
         posting.group(),
         dictionary,
         topic,
-        draft.nextSeq(),
-        event -> take(draft, event, posting));
+        page.nextSeq(),
+        event -> take(page, event, posting));
   }
 
   @Override
@@ -59,18 +59,18 @@ final class Fetcher implements AutoCloseable {
     unpacker.close();
   }
 
-  private boolean take(OpenPage draft, Event event, Posting posting) {
+  private boolean take(OpenPage page, Event event, Posting posting) {
 
-    cache.put(draft, event, posting.position());
-    draft.offer(event);
-    return !draft.isAnswered();
+    cache.put(page, event, posting.position());
+    page.offer(event);
+    return !page.isAnswered();
   }
 
   /** Null, with the page answered, if the log cannot give the posting's bytes. */
-  private @Nullable ByteBuffer bytesOf(OpenPage draft, Trail.Step step) {
+  private @Nullable ByteBuffer bytesOf(OpenPage page, Trail.Step step) {
     var posting = step.posting();
     int length = posting.group().length();
-    var log = draft.view.runs().log();
+    var log = page.view.runs().log();
     part.clear().limit(length);
     bytesRead.add(length);
     if (mappings.readPart(log, step.run(), posting.position(), posting.group().offset(), part)
@@ -78,21 +78,21 @@ final class Fetcher implements AutoCloseable {
       return part.flip();
     }
     // Reading the whole entry tells trimming from damage, and has damage repaired.
-    if (entryAt(draft, posting.position()) != null) draft.stop(new Page.Unavailable());
+    if (entryAt(page, posting.position()) != null) page.stop(new Page.Unavailable());
     return null;
   }
 
-  private @Nullable Dictionary dictionaryOf(OpenPage draft, Posting posting) {
-    var known = dictionaries.at(draft.view.runs(), posting.dictionaryPosition());
+  private @Nullable Dictionary dictionaryOf(OpenPage page, Posting posting) {
+    var known = dictionaries.at(page.view.runs(), posting.dictionaryPosition());
     if (known != null) return known;
-    return entryAt(draft, posting.dictionaryPosition()) instanceof Entry carrier
-        ? dictionaries.add(draft.view.runs(), unpacker.dictionaryIn(carrier))
+    return entryAt(page, posting.dictionaryPosition()) instanceof Entry carrier
+        ? dictionaries.add(page.view.runs(), unpacker.dictionaryIn(carrier))
         : null;
   }
 
   /** Null, with the page answered, if the log cannot give that entry. */
-  private @Nullable Entry entryAt(OpenPage draft, long position) {
-    var runs = draft.view.runs();
+  private @Nullable Entry entryAt(OpenPage page, long position) {
+    var runs = page.view.runs();
     var read = runs.log().read(position, 0);
     // A replaced lane retires its runs before the log takes a second entry of another history.
     if (runs.isRetired()) read = new LaneLog.Read.Pending();
@@ -101,7 +101,7 @@ final class Fetcher implements AutoCloseable {
       return entries.getFirst();
     }
     boolean isTrimmed = read instanceof LaneLog.Read.Trimmed;
-    draft.stop(isTrimmed ? new Page.Expired(draft.view.head()) : new Page.Unavailable());
+    page.stop(isTrimmed ? new Page.Expired(page.view.head()) : new Page.Unavailable());
     return null;
   }
 }

@@ -22,29 +22,29 @@ sealed interface Trail {
    *
    * @param sinceMillis runs that ended before this lane time are not searched
    */
-  static Trail find(OpenPage draft, RunFiles files, long sinceMillis) throws IOException {
+  static Trail find(OpenPage page, RunFiles files, long sinceMillis) throws IOException {
     var steps = new ArrayList<Step>();
     var inRun = new ArrayList<Step>();
-    long fromSeq = draft.nextSeq();
-    for (var run : draft.view.runs().all().reversed()) {
+    long fromSeq = page.nextSeq();
+    for (var run : page.view.runs().all().reversed()) {
       var span = run.span();
-      if (span.last().position() <= draft.expiredThrough()) break;
+      if (span.last().position() <= page.expiredThrough()) break;
       if (span.clockMillis() < sinceMillis) return new Deeper();
       run.scan(
-          draft.topic,
+          page.topic,
           files,
           posting -> {
             var group = posting.group();
-            if (group.firstSeq() <= draft.throughSeq && group.lastSeq() >= fromSeq) {
+            if (group.firstSeq() <= page.throughSeq && group.lastSeq() >= fromSeq) {
               inRun.add(new Step(posting, run));
             }
-            return group.lastSeq() < draft.throughSeq;
+            return group.lastSeq() < page.throughSeq;
           });
       if (inRun.isEmpty()) continue;
       steps.addAll(0, inRun);
       inRun.clear();
       var first = steps.getFirst().posting;
-      if (first.position() <= draft.expiredThrough()) break;
+      if (first.position() <= page.expiredThrough()) break;
       if (first.group().firstSeq() <= fromSeq) return new Found(steps);
     }
     return new Gone();

@@ -85,27 +85,27 @@ final class Worker implements Runnable {
 
   private void answer(WaitingRead request) {
     var view = views.apply(request.read().topic());
-    var page = WaitingRead.answerWithoutEvents(request.read(), view);
-    if (page.isPresent()) request.answer().accept(page.get());
+    var atOnce = WaitingRead.answerWithoutEvents(request.read(), view);
+    if (atOnce.isPresent()) request.answer().accept(atOnce.get());
     else fill(new OpenPage(request, view.orElseThrow(), cache));
   }
 
-  private void fill(OpenPage draft) {
-    fetcher.fillFromCache(draft);
-    if (draft.isAnswered()) return;
+  private void fill(OpenPage page) {
+    fetcher.fillFromCache(page);
+    if (page.isAnswered()) return;
     try {
-      switch (Trail.find(draft, files, draft.view.clockMillis() - beat.reach.toMillis())) {
+      switch (Trail.find(page, files, page.view.clockMillis() - beat.reach.toMillis())) {
         case Trail.Found(var steps) -> {
-          for (int i = 0; i < steps.size() && !draft.isAnswered(); i++) {
-            fetcher.fill(draft, steps.get(i));
+          for (int i = 0; i < steps.size() && !page.isAnswered(); i++) {
+            fetcher.fill(page, steps.get(i));
           }
-          if (!draft.isAnswered()) draft.stop(new Page.Unavailable());
+          if (!page.isAnswered()) page.stop(new Page.Unavailable());
         }
-        case Trail.Gone() -> draft.stop(new Page.Expired(draft.view.head()));
-        case Trail.Deeper() -> beat.deeper.accept(draft.request);
+        case Trail.Gone() -> page.stop(new Page.Expired(page.view.head()));
+        case Trail.Deeper() -> beat.deeper.accept(page.request);
       }
     } catch (IOException damagedOrDropped) {
-      draft.stop(new Page.Unavailable());
+      page.stop(new Page.Unavailable());
     }
   }
 }

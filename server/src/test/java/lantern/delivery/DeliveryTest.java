@@ -44,6 +44,29 @@ class DeliveryTest {
   }
 
   @Test
+  void aReturningClientsShortReplaysShareAWriteButDoNotWaitForEver() {
+    topics.publish(BOARD, 2);
+    topics.publish(OTHER, 2);
+    topics.holdReads();
+    var prompt = scene.reader();
+    var delayed = scene.reader();
+    for (var reader : List.of(prompt, delayed)) {
+      reader.session.subscribe(BOARD, FIRST);
+      reader.session.subscribe(OTHER, FIRST);
+    }
+    scene.settle();
+    for (int i = 0; i < 3; i++) {
+      topics.releaseOldestRead();
+      scene.settle();
+    }
+    assertEquals(1, prompt.writes);
+    assertEquals(7, prompt.take().size());
+    assertEquals(List.of(), delayed.take());
+    scene.pass(500);
+    assertEquals(List.of("subscribed 0 of 2", "1", "2", "LIVE"), delayed.take());
+  }
+
+  @Test
   void eventsThatWaitTogetherShareAWriteAndReadersShareTheFrame() {
     var first = scene.following(BOARD);
     var second = scene.following(BOARD);

@@ -75,6 +75,10 @@ public final class StoredTopics implements Topics {
     heldReads.clear();
   }
 
+  synchronized void releaseOldestRead() {
+    heldReads.removeFirst().run();
+  }
+
   synchronized int reads() {
     return reads.size();
   }

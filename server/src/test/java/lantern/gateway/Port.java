@@ -33,6 +33,7 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.config.Config.KeyFile;
 import lantern.delivery.StoredTopics;
+import lantern.gateway.wire.Transport;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.publish.Publisher;

@@ -2,24 +2,21 @@ package lantern.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import lantern.gateway.wire.Transport;
 import lantern.topic.Event;
 import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -105,20 +102,6 @@ class StalledReadersTest {
               assertTrue(frame(0, seq).startsWith(frame));
             }
           });
-    }
-  }
-
-  @Test
-  void readersShareAnEventAndMemoryLetsGoOfTheOldest(@TempDir Path folder) {
-    try (var file = new SpillFile(folder.resolve("spill"), () -> true)) {
-      var stash = new Stash(STASH_BYTES, file, Runnable::run);
-      byte[] shared = new byte[Event.MAX_DATA_BYTES];
-      List<Stash.Item> items = Stream.generate(() -> stash.hold(shared)).limit(100).toList();
-      stash.hold(new byte[Event.MAX_DATA_BYTES]);
-      items.forEach(item -> assertSame(shared, item.array()));
-      stash.hold(new byte[Event.MAX_DATA_BYTES]);
-      assertNull(items.getFirst().array());
-      assertSame(items.getFirst(), stash.hold(shared));
     }
   }
 

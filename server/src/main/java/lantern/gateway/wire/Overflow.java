@@ -1,4 +1,4 @@
-package lantern.gateway;
+package lantern.gateway.wire;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

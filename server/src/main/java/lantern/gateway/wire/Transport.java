@@ -1,4 +1,4 @@
-package lantern.gateway;
+package lantern.gateway.wire;
 
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultSelectStrategyFactory;
@@ -14,7 +14,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /** All that differs between Linux and other systems. */
-enum Transport {
+public enum Transport {
   EPOLL,
   NIO;
 
@@ -27,11 +27,11 @@ enum Transport {
   /** Between turns of delivery, so that thousands of clients arriving or leaving do not stop it. */
   private static final int SOCKETS_AT_A_TIME = 32;
 
-  static Transport best() {
+  public static Transport best() {
     return Epoll.isAvailable() ? EPOLL : NIO;
   }
 
-  IoHandlerFactory handlers() {
+  public IoHandlerFactory handlers() {
     return switch (this) {
       case EPOLL ->
           EpollIoHandler.newFactory(SOCKETS_AT_A_TIME, DefaultSelectStrategyFactory.INSTANCE);
@@ -39,7 +39,7 @@ enum Transport {
     };
   }
 
-  ServerSocketChannel newListener() {
+  public ServerSocketChannel newListener() {
     return switch (this) {
       case EPOLL -> new EpollServerSocketChannel();
       case NIO -> new NioServerSocketChannel();
@@ -50,7 +50,7 @@ enum Transport {
     return channel instanceof EpollSocketChannel epoll ? new DirectSocket(epoll.fd()) : null;
   }
 
-  static void limitUnsentBytes(Channel channel) {
+  public static void limitUnsentBytes(Channel channel) {
     if (channel instanceof EpollSocketChannel) {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_MAX_BYTES);
     }

@@ -1,9 +1,10 @@
-package lantern.gateway;
+package lantern.gateway.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.socket.DuplexChannel;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,17 +14,19 @@ import org.jspecify.annotations.Nullable;
  * stageful, so a client that stops reading holds that, and the rest of one frame if it is small.
  * The rest of a large one is in the {@link Stash}.
  */
-final class Wire {
+public final class Wire {
 
   /** The way in, which waits for this one. */
-  final Valve valve;
-
-  final @Nullable Tls tls;
+  public final Valve valve;
 
   private final Channel channel;
+  private final @Nullable Tls tls;
   private final Stage stage;
   private final ByteBuffer staged;
+
+  /** Null if bytes must pass through the pipeline. */
   private final @Nullable DirectSocket socket;
+
   private Runnable onDrained = () -> {};
 
   /** What follows the stage, or the write that Netty holds. */
@@ -31,48 +34,45 @@ final class Wire {
 
   private boolean blocked;
 
-  /**
-   * @param socket the channel's own, to write to it directly; null if bytes must pass its pipeline
-   */
-  Wire(Channel channel, Stage stage, @Nullable DirectSocket socket) {
+  public Wire(Channel channel, Stage stage) {
     this.channel = channel;
     this.valve = new Valve(channel);
     this.tls = channel.pipeline().get(Tls.class);
     this.stage = stage;
     this.staged = stage.buffer;
-    this.socket = socket;
+    this.socket = tls == null ? Transport.socketOf(channel) : null;
   }
 
-  Channel channel() {
+  public Channel channel() {
     return channel;
   }
 
   /** Called when a wire that was blocked has passed everything on. */
-  void onDrained(Runnable action) {
+  public void onDrained(Runnable action) {
     onDrained = action;
   }
 
-  boolean isBlocked() {
+  public boolean isBlocked() {
     return blocked;
   }
 
-  boolean hasRoom() {
+  public boolean hasRoom() {
     return stage.hasRoom() && overflow == null && !blocked;
   }
 
   /** The caller must flush before it lets another connection run. */
-  void put(byte[] bytes) {
+  public void put(byte[] bytes) {
     if (fits(bytes.length)) staged.put(bytes);
     else if (channel.isActive()) overflow().add(bytes);
   }
 
-  void put(int oneByte) {
+  public void put(int oneByte) {
     if (fits(1)) staged.put((byte) oneByte);
     else put(new byte[] {(byte) oneByte});
   }
 
   /** False if some bytes have to wait. */
-  boolean flush() {
+  public boolean flush() {
     while (!blocked && (staged.position() > 0 || overflow != null)) {
       if (overflow != null) refillStage(overflow);
       if (staged.position() > 0) writeStage();
@@ -81,18 +81,29 @@ final class Wire {
   }
 
   /** Closes after a failure. Bytes left on the stage would go to the next client. */
-  void abort() {
+  public void abort() {
     stage.clear();
     channel.close();
   }
 
+  /** Says that nothing more will be written. */
+  public void endOutput() {
+    if (tls != null) tls.closeOutbound();
+    else ((DuplexChannel) channel).shutdownOutput();
+  }
+
+  /** The memory held by a TLS record that has only partly come. */
+  public int encryptedBytes() {
+    return tls == null ? 0 : tls.heldBytes();
+  }
+
   /** Takes a decoder out of the pipeline, with the input that it holds. */
-  void remove(ChannelHandler decoder) {
+  public void remove(ChannelHandler decoder) {
     if (channel.pipeline().context(decoder) != null) channel.pipeline().remove(decoder);
   }
 
   /** Call it once the channel has closed. */
-  void discard() {
+  public void discard() {
     blocked = true;
     if (overflow != null) overflow.discard();
     overflow = null;

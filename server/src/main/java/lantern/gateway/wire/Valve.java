@@ -1,4 +1,4 @@
-package lantern.gateway;
+package lantern.gateway.wire;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,7 +12,7 @@ import io.netty.handler.ssl.SslHandler;
  * reads is not enough: the read under way may hold thousands of requests, each far larger once
  * decoded, and a decoder that yields nothing asks for more. So decoders stop while this is shut.
  */
-final class Valve {
+public final class Valve {
   @ChannelHandler.Sharable
   private static final class NoReads extends ChannelOutboundHandlerAdapter {
     @Override
@@ -28,18 +28,18 @@ final class Valve {
     this.channel = channel;
   }
 
-  boolean isShut() {
+  public boolean isShut() {
     return shut;
   }
 
-  void shut() {
+  public void shut() {
     if (shut || !channel.isOpen()) return;
     shut = true;
     channel.config().setAutoRead(false);
     channel.pipeline().addFirst(NO_READS);
   }
 
-  void open() {
+  public void open() {
     if (!shut || !channel.isOpen()) return;
     shut = false;
     channel.pipeline().remove(NO_READS);

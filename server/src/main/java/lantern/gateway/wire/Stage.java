@@ -1,9 +1,10 @@
-package lantern.gateway;
+package lantern.gateway.wire;
 
 import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
 
 /** What the wires of one shard share: a buffer, and a stash for what does not fit in it. */
-final class Stage {
+public final class Stage {
   /** What a socket may hold outside any budget, in Netty and again in a frame's rest. */
   static final int SMALL_BYTES = 2 * 1024;
 
@@ -17,8 +18,8 @@ final class Stage {
   /** Of the writes that Netty holds for full sockets. */
   private long unsentBytes;
 
-  Stage(Stash stash, long unsentMaxBytes) {
-    this.stash = stash;
+  public Stage(long unsentMaxBytes, long stashMaxBytes, SpillFile spill, Executor loop) {
+    this.stash = new Stash(stashMaxBytes, spill, loop);
     this.unsentMaxBytes = unsentMaxBytes;
   }
 

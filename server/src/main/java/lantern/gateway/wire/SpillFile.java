@@ -1,4 +1,4 @@
-package lantern.gateway;
+package lantern.gateway.wire;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Scratch space on disk, in checksummed blocks, that ends with the process. Any thread may call.
  * The work is done in the order of the calls, on a thread that owns all the state.
  */
-final class SpillFile implements Closeable {
+public final class SpillFile implements Closeable {
   private static final System.Logger LOG = System.getLogger(SpillFile.class.getName());
   private static final int BLOCK_BYTES = 16 * 1024;
 
@@ -47,7 +47,7 @@ final class SpillFile implements Closeable {
   private volatile boolean isStuck;
 
   /** The file is made when it is first needed. */
-  SpillFile(Path path, BooleanSupplier diskHasRoom) {
+  public SpillFile(Path path, BooleanSupplier diskHasRoom) {
     this.path = path;
     this.diskHasRoom = diskHasRoom;
   }

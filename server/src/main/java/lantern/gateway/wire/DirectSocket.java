@@ -1,4 +1,4 @@
-package lantern.gateway;
+package lantern.gateway.wire;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;

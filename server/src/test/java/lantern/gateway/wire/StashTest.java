@@ -1,0 +1,27 @@
+package lantern.gateway.wire;
+
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import lantern.topic.Event;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StashTest {
+  @Test
+  void readersShareAnEventAndMemoryLetsGoOfTheOldest(@TempDir Path folder) {
+    try (var file = new SpillFile(folder.resolve("spill"), () -> true)) {
+      var stash = new Stash(600_000, file, Runnable::run);
+      byte[] shared = new byte[Event.MAX_DATA_BYTES];
+      List<Stash.Item> items = Stream.generate(() -> stash.hold(shared)).limit(100).toList();
+      stash.hold(new byte[Event.MAX_DATA_BYTES]);
+      items.forEach(item -> assertSame(shared, item.array()));
+      stash.hold(new byte[Event.MAX_DATA_BYTES]);
+      assertNull(items.getFirst().array());
+      assertSame(items.getFirst(), stash.hold(shared));
+    }
+  }
+}
