@@ -20,7 +20,8 @@ final class Mappings implements AutoCloseable {
   /** A seek costs about as much as 100 KiB in sequence, and a run covers up to 24 MiB of log. */
   private static final int PICKS = 256;
 
-  private static final int PICKS_FOR_A_CROWD = 16;
+  /** Only enough to pass over a stretch that one or two of the crowd need. */
+private static final int PICKS_FOR_A_CROWD = 2;
 
   private static final class Use {
     int filePicks;

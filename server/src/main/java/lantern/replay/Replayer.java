@@ -41,8 +41,17 @@ public final class Replayer implements AutoCloseable {
     this.views = views;
     var recentBeat = new Worker.Beat(RECENT, Duration.ZERO, this::sendDeep);
     var deepBeat = new Worker.Beat(Duration.ofMillis(Long.MAX_VALUE), DEEP_STAY, this::sendDeep);
-    start("replay-recent", recent, recentBeat);
-    for (int i = 0; i < DEEP_THREADS; i++) start("replay-deep", deep, deepBeat);
+    start("replay-recent", new Worker(recent, recentBeat, views, bytesRead));
+    for (int i = 0; i < DEEP_THREADS; i++) {
+      var worker = new Worker(deep, deepBeat, views, bytesRead);
+      // So that pages are sent as fast as they are made, and live events before either.
+      start(
+          "replay-deep",
+          () -> {
+            Niceness.giveWay();
+            worker.run();
+          });
+    }
   }
 
   public void read(Read read, Consumer<Page> answer) {
@@ -97,8 +106,7 @@ public final class Replayer implements AutoCloseable {
     deep.add(new WaitingRead(request.lane(), request.read(), answer, request.asked()));
   }
 
-  private void start(String name, Backlog backlog, Worker.Beat beat) {
-    var worker = new Worker(backlog, beat, views, bytesRead);
+  private void start(String name, Runnable worker) {
     threads.add(Thread.ofPlatform().name(name).daemon().start(worker));
   }
 }
