@@ -21,7 +21,7 @@ final class Mappings implements AutoCloseable {
   private static final int PICKS = 256;
 
   /** Only enough to pass over a stretch that one or two of the crowd need. */
-private static final int PICKS_FOR_A_CROWD = 2;
+  private static final int PICKS_FOR_A_CROWD = 2;
 
   private static final class Use {
     int filePicks;
