@@ -2,6 +2,9 @@ package lantern.bench.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -22,6 +25,7 @@ public final class WorkloadFile {
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .build();
 
   private WorkloadFile() {}
@@ -33,7 +37,11 @@ public final class WorkloadFile {
       for (String change : changes) overlay(settings, tree(asYaml(change)));
       return MAPPER.convertValue(settings, Workload.class);
     } catch (IllegalArgumentException | YAMLException e) {
-      throw new ConfigException("bad workload: " + e.getMessage());
+      String cause =
+          e.getCause() instanceof JsonMappingException mapping
+              ? mapping.getOriginalMessage() + ", in " + mapping.getPathReference()
+              : e.getMessage();
+      throw new ConfigException("bad workload: " + cause);
     }
   }
 
@@ -57,10 +65,22 @@ public final class WorkloadFile {
   }
 
   private static ObjectNode tree(String yaml) {
-    Object loaded = new Yaml(new SafeConstructor(new LoaderOptions())).load(yaml);
-    return loaded == null
-        ? MAPPER.createObjectNode()
-        : MAPPER.convertValue(loaded, ObjectNode.class);
+    var options = new LoaderOptions();
+    options.setAllowDuplicateKeys(false);
+    Object loaded = new Yaml(new SafeConstructor(options)).load(yaml);
+    if (loaded == null) return MAPPER.createObjectNode();
+    ObjectNode tree = MAPPER.convertValue(loaded, ObjectNode.class);
+    refuseBlanks(tree);
+    return tree;
+  }
+
+  /** They would be read as 0. */
+  private static void refuseBlanks(JsonNode node) {
+    for (var member : node.properties()) {
+      if (member.getValue().isNull())
+        throw new IllegalArgumentException(member.getKey() + " has no value");
+    }
+    node.forEach(WorkloadFile::refuseBlanks);
   }
 
   private static String defaults() {

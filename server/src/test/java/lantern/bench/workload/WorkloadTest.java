@@ -51,7 +51,15 @@ class WorkloadTest {
 
   @Test
   void refusesMistakes() {
-    for (String change : List.of("publish.rat=1", "topics=0", "topics", "phases=[{name: x}]")) {
+    for (String change :
+        List.of(
+            "publish.rat=1",
+            "topics=0",
+            "topics",
+            "phases=[{name: x}]",
+            "viewers.count=",
+            "topics=1.5",
+            "viewers={count: 1, count: 2}")) {
       assertThrows(ConfigException.class, () -> workload(change), change);
     }
   }
