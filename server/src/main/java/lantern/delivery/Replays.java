@@ -3,7 +3,6 @@ package lantern.delivery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import lantern.topic.Event;
 import lantern.topic.Topics;
 
 /**
@@ -12,7 +11,6 @@ import lantern.topic.Topics;
  * pages that have come and are not yet sent.
  */
 final class Replays {
-  private static final int EVENT_OVERHEAD_BYTES = 48;
 
   private final Topics topics;
   private final Inbox inbox;
@@ -48,20 +46,12 @@ final class Replays {
   /** Counts a page until it is released. False if it had better be read again later. */
   boolean hold(Topics.Page page) {
     boolean room = heldBytes < heldMaxBytes;
-    heldBytes += bytes(page);
+    heldBytes += page.heapBytes();
     return room;
   }
 
   void release(Topics.Page page) {
-    heldBytes -= bytes(page);
-  }
-
-  static long bytes(Topics.Page page) {
-    long bytes = 0;
-    if (page instanceof Topics.Page.Events(List<Event> events, _)) {
-      for (Event event : events) bytes += event.data().length + EVENT_OVERHEAD_BYTES;
-    }
-    return bytes;
+    heldBytes -= page.heapBytes();
   }
 
   /** For a read that brought nothing: asking again at once would only spin. */

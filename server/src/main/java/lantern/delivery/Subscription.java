@@ -177,7 +177,7 @@ final class Subscription extends Bag.Member {
   private boolean isShortAndLast(Page received) {
     return received instanceof Page.Events(List<Event> events, Cursor head)
         && seq + events.size() == head.seq()
-        && Replays.bytes(received) < PAGE_MIN_BYTES;
+        && received.heapBytes() < PAGE_MIN_BYTES;
   }
 
   private boolean isCaughtUp() {

@@ -73,7 +73,19 @@ record Histories(
   /** The standing is read first, so that what it says is true of the page. */
   private void ask(Call call) {
     Standing standing = freshness.of(call.read.topic().home());
-    topics.read(call.read, page -> loop.execute(() -> answer(call, standing, page)));
+    topics.read(call.read, page -> loop.execute(admit(call, standing, page)));
+  }
+
+  /** On the reader's thread, so that pages cannot pile up uncounted on their way to the loop. */
+  private Runnable admit(Call call, Standing standing, Page page) {
+    long bytes = page.heapBytes();
+    if (!admission.historyBytes.tryTake(bytes)) {
+      return () -> call.exchange.answer(Reply.of(admission.refuse(Admission.Reason.MEMORY)));
+    }
+    return () -> {
+      call.exchange.whenOver(() -> admission.historyBytes.giveBack(bytes));
+      answer(call, standing, page);
+    };
   }
 
   private void answer(Call call, Standing standing, Page page) {
@@ -101,9 +113,7 @@ record Histories(
         return;
       }
     }
-    Reply reply = page(events, after, head, standing);
-    draw(call.exchange, reply.body().length);
-    call.exchange.answer(reply);
+    call.exchange.answer(page(events, after, head, standing));
   }
 
   private void draw(Exchange exchange, int bytes) throws Refusal {

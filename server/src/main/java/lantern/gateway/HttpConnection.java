@@ -20,6 +20,7 @@ import java.util.Optional;
 import lantern.access.Access;
 import lantern.access.Grant;
 import lantern.delivery.ErrorCode;
+import lantern.gateway.wire.Transport;
 import lantern.gateway.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,12 @@ final class HttpConnection extends Client {
   @Override
   void read(Object message) {
     if (reading instanceof Reading.Nothing) return;
+    if (isOverdue()) {
+      // The process was frozen, and a publish might land long after its caller gave up.
+      reading = new Reading.Nothing();
+      wire.channel().close();
+      return;
+    }
     Throwable failure = ((HttpObject) message).decoderResult().cause();
     if (failure != null) {
       refuseUnreadable(failure);
@@ -158,8 +165,9 @@ final class HttpConnection extends Client {
       route(request, path, exchange);
     } catch (Refusal refusal) {
       if (path.equals("/v1/publish")) shard.publishes.countRefused(refusal);
-      // Its body may be endless, or held back for a 100 Continue that will not come.
-      refuse(exchange, refusal, !isRead(request));
+      // Its body may be endless, or held back for a 100 Continue that will not come. And
+      // refusing each of a long pipeline would add to an overload.
+      refuse(exchange, refusal, !isRead(request) || refusal.code() == ErrorCode.OVERLOADED);
     }
   }
 
@@ -179,6 +187,9 @@ final class HttpConnection extends Client {
         Admission.Reason bar = shard.admission.barToReading(false).orElse(null);
         if (bar != null) throw Admission.asRefusal(bar);
         shard.histories.read(Query.of(request.uri()), grant, exchange);
+        // A page is costly, so a client that does not read gets one made, and little of it sent.
+        if (replies.size() > 0) Transport.limitUnsentBytes(wire.channel());
+        replies.finishFirst();
       }
       case "/v1/client.js" -> {
         requireGetOrHead(request);
@@ -282,8 +293,15 @@ final class HttpConnection extends Client {
 
   /** Also ends a request that trickles in, and a reply that is never read. */
   private void closeIfIdle() {
-    long leftNanos = lastRequestNanos + NEXT_REQUEST_NANOS - System.nanoTime();
-    if (leftNanos <= 0) wire.channel().close();
-    else setAlarm(this::closeIfIdle, leftNanos, NANOSECONDS);
+    if (isOverdue()) wire.channel().close();
+    else setAlarm(this::closeIfIdle, nanosLeft(), NANOSECONDS);
+  }
+
+  private boolean isOverdue() {
+    return nanosLeft() <= 0;
+  }
+
+  private long nanosLeft() {
+    return lastRequestNanos + NEXT_REQUEST_NANOS - System.nanoTime();
   }
 }

@@ -19,6 +19,9 @@ final class ReplyQueue {
   /** The first exchange's reply is with the wire, which has yet to pass it on. */
   private boolean firstWritten;
 
+  /** Requests are read again once no more than this many await their reply. */
+  private int resumeAt = MAX_PIPELINED / 2;
+
   ReplyQueue(Wire wire, Runnable afterLast) {
     this.wire = wire;
     this.afterLast = afterLast;
@@ -30,6 +33,13 @@ final class ReplyQueue {
     exchanges.addLast(exchange);
     if (exchanges.size() == MAX_PIPELINED) wire.valve.shut();
     return exchange;
+  }
+
+  /** Reads no further request until every reply that is owed has left. */
+  void finishFirst() {
+    if (exchanges.isEmpty()) return;
+    resumeAt = 0;
+    wire.valve.shut();
   }
 
   /** Ends the connection after the replies that are owed. */
@@ -61,7 +71,10 @@ final class ReplyQueue {
       firstWritten = false;
       exchanges.removeFirst().end();
       if (first.last) afterLast.run();
-      if (exchanges.size() == MAX_PIPELINED / 2) wire.valve.open();
+      if (exchanges.size() <= resumeAt) {
+        resumeAt = MAX_PIPELINED / 2;
+        wire.valve.open();
+      }
     }
   }
 }

@@ -37,6 +37,15 @@ public interface Topics {
 
     /** The lane is not here yet, is being repaired, or too many reads wait. Ask again later. */
     record Unavailable() implements Page {}
+
+    /** About what it takes in memory, and no less than its events take as JSON. */
+    default long heapBytes() {
+      long bytes = 0;
+      if (this instanceof Events(List<Event> events, _)) {
+        for (Event event : events) bytes += event.data().length + 48;
+      }
+      return bytes;
+    }
   }
 
   /** A live feed of chosen topics. */

@@ -79,7 +79,7 @@ public final class StoredTopics implements Topics {
     heldReads.removeFirst().run();
   }
 
-  synchronized int reads() {
+  public synchronized int reads() {
     return reads.size();
   }
 

@@ -25,6 +25,18 @@ class HttpTest {
   HttpTest() throws IOException {}
 
   @Test
+  void pipelinedPagesAreMadeOnlyAsFastAsTheyAreRead() throws Exception {
+    for (int i = 0; i < 2; i++) port.topics.publish(Port.BOARD, new byte[250_000]);
+    Caller caller = port.connect();
+    caller.write("GET /v1/history?topic=lisbon/board&cursor=0 HTTP/1.1\r\n\r\n".repeat(100));
+    Port.await(() -> port.topics.reads() > 0);
+    for (int i = 0; i < 20; i++) port.waitForEveryShard();
+    assertEquals(1, port.topics.reads());
+    for (int i = 0; i < 100; i++) assertTrue(caller.response().body().length() > 500_000);
+    Port.await(() -> port.gateway.admission.historyBytes.used() == 0);
+  }
+
+  @Test
   void methodsAndTargetsFollowTheStandard() throws IOException {
     assertTrue(port.connect().request("GET /v1/publish").response().head().contains("allow: POST"));
     port.connect().request("GET http://lantern/v1/history?topic=lisbon/a").expect(200, "'head':0");
