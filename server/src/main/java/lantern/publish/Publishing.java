@@ -37,6 +37,10 @@ public final class Publishing implements Endpoint {
 
   private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(5);
+
+  /** Longer than a working neighbour goes without a word. */
+  private static final long SILENT_NANOS = MILLISECONDS.toNanos(500);
+
   private static final long IN_HAND_MAX_BYTES = 64 << 20;
 
   private record Sent(Parcel parcel, Link link) {}
@@ -222,8 +226,10 @@ public final class Publishing implements Endpoint {
     mesh.tend(nowNanos);
     homeLanes.forEach(lane -> lane.asOfNanos().ifPresent(at -> paths.sighted(region, at)));
     paths.tend(link -> sent.values().stream().anyMatch(one -> one.link.equals(link)), nowNanos);
-    sent.values()
-        .removeIf(one -> one.parcel.isAnswered() || giveUpIf(one.link.isClosed(), one.parcel));
+    for (var one : sent.values()) {
+      if (isLost(one, nowNanos)) one.parcel.answerAll(new Outcome.Unknown());
+    }
+    sent.values().removeIf(one -> one.parcel.isAnswered());
     held.removeIf(Parcel::isAnswered);
     inHand.stream()
         .filter(parcel -> nowNanos > parcel.deadlineNanos + ANSWER_WITHIN_NANOS)
@@ -231,9 +237,16 @@ public final class Publishing implements Endpoint {
         .forEach(parcel -> parcel.answerAll(new Outcome.Unknown()));
   }
 
-  private static boolean giveUpIf(boolean lost, Parcel parcel) {
-    if (lost) parcel.answerAll(new Outcome.Unknown());
-    return lost;
+  /**
+   * No answer is worth waiting for: the link has closed, or it leads to a silent leader that has
+   * been replaced. That one may have stored the parcel, so only the caller can try again.
+   */
+  private boolean isLost(Sent one, long nowNanos) {
+    var lane = one.parcel.lane;
+    if (one.link.isClosed()) return true;
+    if (!lane.home().equals(region) || one.link.silenceNanos(nowNanos) < SILENT_NANOS) return false;
+    var leader = leaders.leader(lane.number(), nowNanos);
+    return leader.isPresent() && !leader.get().equals(one.link.peer());
   }
 
   /** A publish taken now would not be refused only because the replica has just started. */

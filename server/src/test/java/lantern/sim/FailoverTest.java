@@ -9,8 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import lantern.consensus.GroupReport;
 import lantern.publish.Outcome;
 import lantern.replica.Controls.Change;
@@ -41,6 +43,34 @@ class FailoverTest {
               "another leads",
               () -> world.leaders(lane).stream().anyMatch(other -> !other.equals(leader)));
       assertTrue(took.compareTo(limit) <= 0, "took " + took);
+    }
+  }
+
+  @Test
+  void aPublishSentToASilentLeaderIsRetriedAndStoredWithinASecond() {
+    assertRetryIsStoredSoon(leader -> leader.process.pause());
+    assertRetryIsStoredSoon(Machine::cutPower);
+    assertRetryIsStoredSoon(leader -> leader.world.isolate(List.of(leader)));
+  }
+
+  private static void assertRetryIsStoredSoon(Consumer<Machine> fault) {
+    for (int seed = 0; seed < 5; seed++) {
+      var world = World.running(Settings.of(5), seed).runFor(ofSeconds(3));
+      var topic = world.topics.getFirst();
+      var leader = world.leaders(topic.lane(world.topology)).getFirst();
+      var via = world.any(world.machines.stream().filter(other -> !other.equals(leader)).toList());
+      Supplier<Outcome> attempt =
+          () ->
+              world
+                  .publish(via, List.of(world.author.draft(topic, "once", OptionalLong.empty())))
+                  .getFirst();
+      long failedAtNanos = world.time.nowNanos();
+      fault.accept(leader);
+
+      assertInstanceOf(Outcome.Unknown.class, attempt.get());
+      assertInstanceOf(Outcome.Stored.class, attempt.get());
+      var took = Duration.ofNanos(world.time.nowNanos() - failedAtNanos);
+      assertTrue(took.compareTo(ofMillis(650)) <= 0, "took " + took);
     }
   }
 
