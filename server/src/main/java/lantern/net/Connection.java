@@ -18,6 +18,8 @@ final class Connection implements Pipe {
   private final Consumer<Connection> needsFlush;
   private @Nullable Channel channel;
   private @Nullable ByteBuf unflushed;
+  private @Nullable CongestionControl congestion;
+  private long sentBytes;
   private long queuedBytes;
   private long heardAtNanos = System.nanoTime();
   private int unsentLimitBytes;
@@ -31,6 +33,11 @@ final class Connection implements Pipe {
   void attach(Channel channel) {
     this.channel = channel;
     channel.closeFuture().addListener(_ -> closed = true);
+  }
+
+  void connected(Channel channel) {
+    heard();
+    congestion = CongestionControl.of(channel);
   }
 
   void heard() {
@@ -53,6 +60,7 @@ final class Connection implements Pipe {
     }
     unflushed.writeInt(length).writeBytes(head).writeBytes(body);
     queuedBytes += Integer.BYTES + length;
+    sentBytes += Integer.BYTES + length;
   }
 
   void flush() {
@@ -76,6 +84,11 @@ final class Connection implements Pipe {
     if (rounded == unsentLimitBytes || closed || channel == null || !channel.isOpen()) return;
     unsentLimitBytes = rounded;
     Sockets.limitUnsent(channel, rounded);
+  }
+
+  @Override
+  public void hurry(boolean hurried) {
+    if (congestion != null) congestion.review(hurried, sentBytes);
   }
 
   @Override

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -54,7 +53,6 @@ public final class PeerNetwork implements Network {
   private final Inbox inbox;
   private final List<Connection> unflushed = new ArrayList<>();
   private int ungreeted;
-  private boolean cubicRefused;
   private long complainAtNanos = System.nanoTime();
 
   public PeerNetwork(
@@ -122,8 +120,7 @@ public final class PeerNetwork implements Network {
             connection.close();
             return;
           }
-          connection.heard();
-          useCubic(channel);
+          connection.connected(channel);
           var secure = channel.pipeline().get(SslHandler.class);
           (secure == null ? connected : secure.handshakeFuture())
               .addListener(done -> greet(done.isSuccess(), channel, connection, link, service));
@@ -148,7 +145,6 @@ public final class PeerNetwork implements Network {
       return;
     }
     ungreeted++;
-    useCubic(channel);
     var deadline = loop.schedule(() -> channel.close(), GREET_WITHIN_SECONDS, SECONDS);
     deadline.addListener(_ -> ungreeted--);
     channel.closeFuture().addListener(_ -> deadline.cancel(false));
@@ -160,6 +156,7 @@ public final class PeerNetwork implements Network {
           deadline.cancel(false);
           var connection = new Connection(greeting.from(), unflushed::add);
           attach(channel, connection, new Link(connection), greeting.service());
+          connection.connected(channel);
         };
     channel.pipeline().addLast(receiver(channel, firstFrame));
   }
@@ -173,18 +170,6 @@ public final class PeerNetwork implements Network {
     }
     if (!isCertified(channel, greeting.from())) {
       throw new WireReader.Malformed("its certificate does not name " + greeting.from());
-    }
-  }
-
-  private void useCubic(Channel channel) {
-    try {
-      Sockets.useCubic(channel);
-    } catch (ChannelException e) {
-      if (cubicRefused) return;
-      cubicRefused = true;
-      LOG.log(
-          System.Logger.Level.WARNING,
-          "long links may be slower: add cubic to net.ipv4.tcp_allowed_congestion_control");
     }
   }
 

@@ -1,7 +1,5 @@
 package lantern.net;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -14,11 +12,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.StandardSocketOptions;
-import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.OptionalInt;
 
@@ -27,10 +23,6 @@ public final class Sockets {
   private static final int LONG_LINK_BUFFER_BYTES = 4 << 20;
 
   private static final int UNSENT_MAX_BYTES = 256 << 10;
-
-  private static final byte[] CUBIC = "cubic".getBytes(US_ASCII);
-  private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
-      new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, CUBIC.length);
 
   private static final OptionalInt LONG_LINK_BUFFER = grantedBuffer();
 
@@ -59,14 +51,6 @@ public final class Sockets {
   static void tune(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     limitUnsent(channel, UNSENT_MAX_BYTES);
-  }
-
-  /**
-   * Where BBR is the default, it paces bursts and shrinks its window every 10 s, and each time a
-   * long link's entries wait an extra round trip. Call it once connected, since a route may choose.
-   */
-  static void useCubic(Channel channel) {
-    if (Epoll.isAvailable()) channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(CUBIC));
   }
 
   /** Keeps a backlog out of the kernel, where the cores can neither see it nor reroute it. */

@@ -76,6 +76,10 @@ public final class Link {
     pipe.limitUnsent(bytes);
   }
 
+  public void hurry(boolean hurried) {
+    pipe.hurry(hurried);
+  }
+
   /** How long no bytes have arrived. */
   public long silenceNanos(long nowNanos) {
     return nowNanos - pipe.heardAtNanos();

@@ -1,23 +1,26 @@
 package lantern.relay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import lantern.peer.Link;
 
 /**
  * Watches a subscription that crosses regions. Caps are not announced, so it judges by delay and
  * progress: a link is full when entries wait for it round after round, and it neither speeds up nor
- * works the wait off. It also sizes the credit, so that a backlog stays in the sender's log, where
- * it can be had by another route, and not in a socket.
+ * works the wait off.
  */
 final class Gauge {
   /** A wait shorter than this is noise. */
   static final long QUEUED_NANOS = MILLISECONDS.toNanos(200);
 
+  /** One lost packet can cause this wait, and a move to a cold link causes a longer one. */
+  private static final long BEARABLE_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long LONG_WAIT_NANOS = MILLISECONDS.toNanos(700);
   private static final long MIN_ROUND_NANOS = MILLISECONDS.toNanos(300);
-  private static final long MAX_WINDOW_BYTES = 8 << 20;
-  private static final long CLEAR_WINDOW_BYTES = 256 << 10;
-  private static final long QUEUED_WINDOW_BYTES = 32 << 10;
+  private static final long MAX_ROUND_NANOS = SECONDS.toNanos(5);
+  private static final long STRAIN_LASTS_NANOS = SECONDS.toNanos(3);
   private static final double STRIKES_WHEN_FULL = 1.5;
 
   /** On a full link TCP stalls and then bursts, so one good round proves little. */
@@ -28,43 +31,43 @@ final class Gauge {
   private long roundStartNanos;
   private long roundBytes;
   private long roundDelayNanos = UNMEASURED;
-  private long lastRoundBytes;
   private long lastRoundDelayNanos;
   private long latestDelayNanos;
-  private boolean socketQueues;
-  private long peakRoundBytes;
+  private long leastDelayNanos = UNMEASURED;
+  private double peakBytesPerNano;
   private double strikes;
+  private long strainedUntilNanos = Long.MIN_VALUE;
 
-  /** Starts on a new link, and expects the lane to be as busy as it was. */
-  void restart(long nowNanos) {
-    skipRound(nowNanos);
-    lastRoundDelayNanos = 0;
-    latestDelayNanos = 0;
-    socketQueues = false;
-    peakRoundBytes = 0;
-    strikes = 0;
+  Gauge(long nowNanos) {
+    this.roundStartNanos = nowNanos;
   }
 
-  void sample(Link link, long bytes, long backlogNanos) {
-    socketQueues = link.queueDelayNanos() > QUEUED_NANOS;
+  /** The shortest time in which a link's rate shows. */
+  static long shortRoundNanos(Link link) {
+    return Math.max(MIN_ROUND_NANOS, link.roundTripNanos());
+  }
+
+  void sample(Link link, long bytes, long backlogNanos, long nowNanos) {
     latestDelayNanos = Math.max(0, link.queueDelayNanos()) + backlogNanos;
     roundDelayNanos = Math.min(roundDelayNanos, latestDelayNanos);
+    if (bytes > 0) leastDelayNanos = Math.min(leastDelayNanos, latestDelayNanos);
     roundBytes += bytes;
+    if (latestDelayNanos > QUEUED_NANOS) strainedUntilNanos = nowNanos + STRAIN_LASTS_NANOS;
   }
 
   void tend(Link link, long nowNanos) {
     long elapsedNanos = nowNanos - roundStartNanos;
-    if (elapsedNanos < Math.max(MIN_ROUND_NANOS, link.roundTripNanos())) return;
+    if (elapsedNanos < roundNanos(link)) return;
     long delayNanos =
         roundDelayNanos == UNMEASURED ? latestDelayNanos + elapsedNanos : roundDelayNanos;
-    boolean speedsUp = 3 * roundBytes > 4 * peakRoundBytes;
+    double bytesPerNano = (double) roundBytes / elapsedNanos;
+    boolean speedsUp = 3 * bytesPerNano > 4 * peakBytesPerNano;
     boolean worksOff = lastRoundDelayNanos - delayNanos > Math.min(delayNanos, elapsedNanos) / 3;
-    if (delayNanos < QUEUED_NANOS || worksOff) strikes = Math.max(0, strikes - FORGIVEN_A_ROUND);
-    else if (!speedsUp) strikes += roundBytes > 0 && delayNanos > 2 * QUEUED_NANOS ? 2 : 1;
+    if (delayNanos < BEARABLE_NANOS || worksOff) strikes = Math.max(0, strikes - FORGIVEN_A_ROUND);
+    else if (!speedsUp) strikes += roundBytes > 0 && delayNanos > LONG_WAIT_NANOS ? 2 : 1;
     strikes = Math.min(strikes, 2 * STRIKES_WHEN_FULL);
-    peakRoundBytes = Math.max(roundBytes, peakRoundBytes * 9 / 10);
+    peakBytesPerNano = Math.max(bytesPerNano, 0.9 * peakBytesPerNano);
     if (roundDelayNanos == UNMEASURED) latestDelayNanos = delayNanos;
-    if (roundBytes > 0) lastRoundBytes = roundBytes;
     lastRoundDelayNanos = delayNanos;
     skipRound(nowNanos);
   }
@@ -76,14 +79,21 @@ final class Gauge {
     roundDelayNanos = UNMEASURED;
   }
 
+  /** Entries have had to wait lately. */
+  boolean isStrained(long nowNanos) {
+    return nowNanos < strainedUntilNanos;
+  }
+
   boolean isFull() {
     return strikes >= STRIKES_WHEN_FULL;
   }
 
-  long windowBytes() {
-    long bytes = Math.max(roundBytes, lastRoundBytes);
-    return socketQueues
-        ? Math.clamp(2 * bytes, QUEUED_WINDOW_BYTES, MAX_WINDOW_BYTES)
-        : Math.clamp(4 * bytes, CLEAR_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  /**
+   * A wait that the lane brought with it is not this link's doing, and another move would cost
+   * another slow start. So the longer that is, the longer the link has to show what it can do.
+   */
+  private long roundNanos(Link link) {
+    long patienceNanos = Math.min(leastDelayNanos / 2, MAX_ROUND_NANOS);
+    return Math.max(shortRoundNanos(link), leastDelayNanos == UNMEASURED ? 0 : patienceNanos);
   }
 }

@@ -43,6 +43,7 @@ final class Outlet {
   private final Encoder encoder;
   private final boolean crossesRegions;
   private final long pulledAtNanos;
+  private final Hurry hurry = new Hurry();
 
   private Phase phase = new Parked();
   private Mark sent;
@@ -238,6 +239,7 @@ final class Outlet {
     boolean sharesHistory = !entries.isEmpty() || sent.equals(supply.mark());
     var vouched = sharesHistory ? timeline.through(sent.position()) : null;
     long backlogNanos = phase instanceof Streaming ? timeline.backlogNanos(sent.position()) : 0;
+    if (crossesRegions) link.hurry(hurry.review(backlogNanos, nowNanos));
     long unfedNanos = supply.unfedNanos(nowNanos);
     var message =
         new Message.Entries(supply.id(), afresh, entries, vouched, unfedNanos, backlogNanos);
@@ -253,6 +255,7 @@ final class Outlet {
 
   private void end(boolean disputed, long nowNanos) {
     if (!isOver()) new Message.End(supply.id(), id, disputed).sendOn(link, nowNanos);
+    if (isAccepted()) link.hurry(false);
     phase = new Ended();
   }
 }

@@ -28,6 +28,17 @@ class TimelineTest {
   }
 
   @Test
+  void everyEntryReadShowsInAnOldBacklog() {
+    for (int position = 1; position <= 6000; position++) {
+      timeline.add(new Timeline.Point(position, position * ENTRY_NANOS));
+    }
+
+    for (int position = 1; position < 6000; position++) {
+      assertTrue(timeline.backlogNanos(position + 1) < timeline.backlogNanos(position));
+    }
+  }
+
+  @Test
   void timeThatTheHomeWasDownCounts() {
     timeline.add(new Timeline.Point(10, -1_000_000_000L));
     timeline.add(new Timeline.Point(11, 59_000_000_000L));

@@ -158,6 +158,53 @@ class RoutingTest {
   }
 
   @Test
+  void aRegionThatIsCatchingUpStaysWithItsParents() {
+    var feeds = new Feeds(FIVE_REGIONS).load(FEED / 4);
+    var world = feeds.world;
+    var sydney = world.in(SYDNEY);
+    for (int from = LISBON; from < SYDNEY; from++) {
+      Bottleneck.cap(world, world.in(from), sydney, 3 * FEED / 4);
+    }
+    var heal = world.isolate(sydney);
+    feeds.run(60);
+    heal.run();
+    // With headers the link carries 2.5 times the feed, so it cannot take much less.
+    assertBelow(1000, feeds.run(40).worstLagMillis(sydney, 2));
+    assertEquals(0, feeds.routeChanges(SYDNEY));
+  }
+
+  @Test
+  void waitsShorterThanAMoveWouldCauseMoveNoLane() {
+    var feeds = new Feeds(FIVE_REGIONS).load(FEED);
+    var world = feeds.world;
+    for (int dip = 0; dip < 3; dip++) {
+      var lift = Bottleneck.cap(world, world.in(LISBON), world.in(SYDNEY), FEED * 9 / 10);
+      feeds.run(4);
+      lift.run();
+      feeds.run(3);
+    }
+    assertEquals(0, feeds.routeChanges(SYDNEY));
+  }
+
+  @Test
+  void aLinkUnderStrainIsNotClosedForOneStall() {
+    var feeds = new Feeds(FIVE_REGIONS).load(FEED);
+    var world = feeds.world;
+    var path = world.wires.path(world.in(LISBON).getFirst(), world.in(SYDNEY).getFirst());
+    for (int millis = 50; millis <= 300; millis += 50) {
+      path.extraNanos = Duration.ofMillis(millis).toNanos();
+      world.runFor(Duration.ofMillis(100));
+    }
+    feeds.run(1);
+    var heal = feeds.cut(LISBON, SYDNEY);
+    world.runFor(Duration.ofMillis(500));
+    heal.run();
+    path.extraNanos = 0;
+    assertEquals(0, feeds.run(5).routeChanges(SYDNEY));
+    assertEquals(0, world.relayJudge.secondCopies());
+  }
+
+  @Test
   void withTheHomeDownRegionsLevelUpFromEachOther() {
     var feeds = new Feeds(FIVE_REGIONS).load(FEED / 100);
     var world = feeds.world;
