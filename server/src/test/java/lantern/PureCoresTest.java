@@ -3,6 +3,7 @@ package lantern;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -142,7 +143,7 @@ class PureCoresTest {
     }
 
     Object file() throws IOException {
-      return new PrintWriter("file", "UTF-8");
+      return new PrintWriter("file", UTF_8);
     }
 
     Object thread() {

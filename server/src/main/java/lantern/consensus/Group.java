@@ -14,8 +14,8 @@ import lantern.log.Ballot;
 import lantern.log.Entry;
 import lantern.log.Lane;
 import lantern.log.LaneLog;
+import lantern.peer.Encoder;
 import lantern.peer.Link;
-import org.jspecify.annotations.Nullable;
 
 /** This replica's part in one lane's Raft group: its term, its vote, its seat and its role. */
 final class Group {
@@ -23,19 +23,19 @@ final class Group {
   final Lane lane;
   final LaneLog log;
 
+  private final Encoder<Message> encoder;
   private Role role;
   private Roster roster;
   private Entry rosterEntry = Entry.NONE;
   private Entry last = Entry.NONE;
   private long grewAtNanos;
   private long elections;
-  private @Nullable Message lastSent;
-  private byte[] lastSentBytes = {};
 
   Group(Host host, Lane lane, long nowNanos) {
     this.host = host;
     this.lane = lane;
     this.log = lane.log();
+    this.encoder = new Encoder<>(message -> message.encode(lane.id().number()));
     this.roster = seed();
     this.grewAtNanos = nowNanos;
     this.role = new Follower(this, nowNanos);
@@ -152,11 +152,8 @@ final class Group {
     elections++;
   }
 
-  /** Followers that keep up are all sent the same message, so it is encoded once. */
   void send(ReplicaId to, Message message, long nowNanos) {
-    if (!message.equals(lastSent)) lastSentBytes = message.encode(lane.id().number());
-    lastSent = message;
-    host.mesh.send(to, lastSentBytes, nowNanos);
+    host.mesh.send(to, encoder.encode(message), nowNanos);
   }
 
   Role role() {

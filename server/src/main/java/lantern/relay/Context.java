@@ -4,6 +4,7 @@ import java.util.random.RandomGenerator;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
+import lantern.peer.Encoder;
 import lantern.peer.Network;
 
 /** What all the lanes of one replica share. */
@@ -17,4 +18,4 @@ record Context(
     Neighbourhood neighbourhood,
     Watches watches,
     DiskThrottle throttle,
-    Encoder encoder) {}
+    Encoder<Message> encoder) {}

@@ -34,7 +34,7 @@ final class LaneRelay {
   private final Supply supply;
   private final Tally tally;
   private final int ownTurn;
-  private final Sightings sightings = new Sightings();
+  private final Bulletins bulletins = new Bulletins();
   private final Duty duty = new Duty();
   private final Copier copier;
   private final Outlets outlets;
@@ -62,7 +62,7 @@ final class LaneRelay {
     this.ownTurn =
         context.topology().succession(context.region(), lane.id()).indexOf(context.self());
     this.copier = new Copier(supply, nowNanos);
-    this.outlets = new Outlets(context, supply, sightings);
+    this.outlets = new Outlets(context, supply, bulletins);
     this.guests = new Guests(supply, nowNanos);
     this.repair = new Repair(context, supply);
     this.peers = new Peers(context.self(), List.of());
@@ -73,8 +73,8 @@ final class LaneRelay {
     return supply;
   }
 
-  Sightings sightings() {
-    return sightings;
+  Bulletins bulletins() {
+    return bulletins;
   }
 
   Outlets outlets() {
@@ -118,11 +118,11 @@ final class LaneRelay {
       case Credit credit -> outlets.receive(link, credit);
       case Stop stop -> outlets.receive(link, stop, nowNanos);
       case Report report -> {
-        sightings.addAll(report.sightings(), link);
+        bulletins.addAll(report.bulletins(), link);
         guests.receive(link, report, () -> advert(nowNanos), nowNanos);
       }
       case Advert advert -> {
-        sightings.addAll(advert.sightings(), link);
+        bulletins.addAll(advert.bulletins(), link);
         if (router != null) router.receive(link, advert, nowNanos);
       }
       case Padding _ -> {
@@ -170,7 +170,7 @@ final class LaneRelay {
         duty.claim(),
         fitPorter,
         supply.isDisputed(),
-        hasNews ? sightings.all(nowNanos) : List.of());
+        hasNews ? bulletins.all(nowNanos) : List.of());
   }
 
   private void reviewDuty(long nowNanos) {
@@ -232,23 +232,23 @@ final class LaneRelay {
       if (router != null) router.close();
       router = null;
     } else {
-      if (router == null) router = new Router(context, supply, sightings, tally, nowNanos);
-      if (duty.role() == Role.PORTER) sightings.add(ownSighting(nowNanos));
+      if (router == null) router = new Router(context, supply, bulletins, tally, nowNanos);
+      if (duty.role() == Role.PORTER) bulletins.add(ownBulletin(nowNanos));
       boolean mayPull =
           duty.role() == Role.PORTER
               && inCharge
               && source == null
-              && !sightings.isOutranked(context.self(), nowNanos);
+              && !bulletins.isOutranked(context.self(), nowNanos);
       router.tend(mayPull, nowNanos);
     }
     copier.follow(router != null && router.isPulling() ? null : source, nowNanos);
   }
 
-  private Sighting ownSighting(long nowNanos) {
+  private Bulletin ownBulletin(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     var disputer = peers.best(peer -> peer.status().disputed());
     var own = supply.isDisputed() ? supply.mark() : supply.shownMark();
-    return new Sighting(
+    return new Bulletin(
         context.region(),
         context.self(),
         neighbourhood.side(),
@@ -270,6 +270,6 @@ final class LaneRelay {
         supply.mark(),
         supply.unfedNanos(nowNanos),
         router == null ? Path.NONE : router.path(nowNanos),
-        sightings.contested(nowNanos));
+        bulletins.contested(nowNanos));
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param turn its place in the succession, by its own config file
  * @param porter the fit porter that it hears directly, if any
  * @param disputed its mark is not in the home's history
- * @param sightings in the lane's home, news of the other regions
+ * @param bulletins in the lane's home, news of the other regions
  */
 record LaneStatus(
     LaneId lane,
@@ -22,7 +22,7 @@ record LaneStatus(
     Claim claim,
     @Nullable ReplicaId porter,
     boolean disputed,
-    List<Sighting> sightings) {
+    List<Bulletin> bulletins) {
 
   /** How good a porter it would make, best first. The order is part of the peer format. */
   enum Fitness {

@@ -83,7 +83,7 @@ sealed interface Message {
    *
    * @param onTrial it wants {@link Padding} shaped like the lane, to learn if the link has room
    */
-  record Report(LaneId lane, boolean onTrial, List<Sighting> sightings) implements OfLane {}
+  record Report(LaneId lane, boolean onTrial, List<Bulletin> bulletins) implements OfLane {}
 
   /** What a region tells each porter that could be its child. */
   record Advert(
@@ -93,7 +93,7 @@ sealed interface Message {
       Mark mark,
       long unfedNanos,
       Path path,
-      List<Sighting> sightings)
+      List<Bulletin> bulletins)
       implements OfLane {}
 
   /**

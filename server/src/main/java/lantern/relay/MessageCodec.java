@@ -5,7 +5,6 @@ import java.util.concurrent.TimeUnit;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
-import lantern.log.Mark;
 import lantern.log.Room;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
@@ -74,7 +73,7 @@ final class MessageCodec {
                   .choice(m.room())
                   .list(m.lanes(), lane -> write(out, lane));
           case Pull m ->
-              write(start(out, Tag.PULL, m).number(m.id()), m.from()).number(m.windowBytes());
+              start(out, Tag.PULL, m).number(m.id()).mark(m.from()).number(m.windowBytes());
           case Credit m ->
               start(out, Tag.CREDIT, m)
                   .number(m.id())
@@ -90,10 +89,10 @@ final class MessageCodec {
                   .entry(m.first())
                   .entry(m.roster());
           case End m -> start(out, Tag.END, m).number(m.id()).flag(m.disputed());
-          case Report m -> write(start(out, Tag.REPORT, m).flag(m.onTrial()), m.sightings());
+          case Report m -> write(start(out, Tag.REPORT, m).flag(m.onTrial()), m.bulletins());
           case Advert m -> write(start(out, Tag.ADVERT, m), m);
           case Padding m -> start(out, Tag.PADDING, m).bytes(new byte[m.sizeBytes()]);
-          case Fetch m -> write(start(out, Tag.FETCH, m), m.newest()).number(m.position());
+          case Fetch m -> start(out, Tag.FETCH, m).mark(m.newest()).number(m.position());
           case Fetched m ->
               start(out, Tag.FETCHED, m).number(m.position()).list(m.entries(), out::entry);
         })
@@ -121,7 +120,7 @@ final class MessageCodec {
       case HEADS -> new Heads(lane(in), in.bytes());
       case INSTALL -> new Install(lane(in), in.count(), in.entry(), in.entry());
       case END -> new End(lane(in), in.number(), in.flag());
-      case REPORT -> new Report(lane(in), in.flag(), sightings(in));
+      case REPORT -> new Report(lane(in), in.flag(), bulletins(in));
       case ADVERT ->
           new Advert(
               lane(in),
@@ -130,7 +129,7 @@ final class MessageCodec {
               in.mark(),
               span(in),
               new Path(in.list(() -> new Region(in.text())), span(in), span(in)),
-              sightings(in));
+              bulletins(in));
       case PADDING -> new Padding(lane(in), in.bytes().length);
       case FETCH -> new Fetch(lane(in), in.mark(), in.count());
       case FETCHED -> new Fetched(lane(in), in.count(), in.list(in::entry));
@@ -150,15 +149,15 @@ final class MessageCodec {
   }
 
   private static WireWriter write(WireWriter out, Advert m) {
-    write(write(write(out, m.porter()), m.side()), m.mark()).number(m.unfedNanos());
+    write(write(out, m.porter()), m.side()).mark(m.mark()).number(m.unfedNanos());
     out.list(m.path().upstream(), region -> out.text(region.name()));
-    return write(out.number(m.path().delayNanos()).number(m.path().queuedNanos()), m.sightings());
+    return write(out.number(m.path().delayNanos()).number(m.path().queuedNanos()), m.bulletins());
   }
 
   private static void write(WireWriter out, LaneStatus status) {
-    write(write(out, status.lane()), status.mark()).choice(status.fitness());
+    write(out, status.lane()).mark(status.mark()).choice(status.fitness());
     out.number(status.turn()).choice(status.claim());
-    write(write(out, status.porter()).flag(status.disputed()), status.sightings());
+    write(write(out, status.porter()).flag(status.disputed()), status.bulletins());
   }
 
   private static LaneStatus laneStatus(WireReader in) {
@@ -170,23 +169,23 @@ final class MessageCodec {
         in.choice(CLAIMS),
         optionalReplica(in),
         in.flag(),
-        sightings(in));
+        bulletins(in));
   }
 
-  private static WireWriter write(WireWriter out, List<Sighting> sightings) {
+  private static WireWriter write(WireWriter out, List<Bulletin> bulletins) {
     return out.list(
-        sightings,
-        seen -> {
-          out.text(seen.region().name()).text(seen.porter().name());
-          write(write(out, seen.side()), seen.mark());
-          out.flag(seen.disputed()).choice(seen.room()).int64(seen.atNanos());
+        bulletins,
+        bulletin -> {
+          out.text(bulletin.region().name()).text(bulletin.porter().name());
+          write(out, bulletin.side()).mark(bulletin.mark());
+          out.flag(bulletin.disputed()).choice(bulletin.room()).int64(bulletin.atNanos());
         });
   }
 
-  private static List<Sighting> sightings(WireReader in) {
+  private static List<Bulletin> bulletins(WireReader in) {
     return in.list(
         () ->
-            new Sighting(
+            new Bulletin(
                 new Region(in.text()),
                 new ReplicaId(in.text()),
                 side(in),
@@ -210,10 +209,6 @@ final class MessageCodec {
 
   private static LaneId lane(WireReader in) {
     return new LaneId(new Region(in.text()), in.below(Integer.MAX_VALUE));
-  }
-
-  private static WireWriter write(WireWriter out, Mark mark) {
-    return out.mark(mark);
   }
 
   private static WireWriter write(WireWriter out, @Nullable ReplicaId replica) {

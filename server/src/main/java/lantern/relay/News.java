@@ -8,7 +8,7 @@ import lantern.cluster.Region;
 import lantern.log.Entry;
 import lantern.log.Mark;
 
-/** Gathers the sightings of one other region from this home's lanes, and tells the home. */
+/** Gathers the bulletins of one other region from this home's lanes, and tells the home. */
 final class News {
   private static final long TELL_EVERY_NANOS = MILLISECONDS.toNanos(400);
 
@@ -31,14 +31,14 @@ final class News {
   void tend(long nowNanos) {
     if (nowNanos < tellAtNanos) return;
     tellAtNanos = nowNanos + TELL_EVERY_NANOS;
-    Sighting newest = null;
+    Bulletin newest = null;
     for (var lane : homeLanes) {
-      var sighting = lane.sightings().of(region, nowNanos);
-      if (sighting == null) continue;
+      var bulletin = lane.bulletins().of(region, nowNanos);
+      if (bulletin == null) continue;
       var id = lane.supply().id();
-      if (sighting.disputed()) home.dispute(id, sighting.mark(), nowNanos);
-      else received[id.number()] = sighting.mark();
-      if (newest == null || sighting.atNanos() > newest.atNanos()) newest = sighting;
+      if (bulletin.disputed()) home.dispute(id, bulletin.mark(), nowNanos);
+      else received[id.number()] = bulletin.mark();
+      if (newest == null || bulletin.atNanos() > newest.atNanos()) newest = bulletin;
     }
     if (newest == null || newest.atNanos() <= toldThroughNanos) return;
     toldThroughNanos = newest.atNanos();

@@ -8,6 +8,7 @@ import lantern.log.LaneIndex;
 import lantern.log.LaneLog;
 import lantern.log.LaneLog.Read;
 import lantern.log.Mark;
+import lantern.peer.Encoder;
 import lantern.peer.Link;
 import lantern.relay.Message.Pull;
 
@@ -40,7 +41,7 @@ final class Outlet {
   private final Supply supply;
   private final LaneLog log;
   private final DiskThrottle throttle;
-  private final Encoder encoder;
+  private final Encoder<Message> encoder;
   private final boolean crossesRegions;
   private final long pulledAtNanos;
   private final Hurry hurry = new Hurry();

@@ -8,19 +8,20 @@ import lantern.peer.Link;
 import lantern.relay.Message.Credit;
 import lantern.relay.Message.Pull;
 import lantern.relay.Message.Stop;
+import org.jspecify.annotations.Nullable;
 
 /** All who pull one lane from this replica: each neighbour, and one porter for each region. */
 final class Outlets {
   private final Context context;
   private final Supply supply;
-  private final Sightings sightings;
+  private final Bulletins bulletins;
   private final List<Outlet> near = new ArrayList<>();
   private final List<Outlet> far = new ArrayList<>();
 
-  Outlets(Context context, Supply supply, Sightings sightings) {
+  Outlets(Context context, Supply supply, Bulletins bulletins) {
     this.context = context;
     this.supply = supply;
-    this.sightings = sightings;
+    this.bulletins = bulletins;
   }
 
   boolean servesRegions() {
@@ -39,7 +40,7 @@ final class Outlets {
     var region = context.topology().regionOf(link.peer());
     boolean isFar = !region.equals(context.region());
     var outlet = new Outlet(link, pull, supply, context, isFar, nowNanos);
-    if (isFar && (!servesRegions || sightings.isOutranked(link.peer(), nowNanos))) {
+    if (isFar && (!servesRegions || bulletins.isOutranked(link.peer(), nowNanos))) {
       outlet.end(nowNanos);
       return;
     }
@@ -53,21 +54,19 @@ final class Outlets {
   }
 
   void receive(Link link, Credit credit) {
-    for (var outlet : near)
-      if (outlet.is(link, credit.id())) outlet.credit(credit.takenBytes(), credit.windowBytes());
-    for (var outlet : far)
-      if (outlet.is(link, credit.id())) outlet.credit(credit.takenBytes(), credit.windowBytes());
+    var outlet = find(link, credit.id());
+    if (outlet != null) outlet.credit(credit.takenBytes(), credit.windowBytes());
   }
 
   void receive(Link link, Stop stop, long nowNanos) {
-    for (var outlet : near) if (outlet.is(link, stop.id())) outlet.end(nowNanos);
-    for (var outlet : far) if (outlet.is(link, stop.id())) outlet.end(nowNanos);
+    var outlet = find(link, stop.id());
+    if (outlet != null) outlet.end(nowNanos);
   }
 
   /** A subscription between regions dies with either porter, or the tree could close a loop. */
   void tend(boolean servesRegions, long nowNanos) {
     for (var outlet : far) {
-      if (!servesRegions || sightings.isOutranked(outlet.link().peer(), nowNanos)) {
+      if (!servesRegions || bulletins.isOutranked(outlet.link().peer(), nowNanos)) {
         outlet.end(nowNanos);
       }
     }
@@ -88,5 +87,11 @@ final class Outlets {
     for (var outlet : near) if (outlet.hasWork()) return true;
     for (var outlet : far) if (outlet.hasWork()) return true;
     return false;
+  }
+
+  private @Nullable Outlet find(Link link, long id) {
+    for (var outlet : near) if (outlet.is(link, id)) return outlet;
+    for (var outlet : far) if (outlet.is(link, id)) return outlet;
+    return null;
   }
 }

@@ -20,6 +20,7 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.log.Lane;
 import lantern.log.Room;
+import lantern.peer.Encoder;
 import lantern.peer.Endpoint;
 import lantern.peer.Link;
 import lantern.peer.Network;
@@ -73,7 +74,7 @@ public final class Relay implements Endpoint {
             new Neighbourhood(self, topology.neighbours(self), network, room, nowNanos),
             new Watches(network),
             new DiskThrottle(nowNanos),
-            new Encoder());
+            new Encoder<>(MessageCodec::write));
     this.tendAtNanos = nowNanos;
     this.spreadAtNanos = nowNanos;
     for (var id : topology.lanes()) {
@@ -169,8 +170,8 @@ public final class Relay implements Endpoint {
   private void receive(Link link, Message.Status status, long nowNanos) {
     context.neighbourhood().receive(link, status, nowNanos);
     for (var laneStatus : status.lanes()) {
-      var lane = laneStatus.sightings().isEmpty() ? null : byId.get(laneStatus.lane());
-      if (lane != null) lane.sightings().addAll(laneStatus.sightings(), link);
+      var lane = laneStatus.bulletins().isEmpty() ? null : byId.get(laneStatus.lane());
+      if (lane != null) lane.bulletins().addAll(laneStatus.bulletins(), link);
     }
   }
 

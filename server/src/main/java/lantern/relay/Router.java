@@ -28,7 +28,7 @@ final class Router {
 
   private final Context context;
   private final Supply supply;
-  private final Sightings sightings;
+  private final Bulletins bulletins;
   private final Tally tally;
   private final List<Route> routes = new ArrayList<>();
   private final RoutePolicy policy;
@@ -39,10 +39,10 @@ final class Router {
   private boolean wasOnTrial;
   private long reportAtNanos;
 
-  Router(Context context, Supply supply, Sightings sightings, Tally tally, long nowNanos) {
+  Router(Context context, Supply supply, Bulletins bulletins, Tally tally, long nowNanos) {
     this.context = context;
     this.supply = supply;
-    this.sightings = sightings;
+    this.bulletins = bulletins;
     this.tally = tally;
     this.reportAtNanos = nowNanos;
     var stripeOrder = new ArrayList<Region>();
@@ -183,7 +183,7 @@ final class Router {
   private void report(Link link, long nowNanos) {
     var parent = policy.chosen();
     boolean toParent = parent != null && link.equals(parent.contact().link());
-    var news = toParent ? sightings.all(nowNanos) : sightings.from(context.self());
+    var news = toParent ? bulletins.all(nowNanos) : bulletins.from(context.self());
     new Message.Report(supply.id(), policy.isOnTrial(link), news).sendOn(link, nowNanos);
   }
 }

@@ -25,8 +25,8 @@ class MessageCodecTest {
   private static final ReplicaId ID = new ReplicaId("lisbon-2");
   private static final Entry ENTRY = Pair.after(Entry.NONE, 10);
   private static final Side SIDE = new Side(true, 2, ID);
-  private static final List<Sighting> SEEN =
-      List.of(new Sighting(REGION, ID, SIDE, ENTRY.mark(), true, Room.SHORT, -5));
+  private static final List<Bulletin> SEEN =
+      List.of(new Bulletin(REGION, ID, SIDE, ENTRY.mark(), true, Room.SHORT, -5));
 
   private static final List<Message> MESSAGES =
       List.of(

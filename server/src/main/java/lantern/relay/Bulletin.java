@@ -10,7 +10,7 @@ import lantern.log.Room;
  *
  * @param disputed the mark is not in the home's history
  */
-record Sighting(
+record Bulletin(
     Region region,
     ReplicaId porter,
     Side side,
@@ -19,7 +19,7 @@ record Sighting(
     Room room,
     long atNanos) {
 
-  Sighting at(long nanos) {
-    return new Sighting(region, porter, side, mark, disputed, room, nanos);
+  Bulletin at(long nanos) {
+    return new Bulletin(region, porter, side, mark, disputed, room, nanos);
   }
 }

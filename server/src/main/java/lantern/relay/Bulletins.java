@@ -16,34 +16,34 @@ import org.jspecify.annotations.Nullable;
  * The latest word from each of a lane's porters. It is passed up the tree, so the home hears of a
  * region by any path, and down again for a split region, so that its sides hear of each other.
  */
-final class Sightings {
+final class Bulletins {
   private static final long RIVAL_FOR_NANOS = MILLISECONDS.toNanos(2500);
   private static final long KEEP_NANOS = SECONDS.toNanos(10);
 
-  private final Map<ReplicaId, Sighting> byPorter = new LinkedHashMap<>();
+  private final Map<ReplicaId, Bulletin> byPorter = new LinkedHashMap<>();
 
-  void add(Sighting sighting) {
+  void add(Bulletin bulletin) {
     byPorter.merge(
-        sighting.porter(), sighting, (old, next) -> next.atNanos() >= old.atNanos() ? next : old);
+        bulletin.porter(), bulletin, (old, next) -> next.atNanos() >= old.atNanos() ? next : old);
   }
 
-  void addAll(List<Sighting> sightings, Link from) {
-    for (var sighting : sightings) add(sighting.at(from.toLocalNanos(sighting.atNanos())));
+  void addAll(List<Bulletin> bulletins, Link from) {
+    for (var bulletin : bulletins) add(bulletin.at(from.toLocalNanos(bulletin.atNanos())));
   }
 
-  List<Sighting> all(long nowNanos) {
-    byPorter.values().removeIf(sighting -> nowNanos - sighting.atNanos() > KEEP_NANOS);
+  List<Bulletin> all(long nowNanos) {
+    byPorter.values().removeIf(bulletin -> nowNanos - bulletin.atNanos() > KEEP_NANOS);
     return List.copyOf(byPorter.values());
   }
 
   /** Only those of regions that may be split. */
-  List<Sighting> contested(long nowNanos) {
+  List<Bulletin> contested(long nowNanos) {
     var all = all(nowNanos);
-    var split = all.stream().filter(it -> !it.side().isMajority()).map(Sighting::region).toList();
+    var split = all.stream().filter(it -> !it.side().isMajority()).map(Bulletin::region).toList();
     return all.stream().filter(it -> split.contains(it.region())).toList();
   }
 
-  List<Sighting> from(ReplicaId porter) {
+  List<Bulletin> from(ReplicaId porter) {
     return Stream.ofNullable(byPorter.get(porter)).toList();
   }
 
@@ -62,13 +62,13 @@ final class Sightings {
   }
 
   /** The newest word from the side of a region that is fed. */
-  @Nullable Sighting of(Region region, long nowNanos) {
-    Sighting newest = null;
-    for (var sighting : byPorter.values()) {
-      if (sighting.region().equals(region)
-          && !isOutranked(sighting.porter(), nowNanos)
-          && (newest == null || sighting.atNanos() > newest.atNanos())) {
-        newest = sighting;
+  @Nullable Bulletin of(Region region, long nowNanos) {
+    Bulletin newest = null;
+    for (var bulletin : byPorter.values()) {
+      if (bulletin.region().equals(region)
+          && !isOutranked(bulletin.porter(), nowNanos)
+          && (newest == null || bulletin.atNanos() > newest.atNanos())) {
+        newest = bulletin;
       }
     }
     return newest;
