@@ -39,7 +39,7 @@ export const CLUSTER_CHECKS: Check[] = [
   },
   {
     name: 'deadlines',
-    promise: 'delivery stops 1 s after exp, a ping comes after 25 s, and closes keep within drain',
+    promise: 'exp, pings, drains and publishes on new connections keep their times',
     times(ledger, expect) {
       for (const span of ledger.spans('deadline')) {
         const tookMs = span.until - span.at;
@@ -50,7 +50,7 @@ export const CLUSTER_CHECKS: Check[] = [
   probed('input', 'bad input gets its documented error, and stores nothing'),
   probed('protocol', 'requests are answered once each and in order, and foreign cursors are reset'),
   probed('access', 'a token allows what it names, until it expires, and nothing else'),
-  probed('operation', 'SIGTERM closes with 1012 and exits 0, and a cut-off replica stays ready'),
+  probed('operation', 'a replica starts, fills up, is cut off and stops as documented'),
   probed('recovery', 'no replica ends by itself, and all recover from each fault with no operator'),
   probed('addresses', 'names are resolved again on each reconnect, and --bind replaces the hosts'),
   probed('voters', 'voters are removed and added, and an operator vouches, as documented'),
