@@ -74,4 +74,5 @@ On real machines the 400 ms link alone had a p99 of 550 to 800 ms. We first blam
 packet loss. Neither was needed to explain it: on the emulated network the same rate gave 218 ms
 under cubic, and a lower one 520 to 720 ms under BBR, which those machines use by default. Links now
 ask for cubic. Two runs of that switch on a busy machine gave 570 and 250 ms, so where BBR is the
-default it is still best to change the default.
+default it is still best to change the default. A link that is behind does borrow BBR:
+[catching-up.md](catching-up.md) says why, and how "full" has changed since.

@@ -27,8 +27,8 @@ Sixteen passes the 0.7 core at which keeping everything everywhere would be in q
 guessed credit, then packet loss. The machines' kernels default to BBR; an emulated link showed the
 same tail under BBR and none under CUBIC, so links now ask for CUBIC. At full scale the pair went from
 about 560 to about 390 ms at 75,000 events a second, in runs that differed in other ways too. The
-price may be slower recovery from loss: after a 60 s cut, one home took minutes to catch up, and that
-is not explained.
+price may be slower recovery from loss: after a 60 s cut, one home took minutes to catch up
+([catching-up.md](catching-up.md)).
 
 **Five of 8.** 400,000 viewers on six generator machines collapsed, and 200,000 did not. The limit was
 each generator machine's tunnel. In the collapsed run 661 of 2.4 million subscriptions were still

@@ -28,3 +28,20 @@ majority side of a split.
 
 A publish that is out when its link fails gets 504, even with a key. Retrying for the caller would
 be safe, but would answer a first attempt with `duplicate: true`.
+
+## A leader that falls silent
+
+A publish sent to a frozen leader waited 1.5 s for the link to be given up, though another replica
+led after 0.5 s. Its caller could not retry meanwhile, so that was the outage it saw.
+
+| Option | Verdict |
+|---|---|
+| Send it again to the new leader | The old one may have committed it, and the log does not say which attempt an event came from. Safe only with a key, and then wrong about `duplicate` |
+| Close silent links sooner | A pause that costs no election would then cost 504s |
+| Answer 504 when the leader changes | A handover would fail publishes that the old leader was about to answer |
+| Answer 504 when the leader has changed and the old one has been silent for 500 ms (chosen) | |
+
+Only the last was built. In the simulator, from a freeze to the stored retry took 1,505 ms before.
+It now takes under 650 for a freeze, a power cut and an isolation, on five seeds each. A publish
+from another region that was sent to the frozen replica itself still waits 1.5 s: on a long link,
+one lost packet is over half a second of silence.
