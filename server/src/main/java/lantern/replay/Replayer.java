@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import lantern.cluster.LaneId;
@@ -39,8 +40,10 @@ public final class Replayer implements AutoCloseable {
   public Replayer(Topology topology, Function<Topic, Optional<View>> views) {
     this.topology = topology;
     this.views = views;
-    var recentBeat = new Worker.Beat(RECENT, Duration.ZERO, this::sendDeep);
-    var deepBeat = new Worker.Beat(Duration.ofMillis(Long.MAX_VALUE), DEEP_STAY, this::sendDeep);
+    var recentBeat = new Worker.Beat(RECENT, Duration.ZERO, this::sendDeep, new ReentrantLock());
+    var deepBeat =
+        new Worker.Beat(
+            Duration.ofMillis(Long.MAX_VALUE), DEEP_STAY, this::sendDeep, new ReentrantLock(true));
     start("replay-recent", new Worker(recent, recentBeat, views, bytesRead));
     for (int i = 0; i < DEEP_THREADS; i++) {
       var worker = new Worker(deep, deepBeat, views, bytesRead);

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import lantern.cluster.LaneId;
@@ -16,6 +17,9 @@ final class Worker implements Runnable {
   /** This many reads of one lane touch all of it that they span. */
   static final int CROWD_READS = 128;
 
+  /** By the time that this many of a crowd are answered, nearly all that it needs is in memory. */
+  private static final int LOADING_READS = 16;
+
   /** For mappings and open files, both of which keep a deleted file's space. */
   private static final Duration KEEP_FILES = Duration.ofSeconds(3);
 
@@ -26,8 +30,10 @@ final class Worker implements Runnable {
    * @param reach how far back in lane time this worker reads
    * @param stay how long it may go on with a crowded lane, after those who were waiting at first
    * @param deeper takes the reads that are beyond its reach
+   * @param disk held while loading for a crowd. Workers that shared the disk would all finish
+   *     loading together, and then leave it idle together.
    */
-  record Beat(Duration reach, Duration stay, Consumer<WaitingRead> deeper) {}
+  record Beat(Duration reach, Duration stay, Consumer<WaitingRead> deeper, Lock disk) {}
 
   private final Backlog backlog;
   private final Beat beat;
@@ -66,10 +72,22 @@ final class Worker implements Runnable {
   }
 
   private void serve(LaneId lane) throws InterruptedException {
-    boolean isCrowded = round(lane);
+    boolean isCrowded = backlog.size(lane) >= CROWD_READS;
+    if (isCrowded) load(lane);
+    isCrowded |= round(lane);
     if (!isCrowded || beat.stay.isZero()) return;
     long endNanos = System.nanoTime() + beat.stay.toNanos();
     while (System.nanoTime() - endNanos < 0 && backlog.await(lane, LINGER)) round(lane);
+  }
+
+  private void load(LaneId lane) {
+    beat.disk.lock();
+    try {
+      mappings.expectCrowd(true);
+      for (int i = 0; i < LOADING_READS && !backlog.isClosed(); i++) answer(backlog.take(lane));
+    } finally {
+      beat.disk.unlock();
+    }
   }
 
   /** Answers those who are waiting now. Returns whether there was ever a crowd. */
