@@ -1,7 +1,7 @@
 package lantern.delivery;
 
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,7 @@ final class Feeds {
   private final Freshness freshness;
   private final Topics.Tap tap;
   private final Tails tails;
-  private final Map<Topic, Feed> feeds = new HashMap<>();
+  private final Map<Topic, Feed> feeds = new Object2ObjectOpenHashMap<>();
   private final Map<Region, HomeStanding> homes = new LinkedHashMap<>();
   private final List<Feed> moved = new ArrayList<>();
 

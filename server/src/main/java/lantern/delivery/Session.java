@@ -1,9 +1,11 @@
 package lantern.delivery;
 
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
+
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -34,7 +36,7 @@ public final class Session extends Bag.Member {
   private final Delivery delivery;
   private final Bag<Session> round;
   private final Outlet outlet;
-  private final Map<Topic, Subscription> subscriptions = HashMap.newHashMap(2);
+  private final Map<Topic, Subscription> subscriptions = new Object2ObjectOpenHashMap<>(2);
   private final Statuses statuses = new Statuses();
   private Predicate<Topic> permitted = _ -> true;
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.Topology;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A valid topic name, {@code <home>/<path>}, and the 128-bit digest that stands for it in tables.
@@ -18,6 +19,9 @@ public final class Topic {
       "a topic is <home>/<path>: at most 255 bytes of UTF-8, with no control character, * or empty"
           + " segment";
 
+  /** Lets topics share their home's object. Threads may race for a slot, and do no harm. */
+  private static final @Nullable Region[] HOMES = new Region[64];
+
   private final String name;
   private final Region home;
   private final long digestHigh;
@@ -25,7 +29,7 @@ public final class Topic {
 
   private Topic(String name, byte[] utf8) {
     this.name = name;
-    this.home = new Region(name.substring(0, name.indexOf('/')));
+    this.home = shared(name.substring(0, name.indexOf('/')));
     var digest = Sha256.of(utf8);
     this.digestHigh = digest.getLong();
     this.digestLow = digest.getLong();
@@ -47,6 +51,13 @@ public final class Topic {
     byte[] utf8 = name.getBytes(UTF_8);
     if (previous == '/' || utf8.length > MAX_BYTES) return Optional.empty();
     return Optional.of(new Topic(name, utf8));
+  }
+
+  private static Region shared(String home) {
+    int slot = Math.floorMod(home.hashCode(), HOMES.length);
+    Region known = HOMES[slot];
+    if (known == null || !known.name().equals(home)) HOMES[slot] = known = new Region(home);
+    return known;
   }
 
   public String name() {
@@ -71,7 +82,9 @@ public final class Topic {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Topic topic && name.equals(topic.name);
+    return other instanceof Topic topic
+        && digestHigh == topic.digestHigh
+        && name.equals(topic.name);
   }
 
   @Override
