@@ -27,6 +27,7 @@ public final class StoredTopics implements Topics {
   private Epoch epoch = new Epoch(Long.parseLong("k3x9", Character.MAX_RADIX));
   private boolean available = true;
   private boolean holdingReads;
+  volatile boolean busy;
   private final List<Read> reads = new ArrayList<>();
 
   public synchronized Cursor publish(Topic topic, byte[] data) {
@@ -106,6 +107,11 @@ public final class StoredTopics implements Topics {
     Page page = page(read);
     if (holdingReads) heldReads.add(() -> answer.accept(page));
     else answer.accept(page);
+  }
+
+  @Override
+  public boolean isBusy() {
+    return busy;
   }
 
   @Override
