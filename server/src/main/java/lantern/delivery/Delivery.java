@@ -28,14 +28,6 @@ public final class Delivery {
   private static final int OTHER_TURNS_WHEN_IDLE = 32;
   private static final int OTHER_TURNS_WHEN_BUSY = 16;
 
-  /** What a session is waiting for a turn to do. */
-  enum Line {
-    LIVE,
-    CATCHING_UP,
-    /** To present its first cursors. A storm is served sooner whole client by whole client. */
-    RETURNING
-  }
-
   /**
    * @param subscriptions past this many, a new one is refused as {@code overloaded}
    * @param tailsBytes recent events kept for sessions that await a turn; the rest are read again
@@ -66,7 +58,6 @@ public final class Delivery {
   private final Tails tails;
   private final ArrayDeque<Session> live = new ArrayDeque<>();
   private final ArrayDeque<Session> catchingUp = new ArrayDeque<>();
-  private final ArrayDeque<Session> returning = new ArrayDeque<>();
   private long nowNanos;
   private long nextTickNanos;
   private int ticks;
@@ -105,17 +96,9 @@ public final class Delivery {
     giveTurns(live, LIVE_TURNS);
     int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
     giveTurns(catchingUp, others);
-    if (canAdmit()) giveTurns(returning, others);
     tails.fitBudget(nowNanos);
     replays.start(others);
-    return !isIdle() || replays.canStart() || canAdmit();
-  }
-
-  /**
-   * Whether sessions wait for the log's queue to shorten, which nothing will wake the owner for.
-   */
-  public boolean isHoldingBack() {
-    return !returning.isEmpty();
+    return !isIdle() || replays.canStart();
   }
 
   public Tally tally() {
@@ -130,19 +113,9 @@ public final class Delivery {
     return counts.subscriptions >= limits.subscriptions;
   }
 
-  void enqueue(Session session, Line line) {
+  void enqueue(Session session, boolean isLive) {
     if (isIdle()) wake.run();
-    var queue =
-        switch (line) {
-          case LIVE -> live;
-          case CATCHING_UP -> catchingUp;
-          case RETURNING -> returning;
-        };
-    queue.addLast(session);
-  }
-
-  private boolean canAdmit() {
-    return !returning.isEmpty() && !topics.isBusy();
+    (isLive ? live : catchingUp).addLast(session);
   }
 
   private boolean isIdle() {
@@ -165,8 +138,6 @@ public final class Delivery {
     tails.age(isIdle(), nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
     replays.retryPostponed();
-    // However busy the log stays, the line moves.
-    giveTurns(returning, OTHER_TURNS_WHEN_IDLE);
     ahead.removeIf(subscription -> subscription.judgeAhead(topics));
     ticks = (ticks + 1) % TICKS_PER_REVIEW;
     // Good news waits for its round, so a lag that hovers at the limit cannot flood the sockets.

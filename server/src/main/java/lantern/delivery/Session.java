@@ -1,9 +1,11 @@
 package lantern.delivery;
 
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -315,14 +317,6 @@ public final class Session extends Bag.Member {
   private void askForTurn() {
     if (awaitsTurn || !canSend()) return;
     awaitsTurn = true;
-    delivery.enqueue(this, line());
-  }
-
-  private Delivery.Line line() {
-    if (requests == null) return paging.isIdle() ? Delivery.Line.LIVE : Delivery.Line.CATCHING_UP;
-    boolean isReturning =
-        subscriptions.isEmpty()
-            && requests.getFirst() instanceof Request.Subscribe(_, Start.After _);
-    return isReturning ? Delivery.Line.RETURNING : Delivery.Line.CATCHING_UP;
+    delivery.enqueue(this, requests == null && paging.isIdle());
   }
 }

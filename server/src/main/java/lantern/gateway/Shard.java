@@ -1,6 +1,5 @@
 package lantern.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,7 +8,6 @@ import io.netty.channel.EventLoop;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.delivery.Delivery;
 import lantern.delivery.Tally;
@@ -18,7 +16,6 @@ import lantern.gateway.wire.Stage;
 import lantern.gateway.wire.Tls;
 import lantern.gateway.wire.Wire;
 import lantern.publish.Publisher;
-import org.jspecify.annotations.Nullable;
 
 /** One event loop, with its connections and its delivery core. */
 final class Shard {
@@ -27,8 +24,6 @@ final class Shard {
   private static final int STARTS_AT_A_TIME = 16;
   private static final int TLS_STARTS_AT_A_TIME = 4;
   private static final long LOBBY_MAX_NANOS = SECONDS.toNanos(10);
-
-  private static final long LOOK_AGAIN_MILLIS = 4;
 
   private record Arrival(Channel channel, boolean surplus, Shard publishers, long atNanos) {}
 
@@ -46,7 +41,6 @@ final class Shard {
   private final ArrayDeque<Arrival> lobby = new ArrayDeque<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Runnable work = this::work;
-  private @Nullable Future<?> lookAgain;
   private volatile Tally tally = Tally.ZERO;
 
   Shard(
@@ -116,11 +110,7 @@ final class Shard {
       startArrivals(nowNanos);
       // The loop runs a plain task at once, and a scheduled one only after it has polled the
       // sockets.
-      if (more || !lobby.isEmpty()) {
-        if (!woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
-      } else if (delivery.isHoldingBack() && (lookAgain == null || lookAgain.isDone())) {
-        lookAgain = loop.schedule(this::wake, LOOK_AGAIN_MILLIS, MILLISECONDS);
-      }
+      if ((more || !lobby.isEmpty()) && !woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
     } catch (RuntimeException | Error broken) {
       // The loop would swallow it, and leave subscribers waiting on a core in an unknown state.
       System.getLogger(Shard.class.getName()).log(Level.ERROR, "delivery has failed", broken);

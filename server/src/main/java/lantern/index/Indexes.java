@@ -189,11 +189,6 @@ public final class Indexes implements AutoCloseable {
     }
 
     @Override
-    public boolean isBusy() {
-      return replayer.isBusy();
-    }
-
-    @Override
     public Tap tap(Consumer<List<Change>> sink) {
       var outbox = new Outbox(sink);
       outboxes.add(outbox);

@@ -20,16 +20,6 @@ import lantern.topic.Topics.Read;
  */
 public final class Replayer implements AutoCloseable {
   private static final int MAX_WAITING_READS = 250_000;
-
-  /** A few tens of milliseconds of work. */
-  private static final int BUSY_READS = 1024;
-
-  /** This many old cursors of one lane touch all of it that they span. */
-  private static final int DEEP_CROWD = 128;
-
-  /** A lane's share of a busy queue. */
-  private static final int RECENT_CROWD = 8;
-
   private static final Duration RECENT = Duration.ofSeconds(60);
 
   /** A lane's window fits in the page cache where the whole log does not, so it pays to stay. */
@@ -50,15 +40,10 @@ public final class Replayer implements AutoCloseable {
   public Replayer(Topology topology, Function<Topic, Optional<View>> views) {
     this.topology = topology;
     this.views = views;
-    var recentBeat =
-        new Worker.Beat(RECENT, RECENT_CROWD, Duration.ZERO, this::sendDeep, new ReentrantLock());
+    var recentBeat = new Worker.Beat(RECENT, Duration.ZERO, this::sendDeep, new ReentrantLock());
     var deepBeat =
         new Worker.Beat(
-            Duration.ofMillis(Long.MAX_VALUE),
-            DEEP_CROWD,
-            DEEP_STAY,
-            this::sendDeep,
-            new ReentrantLock(true));
+            Duration.ofMillis(Long.MAX_VALUE), DEEP_STAY, this::sendDeep, new ReentrantLock(true));
     start("replay-recent", new Worker(recent, recentBeat, views, bytesRead));
     for (int i = 0; i < DEEP_THREADS; i++) {
       var worker = new Worker(deep, deepBeat, views, bytesRead);
@@ -82,12 +67,7 @@ public final class Replayer implements AutoCloseable {
 
   /** Whether old cursors may wait so long that their lane must keep events past their time. */
   public boolean isBacklogged(LaneId lane) {
-    return deep.size() >= DEEP_CROWD || deep.size(lane) > 0;
-  }
-
-  /** See {@link lantern.topic.Topics#isBusy}. Old cursors do not count: they gain by crowding. */
-  public boolean isBusy() {
-    return recent.size() >= BUSY_READS;
+    return deep.size() >= Worker.CROWD_READS || deep.size(lane) > 0;
   }
 
   public long waitingReads() {

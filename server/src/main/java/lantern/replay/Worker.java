@@ -14,6 +14,8 @@ import lantern.topic.Topics.Page;
 
 /** Serves a backlog a lane at a time, so that reads which wait together share what is loaded. */
 final class Worker implements Runnable {
+  /** This many reads of one lane touch all of it that they span. */
+  static final int CROWD_READS = 128;
 
   /** By the time that this many of a crowd are answered, nearly all that it needs is in memory. */
   private static final int LOADING_READS = 16;
@@ -26,13 +28,12 @@ final class Worker implements Runnable {
 
   /**
    * @param reach how far back in lane time this worker reads
-   * @param crowd how many reads of one lane are worth loading it for
    * @param stay how long it may go on with a crowded lane, after those who were waiting at first
    * @param deeper takes the reads that are beyond its reach
    * @param disk held while loading for a crowd. Workers that shared the disk would all finish
    *     loading together, and then leave it idle together.
    */
-  record Beat(Duration reach, int crowd, Duration stay, Consumer<WaitingRead> deeper, Lock disk) {}
+  record Beat(Duration reach, Duration stay, Consumer<WaitingRead> deeper, Lock disk) {}
 
   private final Backlog backlog;
   private final Beat beat;
@@ -71,7 +72,7 @@ final class Worker implements Runnable {
   }
 
   private void serve(LaneId lane) throws InterruptedException {
-    boolean isCrowded = backlog.size(lane) >= beat.crowd;
+    boolean isCrowded = backlog.size(lane) >= CROWD_READS;
     if (isCrowded) load(lane);
     isCrowded |= round(lane);
     if (!isCrowded || beat.stay.isZero()) return;
@@ -83,8 +84,7 @@ final class Worker implements Runnable {
     beat.disk.lock();
     try {
       mappings.expectCrowd(true);
-      for (int left = Math.min(LOADING_READS, beat.crowd); left > 0; left--)
-        answer(backlog.take(lane));
+      for (int i = 0; i < LOADING_READS && !backlog.isClosed(); i++) answer(backlog.take(lane));
     } finally {
       beat.disk.unlock();
     }
@@ -94,7 +94,7 @@ final class Worker implements Runnable {
   private boolean round(LaneId lane) {
     boolean isCrowded = false;
     for (int left = backlog.size(lane); left > 0 && !backlog.isClosed(); left--) {
-      isCrowded = isCrowded || backlog.size(lane) >= beat.crowd;
+      isCrowded = isCrowded || backlog.size(lane) >= CROWD_READS;
       mappings.expectCrowd(isCrowded);
       answer(backlog.take(lane));
     }

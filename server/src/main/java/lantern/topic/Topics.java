@@ -17,11 +17,6 @@ public interface Topics {
    */
   void read(Read read, Consumer<Page> answer);
 
-  /** Whether so many recent cursors wait that another would only lengthen the queue. */
-  default boolean isBusy() {
-    return false;
-  }
-
   /** Opens a live feed. {@code sink} is called on one thread at a time and must not block. */
   Tap tap(Consumer<List<Change>> sink);
 

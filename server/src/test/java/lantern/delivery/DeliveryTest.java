@@ -67,20 +67,6 @@ class DeliveryTest {
   }
 
   @Test
-  void whileTheLogIsBusyOnlyReturningClientsWaitAndNotForEver() {
-    topics.publish(BOARD, 1);
-    var stayer = scene.following(BOARD);
-    topics.busy = true;
-    var returning = scene.reader();
-    returning.session.subscribe(BOARD, scene.after(BOARD, 0));
-    stayer.session.subscribe(OTHER, scene.after(OTHER, 0));
-    assertEquals(List.of("subscribed 0 of 0"), stayer.take());
-    assertEquals(List.of(), returning.take());
-    scene.pass(100);
-    assertEquals(List.of("subscribed 0 of 1", "1", "LIVE"), returning.take());
-  }
-
-  @Test
   void eventsThatWaitTogetherShareAWriteAndReadersShareTheFrame() {
     var first = scene.following(BOARD);
     var second = scene.following(BOARD);

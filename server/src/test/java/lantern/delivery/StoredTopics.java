@@ -27,7 +27,6 @@ public final class StoredTopics implements Topics {
   private Epoch epoch = new Epoch(Long.parseLong("k3x9", Character.MAX_RADIX));
   private boolean available = true;
   private boolean holdingReads;
-  volatile boolean busy;
   private final List<Read> reads = new ArrayList<>();
 
   public synchronized Cursor publish(Topic topic, byte[] data) {
@@ -107,11 +106,6 @@ public final class StoredTopics implements Topics {
     Page page = page(read);
     if (holdingReads) heldReads.add(() -> answer.accept(page));
     else answer.accept(page);
-  }
-
-  @Override
-  public boolean isBusy() {
-    return busy;
   }
 
   @Override
