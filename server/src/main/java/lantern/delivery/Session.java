@@ -1,11 +1,9 @@
 package lantern.delivery;
 
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;

@@ -18,7 +18,6 @@ final class Statuses {
     final HomeStanding home;
     int subscriptions;
     Frame.@Nullable State state;
-    long atNanos;
 
     Told(HomeStanding home) {
       this.home = home;
@@ -26,6 +25,9 @@ final class Statuses {
   }
 
   private final List<Told> homes = new ArrayList<>(1);
+
+  /** All homes repeat together, so that they share a write. */
+  private long beatNanos;
 
   /** True for the connection's first subscription to that home. */
   boolean follow(HomeStanding home) {
@@ -52,6 +54,8 @@ final class Statuses {
   }
 
   void tell(Collection<Subscription> subscriptions, long nowNanos, Consumer<Frame> send) {
+    boolean isBeat = !hasAnyToRepeat() || nowNanos - beatNanos >= REPEAT_NANOS;
+    if (isBeat) beatNanos = nowNanos;
     for (Told told : homes) {
       OptionalLong asOfNanos = told.home.asOfNanos();
       for (Subscription subscription : subscriptions) {
@@ -59,12 +63,19 @@ final class Statuses {
         asOfNanos = earlier(asOfNanos, subscription.completeAsOfNanos());
       }
       Frame.Status status = told.home.status(asOfNanos, nowNanos);
-      boolean repeat = told.state != Frame.State.LIVE && nowNanos - told.atNanos >= REPEAT_NANOS;
+      boolean repeat = told.state != Frame.State.LIVE && isBeat;
       if (status.state() == told.state && !repeat) continue;
       told.state = status.state();
-      told.atNanos = nowNanos;
+
       send.accept(status);
     }
+  }
+
+  private boolean hasAnyToRepeat() {
+    for (Told told : homes) {
+      if (told.state != null && told.state != Frame.State.LIVE) return true;
+    }
+    return false;
   }
 
   /** Empty is earlier than any moment: nothing is known to be complete. */

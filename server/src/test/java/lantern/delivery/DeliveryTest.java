@@ -352,6 +352,19 @@ class DeliveryTest {
   }
 
   @Test
+  void theStatusesOfAllHomesAreRepeatedInOneWrite() {
+    scene.cutOff = true;
+    var reader = scene.following(BOARD);
+    scene.pass(1000);
+    reader.session.subscribe(Topic.parse("sydney/board").orElseThrow(), LATEST);
+    reader.take();
+    reader.writes = 0;
+    scene.pass(4000);
+    assertEquals(List.of("CUT_OFF", "CUT_OFF", "CUT_OFF", "CUT_OFF"), reader.take());
+    assertEquals(2, reader.writes);
+  }
+
+  @Test
   void aStatusIsRepeatedInTimeWhoeverElseLeaves() {
     for (int leaver = 0; leaver < 10; leaver++) {
       var crowded = new Scene();
