@@ -53,7 +53,7 @@ public final class Server {
                 config.allowedOrigins(),
                 InstantSource.system(),
                 data.resolve("spill"),
-                () -> disk.room() == Room.PLENTY));
+                () -> disk.room() != Room.FULL));
     replica.start(bound(listed.peer(), bindHost));
     Admin.start(
         bound(listed.admin(), bindHost),

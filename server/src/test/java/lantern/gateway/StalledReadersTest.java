@@ -88,10 +88,9 @@ class StalledReadersTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void ifTheDiskFailsTooAReaderIsClosedRatherThanSentWrongBytes(boolean isShortOfSpace)
-      throws Exception {
+  void ifTheDiskFailsTooAReaderIsClosedRatherThanSentWrongBytes(boolean isFull) throws Exception {
     try (var port = new Port(TIGHT, Transport.best())) {
-      if (isShortOfSpace) port.diskHasRoom = false;
+      if (isFull) port.diskHasRoom = false;
       else Files.delete(port.folder);
       Caller first = stall(port).getFirst();
       assertThrows(

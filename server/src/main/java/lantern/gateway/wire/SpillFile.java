@@ -85,7 +85,7 @@ public final class SpillFile implements Closeable {
 
     private void store(byte[] array) {
       try {
-        if (!diskHasRoom.getAsBoolean()) throw new IOException("the log needs the space");
+        if (!diskHasRoom.getAsBoolean()) throw new IOException("the disk is full");
         for (int i = 0; i < blocks.length; i++) {
           blocks[i] = usedBlocks.nextClearBit(0);
           var bytes = ByteBuffer.wrap(array).slice(i * BLOCK_BYTES, lengthOf(i));
