@@ -70,10 +70,27 @@ needed, as three regions must move for each of eight lanes.
 ## Still open
 
 - A sudden cap can stall a link and its beat together, before any strain shows. The link is then
-  closed as cut, and what was on it is sent again. With 1,500-byte packets that happened in 1 of 10
-  runs before, and in 5 of 17 of the builds tried since, with or without BBR. It also happened in the
-  one run of the final build at a quarter, with 9,000-byte packets. The rule that calls those cuts
-  has not changed, but these counts do not show that it is no more frequent.
+  closed as cut, and what was on it is sent again. That happened in 6 of 48 runs at e926733 and in 6
+  of 48 at 414301f: no sign of a change, though so few cannot rule out a doubling. The builds took
+  turns, three networks at once, each with three regions of one replica and 16 Mbit/s from Lisbon.
+  Its link to Sydney was capped for 9 s of load.
+
+  | Cap, and bytes in a packet | Runs of 12 with a false cut, before | After |
+  |---|---|---|
+  | A quarter of the feed, 9,000 | 3 | 3 |
+  | A quarter, 1,500 | 2 | 0 |
+  | Half, 9,000 | 0 | 1 |
+  | Half, 1,500 | 1 | 2 |
+  | Lanes that left as "went silent", in all 48 | 31 | 26 |
+
+  In all 96 runs, each region's counts of events received and admitted equalled the number
+  published. But those counters miss what arrives for a closed link. Bytes were counted in the last
+  48 runs, and the three with a false cut brought Sydney 0.4 to 0.7 MB more than like runs without.
+  At a quarter, lag was still over 1 s after the 9 s in 3 of 24 runs before, and in 12 of 24 after.
+
+  We tried waiting longer when the parent is heard on another link after its beat was due. A real
+  one-way cut looks like that too: lanes moved after 2.5 to 3.8 s, against 1.4 to 1.7 s (three runs
+  each). So the rule was dropped, and not tried against caps.
 - About 25 s into a cap, lag sometimes rises again to 5 or 6 s, before and after. The time fits the
   trials, whose padding may fill a link that other lanes still use. We did not confirm that.
 - No run had a region of 40, TLS, or a replica that was refused BBR.
