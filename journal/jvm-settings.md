@@ -40,6 +40,27 @@ Chosen: tuned, with less inlining. Both cut the bad runs, and neither changes th
 more than the noise. `-Xms1g` is left to the operator, since the JVM would refuse to start with any
 smaller `-Xmx`; so the exact default was not itself a row.
 
+## The size of the young generation (a17f427, 723950c)
+
+At the full feed the heap crept up to its cap of 3.2 GB around 600 MB of live objects. The log showed
+why. A 10 ms goal cannot be met, so G1 kept the young generation at its minimum and collected every
+0.6 s. The feed's entries stay in memory for 2 s, so each was copied twice and promoted, 40 MB a
+second, and the collector's share of the time kept asking for more heap.
+
+The young generation is now at least 40% of the heap, with more room for survivors, so collections
+are over 2 s apart and the entries die young. One run each of `bench/one-replica`, with the change
+to replay in the same commit:
+
+| Calm, 150,000 events a second | Before | After |
+|---|---|---|
+| Collector threads, cores | 0.15 | 0.03 |
+| Memory after 9 minutes, on separate machines | 3,213 MiB | 1,264 MiB |
+
+The price is fewer but longer pauses in a storm, of 45 to 120 ms, since each copies more new
+connections. Keeping entries for less than 2 s would shorten them, but a rerouted lane is read from
+there. A larger first heap would spare the pauses that touch new pages, and would cost every idle
+replica a gigabyte.
+
 ## An ahead-of-time cache
 
 A cache from a training run took a lone replica's start from 1.13 s to 0.87 s, and its processor time

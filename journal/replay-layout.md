@@ -38,6 +38,7 @@ The scan loses because every page after the first costs another pass, and becaus
 
 On a real replica, the cold storm reset 3,750 subscriptions. Their cursors were 9 minutes old, waited a minute for their lane's turn, and were judged then. A cursor is now judged as of its arrival, and while a crowd waits the log keeps expired events for up to 3 minutes. The rerun had no reset.
 
-## What limits it now
+## What came next
 
-An event costs about 4 µs, spread evenly over the system call, zstd and cache misses. In a real 20 s storm replay is a sixth of the CPU; handshakes, socket writes and the feed are the rest. In a cold storm replay is the bottleneck, and the next step would be to decode from the bulk read, in place of one more call for each event.
+Those cold runs had more memory than log. [The entry on storms](storms.md) has what 8 GiB showed, and
+why the runs are mapped after all.
