@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane on this replica: where its entries come from, and who is served. */
 final class LaneRelay {
+  private static final System.Logger LOG = System.getLogger(LaneRelay.class.getName());
   private static final long LEADERLESS_NANOS = MILLISECONDS.toNanos(1500);
   private static final long UNWRITABLE_NANOS = SECONDS.toNanos(1);
   private static final long STRANDED_NANOS = SECONDS.toNanos(3);
@@ -193,6 +194,13 @@ final class LaneRelay {
     var newPorter = isPorter ? context.self() : other == null ? null : other.id();
     var porterFitness = isPorter || other == null ? fitness : other.status().fitness();
     var newFitPorter = porterFitness == Fitness.FIT ? newPorter : null;
+    if (isPorter && porter != null && context.neighbourhood().silent().contains(porter)) {
+      LOG.log(
+          System.Logger.Level.INFO,
+          "lane {0} is taken over from {1}: it went silent",
+          supply.id(),
+          porter);
+    }
     if (!Objects.equals(porter, newPorter)) guests.announce(nowNanos);
     if (duty.claim() != oldClaim
         || fitness != oldFitness
