@@ -63,6 +63,9 @@ final class Repair {
     } else if (isStuckBehindExpired(fetched.position())) {
       supply.lane().clear();
       supply.timeline().clear();
+    } else if (fetched.position() <= supply.lane().committed().expiredThrough()) {
+      // Left for the lane to trim, it would hide later damage, which may be what holds the lane up.
+      log.trimBefore(fetched.position() + 1);
     }
   }
 
@@ -90,8 +93,7 @@ final class Repair {
   }
 
   /**
-   * Damage in expired entries is normally just trimmed. If the index still needs them, the lane can
-   * only start over from another replica's heads.
+   * If the index still needs expired entries, the lane can only start over from another's heads.
    */
   private boolean isStuckBehindExpired(long damagedPosition) {
     return supply.lane().index().appliedThrough() < damagedPosition;

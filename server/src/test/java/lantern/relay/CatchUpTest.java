@@ -73,4 +73,33 @@ class CatchUpTest {
 
     assertEquals(0, pair.read.last().position());
   }
+
+  @Test
+  void expiredDamageThatNobodyCanRepairIsTrimmedSoThatLaterDamageShows() {
+    loseAppliedEntry(20, 29);
+
+    assertEquals(21, pair.read.firstPosition());
+    assertTrue(pair.isLevel());
+  }
+
+  @Test
+  void unexpiredEntriesAreNotTrimmedOnANeighboursWord() {
+    loseAppliedEntry(20, 19);
+
+    assertEquals(1, pair.read.firstPosition());
+    assertTrue(pair.isLevel());
+  }
+
+  /** It is damaged on the reader, and gone from the writer. */
+  private void loseAppliedEntry(long position, long expiredThrough) {
+    pair.publish(49, 10);
+    pair.expiredThrough = expiredThrough;
+    pair.publish(1, 10);
+    pair.run(1000);
+    pair.written.trimBefore(30);
+    pair.appliedThrough = 40;
+
+    pair.damagedPosition = OptionalLong.of(position);
+    pair.run(200);
+  }
 }

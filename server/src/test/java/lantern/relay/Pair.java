@@ -37,6 +37,8 @@ final class Pair {
   final List<Entry> repairs = new ArrayList<>();
   boolean readerHasRoom = true;
   OptionalLong damagedPosition = OptionalLong.empty();
+  long appliedThrough;
+  long expiredThrough;
   long bytesToReader;
 
   private final Map<ReplicaId, Relay> relays = new LinkedHashMap<>();
@@ -62,13 +64,17 @@ final class Pair {
   }
 
   static Entry after(Entry previous, int bodyBytes) {
-    var stamp = new Entry.Stamp(new Epoch(7), 1, 0, previous.position(), 0, 0);
+    return after(previous, bodyBytes, 0);
+  }
+
+  private static Entry after(Entry previous, int bodyBytes, long expiredThrough) {
+    var stamp = new Entry.Stamp(new Epoch(7), 1, 0, previous.position(), 0, expiredThrough);
     return previous.next(Entry.Kind.BATCH, stamp, 1, new byte[bodyBytes]);
   }
 
   void publish(int entries, int bodyBytes) {
     for (int i = 0; i < entries; i++) {
-      written.append(after(written.last(), bodyBytes));
+      written.append(after(written.last(), bodyBytes, expiredThrough));
       written.commit(written.last().position());
     }
   }
@@ -120,15 +126,15 @@ final class Pair {
                 });
   }
 
-  /** Nothing is ever applied. */
-  private static LaneIndex idleIndex() {
+  /** It stays where the test puts it. */
+  private LaneIndex idleIndex() {
     return (LaneIndex)
         Proxy.newProxyInstance(
             LaneIndex.class.getClassLoader(),
             new Class<?>[] {LaneIndex.class},
             (_, method, _) ->
                 switch (method.getName()) {
-                  case "appliedThrough" -> 0L;
+                  case "appliedThrough" -> appliedThrough;
                   case "isWhole" -> false;
                   default -> null;
                 });
