@@ -105,6 +105,13 @@ export interface Census {
   admitted: number;
   routeChanges: number;
   hasLinkFailed: boolean;
+  /** Set if packets were lost inside regions since the census before. */
+  loss?: {
+    /** How long the publishers ran between the two. */
+    publishedMs: number;
+    /** What the region logged meanwhile, of this home's lanes being taken from a silent porter. */
+    takeovers: string[];
+  };
 }
 
 export const PROBED = [

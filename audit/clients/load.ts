@@ -1,5 +1,5 @@
 import type { Random } from '../random.ts';
-import { epochOf, homeOf, note, now, type Run, seqOf } from '../record.ts';
+import { type Census, epochOf, homeOf, note, now, type Run, seqOf } from '../record.ts';
 import { each, eventually, sleep } from '../wait.ts';
 import type { Cluster } from '../world/cluster.ts';
 import { PATIENCE_MS, type Replica } from '../world/replica.ts';
@@ -81,7 +81,10 @@ export class Load {
   }
 
   /** Holds the publishers while it reads the relay counters. */
-  async census(hasLinkFailed: boolean): Promise<void> {
+  async census(
+    hasLinkFailed: boolean,
+    lossOf?: (region: string, home: string) => Census['loss'],
+  ): Promise<void> {
     const heads = await this.#quiesce(false);
     for (const region of this.cluster.regions) {
       const sums = await each(this.cluster.inside(region), (replica) => replica.metrics());
@@ -97,6 +100,7 @@ export class Load {
           admitted: total('events_admitted'),
           routeChanges: total('route_changes'),
           hasLinkFailed,
+          loss: lossOf?.(region, home),
         });
       }
     }

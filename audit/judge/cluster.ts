@@ -4,6 +4,22 @@ import { type AnswerCheck, type Check, SILENCE_MS, seconds } from './check.ts';
 const describe = ({ region, home, stored, received, admitted }: Census) =>
   `${home} stored ${stored} events; ${region} received ${received} and admitted ${admitted}`;
 
+const LANES_PER_HOME = 8;
+/** A silent porter may be alone in holding this much of its lane. */
+const TAKEOVER_MS = 2000;
+
+/** How many events a region may admit again. A lane is taken to carry an even share of its home's. */
+function excused(census: Census, all: Census[]): number {
+  const { region, home, stored, loss } = census;
+  if (!loss) return 0;
+  const before = all
+    .slice(0, all.indexOf(census))
+    .filter((other) => other.region === region && other.home === home)
+    .at(-1);
+  const lanePerMs = (stored - (before?.stored ?? 0)) / loss.publishedMs / LANES_PER_HOME;
+  return Math.floor(loss.takeovers.length * lanePerMs * TAKEOVER_MS);
+}
+
 function probed(name: ProbedPromise, promise: string): AnswerCheck {
   return {
     name,
@@ -19,10 +35,13 @@ function probed(name: ProbedPromise, promise: string): AnswerCheck {
 export const CLUSTER_CHECKS: Check[] = [
   {
     name: 'enters-once',
-    promise: 'while no replica fails, each event is admitted to each region exactly once',
+    promise: 'each event is admitted to each region once, but for what a silent porter held',
     answers({ run }, expect) {
-      for (const census of run.censuses)
-        expect(census.admitted === census.stored, () => describe(census));
+      for (const census of run.censuses) {
+        const again = census.admitted - census.stored;
+        const most = excused(census, run.censuses);
+        expect(again >= 0 && again <= most, () => `${describe(census)}; takeovers excuse ${most}`);
+      }
     },
   },
   {

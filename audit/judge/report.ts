@@ -34,9 +34,13 @@ function counts({
   const opened = connections.filter(({ frames }) => frames.length);
   const readBack = reads.reduce((sum, { page }) => sum + (page?.events.length ?? 0), 0);
   const longestMs = stalls.reduce((most, { lostMs }) => Math.max(most, lostMs), 0);
+  const beforeLoss = censuses.filter(({ loss }) => !loss);
+  const afterLoss = censuses.flatMap(({ region, home, stored, admitted, loss }) =>
+    loss ? [`${home} to ${region} ${number(admitted - stored)} (${loss.takeovers.length})`] : [],
+  );
   const relayed = (field: 'received' | 'admitted' | 'routeChanges') =>
     number(
-      [...new Map(censuses.map((c) => [c.region + c.home, c[field]])).values()].reduce(
+      [...new Map(beforeLoss.map((c) => [c.region + c.home, c[field]])).values()].reduce(
         (a, b) => a + b,
         0,
       ),
@@ -51,6 +55,9 @@ function counts({
       ? [
           `  relayed  ${relayed('received')} received, ${relayed('admitted')} admitted, ${relayed('routeChanges')} route changes, before any replica failed`,
         ]
+      : []),
+    ...(afterLoss.length
+      ? [`  again    admitted twice (takeovers) after loss on every link: ${afterLoss.join(', ')}`]
       : []),
     `  faults   ${tally(faults.map(({ kind }) => kind))}`,
     `  stalls   ${number(stalls.length)} of the machine's, the longest ${seconds(longestMs)}`,

@@ -14,6 +14,7 @@ const COHORTS = [
 ] as const;
 /** Over a minute, so served from the disk, and yet younger than retention. */
 const OLD_MS = 65_000;
+const TAKEOVER = /lane (\S+)\/\d+ is taken over from \S+: it went silent/;
 
 /** Thousands of events a second and of subscribers, who come back in storms while things fail. */
 export async function playCrowd(stage: Stage): Promise<void> {
@@ -101,6 +102,26 @@ async function census({ crowd, load }: Stage, hasLinkFailed: boolean): Promise<v
   await crowd.press.release();
 }
 
+/** A porter that its neighbours cannot hear has failed, so this census notes each takeover. */
+async function censusAfterLoss(
+  { all, crowd, load }: Stage,
+  lose: () => Promise<void>,
+): Promise<void> {
+  const at = now();
+  const logs = all.map((replica) => ({ region: replica.region, read: replica.followLog() }));
+  await lose();
+  const publishedMs = now() - at;
+  const lines = logs.flatMap(({ region, read }) => read().map((line) => ({ region, line })));
+  await crowd.press.hold();
+  await load.census(true, (region, home) => ({
+    publishedMs,
+    takeovers: lines
+      .filter((logged) => logged.region === region && TAKEOVER.exec(logged.line)?.[1] === home)
+      .map(({ line }) => line),
+  }));
+  await crowd.press.release();
+}
+
 async function breakThings(stage: Stage): Promise<void> {
   const { faults } = stage;
   const stormy = (name: string, play: () => Promise<unknown>) =>
@@ -114,8 +135,7 @@ async function breakThings(stage: Stage): Promise<void> {
   await losePackets('between regions');
   await stormy('a region cut off', () => stage.isolate(7000));
   await census(stage, true);
-  // Only after the count: a replica that its neighbours cannot hear has failed.
-  await losePackets('on every link');
+  await censusAfterLoss(stage, () => losePackets('on every link'));
   await faults.keepCopies();
   await stormy('killed minorities', () => stage.loseMinorities((lost) => faults.kill(lost)));
   await stage.shaken('a rolling restart', () => stage.restartInTurn());

@@ -24,6 +24,18 @@ const wrongProbe = (promise: ProbedPromise): Record<string, Doctor> => ({
   'a wrong answer': ({ run }) => note(run, promise, 'a question', 'yes', 'no'),
 });
 
+/** Adds a census after 10 s of loss, in which each lane carried 10 events a second. */
+const afterLoss =
+  (takeovers: number, again: number): Doctor =>
+  ({ run, census }) =>
+    run.censuses.push({
+      ...census,
+      stored: census.stored + 800,
+      admitted: census.stored + 800 + again,
+      hasLinkFailed: true,
+      loss: { publishedMs: 10_000, takeovers: Array(takeovers).fill('a takeover') },
+    });
+
 /** For each check, ways to doctor an honest record that it must catch. */
 const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   durable: {
@@ -168,7 +180,12 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
     'a close after drain': (_, c) => set(c.drained[0], { until: 32_001 }),
     'another close code': (_, c) => set(c.drained[0], { closedWith: 1006 }),
   },
-  'enters-once': { 'an event admitted twice': (r) => set(r.census, { admitted: 5 }) },
+  'enters-once': {
+    'an event admitted twice': (r) => set(r.census, { admitted: 5 }),
+    'a second copy after loss, with no takeover': afterLoss(0, 1),
+    'more second copies than the lanes taken over carried': afterLoss(2, 41),
+    'an event never admitted, beside a takeover': afterLoss(1, -1),
+  },
   'no-second-copy': { 'a second copy': (r) => set(r.census, { received: 5 }) },
   deadlines: { 'a late end': (r) => set(r.deadline, { until: 1001 }) },
   input: wrongProbe('input'),
@@ -214,6 +231,11 @@ for (const [name, doctors] of Object.entries(VIOLATIONS)) {
     });
   }
 }
+
+test('each takeover excuses 2 s of one lane', () => {
+  assert.equal(exitCode(verdictsAfter(afterLoss(0, 0)), true), 0);
+  assert.equal(exitCode(verdictsAfter(afterLoss(2, 40)), true), 0);
+});
 
 function exitCodeWithStall(lostMs: number, doctor: Doctor): number {
   const verdicts = verdictsAfter((record, crowd) => {

@@ -1,6 +1,14 @@
 import { type ChildProcess, spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { closeSync, existsSync, openSync, readdirSync, renameSync, writeFileSync } from 'node:fs';
+import {
+  closeSync,
+  existsSync,
+  openSync,
+  readdirSync,
+  readFileSync,
+  renameSync,
+  writeFileSync,
+} from 'node:fs';
 import { join } from 'node:path';
 import { request } from '../clients/http.ts';
 import { FIRST_PLAIN_PORT } from '../clients/transport.ts';
@@ -137,6 +145,13 @@ export class Replica {
     if (this.#absence) this.#absence.until = now();
     this.#absence = undefined;
     return true;
+  }
+
+  /** Gives a way to read the lines that it logs from now on. Their own times follow its wall clock. */
+  followLog(): () => string[] {
+    const read = () => readFileSync(this.file('log'), 'utf8');
+    const start = read().length;
+    return () => read().slice(start).split('\n');
   }
 
   async readiness(): Promise<number> {
