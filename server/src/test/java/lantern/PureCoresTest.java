@@ -58,6 +58,7 @@ class PureCoresTest {
           "java\\.util\\.concurrent\\.(CompletableFuture|ConcurrentLinkedQueue|Executor|TimeUnit)",
           "java\\.util\\.concurrent\\.atomic\\..*",
           "com\\.github\\.luben\\.zstd\\.Zstd(\\w+Ctx|Dict\\w+)?",
+          "it\\.unimi\\.dsi\\.fastutil\\.objects\\.Object2ObjectOpenHashMap",
           "org\\.jspecify\\..*");
 
   /** The ways in which harmless classes still read the machine, wait, or start threads. */

@@ -59,6 +59,9 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private @Nullable Packer packer;
   private long holdUntilMillis;
 
+  /** The log ends before the heads do, so it cannot yet tell how far the lane has expired. */
+  private boolean checksStartOnceWhole;
+
   Indexer(Shelf shelf, Shared shared) {
     this.shelf = shelf;
     this.shared = shared;
@@ -84,10 +87,9 @@ final class Indexer implements LaneIndex, AutoCloseable {
       }
     }
     if (history.keys != null) history.keys.settle();
-    if (lacksUnexpiredEntries()) {
-      LOG.log(System.Logger.Level.WARNING, "The start of {0} is lost; starting over", shelf.lane());
-      clear();
-    }
+    long committed = shelf.log().committedThrough();
+    if (wholeAtPosition() > committed) checksStartOnceWhole = true;
+    else FoundIndex.entryAt(shelf, committed).ifPresent(this::clearIfStartIsLost);
     if (dictionaryPosition > 0 && appliedThrough() > 0) {
       FoundIndex.entryAt(shelf, dictionaryPosition).ifPresent(this::takeDictionary);
     }
@@ -102,6 +104,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
   public void apply(Entry entry) {
     // After starting over, ignore the rest of the entries that the lane had in hand.
     if (appliedThrough() == 0 && entry.position() > 1) return;
+    if (checksStartOnceWhole
+        && entry.position() >= wholeAtPosition()
+        && clearIfStartIsLost(entry)) {
+      return;
+    }
     var batch = batchIn(entry);
     var watched = new ArrayList<Watched>();
     synchronized (this) {
@@ -226,12 +233,13 @@ final class Indexer implements LaneIndex, AutoCloseable {
     if (packer != null) packer.close();
   }
 
-  /** Readers here, and the replicas that copy this one, would be told that those had expired. */
-  private boolean lacksUnexpiredEntries() {
-    var log = shelf.log();
-    return history.isServing()
-        && appliedThrough() == log.committedThrough()
-        && log.firstPosition() - 1 > history.last().expiredThrough();
+  /** Readers here, and the replicas that copy this one, would be told that it had expired. */
+  private boolean clearIfStartIsLost(Entry newest) {
+    checksStartOnceWhole = false;
+    if (shelf.log().firstPosition() - 1 <= newest.expiredThrough()) return false;
+    LOG.log(System.Logger.Level.WARNING, "The start of {0} is lost; starting over", shelf.lane());
+    clear();
+    return true;
   }
 
   private boolean advance(Entry entry, @Nullable Batch batch) {
@@ -256,6 +264,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     history.close();
     history = next;
     holdUntilMillis = 0;
+    checksStartOnceWhole = false;
     dropDictionary();
   }
 

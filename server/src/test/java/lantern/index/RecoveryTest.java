@@ -217,17 +217,38 @@ final class RecoveryTest {
 
   @Test
   void aLogThatHasLostItsStartIsFetchedAgainAndNotCalledExpired() {
-    rig.expireAll();
-    var lost = rig.publish(BOARD, "2");
-    for (int i = 0; i < 2; i++) rig.pulseAfter(Duration.ofSeconds(5));
-    rig.expiredThrough = lost.position() - 1;
+    loseUnexpiredStart();
+    rig.restart();
+    assertStartsOver();
+  }
+
+  @Test
+  void aLostStartIsNoticedThoughLaterDamageStopsTheIndex() {
+    loseUnexpiredStart();
+    rig.damagedPosition = rig.log.committedThrough() - 1;
+    rig.restart();
+    rig.applyAll();
+    assertStartsOver();
+  }
+
+  @Test
+  void aLostStartIsNoticedThoughTheEndIsLostToo() {
+    loseUnexpiredStart();
+    MemoryLog shorter = rig.log.copy();
     rig.pulseAfter(Duration.ofSeconds(1));
     rig.indexes.tend();
+    for (int i = 0; i < 2; i++) {
+      for (int batch = 0; batch < 3; batch++) publishToTopics(50_000);
+      rig.pulseAfter(Duration.ofSeconds(20));
+      rig.indexes.tend();
+    }
+    var rest = entriesFrom(shorter.committedThrough() + 1);
 
-    rig.locked(() -> rig.log.trimBefore(lost.position() + 1));
-    rig.restart();
-    assertInstanceOf(Page.Unavailable.class, rig.read(BOARD, 3));
-    assertEquals(0, rig.log.committedThrough());
+    restartOn(shorter);
+    assertFalse(rig.index().isWhole());
+    rest.stream().takeWhile(_ -> rig.log.committedThrough() > 0).forEach(rig::take);
+    rig.applyAll();
+    assertStartsOver();
   }
 
   @Test
@@ -239,6 +260,22 @@ final class RecoveryTest {
       assertFalse(rig.index().startImport().add(changed));
       assertFalse(rig.index().startImport().add(Arrays.copyOf(piece, i)));
     }
+  }
+
+  /** Loses the board's fourth event, which has not expired, and all before it. */
+  private void loseUnexpiredStart() {
+    rig.expireAll();
+    var lost = rig.publish(BOARD, "2");
+    for (int i = 0; i < 2; i++) rig.pulseAfter(Duration.ofSeconds(5));
+    rig.expiredThrough = lost.position() - 1;
+    rig.pulseAfter(Duration.ofSeconds(1));
+    rig.indexes.tend();
+    rig.locked(() -> rig.log.trimBefore(lost.position() + 1));
+  }
+
+  private void assertStartsOver() {
+    assertInstanceOf(Page.Unavailable.class, rig.read(BOARD, 3));
+    assertEquals(0, rig.log.committedThrough());
   }
 
   private void publishToTopics(int count) {
