@@ -60,7 +60,6 @@ final class Fetcher implements AutoCloseable {
   }
 
   private boolean take(OpenPage page, Event event, Posting posting) {
-
     cache.put(page, event, posting.position());
     page.offer(event);
     return !page.isAnswered();
@@ -78,20 +77,20 @@ final class Fetcher implements AutoCloseable {
       return part.flip();
     }
     // Reading the whole entry tells trimming from damage, and has damage repaired.
-    if (entryAt(page, posting.position()) != null) page.stop(new Page.Unavailable());
+    if (entryAt(page, posting, posting.position()) != null) page.stop(new Page.Unavailable());
     return null;
   }
 
   private @Nullable Dictionary dictionaryOf(OpenPage page, Posting posting) {
     var known = dictionaries.at(page.view.runs(), posting.dictionaryPosition());
     if (known != null) return known;
-    return entryAt(page, posting.dictionaryPosition()) instanceof Entry carrier
+    return entryAt(page, posting, posting.dictionaryPosition()) instanceof Entry carrier
         ? dictionaries.add(page.view.runs(), unpacker.dictionaryIn(carrier))
         : null;
   }
 
-  /** Null, with the page answered, if the log cannot give that entry. */
-  private @Nullable Entry entryAt(OpenPage page, long position) {
+  /** Null, with the page answered, if the log cannot give an entry that the posting needs. */
+  private @Nullable Entry entryAt(OpenPage page, Posting posting, long position) {
     var runs = page.view.runs();
     var read = runs.log().read(position, 0);
     // A replaced lane retires its runs before the log takes a second entry of another history.
@@ -100,8 +99,9 @@ final class Fetcher implements AutoCloseable {
       bytesRead.add(entries.getFirst().sizeBytes());
       return entries.getFirst();
     }
-    boolean isTrimmed = read instanceof LaneLog.Read.Trimmed;
-    page.stop(isTrimmed ? new Page.Expired(page.view.head()) : new Page.Unavailable());
+    boolean hasExpired =
+        read instanceof LaneLog.Read.Trimmed && posting.position() <= page.view.expiredThrough();
+    page.stop(hasExpired ? new Page.Expired(page.view.head()) : new Page.Unavailable());
     return null;
   }
 }

@@ -151,6 +151,18 @@ final class ReplayTest {
   }
 
   @Test
+  void anEventWhoseDictionaryIsLostIsNotCalledExpired() {
+    long carrier = publishUntilADictionaryIsCarried().position();
+    rig.expiredThrough = carrier;
+    long seq = rig.index().lastSeq(BOARD);
+    rig.publish(BOARD, edit(0));
+
+    rig.locked(() -> rig.log.trimBefore(carrier + 1));
+
+    assertInstanceOf(Page.Unavailable.class, rig.read(BOARD, seq));
+  }
+
+  @Test
   void liveEventsFlowAgainAtOnceAfterARestart() {
     publishUntilADictionaryIsCarried();
     rig.publish(BOARD, edit(0));
