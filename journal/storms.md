@@ -28,6 +28,11 @@ With no system call to save, sorting a round's reads by position was no longer n
 partial writes and `lagging` statuses of clients who wait. It took 4.0, 4.1, 4.6 and 4.6 s, against
 3.6, 3.9, 5.0 and 5.0 without. That is no clear gain, so it was removed.
 
+**Taking the compiler out of the way** did not help either. On a 32-core machine with other work on its
+other half, in turns, the storm took 3.4 and 3.9 s as it is, 4.2 and 4.3 with the compiler's threads
+niced, and 4.1 and 4.5 with the first compiler alone. In one run a process's second storm saved only half a
+core-second, so a rehearsal at start-up was not built.
+
 What is left, in core-seconds: socket writes 2.0 (live events included; three fifths of it is loopback's
 receiving side), replay 1.4, the compiler 0.8, the collector 0.6, and 0.9 for the rest of the gateway.
 The feed takes 0.65 of the two cores throughout. The first second and a half goes on handshakes and on
@@ -45,6 +50,7 @@ Each row adds to the one above. Seconds until all had caught up; every run is sh
 | Those threads give way to the others, and a crowd maps after 2 picks | 71; 79 with four threads | 31; 32 |
 | `MADV_RANDOM` on the mappings | 59, 60, 64 | 21 |
 | One lane loads while the others are decoded | 55, 57 | 21 to 23 |
+| A connection's `lagging` statuses share a write | 48, 49.5; 74 on a slower machine | 21 |
 
 Wrong guesses:
 
