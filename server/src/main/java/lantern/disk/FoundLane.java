@@ -108,16 +108,21 @@ record FoundLane(
   private static FoundLane fromSegments(
       Shelf shelf, SegmentScan scan, long generation, Ballot ballot) throws IOException {
     Optional<Entry> last = scan.last();
-    if (last.isEmpty()) {
+    var rosters = new ArrayList<Entry>();
+    for (Segment segment : scan.segments()) rosters.addAll(segment.map().rosters());
+    // No repair brings back a header's roster. A vote needs one, as does a copy of a trimmed log.
+    if (last.isEmpty() || (rosters.isEmpty() && (shelf.isHome() || scan.firstPosition() > 1))) {
+      for (Segment segment : scan.segments().reversed()) {
+        Segment.delete(shelf.volume(), segment.name());
+      }
       var archive = new Archive(shelf, generation + 1, List.of(), 0, 0);
       return new FoundLane(archive, unproven(ballot, Entry.NONE), 1, 0, List.of(), List.of());
     }
-    var rosters = new ArrayList<Entry>();
-    for (Segment segment : scan.segments()) rosters.addAll(segment.map().rosters());
     if (shelf.isHome()) shelf.volume().syncNames();
     long through = last.get().position();
     var archive = new Archive(shelf, generation, scan.segments(), through, through);
-    long first = scan.segments().getFirst().firstPosition();
+    long oldestRoster = rosters.stream().mapToLong(Entry::position).min().orElse(1);
+    long first = Math.max(scan.firstPosition(), oldestRoster);
     Ballot kept = shelf.isHome() ? unproven(ballot, last.get()) : Ballot.NONE;
     return new FoundLane(archive, kept, first, through, rosters, List.of(last.get()));
   }

@@ -75,6 +75,10 @@ final class SegmentScan {
     return holes;
   }
 
+  long firstPosition() {
+    return segments.isEmpty() ? 1 : segments.getFirst().firstPosition();
+  }
+
   long lastPosition() {
     return segments.isEmpty() ? 0 : segments.getLast().lastPosition();
   }

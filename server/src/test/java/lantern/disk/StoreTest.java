@@ -125,6 +125,41 @@ class StoreTest {
   }
 
   @Test
+  void aLogStartsWhereItsRosterIsKnown() {
+    fill(REMOTE, 12);
+    Entry last = log(REMOTE).last();
+    var stamp = new Entry.Stamp(last.epoch(), 1, last.clockMillis(), 12, 12, 0);
+    log(REMOTE).append(last.next(Entry.Kind.ROSTER, stamp, 0, new byte[200]));
+    fill(REMOTE, 30);
+    log(REMOTE).trimBefore(10);
+    machine.settle();
+
+    damageRoster("sydney.0.1.9");
+    machine.start();
+
+    assertTrue(log(REMOTE).rosterAt(log(REMOTE).firstPosition()).isPresent());
+    assertEquals(43, readAll(REMOTE).getLast().position());
+  }
+
+  @Test
+  void aLogWithNoRosterLeftIsDropped() {
+    fill(FIRST, 30);
+    log(FIRST).trimBefore(10);
+    machine.settle();
+    damageRoster("lisbon.0.1.9");
+    machine.start();
+    machine.settle();
+
+    volume.list().stream()
+        .filter(file -> !file.startsWith("lisbon.0.1.9."))
+        .forEach(volume::delete);
+    machine.start();
+
+    assertEquals(0, log(FIRST).last().position());
+    assertFalse(volume.list().contains("lisbon.0.1.9.log"));
+  }
+
+  @Test
   void aPowerLossWhileSegmentsAreDeletedLeavesNoHole() {
     for (int seed = 0; seed < 40; seed++) {
       var other = new Machine(new SplittableRandom(seed));
@@ -247,6 +282,13 @@ class StoreTest {
       machine.settle();
     }
     return entries;
+  }
+
+  private void damageRoster(String segment) {
+    byte[] bytes = volume.copy().get(segment + ".log");
+    bytes[Segment.ROSTER_OFFSET + 99] ^= 1;
+    volume.replace(segment + ".log", bytes);
+    volume.delete(segment + ".map");
   }
 
   private void repair(LaneId lane, List<Entry> entries) {
