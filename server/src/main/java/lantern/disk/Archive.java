@@ -229,12 +229,21 @@ final class Archive {
       Segment segment = segmentOf(entry.position()).orElse(null);
       if (segment == null || !belongs(entry, newest)) return false;
       long end = segment.lastPosition() + 1;
-      if (entry.position() <= end) return segment.mend(entry);
+      if (entry.position() <= end) return mend(segment, entry);
       if (end >= firstHeld) return false;
       // Its place is lost behind damage that nobody can repair, so the rest gets a new file.
       add(entry.position(), segment.map().rosterBefore(entry.position())).append(List.of(entry));
       return true;
     }
+  }
+
+  private boolean mend(Segment segment, Entry entry) throws IOException {
+    if (!segment.mend(entry)) return false;
+    if (!segment.read(entry.position(), 0).isEmpty()) return true;
+    // The file was deleted or replaced while it was open, so reads and writes reach different ones.
+    isSuspect = true;
+    release(segment);
+    return segment.mend(entry);
   }
 
   private Segment add(long position, List<Entry> rosterBefore) {

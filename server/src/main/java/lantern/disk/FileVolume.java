@@ -118,6 +118,7 @@ final class FileVolume implements Volume, Closeable {
   public void release(String file) throws IOException {
     FileChannel channel = written.remove(file);
     if (channel != null) channel.close();
+    closeReader(file);
   }
 
   @Override
@@ -125,11 +126,7 @@ final class FileVolume implements Volume, Closeable {
     release(file);
     Files.deleteIfExists(folder.resolve(file));
     // After the deletion, so that nobody can open it again and keep its space.
-    FileChannel reader;
-    synchronized (reading) {
-      reader = reading.remove(file);
-    }
-    if (reader != null) reader.close();
+    closeReader(file);
   }
 
   @Override
@@ -159,6 +156,14 @@ final class FileVolume implements Volume, Closeable {
       if (reading.size() > MAX_OPEN_FOR_READING) reading.pollFirstEntry().getValue().close();
       return channel;
     }
+  }
+
+  private void closeReader(String file) throws IOException {
+    FileChannel reader;
+    synchronized (reading) {
+      reader = reading.remove(file);
+    }
+    if (reader != null) reader.close();
   }
 
   private static void fill(FileChannel channel, long offset, ByteBuffer into) throws IOException {

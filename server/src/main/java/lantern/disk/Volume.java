@@ -37,6 +37,7 @@ interface Volume {
   /** Makes the creation and deletion of files durable. */
   void syncNames() throws IOException;
 
+  /** Closes the file, so that its next use finds it by its name. */
   void release(String file) throws IOException;
 
   void delete(String file) throws IOException;

@@ -1,6 +1,7 @@
 package lantern.disk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -79,6 +80,24 @@ class DiskTest {
         assertEquals(7, Entries.of(log.read(7, 0)).getFirst().position());
       }
       assertTrue(disk.report().usedBytes() > 2 * 600 * 40_000);
+    }
+  }
+
+  @Test
+  void aSegmentThatIsDeletedWhileItIsWrittenIsRepaired() throws Exception {
+    try (Disk disk = open()) {
+      LaneLog log = disk.log(Machine.REMOTE);
+      List<Entry> entries = Entries.add(log, 60, 100);
+      for (; log.recent(1).isPresent(); disk.flush()) LockSupport.parkNanos(1_000_000);
+
+      Files.delete(folder.resolve("lanes/sydney.0.1.1.log"));
+      assertInstanceOf(LaneLog.Read.Pending.class, disk.reader(Machine.REMOTE).read(1, 0));
+      while (log.damagedPosition().isPresent()) {
+        log.repair(entries);
+        LockSupport.parkNanos(1_000_000);
+      }
+
+      assertEquals(1, Entries.of(disk.reader(Machine.REMOTE).read(1, 0)).getFirst().position());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -44,6 +45,20 @@ class FileVolumeTest {
       assertEquals(7, read(volume, 7));
       volume.delete("7");
       assertThrows(NoSuchFileException.class, () -> volume.fill("7", 0, ByteBuffer.allocate(1)));
+    }
+  }
+
+  @Test
+  void aReleasedFileIsFoundByItsNameAgain() throws IOException {
+    try (var volume = new FileVolume(folder, new Health())) {
+      write(volume, 7);
+      assertEquals(7, read(volume, 7));
+      Files.delete(folder.resolve("7"));
+
+      volume.write("7", 0, ByteBuffer.allocate(Integer.BYTES).putInt(0, 8));
+      volume.release("7");
+
+      assertEquals(8, read(volume, 7));
     }
   }
 
