@@ -2,6 +2,8 @@ package lantern.index;
 
 import java.io.IOException;
 import java.util.Optional;
+import lantern.batch.Batch;
+import lantern.batch.Dictionary;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
 import lantern.log.Mark;
@@ -50,6 +52,28 @@ record FoundIndex(History history, long checkpointedThrough) {
     history.expect(checkpoint.mark());
     runsEnd.ifPresent(history::expect);
     return Optional.of(new FoundIndex(history, checkpoint.fromPosition()));
+  }
+
+  /**
+   * The last position whose events are gone with the log's start: they lay before it, or they are
+   * unexpired and their dictionary did.
+   */
+  static long unreadableThrough(Shelf shelf) {
+    long first = shelf.log().firstPosition();
+    var committed = entryAt(shelf, shelf.log().committedThrough());
+    long next = Math.max(first, committed.map(Entry::expiredThrough).orElse(0L) + 1);
+    long unreadable = first - 1;
+    long untilMillis = Long.MAX_VALUE;
+    while (entryAt(shelf, next++).orElse(null) instanceof Entry entry) {
+      if (entry.kind() == Entry.Kind.BATCH) {
+        long dictionary = Batch.ofCommitted(entry).dictionaryPosition();
+        if (dictionary == 0 || dictionary >= first) break;
+        unreadable = entry.position();
+      }
+      untilMillis = Math.min(untilMillis, entry.clockMillis() + Dictionary.LIFE_MILLIS);
+      if (entry.clockMillis() >= untilMillis) break;
+    }
+    return unreadable;
   }
 
   /**

@@ -62,6 +62,9 @@ final class Indexer implements LaneIndex, AutoCloseable {
   /** The log ends before the heads do, so it cannot yet tell how far the lane has expired. */
   private boolean checksStartOnceWhole;
 
+  /** As found on opening. See {@link FoundIndex#unreadableThrough}. */
+  private long unreadableThrough;
+
   Indexer(Shelf shelf, Shared shared) {
     this.shelf = shelf;
     this.shared = shared;
@@ -88,6 +91,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     }
     if (history.keys != null) history.keys.settle();
     long committed = shelf.log().committedThrough();
+    unreadableThrough = FoundIndex.unreadableThrough(shelf);
     if (wholeAtPosition() > committed) checksStartOnceWhole = true;
     else FoundIndex.entryAt(shelf, committed).ifPresent(this::clearIfStartIsLost);
     if (dictionaryPosition > 0 && appliedThrough() > 0) {
@@ -236,7 +240,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   /** Readers here, and the replicas that copy this one, would be told that it had expired. */
   private boolean clearIfStartIsLost(Entry newest) {
     checksStartOnceWhole = false;
-    if (shelf.log().firstPosition() - 1 <= newest.expiredThrough()) return false;
+    if (unreadableThrough <= newest.expiredThrough()) return false;
     LOG.log(System.Logger.Level.WARNING, "The start of {0} is lost; starting over", shelf.lane());
     clear();
     return true;

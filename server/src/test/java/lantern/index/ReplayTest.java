@@ -163,6 +163,26 @@ final class ReplayTest {
   }
 
   @Test
+  void aLogThatHasLostTheDictionaryOfAnUnexpiredEventIsFetchedAgain() {
+    loseDictionaryOfLastEvent();
+
+    rig.restart();
+
+    assertEquals(0, rig.log.committedThrough());
+  }
+
+  @Test
+  void aDictionaryThatOnlyExpiredEventsNeedIsNotMissed() {
+    loseDictionaryOfLastEvent();
+    rig.expiredThrough = rig.log.committedThrough();
+    rig.pulseAfter(Duration.ofSeconds(1));
+
+    rig.restart();
+
+    assertTrue(rig.topics().head(BOARD).isPresent());
+  }
+
+  @Test
   void liveEventsFlowAgainAtOnceAfterARestart() {
     publishUntilADictionaryIsCarried();
     rig.publish(BOARD, edit(0));
@@ -172,6 +192,15 @@ final class ReplayTest {
     assertTrue(rig.publish(BOARD, edit(1)).sizeBytes() < Entry.HEADER_BYTES + edit(1).length());
     var event = assertInstanceOf(Change.Published.class, changes.getFirst()).event();
     assertEquals(edit(1), new String(event.data(), UTF_8));
+  }
+
+  private void loseDictionaryOfLastEvent() {
+    long carrier = publishUntilADictionaryIsCarried().position();
+    rig.expiredThrough = carrier;
+    rig.pulseAfter(Duration.ofSeconds(6));
+    rig.indexes.tend();
+    rig.publish(BOARD, edit(0));
+    rig.locked(() -> rig.log.trimBefore(carrier + 1));
   }
 
   private Entry publishUntilADictionaryIsCarried() {
