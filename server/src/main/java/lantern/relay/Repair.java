@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import lantern.cluster.ReplicaId;
-import lantern.log.Entry;
 import lantern.log.LaneLog;
 import lantern.peer.Link;
 import lantern.peer.Service;
@@ -46,26 +45,27 @@ final class Repair {
   /** If the entries are not at hand, it says nothing and is asked again. */
   void answer(Link from, Fetch fetch, long nowNanos) {
     if (fetch.position() < 1 || fetch.position() > supply.position()) return;
-    var entries =
-        switch (log.read(fetch.position(), FETCH_BYTES)) {
-          case LaneLog.Read.Entries(var found) -> found;
-          case LaneLog.Read.Pending _ -> null;
-          case LaneLog.Read.Trimmed _ ->
-              fetch.newest().epoch().equals(supply.mark().epoch()) ? List.<Entry>of() : null;
-        };
-    if (entries != null) new Fetched(supply.id(), fetch.position(), entries).sendOn(from, nowNanos);
+    switch (log.read(fetch.position(), FETCH_BYTES)) {
+      case LaneLog.Read.Entries(var entries) ->
+          new Fetched(supply.id(), fetch.position(), entries).sendOn(from, nowNanos);
+      case LaneLog.Read.Pending _ -> {}
+      case LaneLog.Read.Trimmed _ -> {
+        if (!fetch.newest().epoch().equals(supply.mark().epoch())) return;
+        // The first spares the asker a request for each entry. Version 0.1 heeds only the second.
+        new Fetched(supply.id(), log.firstPosition() - 1, List.of()).sendOn(from, nowNanos);
+        new Fetched(supply.id(), fetch.position(), List.of()).sendOn(from, nowNanos);
+      }
+    }
   }
 
   void receive(Link from, Fetched fetched) {
-    if (!from.equals(link) || fetched.position() != log.damagedPosition().orElse(0)) return;
-    if (!fetched.entries().isEmpty()) {
+    var damaged = log.damagedPosition();
+    if (!from.equals(link) || damaged.isEmpty()) return;
+    if (fetched.entries().isEmpty()) {
+      if (fetched.position() >= damaged.getAsLong())
+        giveUp(damaged.getAsLong(), fetched.position());
+    } else if (fetched.position() == damaged.getAsLong()) {
       log.repair(fetched.entries());
-    } else if (isStuckBehindExpired(fetched.position())) {
-      supply.lane().clear();
-      supply.timeline().clear();
-    } else if (fetched.position() <= supply.lane().committed().expiredThrough()) {
-      // Left for the lane to trim, it would hide later damage, which may be what holds the lane up.
-      log.trimBefore(fetched.position() + 1);
     }
   }
 
@@ -92,10 +92,18 @@ final class Repair {
     }
   }
 
-  /**
-   * If the index still needs expired entries, the lane can only start over from another's heads.
-   */
-  private boolean isStuckBehindExpired(long damagedPosition) {
-    return supply.lane().index().appliedThrough() < damagedPosition;
+  /** Does without damaged entries that the donor has trimmed. */
+  private void giveUp(long damagedPosition, long trimmedThrough) {
+    var lane = supply.lane();
+    long applied = lane.index().appliedThrough();
+    long unneededThrough = Math.min(applied, lane.committed().expiredThrough());
+    if (applied < damagedPosition) {
+      // The index still needs them, so the lane can only start over from another's heads.
+      lane.clear();
+      supply.timeline().clear();
+    } else if (damagedPosition <= unneededThrough) {
+      // Left for the lane to trim, they would hide later damage, and keep a run from being rebuilt.
+      log.trimBefore(Math.min(trimmedThrough, unneededThrough) + 1);
+    }
   }
 }

@@ -78,8 +78,15 @@ class CatchUpTest {
   void expiredDamageThatNobodyCanRepairIsTrimmedSoThatLaterDamageShows() {
     loseAppliedEntry(20, 29);
 
-    assertEquals(21, pair.read.firstPosition());
+    assertEquals(30, pair.read.firstPosition(), "all at once, as the damage may go on");
     assertTrue(pair.isLevel());
+  }
+
+  @Test
+  void trimmingAfterDamageStopsAtUnexpiredEntries() {
+    loseAppliedEntry(20, 24);
+
+    assertEquals(25, pair.read.firstPosition());
   }
 
   @Test
