@@ -61,6 +61,12 @@ connections. Keeping entries for less than 2 s would shorten them, but a reroute
 there. A larger first heap would spare the pauses that touch new pages, and would cost every idle
 replica a gigabyte.
 
+## Nicing the index thread
+
+At 150,000 publishes a second the index thread works in bursts of some tenths of a second, and the guess
+was that those made the tail. Niced, the p99 of eight runs was 22 to 36 ms with a median of 32, against
+28 to 49 and 33, in turns on four machines. That is no clear gain, so it was not kept.
+
 ## An ahead-of-time cache
 
 A cache from a training run took a lone replica's start from 1.13 s to 0.87 s, and its processor time

@@ -62,8 +62,9 @@ final class Repair {
     var damaged = log.damagedPosition();
     if (!from.equals(link) || damaged.isEmpty()) return;
     if (fetched.entries().isEmpty()) {
-      if (fetched.position() >= damaged.getAsLong())
+      if (fetched.position() >= damaged.getAsLong()) {
         giveUp(damaged.getAsLong(), fetched.position());
+      }
     } else if (fetched.position() == damaged.getAsLong()) {
       log.repair(fetched.entries());
     }
