@@ -158,7 +158,7 @@ export class Stage {
     await this.faults.kill(lagging);
     await sleep(FAILOVER_MS);
     await this.faults.kill(witness ? [witness] : []);
-    await each(frail, (replica) => this.faults.damage(replica, 'old disk'));
+    await each(frail, (replica) => this.faults.damage(replica, ['old disk']));
     await each([...frail, ...lagging], (replica) => replica.rejoin(8000));
     await sleep(FAILOVER_MS);
   }
@@ -166,7 +166,7 @@ export class Stage {
   async damageFrailDisks(): Promise<void> {
     const damages = this.random.shuffle(DAMAGES);
     await each(this.faults.frail, (replica, n) =>
-      this.faults.damage(replica, damages[n % damages.length] ?? 'empty disk'),
+      this.faults.damage(replica, [damages[n % damages.length] ?? 'empty disk']),
     );
   }
 
@@ -214,7 +214,7 @@ export class Stage {
           [any, () => faults.kill([any])],
           [any, () => faults.pause([any])],
           [any, () => faults.reboot([any])],
-          [frail, () => faults.damage(frail, random.pick(DAMAGES))],
+          [frail, () => faults.damage(frail, [random.pick(DAMAGES)])],
           [frail, () => faults.rot(frail)],
         ];
         return harms.map(([victim, harm]) => async () => {

@@ -58,7 +58,7 @@ export const CLUSTER_CHECKS: Check[] = [
   },
   {
     name: 'deadlines',
-    promise: 'exp, pings, drains and publishes on new connections keep their times',
+    promise: 'exp, pings, drains, repairs and publishes on new connections keep their times',
     times(ledger, expect) {
       for (const span of ledger.spans('deadline')) {
         const tookMs = span.until - span.at;

@@ -5,6 +5,7 @@ import { playCrowd } from './crowd.ts';
 import { playExpiry } from './expiry.ts';
 import { playFaults } from './faults.ts';
 import { playPressure } from './pressure.ts';
+import { playRepair } from './repair.ts';
 import { playUpkeep } from './upkeep.ts';
 
 interface Part {
@@ -39,6 +40,11 @@ export const PARTS = {
     blueprint: USUAL,
     play: playExpiry,
   },
+  repair: {
+    settings: settings({ lisbon: 5, sydney: 3 }, 45_000),
+    blueprint: USUAL,
+    play: playRepair,
+  },
   crowd: {
     settings: settings({ lisbon: 3, mumbai: 3, sydney: 3 }, 75_000),
     blueprint: { ...USUAL, hasTls: true },
@@ -65,6 +71,6 @@ export type PartName = keyof typeof PARTS;
 
 /** Rounds, one after another. A round's queues play side by side, on about eight cores. */
 export const SCHEDULE: PartName[][][] = [
-  [['faults', 'expiry'], ['upkeep'], ['pressure', 'pressure-tls']],
+  [['faults', 'expiry'], ['upkeep'], ['pressure', 'pressure-tls'], ['repair']],
   [['crowd']],
 ];

@@ -13,7 +13,7 @@ export async function moveMachines(stage: Stage): Promise<void> {
   const { run, cluster, faults, random } = stage;
   const replaced = random.pick(faults.frail);
   for (const replica of [replaced, replaced, ...cluster.inside('sydney')]) {
-    await (replica === replaced ? faults.damage(replica, 'empty disk') : faults.kill([replica]));
+    await (replica === replaced ? faults.damage(replica, ['empty disk']) : faults.kill([replica]));
     const address = `${cluster.hosts.move(replica)}:${replica.peerPort}`;
     replica.start();
     const isDialled = await eventually(REDIAL_MS, async () => {

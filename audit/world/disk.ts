@@ -5,6 +5,7 @@ import { promisify } from 'node:util';
 import type { Random } from '../random.ts';
 
 export const exec = promisify(execFile);
+export const ANY_FILE = /./;
 
 /** A replica's own ext4 file system and /dev/shm. The device is memory, so no other load slows it. */
 export class Disk {
@@ -58,8 +59,8 @@ export class Disk {
     await exec('cp', ['-a', this.#copy, this.data]);
   }
 
-  async flipBits(random: Random): Promise<void> {
-    for (const { path, size } of await this.#someFiles(random)) {
+  async flipBits(random: Random, among = ANY_FILE): Promise<void> {
+    for (const { path, size } of await this.#someFiles(random, among)) {
       const file = await open(path, 'r+').catch(() => undefined);
       if (!file) continue; // A running replica has deleted it.
       for (let flips = random.between(1, 4); flips > 0; flips--) {
@@ -76,10 +77,14 @@ export class Disk {
     }
   }
 
-  async truncateFiles(random: Random): Promise<void> {
-    for (const { path, size } of await this.#someFiles(random)) {
+  async truncateFiles(random: Random, among: RegExp): Promise<void> {
+    for (const { path, size } of await this.#someFiles(random, among)) {
       await truncate(path, random.between(0, size - 1));
     }
+  }
+
+  async deleteFiles(random: Random, among: RegExp): Promise<void> {
+    for (const { path } of await this.#someFiles(random, among)) await rm(path);
   }
 
   async fill(): Promise<void> {
@@ -111,9 +116,10 @@ export class Disk {
   }
 
   /** About half the files. One identity is spared: a folder with neither is rightly refused. */
-  async #someFiles(random: Random): Promise<{ path: string; size: number }[]> {
+  async #someFiles(random: Random, among: RegExp): Promise<{ path: string; size: number }[]> {
     const files = [];
-    for (const name of (await readdir(this.data, { recursive: true })).sort()) {
+    const names = await readdir(this.data, { recursive: true });
+    for (const name of names.filter((other) => among.test(other)).sort()) {
       const path = join(this.data, name);
       const found = await stat(path).catch(() => undefined);
       if (found?.isFile() && found.size > 0 && !name.endsWith('identity-b') && random.percent(50)) {

@@ -4,12 +4,13 @@ import type { Random } from '../random.ts';
 import { note, now, type Run } from '../record.ts';
 import { each, eventually, sleep } from '../wait.ts';
 import type { Cluster } from './cluster.ts';
+import { ANY_FILE } from './disk.ts';
 import { losePackets } from './loss.ts';
 import { proxyPort, usualDelayMs } from './network.ts';
 import type { Replica } from './replica.ts';
 
 export const DAMAGES = ['empty disk', 'old disk', 'flipped bits', 'truncated files'] as const;
-export type Damage = (typeof DAMAGES)[number];
+export type Damage = (typeof DAMAGES)[number] | 'deleted files';
 export type Link = [string, string];
 
 export const ids = (replicas: Replica[]) => replicas.map(({ id }) => id);
@@ -82,14 +83,17 @@ export class Faults {
   }
 
   /** Kills it and harms its disk. Half the time the machine has not even rebooted. */
-  async damage(replica: Replica, damage: Damage): Promise<void> {
+  async damage(replica: Replica, damages: Damage[], among = ANY_FILE): Promise<void> {
     const random = this.random.fork(`${replica.id} ${this.random.between(0, 1e9)}`);
     await (random.percent(50) ? this.kill([replica]) : this.reboot([replica]));
-    this.#note(damage, replica.id);
-    if (damage === 'empty disk') await replica.disk.empty();
-    if (damage === 'old disk') await replica.disk.restoreCopy();
-    if (damage === 'flipped bits') await replica.disk.flipBits(random);
-    if (damage === 'truncated files') await replica.disk.truncateFiles(random);
+    for (const damage of damages) {
+      this.#note(damage, replica.id);
+      if (damage === 'empty disk') await replica.disk.empty();
+      if (damage === 'old disk') await replica.disk.restoreCopy();
+      if (damage === 'flipped bits') await replica.disk.flipBits(random, among);
+      if (damage === 'truncated files') await replica.disk.truncateFiles(random, among);
+      if (damage === 'deleted files') await replica.disk.deleteFiles(random, among);
+    }
     await replica.disk.settle();
   }
 
