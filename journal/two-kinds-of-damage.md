@@ -21,6 +21,10 @@ compared its history with a neighbour's. The fault that had shown once took one 
 | A read unserved for over 10 s. Repairs went to a deleted file | A segment deleted while open | 16 of 165 | 1 of 193 |
 | That one. Expired damage was trimmed one entry at a time | A damaged run over it | 1 of 193 | 0 of 298 |
 
+The audit's `repair` part now does the same. It breaks on the server of 83c66e8 within two rounds. Four
+earlier drafts caught the first fault too seldom: a lane that has just been fetched whole has no old
+segment to damage, so the victim goes back to one copy in each round.
+
 ## Choices
 
 **Trim expired damage, rather than skip it.** A truncated file is mended from where it ends, so

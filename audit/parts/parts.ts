@@ -69,7 +69,7 @@ export const PARTS = {
 
 export type PartName = keyof typeof PARTS;
 
-/** Rounds, one after another. A round's queues play side by side, on about eight cores. */
+/** Rounds, one after another. A round's queues play side by side, on about twelve cores. */
 export const SCHEDULE: PartName[][][] = [
   [['faults', 'expiry'], ['upkeep'], ['pressure', 'pressure-tls'], ['repair']],
   [['crowd']],
