@@ -1,5 +1,6 @@
 package lantern.batch;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -66,6 +67,17 @@ final class BatchTest {
             new Batch.Key(KeyDigest.of(BOARD, KEY), 4), new Batch.Key(KeyDigest.of(OTHER, KEY), 9));
     assertEquals(keys, batch.keys());
     assertNotEquals(keys.getFirst().digest(), keys.getLast().digest());
+  }
+
+  @Test
+  void aBatchHoldsNoTopicNameOrKey() {
+    var event = new Numbered(BOARD, 1, "secret".getBytes(UTF_8), "42424242".getBytes(UTF_8));
+
+    String stored = new String(pack(List.of(event), null, 0).bytes(), ISO_8859_1);
+
+    assertTrue(stored.contains("42424242"), "so short an event is not compressed");
+    assertFalse(stored.contains("board"));
+    assertFalse(stored.contains("secret"));
   }
 
   @Test

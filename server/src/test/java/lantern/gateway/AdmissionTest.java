@@ -59,6 +59,16 @@ class AdmissionTest {
   }
 
   @Test
+  void aFirstRequestThatNeverEndsIsClosed() throws Exception {
+    try (var port = new Port(limits(100, 1 << 20), Transport.best())) {
+      Caller silent = port.connect();
+      Caller halfway = port.connect().write("GET /v1/events HTTP/1.1\r\n");
+      assertEquals("", silent.rest());
+      assertEquals("", halfway.rest());
+    }
+  }
+
+  @Test
   void halfSentRequestsAreShedOldestFirstAndTheRestGoOn() throws Exception {
     try (var port = new Port(withInputBytes(200_000), Transport.best())) {
       Caller viewer = port.viewer();

@@ -90,6 +90,13 @@ class CatchUpTest {
   }
 
   @Test
+  void trimmingAfterDamageStopsWhereTheNeighboursDid() {
+    loseAppliedEntry(20, 35);
+
+    assertEquals(30, pair.read.firstPosition());
+  }
+
+  @Test
   void unexpiredEntriesAreNotTrimmedOnANeighboursWord() {
     loseAppliedEntry(20, 19);
 
