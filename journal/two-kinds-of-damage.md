@@ -35,5 +35,5 @@ trimmed: a neighbour's word alone is not enough.
 broke at once. A copy that is under way also lacks unexpired entries, as far as its own last entry
 knows, and only the real index remembers across a restart that it is such a copy.
 
-**An I/O error in the journal still refuses the folder.** Taking it for damage was built and not
-kept. The error may pass, and a journal that is given up cannot be had back.
+**An I/O error in the journal still refuses the folder.** Taking it for damage was built
+(86683be) and not kept. The error may pass, and a journal that is given up cannot be had back.

@@ -89,7 +89,7 @@ record Identity(
   }
 
   private static Optional<Identity> read(Volume volume, String file) throws IOException {
-    Optional<ByteBuffer> body = Envelope.open(volume.salvage(file));
+    Optional<ByteBuffer> body = Envelope.open(volume.readAll(file));
     if (body.isEmpty()) return Optional.empty();
     int format = body.get().getInt();
     if (format > FORMAT) {

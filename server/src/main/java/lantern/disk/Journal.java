@@ -48,7 +48,7 @@ final class Journal {
     this.random = random;
     boolean aIsNewer = claimedLap(FILES.getFirst()) > claimedLap(FILES.getLast());
     for (String file : aIsNewer ? FILES : FILES.reversed()) {
-      if (offset == 0) replay(volume.salvage(file));
+      if (offset == 0) replay(volume.readAll(file));
     }
     isCurrentFileSure = offset == 0;
     // Only a proven journal may lend the marker's word to the lap that replaces it.
@@ -139,7 +139,7 @@ final class Journal {
   }
 
   private long claimedLap(String file) throws IOException {
-    ByteBuffer start = volume.salvage(file, Envelope.HEADER_BYTES, Long.BYTES);
+    ByteBuffer start = volume.read(file, Envelope.HEADER_BYTES, Long.BYTES);
     return start.remaining() == Long.BYTES ? start.getLong() : 0;
   }
 

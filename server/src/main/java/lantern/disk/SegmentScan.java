@@ -2,6 +2,7 @@ package lantern.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -113,7 +114,7 @@ final class SegmentScan {
 
   private Optional<SegmentMap> storedMap(SegmentName name) throws IOException {
     Optional<SegmentMap> map =
-        Envelope.open(volume.salvage(name.mapFile()))
+        Envelope.open(readOrNothing(name.mapFile()))
             .map(SegmentMap::decode)
             .filter(stored -> stored.firstPosition() == name.firstPosition());
     // If a torn map were overwritten, a second tear could make it whole, and out of date.
@@ -122,7 +123,7 @@ final class SegmentScan {
   }
 
   private SegmentMap scan(SegmentName name, long endPosition) throws IOException {
-    ByteBuffer in = volume.salvage(name.logFile());
+    ByteBuffer in = readOrNothing(name.logFile());
     long position = name.firstPosition();
     int claimed = in.remaining() < Segment.ROSTER_OFFSET ? 0 : in.getInt();
     List<Entry> roster =
@@ -160,5 +161,17 @@ final class SegmentScan {
   private boolean continuesScan(Entry entry) {
     return lastScanned.stream()
         .allMatch(last -> last.position() + 1 != entry.position() || entry.follows(last));
+  }
+
+  /** A bad sector is damage like any other, and no reason to refuse the whole folder. */
+  private ByteBuffer readOrNothing(String file) throws IOException {
+    try {
+      return volume.readAll(file);
+    } catch (FileSystemException cannotOpen) {
+      throw cannotOpen; // Such as for its permissions, which says nothing of its contents.
+    } catch (IOException unreadable) {
+      Health.LOG.log(System.Logger.Level.WARNING, "Cannot read {0}: {1}", file, unreadable);
+      return ByteBuffer.allocate(0);
+    }
   }
 }

@@ -3,7 +3,6 @@ package lantern.disk;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.file.FileSystemException;
 import java.util.List;
 
 /** One folder of files, for any thread. Nothing is durable until it is synced. */
@@ -47,23 +46,7 @@ interface Volume {
 
   long totalBytes() throws IOException;
 
-  /** All of a file, as {@link #salvage(String, long, int)} gives it. */
-  default ByteBuffer salvage(String file) throws IOException {
-    return salvage(file, 0, Integer.MAX_VALUE);
-  }
-
-  /**
-   * As {@link #read}, but gives nothing if that meets a bad sector, which is damage like any other
-   * and no reason to refuse the whole folder.
-   */
-  default ByteBuffer salvage(String file, long offset, int maxBytes) throws IOException {
-    try {
-      return read(file, offset, maxBytes);
-    } catch (FileSystemException cannotOpen) {
-      throw cannotOpen; // Such as for its permissions, which says nothing of its contents.
-    } catch (IOException unreadable) {
-      Health.LOG.log(System.Logger.Level.WARNING, "Cannot read {0}: {1}", file, unreadable);
-      return ByteBuffer.allocate(0);
-    }
+  default ByteBuffer readAll(String file) throws IOException {
+    return read(file, 0, Integer.MAX_VALUE);
   }
 }

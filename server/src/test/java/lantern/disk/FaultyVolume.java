@@ -39,9 +39,6 @@ final class FaultyVolume implements Volume {
   /** Runs before each change, and between a write's two halves. */
   Runnable onChange = () -> {};
 
-  /** Files with a bad sector, which fail every read until they are written again. */
-  final Set<String> unreadable = new TreeSet<>();
-
   long capacityBytes = 1L << 40;
   double syncFailureRate;
   int syncs;
@@ -100,8 +97,7 @@ final class FaultyVolume implements Volume {
   }
 
   @Override
-  public ByteBuffer read(String name, long offset, int maxBytes) throws IOException {
-    if (unreadable.contains(name)) throw new IOException("Input/output error");
+  public ByteBuffer read(String name, long offset, int maxBytes) {
     byte[] bytes = files.containsKey(name) ? files.get(name).cached : new byte[0];
     int from = (int) Math.min(offset, bytes.length);
     int to = (int) Math.min(offset + maxBytes, bytes.length);
@@ -109,14 +105,13 @@ final class FaultyVolume implements Volume {
   }
 
   @Override
-  public void fill(String name, long offset, ByteBuffer into) throws IOException {
+  public void fill(String name, long offset, ByteBuffer into) {
     into.put(read(name, offset, into.remaining()));
   }
 
   @Override
   public void write(String name, long offset, ByteBuffer bytes) throws IOException {
     File file = open(name);
-    unreadable.remove(name);
     int half = random.nextInt(bytes.remaining() + 1);
     put(file, (int) offset, bytes.slice(bytes.position(), half));
     put(file, (int) offset + half, bytes.slice(bytes.position() + half, bytes.remaining() - half));

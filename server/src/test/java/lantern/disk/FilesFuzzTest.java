@@ -78,7 +78,7 @@ class FilesFuzzTest {
   private static void edit(FaultyVolume volume, ByteBuffer in) {
     List<String> names = List.copyOf(FOLDER.keySet());
     String name = names.get(Byte.toUnsignedInt(in.get()) % names.size());
-    byte[] bytes = volume.copy().getOrDefault(name, new byte[0]);
+    byte[] bytes = volume.read(name, 0, Integer.MAX_VALUE).array();
     int kind = in.get() & 7;
     int at = Short.toUnsignedInt(in.getShort()) % (bytes.length + 1);
     int value = in.getInt();

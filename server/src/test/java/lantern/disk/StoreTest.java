@@ -6,16 +6,13 @@ import static lantern.disk.Machine.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.SplittableRandom;
 import lantern.cluster.LaneId;
 import lantern.log.Ballot;
@@ -90,32 +87,6 @@ class StoreTest {
     machine.start();
     assertEquals(0, log(FIRST).ballot().boot());
     assertEquals(Entries.chains(entries), Entries.chains(readAll(FIRST)));
-  }
-
-  @Test
-  void aBadSectorInTheJournalIsDamageLikeAnyOther() {
-    log(FIRST).store(CONFIRMED);
-    List<Entry> entries = fill(FIRST, 40);
-
-    volume.unreadable.addAll(Journal.FILES);
-    machine.start();
-
-    assertEquals(0, log(FIRST).ballot().boot());
-    assertEquals(Entries.chains(entries), Entries.chains(readAll(FIRST)));
-  }
-
-  @Test
-  void aBadSectorInOneIdentityFileIsMendedFromTheOther() throws IOException {
-    var identity = new Identity(Identity.FORMAT, "", "lisbon", "lisbon-1", 2, List.of());
-    Identity.FILES.forEach(file -> volume.replace(file, identity.encode().array()));
-    for (String file : Identity.FILES) {
-      volume.unreadable.add(file);
-      identity.claim(volume);
-      assertEquals(Set.of(), volume.unreadable);
-    }
-
-    volume.unreadable.addAll(Identity.FILES);
-    assertThrows(IOException.class, () -> identity.claim(volume));
   }
 
   @Test
