@@ -1,27 +1,28 @@
 package lantern.net;
 
+import java.util.Optional;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Service;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
 
-/** The dialler's first frame. */
-record Greeting(ReplicaId from, ReplicaId to, Service service) {
+/**
+ * The dialler's first frame.
+ *
+ * @param service empty if the connection is for a session of datagrams
+ */
+record Greeting(ReplicaId from, ReplicaId to, Optional<Service> service) {
   static final int MAX_BYTES = 1024;
 
   /** Covers every message between replicas. */
-  private static final int PEER_FORMAT = 1;
+  private static final int PEER_FORMAT = 2;
 
   private static final String PRODUCT = "lantern";
 
   byte[] encode() {
-    return new WireWriter()
-        .text(PRODUCT)
-        .number(PEER_FORMAT)
-        .text(from.name())
-        .text(to.name())
-        .choice(service)
-        .toBytes();
+    var out = new WireWriter().text(PRODUCT).number(PEER_FORMAT).text(from.name()).text(to.name());
+    service.ifPresent(out::choice);
+    return out.toBytes();
   }
 
   static Greeting decode(byte[] frame) {
@@ -32,6 +33,8 @@ record Greeting(ReplicaId from, ReplicaId to, Service service) {
       throw new WireReader.Malformed("it speaks peer format " + format + ", not " + PEER_FORMAT);
     }
     return new Greeting(
-        new ReplicaId(in.text()), new ReplicaId(in.text()), in.choice(Service.values()));
+        new ReplicaId(in.text()),
+        new ReplicaId(in.text()),
+        in.hasMore() ? Optional.of(in.choice(Service.values())) : Optional.empty());
   }
 }

@@ -1,5 +1,6 @@
 package lantern.net;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -15,7 +16,9 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -23,16 +26,19 @@ import lantern.access.PeerTls;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.config.Config;
+import lantern.peer.Datagrams;
 import lantern.peer.Link;
 import lantern.peer.Network;
 import lantern.peer.Service;
 import lantern.peer.WireReader;
 
 /** Dials and accepts the links between replicas, and checks who is at the other end. */
-public final class PeerNetwork implements Network {
+public final class PeerNetwork implements Network, Datagrams {
   /** Takes each frame that arrives. */
   public interface Inbox {
     void receive(Service service, Link link, byte[] frame);
+
+    void receive(ReplicaId from, byte[] datagram);
   }
 
   private static final System.Logger LOG = System.getLogger(PeerNetwork.class.getName());
@@ -52,6 +58,7 @@ public final class PeerNetwork implements Network {
   private final Optional<PeerTls> tls;
   private final Inbox inbox;
   private final List<Connection> unflushed = new ArrayList<>();
+  private final Map<ReplicaId, Session> sessions = new HashMap<>();
   private int ungreeted;
   private long complainAtNanos = System.nanoTime();
 
@@ -75,21 +82,67 @@ public final class PeerNetwork implements Network {
       throw new IOException(
           "cannot listen for peers on " + address + ": " + bound.cause().getMessage());
     }
+    loop.scheduleWithFixedDelay(this::tick, 0, 250, MILLISECONDS);
+  }
+
+  private void tick() {
+    sessions.values().forEach(session -> session.tick(System.nanoTime()));
+    flush();
+  }
+
+  @Override
+  public void send(ReplicaId to, byte[] datagram) {
+    session(to).send(datagram, System.nanoTime());
+  }
+
+  @Override
+  public int maxBytes(ReplicaId to) {
+    return MIN_BYTES;
+  }
+
+  private Session session(ReplicaId peer) {
+    return sessions.computeIfAbsent(peer, _ -> new Session(() -> dialSession(peer)));
+  }
+
+  private Connection dialSession(ReplicaId peer) {
+    var connection = new Connection(peer, unflushed::add);
+    dial(
+        connection,
+        Optional.empty(),
+        datagrams(peer),
+        () -> session(peer).opened(connection, System.nanoTime()));
+    return connection;
+  }
+
+  private Consumer<byte[]> datagrams(ReplicaId peer) {
+    return frame -> {
+      if (frame.length > 0) inbox.receive(peer, frame);
+    };
   }
 
   @Override
   public Link dial(ReplicaId peer, Service service) {
     var connection = new Connection(peer, unflushed::add);
     var link = new Link(connection);
-    var named = config.replica(peer).peer();
+    dial(
+        connection,
+        Optional.of(service),
+        frame -> inbox.receive(service, link, frame),
+        () -> link.ping(System.nanoTime()));
+    return link;
+  }
+
+  private void dial(
+      Connection connection, Optional<Service> service, Consumer<byte[]> frames, Runnable greeted) {
+    var greeting = new Greeting(self, connection.peer(), service);
+    var named = config.replica(connection.peer()).peer();
     // Looking up a name blocks, and is done anew each time so that a machine can be replaced.
     Thread.startVirtualThread(
         () -> {
           var address = new InetSocketAddress(named.getHostString(), named.getPort());
           if (!loop.isShuttingDown())
-            loop.execute(() -> connect(address, connection, link, service));
+            loop.execute(() -> connect(address, connection, greeting, frames, greeted));
         });
-    return link;
   }
 
   /** Ends a turn. */
@@ -99,7 +152,11 @@ public final class PeerNetwork implements Network {
   }
 
   private void connect(
-      InetSocketAddress address, Connection connection, Link link, Service service) {
+      InetSocketAddress address,
+      Connection connection,
+      Greeting greeting,
+      Consumer<byte[]> frames,
+      Runnable greeted) {
     if (address.isUnresolved()) connection.close();
     if (connection.isClosed()) return;
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
@@ -110,7 +167,7 @@ public final class PeerNetwork implements Network {
               tls.ifPresent(
                   peerTls -> channel.pipeline().addLast(peerTls.dialling(channel.alloc())));
               channel.pipeline().addLast(receiver(channel, _ -> {}));
-              attach(channel, connection, link, service);
+              attach(channel, connection, frames);
             }));
     var connecting = client.connect(address);
     var channel = connecting.channel();
@@ -123,18 +180,22 @@ public final class PeerNetwork implements Network {
           connection.connected(channel);
           var secure = channel.pipeline().get(SslHandler.class);
           (secure == null ? connected : secure.handshakeFuture())
-              .addListener(done -> greet(done.isSuccess(), channel, connection, link, service));
+              .addListener(done -> greet(done.isSuccess(), channel, connection, greeting, greeted));
         });
   }
 
   private void greet(
-      boolean secured, Channel channel, Connection connection, Link link, Service service) {
-    if (secured && isCertified(channel, link.peer())) {
-      connection.send(new Greeting(self, link.peer(), service).encode(), NOTHING);
-      link.ping(System.nanoTime());
+      boolean secured,
+      Channel channel,
+      Connection connection,
+      Greeting greeting,
+      Runnable greeted) {
+    if (secured && isCertified(channel, greeting.to())) {
+      connection.send(greeting.encode(), NOTHING);
+      greeted.run();
       flush();
     } else {
-      if (secured) complain(channel, "its certificate does not name " + link.peer());
+      if (secured) complain(channel, "its certificate does not name " + greeting.to());
       connection.close();
     }
   }
@@ -155,7 +216,16 @@ public final class PeerNetwork implements Network {
           admit(channel, greeting);
           deadline.cancel(false);
           var connection = new Connection(greeting.from(), unflushed::add);
-          attach(channel, connection, new Link(connection), greeting.service());
+          var link = new Link(connection);
+          attach(
+              channel,
+              connection,
+              greeting
+                  .service()
+                  .<Consumer<byte[]>>map(service -> next -> inbox.receive(service, link, next))
+                  .orElse(datagrams(greeting.from())));
+          if (greeting.service().isEmpty())
+            session(greeting.from()).opened(connection, System.nanoTime());
           connection.connected(channel);
         };
     channel.pipeline().addLast(receiver(channel, firstFrame));
@@ -178,7 +248,7 @@ public final class PeerNetwork implements Network {
         || tls.get().names(channel.pipeline().get(SslHandler.class).engine().getSession(), id);
   }
 
-  private void attach(Channel channel, Connection connection, Link link, Service service) {
+  private void attach(Channel channel, Connection connection, Consumer<byte[]> frames) {
     Sockets.tune(channel);
     connection.attach(channel);
     channel
@@ -196,7 +266,7 @@ public final class PeerNetwork implements Network {
         .redirect(
             Link.MAX_FRAME_BYTES,
             frame -> {
-              if (!connection.isClosed()) inbox.receive(service, link, frame);
+              if (!connection.isClosed()) frames.accept(frame);
             });
   }
 

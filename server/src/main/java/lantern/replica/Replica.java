@@ -18,6 +18,7 @@ import lantern.consensus.Consensus;
 import lantern.consensus.Retention;
 import lantern.log.Lane;
 import lantern.log.Room;
+import lantern.peer.Datagrams;
 import lantern.peer.Endpoint;
 import lantern.peer.Network;
 import lantern.peer.Service;
@@ -63,6 +64,7 @@ public final class Replica {
       Retention.Policy retention,
       List<Lane> lanes,
       Network network,
+      Datagrams datagrams,
       Supplier<Room> room,
       RandomGenerator random,
       long nowNanos) {
@@ -87,6 +89,9 @@ public final class Replica {
       case RELAY -> relay;
     };
   }
+
+  /** Takes a datagram from another replica. No core sends any yet. */
+  public void receive(ReplicaId from, byte[] datagram, long nowNanos) {}
 
   public void publish(
       List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer, long nowNanos) {

@@ -63,14 +63,22 @@ final class RunningReplica implements Publisher, Freshness, Controls {
     this.topology = config.topology();
     this.disk = disk;
     this.indexes = indexes;
-    this.network = new PeerNetwork(core.loop(), config, self, tls, this::receive);
+    this.network = new PeerNetwork(core.loop(), config, self, tls, new Inbox());
     var lanes =
         topology.lanes().stream().map(id -> new Lane(id, disk.log(id), indexes.of(id))).toList();
     var retention = new Retention.Policy(config.retention(), config.maxHold());
     RandomGenerator random = new SecureRandom();
     this.replica =
         new Replica(
-            self, topology, retention, lanes, network, disk::room, random, System.nanoTime());
+            self,
+            topology,
+            retention,
+            lanes,
+            network,
+            network,
+            disk::room,
+            random,
+            System.nanoTime());
   }
 
   void start(InetSocketAddress peerAddress) throws IOException {
@@ -78,8 +86,16 @@ final class RunningReplica implements Publisher, Freshness, Controls {
     core.start(this::turn);
   }
 
-  private void receive(Service service, Link link, byte[] frame) {
-    core.run(nowNanos -> link.deliver(frame, replica.endpoint(service), nowNanos));
+  private final class Inbox implements PeerNetwork.Inbox {
+    @Override
+    public void receive(Service service, Link link, byte[] frame) {
+      core.run(nowNanos -> link.deliver(frame, replica.endpoint(service), nowNanos));
+    }
+
+    @Override
+    public void receive(ReplicaId from, byte[] datagram) {
+      core.run(nowNanos -> replica.receive(from, datagram, nowNanos));
+    }
   }
 
   private long turn(long nowNanos) {

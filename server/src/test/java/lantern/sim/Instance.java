@@ -53,6 +53,7 @@ final class Instance {
             world.settings.retention(),
             lanes,
             (peer, service) -> world.wires.dial(this, peer, service),
+            world.wires.datagrams(this),
             () -> machine.room,
             world.random.split(),
             nowNanos());

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import lantern.cluster.ReplicaId;
+import lantern.peer.Datagrams;
 import lantern.peer.Link;
 import lantern.peer.Pipe;
 import lantern.peer.Service;
@@ -43,6 +44,30 @@ final class Wires {
 
   Path path(Machine from, Machine to) {
     return paths[from.number][to.number];
+  }
+
+  Datagrams datagrams(Instance from) {
+    return new Datagrams() {
+      @Override
+      public void send(ReplicaId to, byte[] datagram) {
+        var remote = world.machine(to);
+        var path = path(from.machine, remote);
+        if (path.cuts > 0 || world.random.nextDouble() < path.loss) return;
+        world.time.after(
+            path.delayNanos + path.extraNanos,
+            () -> {
+              var process = remote.process;
+              if (process != null)
+                process.input(
+                    () -> process.replica.receive(from.machine.id, datagram, process.nowNanos()));
+            });
+      }
+
+      @Override
+      public int maxBytes(ReplicaId to) {
+        return MIN_BYTES;
+      }
+    };
   }
 
   Link dial(Instance from, ReplicaId peer, Service service) {

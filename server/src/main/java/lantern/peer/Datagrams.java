@@ -1,0 +1,25 @@
+package lantern.peer;
+
+import lantern.cluster.ReplicaId;
+
+/**
+ * Sends datagrams to other replicas, with no connection to open or keep. A datagram may be lost,
+ * reordered or duplicated, but is never forged or altered. Pacing and repair are the caller's.
+ *
+ * <p>The first datagrams to a replica, and the first after it has restarted, are lost while the two
+ * agree on keys, which takes three round trips.
+ */
+public interface Datagrams {
+  /** Every path carries this much. Sealed, it fits a 1,500-byte packet over IPv6 or a tunnel. */
+  int MIN_BYTES = 1350;
+
+  /**
+   * Never blocks: a turn's datagrams leave together when it ends.
+   *
+   * @param datagram from 1 to {@link #maxBytes} bytes
+   */
+  void send(ReplicaId to, byte[] datagram);
+
+  /** At least {@link #MIN_BYTES}. It may change between turns. */
+  int maxBytes(ReplicaId to);
+}
