@@ -51,7 +51,8 @@ public sealed interface Frame {
   /** Why a cursor was reset. */
   enum Reason {
     EXPIRED,
-    UNKNOWN_CURSOR
+    UNKNOWN_CURSOR,
+    REQUESTED
   }
 
   /** How well a connection is keeping up with a home. */

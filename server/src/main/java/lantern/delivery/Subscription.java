@@ -209,6 +209,7 @@ final class Subscription extends Bag.Member {
         pageBytes = Math.min(PAGE_MAX_BYTES, pageBytes * 2);
       }
       case Page.Expired(Cursor head) -> reset(head, Frame.Reason.EXPIRED);
+      case Page.Requested(Cursor head) -> reset(head, Frame.Reason.REQUESTED);
       case Page.OtherEpoch(Cursor head) -> reset(head, Frame.Reason.UNKNOWN_CURSOR);
       case Page.Unavailable() -> {
         return postpone(nowNanos);

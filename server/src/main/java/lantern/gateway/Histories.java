@@ -94,6 +94,8 @@ record Histories(
         case Page.Events(List<Event> events, Cursor head) -> answer(call, standing, events, head);
         case Page.Expired _ ->
             throw new Refusal(ErrorCode.EXPIRED, "events after this cursor have expired; reload");
+        case Page.Requested _ ->
+            throw new Refusal(ErrorCode.REQUESTED, "the topic was reset after this cursor; reload");
         case Page.OtherEpoch _ -> throw unknownCursor();
         case Page.Unavailable _ ->
             throw new Refusal(ErrorCode.OVERLOADED, "the topic cannot be read just now; retry");

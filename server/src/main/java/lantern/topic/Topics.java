@@ -33,6 +33,9 @@ public interface Topics {
     /** The first event that the cursor lacks has expired. */
     record Expired(Cursor head) implements Page {}
 
+    /** A publisher reset the topic after this cursor. */
+    record Requested(Cursor head) implements Page {}
+
     record OtherEpoch(Cursor head) implements Page {}
 
     /** The lane is not here yet, is being repaired, or too many reads wait. Ask again later. */
@@ -61,7 +64,7 @@ public interface Topics {
   sealed interface Change {
     record Published(Epoch epoch, Event event) implements Change {}
 
-    /** The head or epoch moved with no event passing here. Read to learn what was missed. */
+    /** The head or epoch moved with no event passing here, as on a reset. Read to learn why. */
     record Jumped(Topic topic, Cursor head) implements Change {}
   }
 }
