@@ -7,8 +7,10 @@ final class Counts {
   long deliveries;
   long expiredResets;
   long unknownResets;
+  long requestedResets;
 
   Tally tally() {
-    return new Tally(subscriptions, laggards, deliveries, expiredResets, unknownResets);
+    return new Tally(
+        subscriptions, laggards, deliveries, expiredResets, unknownResets, requestedResets);
   }
 }

@@ -154,6 +154,7 @@ public final class Session extends Bag.Member {
       switch (reset.reason()) {
         case EXPIRED -> delivery.counts.expiredResets++;
         case UNKNOWN_CURSOR -> delivery.counts.unknownResets++;
+        case REQUESTED -> delivery.counts.requestedResets++;
       }
     }
     lastSentNanos = delivery.nowNanos();

@@ -6,8 +6,13 @@ package lantern.delivery;
  * @param laggards sessions whose outlet is full
  */
 public record Tally(
-    long subscriptions, long laggards, long deliveries, long expiredResets, long unknownResets) {
-  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0);
+    long subscriptions,
+    long laggards,
+    long deliveries,
+    long expiredResets,
+    long unknownResets,
+    long requestedResets) {
+  public static final Tally ZERO = new Tally(0, 0, 0, 0, 0, 0);
 
   public Tally plus(Tally other) {
     return new Tally(
@@ -15,6 +20,7 @@ public record Tally(
         laggards + other.laggards,
         deliveries + other.deliveries,
         expiredResets + other.expiredResets,
-        unknownResets + other.unknownResets);
+        unknownResets + other.unknownResets,
+        requestedResets + other.requestedResets);
   }
 }

@@ -146,7 +146,13 @@ public final class Gateway implements AutoCloseable {
         tally.laggards(),
         tally.deliveries(),
         publishResults.read(),
-        Map.of("expired", tally.expiredResets(), "unknown_cursor", tally.unknownResets()),
+        Map.of(
+            "expired",
+            tally.expiredResets(),
+            "unknown_cursor",
+            tally.unknownResets(),
+            "requested",
+            tally.requestedResets()),
         admission.refusals.read());
   }
 
