@@ -14,6 +14,7 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.log.Lane;
 import lantern.log.Mark;
+import lantern.log.RegionRoom;
 import lantern.log.Room;
 import lantern.peer.Endpoint;
 import lantern.peer.Link;
@@ -85,7 +86,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       if (nowNanos >= vouchedUntilNanos) host.gone = List.of();
       long[] applied =
           groups.stream().mapToLong(group -> group.lane.index().appliedThrough()).toArray();
-      host.retention.heard(home, applied, host.room.get(), nowNanos);
+      host.retention.heard(home, applied, RegionRoom.PLENTY, nowNanos);
     }
     for (var group : groups) group.advance(nowNanos);
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static lantern.cluster.Invariants.check;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import lantern.cluster.ReplicaId;
@@ -12,6 +13,7 @@ import lantern.consensus.Message.Ack;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
 import lantern.log.Mark;
+import lantern.log.RegionRoom;
 import lantern.log.Room;
 import lantern.topic.Epoch;
 
@@ -43,6 +45,7 @@ final class Leader implements Role, Pen {
   private OptionalLong asOfNanos = OptionalLong.empty();
   private long reviewAtNanos;
   private Room room = Room.PLENTY;
+  private boolean mostAreShort;
   private boolean batchWaits;
 
   private Leader(Group group, long nowNanos) {
@@ -106,7 +109,10 @@ final class Leader implements Role, Pen {
           group.lane.id());
       pulse(new Epoch(host.drawName()), nowNanos);
     } else {
-      seating.nextRoster(nowNanos).ifPresent(roster -> seat(roster, nowNanos));
+      seating
+          .nextRoster(nowNanos)
+          .or(() -> withNewAbsences(nowNanos))
+          .ifPresent(roster -> seat(roster, nowNanos));
     }
   }
 
@@ -116,6 +122,20 @@ final class Leader implements Role, Pen {
     if (mayWrite() && nowNanos >= pulseAtNanos()) pulse(written.epoch(), nowNanos);
     streams.values().forEach(stream -> stream.speak(asOfNanos, !batchWaits, nowNanos));
     if (isCommitted()) handover.speak(nowNanos);
+  }
+
+  private Optional<Roster> withNewAbsences(long nowNanos) {
+    var roster = group.roster();
+    var absences =
+        host.retention.absences(
+            group.lane.id().number(), roster.absences(), clockMillis(nowNanos), nowNanos);
+    return absences.equals(roster.absences())
+        ? Optional.empty()
+        : Optional.of(roster.with(absences));
+  }
+
+  private long clockMillis(long nowNanos) {
+    return NANOSECONDS.toMillis(nowNanos - clockZeroNanos);
   }
 
   private void commit() {
@@ -153,8 +173,15 @@ final class Leader implements Role, Pen {
         notFull < roster.majority()
             ? Room.FULL
             : roomy < roster.majority() ? Room.SHORT : Room.PLENTY;
-    room = room.orWorse(host.retention.roomElsewhere(nowNanos));
+    var heardRooms =
+        roster.ids().stream().filter(id -> isHeard(id, nowNanos)).map(this::roomOf).toList();
+    mostAreShort = RegionRoom.of(heardRooms, roster.seats().size()).mostAreShort();
     handover.review(nowNanos);
+  }
+
+  private boolean isHeard(ReplicaId id, long nowNanos) {
+    var stream = streams.get(id);
+    return stream == null ? id.equals(host.self) : stream.isHeard(nowNanos);
   }
 
   private Room roomOf(ReplicaId id) {
@@ -198,8 +225,9 @@ final class Leader implements Role, Pen {
   }
 
   private Entry append(Entry.Kind kind, Epoch epoch, int eventCount, byte[] body, long nowNanos) {
-    long clockMillis = NANOSECONDS.toMillis(nowNanos - clockZeroNanos);
-    var limits = host.retention.limits(group.lane, clockMillis, room() != Room.PLENTY, nowNanos);
+    long clockMillis = clockMillis(nowNanos);
+    var absences = group.roster().absences();
+    var limits = host.retention.limits(group.lane, absences, clockMillis, mostAreShort, nowNanos);
     var stamp =
         new Entry.Stamp(
             epoch,

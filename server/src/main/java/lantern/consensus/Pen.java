@@ -8,7 +8,7 @@ public interface Pen {
   /** All that was written has committed and been applied, so the index says what comes next. */
   boolean isReady();
 
-  /** The room that a majority has, in the worst of the regions that can be reached. */
+  /** The room that a majority of the home has. Other regions' disks play no part. */
   Room room();
 
   /** Writes the next entry, when ready. With no events, its commit still proves who leads. */

@@ -21,8 +21,11 @@ import lantern.peer.WireWriter;
  * roster that the others committed without it. By then it has all that its earlier boots ever
  * acknowledged, and no election that they voted in can still be won. Only a vote or an
  * acknowledgement that shows the seat's ticket is counted.
+ *
+ * @param absences the regions that are cut off. They are kept here because every replica can read
+ *     the newest roster back, however old it is.
  */
-record Roster(SortedMap<ReplicaId, Seat> seats) {
+record Roster(SortedMap<ReplicaId, Seat> seats, List<Absence> absences) {
   /**
    * @param trusted the boot may take the ticket before the roster commits, because no earlier boot
    *     needs ruling out: every replica took part in the election, or the seat is a new one
@@ -35,22 +38,26 @@ record Roster(SortedMap<ReplicaId, Seat> seats) {
   static Roster seed(Collection<ReplicaId> ids) {
     var seats = new TreeMap<ReplicaId, Seat>();
     ids.forEach(id -> seats.put(id, Seat.VACANT));
-    return new Roster(seats);
+    return new Roster(seats, List.of());
   }
 
+  /** The seats run to the end, or to an empty name that the absences follow. */
   static Roster decode(Entry entry) {
     var in = new WireReader(entry.body());
     var seats = new TreeMap<ReplicaId, Seat>();
     while (in.hasMore()) {
-      seats.put(new ReplicaId(in.text()), new Seat(in.int64(), in.int64(), in.flag()));
+      String name = in.text();
+      if (name.isEmpty()) return new Roster(seats, in.list(() -> Absence.read(in)));
+      seats.put(new ReplicaId(name), new Seat(in.int64(), in.int64(), in.flag()));
     }
-    return new Roster(seats);
+    return new Roster(seats, List.of());
   }
 
   byte[] encode() {
     var out = new WireWriter();
     seats.forEach(
         (id, seat) -> out.text(id.name()).int64(seat.boot).int64(seat.ticket).flag(seat.trusted));
+    if (!absences.isEmpty()) out.text("").list(absences, absence -> absence.write(out));
     return out.toBytes();
   }
 
@@ -86,12 +93,16 @@ record Roster(SortedMap<ReplicaId, Seat> seats) {
   Roster with(ReplicaId id, Seat seat) {
     var changed = new TreeMap<>(seats);
     changed.put(id, seat);
-    return new Roster(changed);
+    return new Roster(changed, absences);
   }
 
   Roster without(ReplicaId id) {
     var changed = new TreeMap<>(seats);
     changed.remove(id);
-    return new Roster(changed);
+    return new Roster(changed, absences);
+  }
+
+  Roster with(List<Absence> absences) {
+    return new Roster(seats, absences);
   }
 }

@@ -3,7 +3,7 @@ package lantern.relay;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.log.Mark;
-import lantern.log.Room;
+import lantern.log.RegionRoom;
 
 /**
  * What a lane's porter said of its region, at {@code atNanos} or a little later.
@@ -16,7 +16,7 @@ record Bulletin(
     Side side,
     Mark mark,
     boolean disputed,
-    Room room,
+    RegionRoom room,
     long atNanos) {
 
   Bulletin at(long nanos) {

@@ -3,7 +3,7 @@ package lantern.relay;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.log.Mark;
-import lantern.log.Room;
+import lantern.log.RegionRoom;
 
 /** What the relay asks of, and tells, the part of the replica that writes its own home's lanes. */
 public interface HomeLanes {
@@ -19,7 +19,6 @@ public interface HomeLanes {
   /**
    * @param received for each of this home's lanes, by number, how far the region shows it. Only the
    *     epoch and the position count.
-   * @param room what a majority of the region's replicas has at least
    */
-  record Progress(Mark[] received, Room room) {}
+  record Progress(Mark[] received, RegionRoom room) {}
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import lantern.cluster.ReplicaId;
 import lantern.log.Lane;
+import lantern.log.Room;
 import lantern.peer.Link;
 import lantern.relay.Duty.Role;
 import lantern.relay.LaneStatus.Claim;
@@ -90,6 +91,11 @@ final class LaneRelay {
 
   boolean isCaughtUp() {
     return copier.isCaughtUp();
+  }
+
+  /** Nothing more can be stored here until someone makes room. */
+  boolean isOutOfRoom(long nowNanos) {
+    return isDiskFull() && unwritable.hasLasted(UNWRITABLE_NANOS, nowNanos);
   }
 
   void leave() {
@@ -224,7 +230,11 @@ final class LaneRelay {
       return Fitness.BEHIND;
     }
     boolean unfed = supply.isHome() ? !hasSource : nowNanos < standAsideUntilNanos;
-    return unfed ? Fitness.UNFED : Fitness.FIT;
+    return unfed || isDiskFull() ? Fitness.UNFED : Fitness.FIT;
+  }
+
+  private boolean isDiskFull() {
+    return context.neighbourhood().ownRoom() == Room.FULL;
   }
 
   /**
@@ -262,7 +272,7 @@ final class LaneRelay {
         neighbourhood.side(),
         disputer == null ? own : disputer.status().mark(),
         disputer != null || supply.isDisputed(),
-        neighbourhood.majorityRoom(),
+        neighbourhood.regionRoom(),
         nowNanos);
   }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
+import lantern.log.RegionRoom;
 import lantern.log.Room;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
@@ -178,7 +179,8 @@ final class MessageCodec {
         bulletin -> {
           out.text(bulletin.region().name()).text(bulletin.porter().name());
           write(out, bulletin.side()).mark(bulletin.mark());
-          out.flag(bulletin.disputed()).choice(bulletin.room()).int64(bulletin.atNanos());
+          out.flag(bulletin.disputed()).flag(bulletin.room().mostAreShort());
+          out.flag(bulletin.room().allAreFull()).int64(bulletin.atNanos());
         });
   }
 
@@ -191,7 +193,7 @@ final class MessageCodec {
                 side(in),
                 in.mark(),
                 in.flag(),
-                in.choice(ROOMS),
+                new RegionRoom(in.flag(), in.flag()),
                 in.int64()));
   }
 

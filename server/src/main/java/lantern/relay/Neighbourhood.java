@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import lantern.cluster.ReplicaId;
+import lantern.log.RegionRoom;
 import lantern.log.Room;
 import lantern.peer.Link;
 import lantern.peer.Mesh;
@@ -62,12 +62,14 @@ final class Neighbourhood {
     return settled;
   }
 
-  /** The room that a majority of the region has, or all those heard if they are fewer. */
-  Room majorityRoom() {
+  Room ownRoom() {
+    return room.get();
+  }
+
+  RegionRoom regionRoom() {
     var rooms = new ArrayList<>(List.of(room.get()));
     heard.values().forEach(neighbour -> rooms.add(neighbour.room()));
-    Collections.sort(rooms);
-    return rooms.get(Math.min(majority(), rooms.size()) - 1);
+    return RegionRoom.of(rooms, ids.size() + 1);
   }
 
   void greeted(Link link, long nowNanos) {

@@ -123,7 +123,7 @@ public final class Relay implements Endpoint {
   }
 
   /**
-   * Whether some lane of another home has no way here from a leader, however slow.
+   * Whether some lane of another home has no way here from a leader, however slow, or no room.
    *
    * @param refusesPublishes publishing has given that home up, so there is less need to be patient
    */
@@ -131,7 +131,8 @@ public final class Relay implements Endpoint {
     long patienceNanos = refusesPublishes ? CONFIRMED_CUT_OFF_NANOS : CUT_OFF_NANOS;
     for (var lane : lanes) {
       var supply = lane.supply();
-      if (supply.id().home().equals(otherHome) && supply.unfedNanos(nowNanos) > patienceNanos) {
+      if (supply.id().home().equals(otherHome)
+          && (supply.unfedNanos(nowNanos) > patienceNanos || lane.isOutOfRoom(nowNanos))) {
         return true;
       }
     }

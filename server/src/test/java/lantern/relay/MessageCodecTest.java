@@ -13,6 +13,7 @@ import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.log.Entry;
+import lantern.log.RegionRoom;
 import lantern.log.Room;
 import lantern.peer.WireReader;
 import lantern.relay.LaneStatus.Claim;
@@ -26,7 +27,7 @@ class MessageCodecTest {
   private static final Entry ENTRY = Pair.after(Entry.NONE, 10);
   private static final Side SIDE = new Side(true, 2, ID);
   private static final List<Bulletin> SEEN =
-      List.of(new Bulletin(REGION, ID, SIDE, ENTRY.mark(), true, Room.SHORT, -5));
+      List.of(new Bulletin(REGION, ID, SIDE, ENTRY.mark(), true, new RegionRoom(true, false), -5));
 
   private static final List<Message> MESSAGES =
       List.of(

@@ -248,8 +248,7 @@ final class Judge implements Watcher {
 
   private static int seats(Entry roster) {
     int seats = 0;
-    for (var in = new WireReader(roster.body()); in.hasMore(); seats++) {
-      in.text();
+    for (var in = new WireReader(roster.body()); in.hasMore() && !in.text().isEmpty(); seats++) {
       in.int64();
       in.int64();
       in.flag();

@@ -116,17 +116,29 @@ class PublishTest {
   }
 
   @Test
-  void aFullMajorityAnywhereRefusesPublishesUntilThereIsRoom() {
+  void aFullMajorityOfTheHomeRefusesPublishesUntilThereIsRoom() {
     lisbon.getFirst().room = Room.FULL;
     assertInstanceOf(Stored.class, world.runFor(ofSeconds(2)).publish(lisbon.getFirst(), topic));
     lisbon.getFirst().room = Room.PLENTY;
 
-    for (var region : List.of(lisbon, away)) {
-      region.subList(0, 2).forEach(machine -> machine.room = Room.FULL);
-      assertEquals(
-          Refused.NO_DISK_SPACE, world.runFor(ofSeconds(3)).publish(lisbon.getLast(), topic));
-      region.forEach(machine -> machine.room = Room.PLENTY);
-      assertInstanceOf(Stored.class, world.runFor(ofSeconds(3)).publish(lisbon.getLast(), topic));
-    }
+    lisbon.subList(0, 2).forEach(machine -> machine.room = Room.FULL);
+    assertEquals(
+        Refused.NO_DISK_SPACE, world.runFor(ofSeconds(3)).publish(lisbon.getLast(), topic));
+    lisbon.forEach(machine -> machine.room = Room.PLENTY);
+    assertInstanceOf(Stored.class, world.runFor(ofSeconds(3)).publish(lisbon.getLast(), topic));
+  }
+
+  @Test
+  void anotherRegionsDisksNeverStopAHome() {
+    var viewer = world.view(List.of(topic), List.of(away.getLast()));
+    world.settle();
+    away.get(0).kill();
+    away.get(1).room = Room.FULL;
+    assertInstanceOf(Stored.class, world.runFor(ofSeconds(3)).publish(lisbon.getLast(), topic));
+    world.runUntil("the replica with room serves it", viewer::hasEverything);
+    assertEquals(List.of(), away.get(1).process.report().relay().feeds());
+
+    away.getLast().room = Room.FULL;
+    assertInstanceOf(Stored.class, world.runFor(ofSeconds(3)).publish(lisbon.getLast(), topic));
   }
 }

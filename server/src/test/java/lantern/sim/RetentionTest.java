@@ -87,4 +87,59 @@ class RetentionTest {
     world.in(0).forEach(machine -> machine.room = Room.SHORT);
     assertTrue(expiresWithin(ofSeconds(1), seq));
   }
+
+  @Test
+  void orWhenMostOfAThirdRegionsDisksDo() {
+    world = World.running(Settings.of(3, 3, 3).withRetention(RETENTION, ofMinutes(20)), 1);
+    topic = world.topics.getFirst();
+    world.isolate(world.in(1));
+    long seq = publish();
+    world.in(2).get(0).kill();
+    world.in(2).get(1).room = Room.FULL;
+    assertFalse(expiresWithin(ofSeconds(20), seq));
+    world.in(2).get(2).room = Room.SHORT;
+    assertTrue(expiresWithin(ofSeconds(2), seq));
+  }
+
+  @Test
+  void oneFullDiskNeverEndsTheHold() {
+    begin(ofMinutes(30));
+    world.isolate(world.in(1));
+    long seq = publish();
+    world.runFor(ofSeconds(20));
+    for (var machine : world.in(0)) {
+      machine.room = Room.FULL;
+      world.runFor(ofSeconds(1));
+      machine.room = Room.PLENTY;
+      assertFalse(expiresWithin(ofSeconds(4), seq));
+    }
+  }
+
+  @Test
+  void restartsDoNotRenewTheHold() {
+    begin(ofSeconds(40));
+    world.isolate(world.in(1));
+    long seq = publish();
+    for (int restarts = 0; restarts < 2; restarts++) {
+      assertFalse(expiresWithin(ofSeconds(14), seq));
+      world.in(0).forEach(machine -> machine.kill().start());
+    }
+    assertFalse(expiresWithin(ofSeconds(11), seq));
+    assertTrue(expiresWithin(ofSeconds(3), seq));
+  }
+
+  @Test
+  void eachCutOffRegionHasItsOwnHoldThroughARestart() {
+    world = World.running(Settings.of(3, 1, 1).withRetention(RETENTION, ofSeconds(40)), 1);
+    topic = world.topics.getFirst();
+    world.isolate(world.in(1));
+    long lackedByOne = publish();
+    world.runFor(ofSeconds(15)).isolate(world.in(2));
+    long lackedByBoth = publish();
+    world.runFor(ofSeconds(10)).in(0).forEach(machine -> machine.kill().start());
+    assertFalse(expiresWithin(ofSeconds(13), lackedByOne));
+    assertTrue(expiresWithin(ofSeconds(4), lackedByOne));
+    assertFalse(expiresWithin(ofSeconds(11), lackedByBoth));
+    assertTrue(expiresWithin(ofSeconds(4), lackedByBoth));
+  }
 }
