@@ -24,12 +24,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
 import lantern.cluster.LaneId;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.log.LaneLog;
 import lantern.log.Room;
-import org.jspecify.annotations.Nullable;
 
 /** A replica's data folder, and the threads that serve the lanes' logs in it. */
 public final class Disk implements AutoCloseable {
@@ -40,49 +40,55 @@ public final class Disk implements AutoCloseable {
    */
   private static final Set<Path> OPEN_HERE = ConcurrentHashMap.newKeySet();
 
-  private final Worker journal = new Worker("disk-journal", Duration.ofSeconds(1));
-  private final Worker writer = new Worker("disk-writer", Duration.ofMillis(50));
-  private final Worker keeper = new Worker("disk-keeper", Duration.ofMillis(500));
-  private final Worker loader = new Worker("disk-loader", Duration.ofMinutes(1));
-  private final Deque<Closeable> held;
-  private final Store store;
-  private volatile @Nullable Throwable bug;
+  /** What a disk takes from its machine, and so all that the simulator replaces. */
+  record Host(
+      Volume folder,
+      Marker marker,
+      Workers workers,
+      Health health,
+      Limits limits,
+      RandomGenerator random) {}
 
-  private Disk(
-      Path folder,
+  private final Host host;
+  private final List<Worker> workers;
+  private final Closeable files;
+  private final Store store;
+  private boolean isClosed;
+
+  /**
+   * @param files closed with the disk
+   */
+  Disk(
+      Host host,
+      Closeable files,
       String cluster,
       ReplicaId self,
       Topology topology,
-      Runnable wakeCore,
-      Deque<Closeable> held)
+      Runnable wakeCore)
       throws IOException {
-    this.held = held;
-    Path lanes = folder.resolve("lanes");
-    FileVolume.createDurably(lanes);
-    Path lockFile = lock(folder);
-    var health = new Health();
-    FileVolume volume = hold(new FileVolume(lanes, health));
+    this.host = host;
+    this.files = files;
+    Volume volume = host.folder.folder("lanes");
     Identity.of(cluster, self, topology).claim(volume);
+    var journal = worker("disk-journal", Duration.ofSeconds(1));
+    var writer = worker("disk-writer", Duration.ofMillis(50));
+    var keeper = worker("disk-keeper", Duration.ofMillis(500));
+    var loader = worker("disk-loader", Duration.ofMinutes(1));
+    workers = List.of(journal, writer, keeper, loader);
     store =
         new Store(
             volume,
-            hold(marker(Marker.path(MEMORY, folder, self), lockFile)),
-            health,
-            Limits.forHeap(Runtime.getRuntime().maxMemory()),
+            host.marker,
+            host.health,
+            host.limits,
             new Store.Wakes(wakeCore, journal::wake, keeper::wake, loader::wake),
-            new SplittableRandom(UUID.randomUUID().getLeastSignificantBits()),
+            host.random,
             topology.regionOf(self),
             topology.lanes());
-
-    Thread.UncaughtExceptionHandler onBug =
-        (thread, thrown) -> {
-          bug = thrown;
-          wakeCore.run();
-        };
-    journal.start(() -> store.syncJournal() ? WHEN_WOKEN : AFTER_A_PAUSE, onBug);
-    writer.start(() -> store.write() ? AT_ONCE : WHEN_WOKEN, onBug);
-    keeper.start(() -> store.keep() ? WHEN_WOKEN : AFTER_A_PAUSE, onBug);
-    loader.start(() -> store.load() ? AT_ONCE : WHEN_WOKEN, onBug);
+    journal.start(() -> store.syncJournal() ? WHEN_WOKEN : AFTER_A_PAUSE);
+    writer.start(() -> store.write() ? AT_ONCE : WHEN_WOKEN);
+    keeper.start(() -> store.keep() ? WHEN_WOKEN : AFTER_A_PAUSE);
+    loader.start(() -> store.load() ? AT_ONCE : WHEN_WOKEN);
   }
 
   /**
@@ -97,7 +103,8 @@ public final class Disk implements AutoCloseable {
       throws IOException {
     var held = new ArrayDeque<Closeable>();
     try {
-      return new Disk(folder, cluster, self, topology, wakeCore, held);
+      return new Disk(
+          host(folder, self, held), () -> release(held), cluster, self, topology, wakeCore);
     } catch (IOException failure) {
       release(held);
       // The JDK's own messages are often just a path, with the reason in the exception's name.
@@ -107,6 +114,15 @@ public final class Disk implements AutoCloseable {
               : failure.getMessage();
       throw new IOException("cannot use the data folder " + folder + ": " + reason, failure);
     }
+  }
+
+  /** A folder beside the logs, for files that can be rebuilt from them. */
+  public Volume folder(String name) throws IOException {
+    return host.folder.folder(name);
+  }
+
+  public Workers workers() {
+    return host.workers;
   }
 
   /** For the core thread. */
@@ -124,7 +140,6 @@ public final class Disk implements AutoCloseable {
 
   /** Hands the turn's changes to the disk threads. The core calls it at the end of each turn. */
   public void flush() {
-    if (bug != null) throw new IllegalStateException("a disk thread died", bug);
     store.flush();
   }
 
@@ -135,23 +150,39 @@ public final class Disk implements AutoCloseable {
   /** Writes what is left. The core must have stopped. */
   @Override
   public void close() {
-    if (held.isEmpty()) return;
+    if (isClosed) return;
+    isClosed = true;
+    workers.forEach(Worker::close);
+    store.drain();
     try {
-      for (Worker worker : List.of(journal, writer, keeper, loader)) worker.stop();
-      if (bug == null) store.drain();
-      release(held);
-    } catch (InterruptedException interrupt) {
-      Thread.currentThread().interrupt();
+      files.close();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
   }
 
-  private Path lock(Path folder) throws IOException {
+  private Worker worker(String name, Duration period) {
+    return new Worker(host.workers.executor(name), period);
+  }
+
+  private static Host host(Path folder, ReplicaId self, Deque<Closeable> held) throws IOException {
+    var health = new Health();
+    var volume = new FileVolume(folder, health::countFsync);
+    Path lockFile = lock(folder, held);
+    return new Host(
+        hold(volume, held),
+        hold(marker(Marker.path(MEMORY, folder, self), lockFile), held),
+        Workers.threads(),
+        health,
+        Limits.forHeap(Runtime.getRuntime().maxMemory()),
+        new SplittableRandom(UUID.randomUUID().getLeastSignificantBits()));
+  }
+
+  private static Path lock(Path folder, Deque<Closeable> held) throws IOException {
     Path file = folder.toRealPath().resolve("lock");
     if (OPEN_HERE.add(file)) {
       held.push(() -> OPEN_HERE.remove(file));
-      if (hold(FileChannel.open(file, CREATE, WRITE)).tryLock() != null) return file;
+      if (hold(FileChannel.open(file, CREATE, WRITE), held).tryLock() != null) return file;
     }
     throw new IOException("it is in use by another process. Stop that one, or use another folder");
   }
@@ -168,7 +199,7 @@ public final class Disk implements AutoCloseable {
     }
   }
 
-  private <T extends Closeable> T hold(T resource) {
+  private static <T extends Closeable> T hold(T resource, Deque<Closeable> held) {
     held.push(resource);
     return resource;
   }

@@ -1,5 +1,6 @@
 package lantern.disk;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -18,30 +19,44 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 
 /** A real folder. */
-final class FileVolume implements Volume, Closeable {
+public final class FileVolume implements Volume, Closeable {
   /** The JDK keeps, for each thread, a native buffer as large as its largest call. */
   private static final int CALL_MAX_BYTES = 512 << 10;
 
-  private static final int MAX_OPEN_FOR_READING = 256;
+  private static final int MAX_OPEN_FOR_READING = 448;
 
   private final Path folder;
   private final FileStore store;
-  private final Health health;
-  private final Map<String, FileChannel> written = new ConcurrentHashMap<>();
+  private final LongConsumer countFsyncNanos;
+  private final Map<Path, FileChannel> written;
 
   /** The least recently used come first. Guarded by itself. */
-  private final SequencedMap<String, FileChannel> reading = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<Path, FileChannel> reading;
 
-  FileVolume(Path folder, Health health) throws IOException {
+  /** Creates the folder if need be. Closing it also closes the files of the folders inside. */
+  public FileVolume(Path folder, LongConsumer countFsyncNanos) throws IOException {
+    createDurably(folder);
     this.folder = folder;
     this.store = Files.getFileStore(folder);
-    this.health = health;
+    this.countFsyncNanos = countFsyncNanos;
+    this.written = new ConcurrentHashMap<>();
+    this.reading = new LinkedHashMap<>(16, 0.75f, true);
+  }
+
+  private FileVolume(Path folder, FileVolume parent) throws IOException {
+    createDurably(folder);
+    this.folder = folder;
+    this.store = Files.getFileStore(folder);
+    this.countFsyncNanos = parent.countFsyncNanos;
+    this.written = parent.written;
+    this.reading = parent.reading;
   }
 
   /** Creates a folder and its missing parents, so that they survive a power loss. */
-  static void createDurably(Path folder) throws IOException {
+  private static void createDurably(Path folder) throws IOException {
     Path parent = folder.toAbsolutePath().getParent();
     if (Files.isDirectory(folder) || parent == null) return;
     createDurably(parent);
@@ -50,9 +65,19 @@ final class FileVolume implements Volume, Closeable {
   }
 
   @Override
+  public Volume folder(String name) throws IOException {
+    return new FileVolume(folder.resolve(name), this);
+  }
+
+  @Override
+  public long size(String file) throws IOException {
+    return Files.size(folder.resolve(file));
+  }
+
+  @Override
   public List<String> list() throws IOException {
     try (var files = Files.list(folder)) {
-      return files.map(file -> file.getFileName().toString()).toList();
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
     }
   }
 
@@ -101,12 +126,24 @@ final class FileVolume implements Volume, Closeable {
   public void sync(String file) throws IOException {
     long startNanos = System.nanoTime();
     channel(file).force(false);
-    health.countFsync(System.nanoTime() - startNanos);
+    countFsyncNanos.accept(System.nanoTime() - startNanos);
   }
 
   @Override
   public void truncate(String file, long sizeBytes) throws IOException {
     channel(file).truncate(sizeBytes);
+  }
+
+  @Override
+  public boolean rename(String from, String to) throws IOException {
+    release(from);
+    try {
+      Files.move(folder.resolve(from), folder.resolve(to), ATOMIC_MOVE);
+    } catch (NoSuchFileException absent) {
+      return false;
+    }
+    release(to);
+    return true;
   }
 
   @Override
@@ -116,7 +153,7 @@ final class FileVolume implements Volume, Closeable {
 
   @Override
   public void release(String file) throws IOException {
-    FileChannel channel = written.remove(file);
+    FileChannel channel = written.remove(folder.resolve(file));
     if (channel != null) channel.close();
     closeReader(file);
   }
@@ -141,17 +178,24 @@ final class FileVolume implements Volume, Closeable {
 
   @Override
   public void close() throws IOException {
-    for (String file : written.keySet()) release(file);
+    for (FileChannel channel : written.values()) channel.close();
+    written.clear();
     synchronized (reading) {
       while (!reading.isEmpty()) reading.pollFirstEntry().getValue().close();
     }
   }
 
-  private FileChannel reader(String file) throws IOException {
+  @Override
+  public String toString() {
+    return folder.toString();
+  }
+
+  private FileChannel reader(String name) throws IOException {
+    Path file = folder.resolve(name);
     synchronized (reading) {
       FileChannel channel = reading.get(file);
       if (channel != null && channel.isOpen()) return channel;
-      channel = FileChannel.open(folder.resolve(file));
+      channel = FileChannel.open(file);
       reading.put(file, channel);
       if (reading.size() > MAX_OPEN_FOR_READING) reading.pollFirstEntry().getValue().close();
       return channel;
@@ -161,7 +205,7 @@ final class FileVolume implements Volume, Closeable {
   private void closeReader(String file) throws IOException {
     FileChannel reader;
     synchronized (reading) {
-      reader = reading.remove(file);
+      reader = reading.remove(folder.resolve(file));
     }
     if (reader != null) reader.close();
   }
@@ -176,10 +220,11 @@ final class FileVolume implements Volume, Closeable {
     }
   }
 
-  private FileChannel channel(String file) throws IOException {
+  private FileChannel channel(String name) throws IOException {
+    Path file = folder.resolve(name);
     FileChannel held = written.get(file);
     if (held != null) return held;
-    var opened = FileChannel.open(folder.resolve(file), CREATE, WRITE);
+    var opened = FileChannel.open(file, CREATE, WRITE);
     FileChannel rival = written.putIfAbsent(file, opened);
     if (rival == null) return opened;
     opened.close();

@@ -32,7 +32,7 @@ public interface LaneReader extends EntryParts {
 
   /**
    * A quicker way to the parts of a stretch that is about to be read all over, for as long as the
-   * arena is open. It may lack some of them. See {@link PageCache#map}.
+   * arena is open. It may lack some of them. Keep the arena open for seconds at most.
    */
   default EntryParts map(long fromPosition, long throughPosition, Arena arena) {
     return this;

@@ -14,7 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** Lets a thread read many small pieces of a file with no system call for each. */
-public final class PageCache {
+final class PageCache {
   private static final int READ_BYTES = 256 << 10;
 
   /** Nobody looks at its contents, so all threads may share it. */
@@ -37,8 +37,7 @@ public final class PageCache {
    * fault holds up the collector and so all other threads, and one that waits in a read does not.
    * Keep the arena open for seconds at most, lest the pages be evicted again.
    */
-  public static MemorySegment map(Path file, long offset, long length, Arena arena)
-      throws IOException {
+  static MemorySegment map(Path file, long offset, long length, Arena arena) throws IOException {
     try (var channel = FileChannel.open(file)) {
       long slack = offset % ALIGNMENT;
       var whole = channel.map(FileChannel.MapMode.READ_ONLY, offset - slack, slack + length, arena);

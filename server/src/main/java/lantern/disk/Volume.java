@@ -6,14 +6,22 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** One folder of files, for any thread. Nothing is durable until it is synced. */
-interface Volume {
+public interface Volume {
+  /** A folder inside this one, which is created durably if need be. */
+  Volume folder(String name) throws IOException;
+
+  /** The names in the folder, sorted. */
   List<String> list() throws IOException;
+
+  /** Fails if there is no such file. */
+  long size(String file) throws IOException;
 
   /** Fewer bytes than asked for at the end of the file, and none if there is no such file. */
   ByteBuffer read(String file, long offset, int maxBytes) throws IOException;
 
   /**
-   * Reads as much as the buffer takes or the file has. The file may stay open for the next time.
+   * Reads as much as the buffer takes or the file has, and fails if there is no such file. The file
+   * may stay open for the next time.
    */
   void fill(String file, long offset, ByteBuffer into) throws IOException;
 
@@ -34,7 +42,10 @@ interface Volume {
   /** Cuts off whatever lies past a size. */
   void truncate(String file, long sizeBytes) throws IOException;
 
-  /** Makes the creation and deletion of files durable. */
+  /** Replaces {@code to} in one step, and releases both. False if there is no such file. */
+  boolean rename(String from, String to) throws IOException;
+
+  /** Makes the creation, renaming and deletion of files durable. */
   void syncNames() throws IOException;
 
   /** Closes the file, so that its next use finds it by its name. */

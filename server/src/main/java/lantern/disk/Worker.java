@@ -1,15 +1,13 @@
 package lantern.disk;
 
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** A thread that runs one kind of round, whenever it is woken and at least once a period. */
-final class Worker {
+/** Runs one kind of round on an executor, whenever it is woken and at least once a period. */
+public final class Worker implements AutoCloseable {
   /** When the next round runs. */
-  enum Next {
+  public enum Next {
     AT_ONCE,
     WHEN_WOKEN,
     /** Wakes are ignored meanwhile, so that a failing disk is not hammered. */
@@ -18,46 +16,59 @@ final class Worker {
 
   private static final Duration PAUSE = Duration.ofMillis(100);
 
-  private final String name;
+  private final SerialExecutor executor;
   private final Duration period;
-  private final Semaphore wakes = new Semaphore(0);
-  private @Nullable Thread thread;
-  private volatile boolean isStopping;
 
-  Worker(String name, Duration period) {
-    this.name = name;
+  /** Whether a round is on its way, or the worker has not been started. */
+  private final AtomicBoolean isDue = new AtomicBoolean(true);
+
+  private final Runnable runRound = this::runRound;
+  private Supplier<Next> round = () -> Next.WHEN_WOKEN;
+
+  public Worker(SerialExecutor executor, Duration period) {
+    this.executor = executor;
     this.period = period;
   }
 
-  void start(Supplier<Next> round, Thread.UncaughtExceptionHandler onBug) {
-    var builder = Thread.ofPlatform().name(name).daemon().uncaughtExceptionHandler(onBug);
-    thread = builder.start(() -> run(round));
+  public void start(Supplier<Next> round) {
+    this.round = round;
+    executor.execute(runRound);
+    executor.schedule(this::tick, period);
   }
 
-  void wake() {
-    if (wakes.availablePermits() == 0) wakes.release();
+  /** From any thread. */
+  public void wake() {
+    if (!isDue.get() && !isDue.getAndSet(true)) executor.execute(runRound);
   }
 
-  /** Waits for the round under way. An interrupt would close the file that it is writing. */
-  void stop() throws InterruptedException {
-    isStopping = true;
-    wakes.release();
-    if (thread != null) thread.join();
+  /** Waits for the round under way, and closes the executor. */
+  @Override
+  public void close() {
+    executor.close();
   }
 
-  private void run(Supplier<Next> round) {
-    try {
-      while (!isStopping) {
-        switch (round.get()) {
-          case AT_ONCE -> {}
-          case WHEN_WOKEN -> {
-            if (wakes.tryAcquire(period.toNanos(), TimeUnit.NANOSECONDS)) wakes.drainPermits();
-          }
-          case AFTER_A_PAUSE -> Thread.sleep(PAUSE);
-        }
-      }
-    } catch (InterruptedException interrupt) {
-      throw new IllegalStateException(name + " was interrupted", interrupt);
+  private void tick() {
+    if (!isDue.getAndSet(true)) runRound();
+    executor.schedule(this::tick, period);
+  }
+
+  private void runRound() {
+    isDue.set(false);
+    switch (round.get()) {
+      case AT_ONCE -> wake();
+      case WHEN_WOKEN -> {}
+      case AFTER_A_PAUSE -> pause();
     }
+  }
+
+  private void pause() {
+    Supplier<Next> resumed = round;
+    round = () -> Next.WHEN_WOKEN;
+    executor.schedule(
+        () -> {
+          round = resumed;
+          wake();
+        },
+        PAUSE);
   }
 }

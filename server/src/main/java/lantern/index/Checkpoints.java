@@ -1,19 +1,11 @@
 package lantern.index;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
+import lantern.disk.Volume;
 
 /**
  * A lane's heads on disk: the last two copies, each a series of pieces with their lengths. The
@@ -22,61 +14,68 @@ import java.util.Optional;
 final class Checkpoints {
   private static final System.Logger LOG = System.getLogger(Checkpoints.class.getName());
 
-  private final Path folder;
-  private final Path newer;
-  private final Path older;
+  private static final String NEWER = "newer.heads";
+  private static final String OLDER = "older.heads";
+  private static final String UNFINISHED = "heads.unfinished";
 
-  Checkpoints(Path folder) {
+  static final List<String> NEWEST_FIRST = List.of(NEWER, OLDER);
+
+  private final Volume folder;
+
+  Checkpoints(Volume folder) {
     this.folder = folder;
-    this.newer = folder.resolve("newer.heads");
-    this.older = folder.resolve("older.heads");
-  }
-
-  List<Path> newestFirst() {
-    return List.of(newer, older);
   }
 
   /** Empty if the file is missing or damaged. */
-  static Optional<HeadsReader.Copy> read(Path file) {
-    if (!Files.exists(file)) return Optional.empty();
+  Optional<HeadsReader.Copy> read(String file) {
     var reader = new HeadsReader();
-    try (var in = new DataInputStream(Files.newInputStream(file))) {
-      for (int length = in.readInt(); length != 0; length = in.readInt()) {
-        byte[] piece = new byte[Math.clamp(length, 0, HeadsWriter.MAX_PIECE_BYTES)];
-        in.readFully(piece);
+    try {
+      for (long at = 0, endOfPieces = folder.size(file) - Integer.BYTES; at < endOfPieces; ) {
+        int length = ByteBuffer.wrap(readFully(file, at, Integer.BYTES)).getInt();
+        at += Integer.BYTES;
+        var piece = readFully(file, at, Math.clamp(length, 0, HeadsWriter.MAX_PIECE_BYTES));
         if (!reader.add(piece)) throw new IOException("a piece is damaged");
+        at += length;
       }
+    } catch (NoSuchFileException absent) {
+      // A young lane has none.
     } catch (IOException e) {
-      LOG.log(System.Logger.Level.WARNING, "Cannot read {0}: {1}", file, e);
+      LOG.log(System.Logger.Level.WARNING, "Cannot read {0}/{1}: {2}", folder, file, e);
     }
     return reader.finish();
   }
 
   /** Writes a copy durably. False if its table was discarded meanwhile. */
   boolean write(HeadsWriter heads) throws IOException {
-    var unfinished = folder.resolve("heads.unfinished");
-    try (var channel = FileChannel.open(unfinished, CREATE, TRUNCATE_EXISTING, WRITE)) {
-      var out = new DataOutputStream(Channels.newOutputStream(channel));
+    try {
+      folder.delete(UNFINISHED);
+      long at = 0;
       for (var piece = heads.next(); piece.isPresent(); piece = heads.next()) {
         if (piece.get().length == 0) return false;
-        out.writeInt(piece.get().length);
-        out.write(piece.get());
+        at += write(at, piece.get());
       }
-      out.writeInt(0);
-      channel.force(false);
-      if (Files.exists(newer)) Files.move(newer, older, ATOMIC_MOVE);
-      Files.move(unfinished, newer, ATOMIC_MOVE);
+      write(at, new byte[0]);
+      folder.sync(UNFINISHED);
+      folder.rename(NEWER, OLDER);
+      if (!folder.rename(UNFINISHED, NEWER)) throw new NoSuchFileException(UNFINISHED);
     } finally {
-      Files.deleteIfExists(unfinished);
+      folder.delete(UNFINISHED);
     }
-    sync(folder);
+    folder.syncNames();
     return true;
   }
 
-  /** Makes a folder's own changes durable: the names in it. */
-  static void sync(Path folder) throws IOException {
-    try (var channel = FileChannel.open(folder)) {
-      channel.force(true);
-    }
+  private int write(long at, byte[] piece) throws IOException {
+    var out = ByteBuffer.allocate(Integer.BYTES + piece.length).putInt(piece.length).put(piece);
+    folder.write(UNFINISHED, at, out.flip());
+    return out.limit();
+  }
+
+  private byte[] readFully(String file, long at, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    var found = folder.read(file, at, length);
+    if (found.remaining() < length) throw new IOException("it is cut short");
+    found.get(bytes);
+    return bytes;
   }
 }

@@ -83,8 +83,9 @@ record FoundIndex(History history, long checkpointedThrough) {
   private static Optional<HeadsReader.Copy> bestCheckpoint(Shelf shelf) {
     var log = shelf.log();
     Optional<HeadsReader.Copy> ahead = Optional.empty();
-    for (var file : new Checkpoints(shelf.folder()).newestFirst()) {
-      var copy = Checkpoints.read(file).orElse(null);
+    var checkpoints = new Checkpoints(shelf.folder());
+    for (var file : Checkpoints.NEWEST_FIRST) {
+      var copy = checkpoints.read(file).orElse(null);
       if (copy == null) continue;
       if (!mayBelong(copy, shelf)) {
         copy.heads().close();

@@ -1,21 +1,15 @@
 package lantern.index;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import lantern.batch.Unpacker;
@@ -24,6 +18,9 @@ import lantern.cluster.Region;
 import lantern.cluster.Topology;
 import lantern.disk.Disk;
 import lantern.disk.LaneReader;
+import lantern.disk.SerialExecutor;
+import lantern.disk.Volume;
+import lantern.disk.Workers;
 import lantern.log.LaneIndex;
 import lantern.replay.Replayer;
 import lantern.replay.View;
@@ -33,7 +30,7 @@ import lantern.topic.Topics;
 
 /** The index of every lane, and the {@link Topics} that they add up to. */
 public final class Indexes implements AutoCloseable {
-  private static final long TEND_EVERY_MILLIS = 500;
+  private static final Duration TEND_EVERY = Duration.ofMillis(500);
 
   /** 15 million keys and those not yet swept out, or more where the heap shows a larger machine. */
   private static final long MAX_KEYS = Math.max(18_000_000, Runtime.getRuntime().maxMemory() / 64);
@@ -43,55 +40,53 @@ public final class Indexes implements AutoCloseable {
       Math.max(25_000_000, Runtime.getRuntime().maxMemory() / 64);
 
   private final Topology topology;
-  private final Map<LaneId, Indexer> lanes = new HashMap<>();
+  private final Map<LaneId, Indexer> lanes = new LinkedHashMap<>();
   private final List<Outbox> outboxes = new CopyOnWriteArrayList<>();
   private final Unpacker unpacker = new Unpacker();
-  private final ScheduledExecutorService background =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("index").daemon().factory());
+  private final SerialExecutor background;
   private final Replayer replayer;
   private volatile boolean hasRoomForKeys = true;
   private volatile boolean hasRoomForTopics = true;
 
   /** Restores the lanes, but leaves their files alone until {@link #tend} is called. */
   Indexes(
-      Path folder,
+      Volume folder,
+      Workers workers,
       Function<LaneId, LaneReader> logs,
       Region ownRegion,
       Topology topology,
       Duration retention)
       throws IOException {
     this.topology = topology;
-    this.replayer = new Replayer(topology, this::view);
+    this.background = workers.executor("index");
+    this.replayer = new Replayer(workers, topology, this::view);
     var shared =
         new Indexer.Shared(
             unpacker,
-            this::inBackground,
+            background,
             () -> hasRoomForKeys,
             () -> hasRoomForTopics,
             replayer::isBacklogged);
     for (var lane : topology.lanes()) {
-      var laneFolder = Files.createDirectories(folder.resolve(lane.home() + "." + lane.number()));
+      var laneFolder = folder.folder(lane.home() + "." + lane.number());
       var shelf =
           new Shelf(lane, laneFolder, logs.apply(lane), lane.home().equals(ownRegion), retention);
       lanes.put(lane, new Indexer(shelf, shared));
     }
-    Checkpoints.sync(folder);
-    Checkpoints.sync(folder.resolve(".."));
     try {
-      List.copyOf(lanes.values()).parallelStream().forEach(Indexes::restore);
+      workers.forEachInParallel(List.copyOf(lanes.values()), Indexes::restore);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
   }
 
   /** Restores each lane up to its log's committed position. Call it before the core starts. */
-  public static Indexes open(
-      Path folder, Disk disk, Region ownRegion, Topology topology, Duration retention)
+  public static Indexes open(Disk disk, Region ownRegion, Topology topology, Duration retention)
       throws IOException {
-    var indexes = new Indexes(folder, disk::reader, ownRegion, topology, retention);
-    indexes.background.scheduleWithFixedDelay(
-        loudly(indexes::tendAll), 0, TEND_EVERY_MILLIS, MILLISECONDS);
+    var indexes =
+        new Indexes(
+            disk.folder("index"), disk.workers(), disk::reader, ownRegion, topology, retention);
+    indexes.background.execute(indexes::tendForEver);
     return indexes;
   }
 
@@ -145,20 +140,9 @@ public final class Indexes implements AutoCloseable {
     hasRoomForTopics = held.topics() < MAX_TOPICS;
   }
 
-  private void inBackground(Runnable task) {
-    background.execute(loudly(task));
-  }
-
-  /** An executor would swallow a failure, and leave the lanes without checkpoints for good. */
-  private static Runnable loudly(Runnable task) {
-    return () -> {
-      try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        var thread = Thread.currentThread();
-        thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
-      }
-    };
+  private void tendForEver() {
+    tendAll();
+    background.schedule(this::tendForEver, TEND_EVERY);
   }
 
   private static void restore(Indexer lane) {

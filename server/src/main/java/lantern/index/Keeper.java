@@ -1,7 +1,6 @@
 package lantern.index;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one lane's files in step with its history. One background thread drives all of them. */
@@ -63,9 +62,7 @@ final class Keeper {
   }
 
   private void startOver(History history) throws IOException {
-    try (var files = Files.newDirectoryStream(shelf.folder())) {
-      for (var file : files) Files.delete(file);
-    }
+    for (var file : shelf.folder().list()) shelf.folder().delete(file);
     kept = history;
   }
 

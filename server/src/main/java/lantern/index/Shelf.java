@@ -1,14 +1,14 @@
 package lantern.index;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import lantern.cluster.LaneId;
 import lantern.disk.LaneReader;
+import lantern.disk.Volume;
 import lantern.replay.Runs;
 import org.jspecify.annotations.Nullable;
 
 /** Where a lane's log and index files are, and what is kept for it. */
-record Shelf(LaneId lane, Path folder, LaneReader log, boolean isHome, Duration retention) {
+record Shelf(LaneId lane, Volume folder, LaneReader log, boolean isHome, Duration retention) {
   Runs newRuns() {
     return new Runs(folder, log, retention);
   }

@@ -3,12 +3,10 @@ package lantern.replay;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
 import lantern.disk.EntryParts;
 import lantern.disk.LaneReader;
-import lantern.disk.PageCache;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +40,7 @@ final class Mappings implements AutoCloseable {
   @Nullable ByteBuffer fileOf(StoredRun run) throws IOException {
     Use use = useOf(run);
     if (use.file == null && ++use.filePicks > maxPicks) {
-      use.file = PageCache.map(run.file(), 0, Files.size(run.file()), arena()).asByteBuffer();
+      use.file = run.folder().map(run.file(), 0, (int) run.folder().size(run.file()), arena());
     }
     return use.file;
   }

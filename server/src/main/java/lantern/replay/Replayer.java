@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import lantern.cluster.LaneId;
 import lantern.cluster.Topology;
+import lantern.disk.SerialExecutor;
+import lantern.disk.Workers;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Page;
 import lantern.topic.Topics.Read;
@@ -34,26 +36,21 @@ public final class Replayer implements AutoCloseable {
   private final Backlog deep = new Backlog();
   private final DeepCursors deepCursors = new DeepCursors();
   private final LongAdder bytesRead = new LongAdder();
-  private final List<Thread> threads = new ArrayList<>();
+  private final List<SerialExecutor> threads = new ArrayList<>();
 
   /** {@code views} gives nothing for a topic that this replica cannot answer for now. */
-  public Replayer(Topology topology, Function<Topic, Optional<View>> views) {
+  public Replayer(Workers workers, Topology topology, Function<Topic, Optional<View>> views) {
     this.topology = topology;
     this.views = views;
     var recentBeat = new Worker.Beat(RECENT, Duration.ZERO, this::sendDeep, new ReentrantLock());
     var deepBeat =
         new Worker.Beat(
             Duration.ofMillis(Long.MAX_VALUE), DEEP_STAY, this::sendDeep, new ReentrantLock(true));
-    start("replay-recent", new Worker(recent, recentBeat, views, bytesRead));
+    start(workers.executor("replay-recent"), new Worker(recent, recentBeat, views, bytesRead));
     for (int i = 0; i < DEEP_THREADS; i++) {
       var worker = new Worker(deep, deepBeat, views, bytesRead);
       // So that pages are sent as fast as they are made, and live events before either.
-      start(
-          "replay-deep",
-          () -> {
-            Niceness.giveWay();
-            worker.run();
-          });
+      start(workers.lowPriorityExecutor("replay-deep"), worker);
     }
   }
 
@@ -83,11 +80,7 @@ public final class Replayer implements AutoCloseable {
   public void close() {
     recent.close();
     deep.close();
-    try {
-      for (var thread : threads) thread.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    threads.forEach(SerialExecutor::close);
   }
 
   private void enqueue(WaitingRead request) {
@@ -109,7 +102,8 @@ public final class Replayer implements AutoCloseable {
     deep.add(new WaitingRead(request.lane(), request.read(), answer, request.asked()));
   }
 
-  private void start(String name, Runnable worker) {
-    threads.add(Thread.ofPlatform().name(name).daemon().start(worker));
+  private void start(SerialExecutor thread, Runnable worker) {
+    threads.add(thread);
+    thread.execute(worker);
   }
 }

@@ -1,8 +1,6 @@
 package lantern.replay;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +10,7 @@ import java.util.function.Consumer;
 import lantern.batch.Batch;
 import lantern.batch.Dictionary;
 import lantern.disk.LaneReader;
+import lantern.disk.Volume;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
 import lantern.log.Mark;
@@ -27,7 +26,7 @@ public final class Runs {
   private static final int QUIET_RUNS_PER_RETENTION = 16;
   private static final int REBUILD_READ_BYTES = 1 << 20;
 
-  private final Path folder;
+  private final Volume folder;
   private final LaneReader log;
   private final long maxRunMillis;
   private volatile List<Run> runs = List.of();
@@ -35,7 +34,7 @@ public final class Runs {
   private volatile boolean isRetired;
   private long restoredThrough;
 
-  public Runs(Path folder, LaneReader log, Duration retention) {
+  public Runs(Volume folder, LaneReader log, Duration retention) {
     this.folder = folder;
     this.log = log;
     this.maxRunMillis = Math.max(MIN_RUN_MILLIS, retention.toMillis() / QUIET_RUNS_PER_RETENTION);
@@ -120,7 +119,7 @@ public final class Runs {
       } else if (run instanceof StoredRun stored && stored.isDamaged()) {
         var rebuilt = rebuild(stored.span());
         if (rebuilt.isEmpty()) continue;
-        LOG.log(System.Logger.Level.WARNING, "Rebuilt the damaged {0}", stored.file());
+        LOG.log(System.Logger.Level.WARNING, "Rebuilt the damaged {0}", stored);
         edit(list -> list.set(list.indexOf(run), rebuilt.get()));
         delete(stored);
       }
@@ -145,8 +144,7 @@ public final class Runs {
   }
 
   private void store(OpenRun full) throws IOException {
-    var file = folder.resolve(full.span().firstPosition() + StoredRun.SUFFIX);
-    var stored = StoredRun.write(full, file);
+    var stored = StoredRun.write(full, folder);
     edit(list -> list.set(list.indexOf(full), stored));
   }
 
@@ -174,13 +172,12 @@ public final class Runs {
 
   private List<StoredRun> openAll(RunFiles reader) throws IOException {
     var found = new ArrayList<StoredRun>();
-    try (var files = Files.newDirectoryStream(folder, "*" + StoredRun.SUFFIX)) {
-      for (var file : files) {
-        try {
-          found.add(StoredRun.open(file, reader));
-        } catch (IOException unreadable) {
-          Files.delete(file);
-        }
+    for (var file : folder.list()) {
+      if (!file.endsWith(StoredRun.SUFFIX)) continue;
+      try {
+        found.add(StoredRun.open(folder, file, reader));
+      } catch (IOException unreadable) {
+        folder.delete(file);
       }
     }
     found.sort(Comparator.comparingLong(run -> run.span().firstPosition()));
@@ -190,7 +187,7 @@ public final class Runs {
   /** Gives all of a run's postings or, if it is damaged, none. */
   private static boolean replay(StoredRun run, RunFiles files, Consumer<Batch.Group> action) {
     var groups = new ArrayList<Batch.Group>();
-    try (files) {
+    try {
       run.forEach(files, posting -> groups.add(posting.group()));
     } catch (IOException damaged) {
       return false;
@@ -200,6 +197,6 @@ public final class Runs {
   }
 
   private static void delete(StoredRun run) throws IOException {
-    Files.deleteIfExists(run.file());
+    run.folder().delete(run.file());
   }
 }

@@ -1,23 +1,17 @@
 package lantern.replay;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lantern.batch.TopicDigest;
+import lantern.disk.Volume;
 import lantern.log.Checksum;
 import lantern.log.Mark;
 import lantern.topic.Epoch;
@@ -37,6 +31,7 @@ import lantern.topic.Epoch;
 final class StoredRun implements Run {
   static final String SUFFIX = ".run";
 
+  private static final String UNFINISHED = "run.unfinished";
   private static final long MAGIC_AND_VERSION = 0x32_6E75_726E_746CL; // "ltnrun2"
   private static final int FIXED_HEADER_BYTES = 72;
   private static final int BLOCK_POSTINGS = 32;
@@ -44,13 +39,15 @@ final class StoredRun implements Run {
   private static final int BLOCKS_PER_CALL = 64;
   private static final int MAX_POSTINGS = 1 << 20;
 
-  private final Path file;
+  private final Volume folder;
+  private final String file;
   private final Span span;
   private final int count;
   private final int[] fences;
   private volatile boolean isDamaged;
 
-  private StoredRun(Path file, Span span, int count) {
+  private StoredRun(Volume folder, String file, Span span, int count) {
+    this.folder = folder;
     this.file = file;
     this.span = span;
     this.count = count;
@@ -58,43 +55,46 @@ final class StoredRun implements Run {
   }
 
   /** Checks only the header. The postings are checked as they are read. */
-  static StoredRun open(Path file, RunFiles files) throws IOException {
-    var in = files.read(file, 0, FIXED_HEADER_BYTES);
+  static StoredRun open(Volume folder, String file, RunFiles files) throws IOException {
+    var in = files.read(folder, file, 0, FIXED_HEADER_BYTES);
     if (in.getLong() != MAGIC_AND_VERSION) throw new IOException(file + " is of another version");
     int count = Math.clamp(in.getLong(), 0, MAX_POSTINGS);
     var last = new Mark(new Epoch(in.getLong()), in.getLong(), in.getLong());
     var span = new Span(in.getLong(), in.getLong(), last, in.getLong(), in.getLong());
-    var run = new StoredRun(file, span, count);
-    var header = run.checked(files.read(file, 0, run.headerBytes()), -1);
+    var run = new StoredRun(folder, file, span, count);
+    var header = run.checked(files.read(folder, file, 0, run.headerBytes()), -1);
     header.position(FIXED_HEADER_BYTES).asIntBuffer().get(run.fences);
     return run;
   }
 
-  static StoredRun write(OpenRun full, Path file) throws IOException {
+  static StoredRun write(OpenRun full, Volume folder) throws IOException {
     long[] words = full.words();
     long[] order = new long[full.count()];
     Arrays.setAll(order, i -> (long) rankOf(words[i * Posting.WORDS]) << Integer.SIZE | i);
     Arrays.sort(order);
-    var run = new StoredRun(file, full.span(), order.length);
+    var run =
+        new StoredRun(folder, full.span().firstPosition() + SUFFIX, full.span(), order.length);
     Arrays.setAll(run.fences, block -> rankOf(order[block * BLOCK_POSTINGS]));
 
-    var unfinished = file.resolveSibling("run.unfinished");
-    try (var channel = FileChannel.open(unfinished, CREATE, TRUNCATE_EXISTING, WRITE)) {
-      writeFully(channel, run.header());
-      var out = ByteBuffer.allocate(BLOCKS_PER_CALL * BLOCK_BYTES);
-      for (int block = 0; block < run.fences.length; block++) {
-        var bytes = out.slice(out.position(), BLOCK_BYTES).order(LITTLE_ENDIAN);
-        var postings = bytes.asLongBuffer();
-        for (int i = 0; i < run.postingsIn(block); i++) {
-          postings.put(
-              words, (int) order[block * BLOCK_POSTINGS + i] * Posting.WORDS, Posting.WORDS);
-        }
-        run.seal(bytes, block);
-        out.position(out.position() + BLOCK_BYTES);
-        if (!out.hasRemaining() || block + 1 == run.fences.length) writeFully(channel, out.flip());
+    folder.delete(UNFINISHED);
+    folder.write(UNFINISHED, 0, run.header());
+    long at = run.headerBytes();
+    var out = ByteBuffer.allocate(Math.min(run.fences.length, BLOCKS_PER_CALL) * BLOCK_BYTES);
+    for (int block = 0; block < run.fences.length; block++) {
+      var bytes = out.slice(out.position(), BLOCK_BYTES).order(LITTLE_ENDIAN);
+      var postings = bytes.asLongBuffer();
+      for (int i = 0; i < run.postingsIn(block); i++) {
+        postings.put(words, (int) order[block * BLOCK_POSTINGS + i] * Posting.WORDS, Posting.WORDS);
+      }
+      run.seal(bytes, block);
+      out.position(out.position() + BLOCK_BYTES);
+      if (!out.hasRemaining() || block + 1 == run.fences.length) {
+        folder.write(UNFINISHED, at, out.flip());
+        at += out.limit();
+        out.clear();
       }
     }
-    Files.move(unfinished, file, ATOMIC_MOVE);
+    if (!folder.rename(UNFINISHED, run.file)) throw new NoSuchFileException(UNFINISHED);
     return run;
   }
 
@@ -108,8 +108,17 @@ final class StoredRun implements Run {
     return count;
   }
 
-  Path file() {
+  Volume folder() {
+    return folder;
+  }
+
+  String file() {
     return file;
+  }
+
+  @Override
+  public String toString() {
+    return folder + "/" + file;
   }
 
   boolean isDamaged() {
@@ -211,18 +220,13 @@ final class StoredRun implements Run {
       return block;
     }
     isDamaged = true;
-    throw new IOException(file + " is damaged");
+    throw new IOException(this + " is damaged");
   }
 
   /** Differs from place to place, so that a sound block in the wrong one is noticed. */
   private long checksum(ByteBuffer block, int number) {
     int crc = Checksum.of(block.slice(0, block.limit() - Long.BYTES));
     return Integer.toUnsignedLong(crc) + span.last().chain() + number;
-  }
-
-  private static void writeFully(FileChannel channel, ByteBuffer bytes) throws IOException {
-    while (bytes.hasRemaining()) channel.write(bytes);
-    bytes.clear();
   }
 
   private static int rankOf(long word) {

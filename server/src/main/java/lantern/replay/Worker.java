@@ -1,7 +1,6 @@
 package lantern.replay;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -56,14 +55,11 @@ final class Worker implements Runnable {
       while (!backlog.isClosed()) serveUntil(System.nanoTime() + KEEP_FILES.toNanos());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
-  private void serveUntil(long endNanos) throws InterruptedException, IOException {
-    try (mappings;
-        files) {
+  private void serveUntil(long endNanos) throws InterruptedException {
+    try (mappings) {
       while (backlog.claimLane(endNanos).orElse(null) instanceof LaneId lane) {
         serve(lane);
         backlog.release(lane);

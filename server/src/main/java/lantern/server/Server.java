@@ -36,8 +36,7 @@ public final class Server {
     var topology = config.topology();
     var security = Security.open(config);
     disk = Disk.open(data, config.cluster().orElse(""), self, topology, core::wake);
-    indexes =
-        Indexes.open(data.resolve("index"), disk, listed.region(), topology, config.retention());
+    indexes = Indexes.open(disk, listed.region(), topology, config.retention());
     replica = new RunningReplica(core, config, self, disk, indexes, security.peerTls());
     gateway =
         Gateway.start(

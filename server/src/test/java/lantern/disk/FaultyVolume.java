@@ -92,6 +92,24 @@ final class FaultyVolume implements Volume {
   }
 
   @Override
+  public Volume folder(String name) {
+    return this;
+  }
+
+  @Override
+  public long size(String name) {
+    return read(name, 0, Integer.MAX_VALUE).remaining();
+  }
+
+  @Override
+  public boolean rename(String from, String to) {
+    release(from);
+    if (!files.containsKey(from)) return false;
+    files.put(to, files.remove(from));
+    return true;
+  }
+
+  @Override
   public List<String> list() {
     return List.copyOf(files.keySet());
   }

@@ -18,7 +18,7 @@ class FileVolumeTest {
 
   @Test
   void readersThatCloseEachOthersFilesStillReadRight() throws IOException {
-    try (var volume = new FileVolume(folder, new Health())) {
+    try (var volume = new FileVolume(folder, _ -> {})) {
       for (int i = 0; i < 600; i++) write(volume, i);
       new SplittableRandom(1)
           .ints(50_000, 0, 600)
@@ -29,7 +29,7 @@ class FileVolumeTest {
 
   @Test
   void anInterruptedReaderSpoilsNothingForTheNext() throws IOException {
-    try (var volume = new FileVolume(folder, new Health())) {
+    try (var volume = new FileVolume(folder, _ -> {})) {
       write(volume, 7);
       Thread.currentThread().interrupt();
       assertThrows(UncheckedIOException.class, () -> read(volume, 7));
@@ -40,7 +40,7 @@ class FileVolumeTest {
 
   @Test
   void aDeletedFileIsNotKeptOpen() throws IOException {
-    try (var volume = new FileVolume(folder, new Health())) {
+    try (var volume = new FileVolume(folder, _ -> {})) {
       write(volume, 7);
       assertEquals(7, read(volume, 7));
       volume.delete("7");
@@ -50,7 +50,7 @@ class FileVolumeTest {
 
   @Test
   void aReleasedFileIsFoundByItsNameAgain() throws IOException {
-    try (var volume = new FileVolume(folder, new Health())) {
+    try (var volume = new FileVolume(folder, _ -> {})) {
       write(volume, 7);
       assertEquals(7, read(volume, 7));
       Files.delete(folder.resolve("7"));

@@ -69,9 +69,7 @@ public final class IndexBench {
     topology = new Topology(replicas, Topology.LANES_PER_HOME);
     long startNanos = System.nanoTime();
     disk = Disk.open(folder, "", new ReplicaId("a"), topology, () -> {});
-    indexes =
-        Indexes.open(
-            folder.resolve("index"), disk, new Region("a"), topology, Duration.ofMinutes(10));
+    indexes = Indexes.open(disk, new Region("a"), topology, Duration.ofMinutes(10));
     System.out.printf("restored in %.2f s: %s%n", since(startNanos), indexes.report());
   }
 

@@ -18,7 +18,9 @@ import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
+import lantern.disk.FileVolume;
 import lantern.disk.LaneReader;
+import lantern.disk.Workers;
 import lantern.log.Entry;
 import lantern.log.Lane;
 import lantern.log.LaneIndex;
@@ -40,6 +42,7 @@ final class Rig implements AutoCloseable {
 
   final Path folder;
   MemoryLog log = new MemoryLog();
+  FileVolume volume;
   Indexes indexes;
   Lane lane;
 
@@ -70,7 +73,9 @@ final class Rig implements AutoCloseable {
 
   void start() {
     try {
-      indexes = new Indexes(folder, _ -> new Reader(), HOME, TOPOLOGY, RETENTION);
+      volume = new FileVolume(folder, _ -> {});
+      indexes =
+          new Indexes(volume, Workers.threads(), _ -> new Reader(), HOME, TOPOLOGY, RETENTION);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -163,6 +168,11 @@ final class Rig implements AutoCloseable {
   @Override
   public void close() {
     indexes.close();
+    try {
+      volume.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private final class Reader implements LaneReader {

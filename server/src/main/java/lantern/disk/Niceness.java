@@ -1,4 +1,4 @@
-package lantern.replay;
+package lantern.disk;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
