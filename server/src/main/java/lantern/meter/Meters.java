@@ -1,0 +1,31 @@
+package lantern.meter;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+
+/** The meters of one process. Its parts write to them, and the admin port reads them. */
+public final class Meters {
+  public final Refusals refusals = new Refusals();
+
+  /** From reading a publish to its acknowledgement, for each event. */
+  public final Histogram acknowledgement = new Histogram();
+
+  /** Each fsync of the write-ahead log. */
+  public final Histogram fsync = new Histogram();
+
+  /** From an event's arrival in this process to its write to a live subscriber's socket. */
+  public final Histogram delivery = new Histogram();
+
+  private final Queue<Supplier<Usage>> limits = new ConcurrentLinkedQueue<>();
+
+  /** Registers a limit, once, at the start. It is read from another thread. */
+  public void watch(Supplier<Usage> limit) {
+    limits.add(limit);
+  }
+
+  public List<Usage> limits() {
+    return limits.stream().map(Supplier::get).toList();
+  }
+}
