@@ -46,12 +46,27 @@ final class CertifiedPeers implements PeerTls {
   public boolean names(SSLSession session, ReplicaId id) {
     String host = peerHosts.get(id);
     if (host == null) return false;
+    var names = alternativeNames(session);
+    return !isGateway(names) && names.stream().anyMatch(name -> matches(name, id, host));
+  }
+
+  @Override
+  public boolean allowsGateway(SSLSession session) {
+    return isGateway(alternativeNames(session))
+        || peerHosts.keySet().stream().anyMatch(id -> names(session, id));
+  }
+
+  private static boolean isGateway(Collection<List<?>> names) {
+    return names.contains(List.of(DNS_NAME, GATEWAY_NAME));
+  }
+
+  private static Collection<List<?>> alternativeNames(SSLSession session) {
     try {
       var certificate = (X509Certificate) session.getPeerCertificates()[0];
       Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-      return names != null && names.stream().anyMatch(name -> matches(name, id, host));
+      return names == null ? List.of() : names;
     } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
-      return false;
+      return List.of();
     }
   }
 

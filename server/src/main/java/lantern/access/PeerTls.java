@@ -10,10 +10,16 @@ import lantern.cluster.ReplicaId;
  * certificate, so both ends must then ask {@link #names}.
  */
 public interface PeerTls {
+  /** What a gateway's certificate names. No host can have this name. */
+  String GATEWAY_NAME = "gateway.lantern.invalid";
+
   SslHandler dialling(ByteBufAllocator allocator);
 
   SslHandler accepting(ByteBufAllocator allocator);
 
   /** The other end's certificate names this configured replica, by its id or its peer host. */
   boolean names(SSLSession session, ReplicaId id);
+
+  /** The other end's certificate is a gateway's, or a replica's, which may do all that one may. */
+  boolean allowsGateway(SSLSession session);
 }

@@ -20,6 +20,7 @@ final class Feeds {
   private final Topics topics;
   private final Freshness freshness;
   private final Topics.Tap tap;
+  private final Inbox inbox;
   private final Tails tails;
   private final Map<Topic, Feed> feeds = new Object2ObjectOpenHashMap<>();
   private final Map<Region, HomeStanding> homes = new LinkedHashMap<>();
@@ -28,12 +29,18 @@ final class Feeds {
   Feeds(Topics topics, Freshness freshness, Inbox inbox, Tails tails) {
     this.topics = topics;
     this.freshness = freshness;
+    this.inbox = inbox;
     this.tails = tails;
     this.tap = topics.tap(changes -> inbox.add(nowNanos -> apply(changes, nowNanos)));
   }
 
   /** A feed, and the replica's head, which may be past the feed's while changes are on the way. */
   record Joined(Feed feed, Cursor head) {}
+
+  /** Whether {@link #join} can answer now. If not, {@code then} is run later, on this thread. */
+  boolean fetch(Topic topic, Runnable then) {
+    return topics.fetch(topic, () -> inbox.add(_ -> then.run()));
+  }
 
   /** Empty while the replica cannot answer for the topic. The caller adds a subscription. */
   Optional<Joined> join(Topic topic) {
@@ -44,6 +51,7 @@ final class Feeds {
     return tap.watch(topic)
         .map(
             head -> {
+              home.fallBackTo(freshness.of(topic.home()));
               var feed = new Feed(topic, home, head, tails);
               feeds.put(topic, feed);
               return new Joined(feed, head);

@@ -28,6 +28,13 @@ final class HomeStanding {
     return state != before && state != Frame.State.LIVE;
   }
 
+  /** A gateway that has just moved to a replica further behind gets its new heads from there. */
+  void fallBackTo(Standing latest) {
+    if (asOfNanos().isEmpty()) return;
+    long heldNanos = asOfNanos().getAsLong();
+    if (latest.asOfNanos().orElse(heldNanos - 1) - heldNanos < 0) standing = latest;
+  }
+
   /** As of the last tick. */
   boolean isLive() {
     return state == Frame.State.LIVE;

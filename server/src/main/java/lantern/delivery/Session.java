@@ -47,6 +47,7 @@ public final class Session extends Bag.Member {
   private long lastSentNanos;
   private boolean awaitsTurn;
 
+  private boolean awaitsHead;
   private boolean awaitsReview;
   private boolean blocked;
   private boolean closed;
@@ -61,6 +62,8 @@ public final class Session extends Bag.Member {
 
   /** The topic's home must exist. */
   public void subscribe(Topic topic, Start start) {
+    // So that the heads of all the topics that it asks for are fetched together.
+    if (!closed && permitted.test(topic)) delivery.feeds.fetch(topic, () -> {});
     ask(new Request.Subscribe(topic, start));
   }
 
@@ -240,6 +243,7 @@ public final class Session extends Bag.Member {
 
   /** A topic's requests are answered in order, and the one before may be waiting for a read. */
   private boolean mustWait(Request request) {
+    if (request instanceof Request.Subscribe subscribe && lacksHead(subscribe.topic)) return true;
     Subscription earlier =
         switch (request) {
           case Request.Subscribe subscribe -> subscriptions.get(subscribe.topic);
@@ -247,6 +251,18 @@ public final class Session extends Bag.Member {
           case Request.Say _ -> null;
         };
     return earlier != null && !earlier.isAnswered();
+  }
+
+  private boolean lacksHead(Topic topic) {
+    if (!awaitsHead && permitted.test(topic)) {
+      awaitsHead = !delivery.feeds.fetch(topic, this::headFetched);
+    }
+    return awaitsHead;
+  }
+
+  private void headFetched() {
+    awaitsHead = false;
+    askForTurn();
   }
 
   private void open(Topic topic, Start start, long nowNanos) {

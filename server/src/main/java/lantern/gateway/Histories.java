@@ -44,8 +44,20 @@ record Histories(
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
-    int limit = limit(query);
+    fetch(topic, start, limit(query), exchange);
+  }
 
+  private void fetch(Topic topic, Start start, int limit, Exchange exchange) {
+    if (!topics.fetch(topic, () -> loop.execute(() -> fetch(topic, start, limit, exchange))))
+      return;
+    try {
+      begin(topic, start, limit, exchange);
+    } catch (Refusal refusal) {
+      exchange.answer(Reply.of(refusal));
+    }
+  }
+
+  private void begin(Topic topic, Start start, int limit, Exchange exchange) throws Refusal {
     Standing standing = freshness.of(topic.home());
     Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
     Cursor after = start.on(head);

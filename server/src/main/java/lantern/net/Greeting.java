@@ -19,6 +19,10 @@ record Greeting(ReplicaId from, ReplicaId to, Optional<Service> service) {
 
   private static final String PRODUCT = "lantern";
 
+  boolean isFromGateway() {
+    return service.equals(Optional.of(Service.GATEWAY));
+  }
+
   byte[] encode() {
     var out = new WireWriter().text(PRODUCT).number(PEER_FORMAT).text(from.name()).text(to.name());
     service.ifPresent(out::choice);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -15,13 +16,17 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
 import lantern.access.PeerTls;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
@@ -59,6 +64,7 @@ public final class PeerNetwork implements Network, Datagrams {
   private final Inbox inbox;
   private final List<Connection> unflushed = new ArrayList<>();
   private final Map<ReplicaId, Session> sessions = new HashMap<>();
+  private final Queue<PeerNetwork> forGateways = new ArrayDeque<>();
   private int ungreeted;
   private long complainAtNanos = System.nanoTime();
 
@@ -70,6 +76,11 @@ public final class PeerNetwork implements Network, Datagrams {
     this.self = self;
     this.tls = tls;
     this.inbox = inbox;
+  }
+
+  /** Has each gateway served by the next of these, which run on other threads. Call it first. */
+  public void passGatewaysTo(List<PeerNetwork> networks) {
+    forGateways.addAll(networks);
   }
 
   /** Call it off the core thread. */
@@ -164,6 +175,7 @@ public final class PeerNetwork implements Network, Datagrams {
     client.handler(
         initializer(
             channel -> {
+              if (greeting.isFromGateway()) channel.pipeline().addLast(Preface.writer());
               tls.ifPresent(
                   peerTls -> channel.pipeline().addLast(peerTls.dialling(channel.alloc())));
               channel.pipeline().addLast(receiver(channel, _ -> {}));
@@ -201,19 +213,55 @@ public final class PeerNetwork implements Network, Datagrams {
   }
 
   private void accept(Channel channel) {
-    if (ungreeted >= UNGREETED_MAX) {
-      channel.close();
-      return;
-    }
-    ungreeted++;
+    var deadline = limitGreeting(channel);
+    Consumer<ByteBuf> fromGateway =
+        firstBytes -> {
+          var next = forGateways.poll();
+          if (next == null) {
+            firstBytes.release();
+            channel.close();
+            return;
+          }
+          forGateways.add(next);
+          deadline.cancel(false);
+          channel.config().setAutoRead(false);
+          channel.deregister().addListener(_ -> next.adopt(channel, firstBytes));
+        };
+    channel
+        .pipeline()
+        .addLast(
+            Preface.reader(bytes -> awaitGreeting(channel, bytes, false, deadline), fromGateway));
+  }
+
+  private void adopt(Channel channel, ByteBuf firstBytes) {
+    loop.register(channel)
+        .addListener(
+            registered -> {
+              if (!registered.isSuccess()) {
+                firstBytes.release();
+                return;
+              }
+              awaitGreeting(channel, firstBytes, true, limitGreeting(channel));
+              channel.config().setAutoRead(true);
+            });
+  }
+
+  /** Closes the channel unless what this returns is cancelled in time. */
+  private Future<?> limitGreeting(Channel channel) {
     var deadline = loop.schedule(() -> channel.close(), GREET_WITHIN_SECONDS, SECONDS);
     deadline.addListener(_ -> ungreeted--);
     channel.closeFuture().addListener(_ -> deadline.cancel(false));
+    if (++ungreeted > UNGREETED_MAX) channel.close();
+    return deadline;
+  }
+
+  private void awaitGreeting(
+      Channel channel, ByteBuf firstBytes, boolean isGateway, Future<?> deadline) {
     tls.ifPresent(peerTls -> channel.pipeline().addLast(peerTls.accepting(channel.alloc())));
     Consumer<byte[]> firstFrame =
         frame -> {
           var greeting = Greeting.decode(frame);
-          admit(channel, greeting);
+          admit(channel, greeting, isGateway);
           deadline.cancel(false);
           var connection = new Connection(greeting.from(), unflushed::add);
           var link = new Link(connection);
@@ -228,24 +276,33 @@ public final class PeerNetwork implements Network, Datagrams {
             session(greeting.from()).opened(connection, System.nanoTime());
           connection.connected(channel);
         };
-    channel.pipeline().addLast(receiver(channel, firstFrame));
+    channel.pipeline().addLast(receiver(channel, firstFrame)).fireChannelRead(firstBytes);
   }
 
-  private void admit(Channel channel, Greeting greeting) {
-    if (!topology.has(greeting.from()) || greeting.from().equals(self)) {
+  private void admit(Channel channel, Greeting greeting, boolean isGateway) {
+    if (isGateway != greeting.isFromGateway()) {
+      throw new WireReader.Malformed("it asks for a service that is not for its kind");
+    }
+    if (!isGateway && (!topology.has(greeting.from()) || greeting.from().equals(self))) {
       throw new WireReader.Malformed("it is not in this replica's config file");
     }
     if (!greeting.to().equals(self)) {
       throw new WireReader.Malformed(greeting.from() + " has this address for another replica");
     }
-    if (!isCertified(channel, greeting.from())) {
+    if (isGateway && !tls.map(peers -> peers.allowsGateway(tlsSession(channel))).orElse(true)) {
+      throw new WireReader.Malformed("its certificate does not name " + PeerTls.GATEWAY_NAME);
+    }
+    if (!isGateway && !isCertified(channel, greeting.from())) {
       throw new WireReader.Malformed("its certificate does not name " + greeting.from());
     }
   }
 
   private boolean isCertified(Channel channel, ReplicaId id) {
-    return tls.isEmpty()
-        || tls.get().names(channel.pipeline().get(SslHandler.class).engine().getSession(), id);
+    return tls.isEmpty() || tls.get().names(tlsSession(channel), id);
+  }
+
+  private static SSLSession tlsSession(Channel channel) {
+    return channel.pipeline().get(SslHandler.class).engine().getSession();
   }
 
   private void attach(Channel channel, Connection connection, Consumer<byte[]> frames) {

@@ -4,5 +4,8 @@ package lantern.peer;
 public enum Service {
   CONSENSUS,
   PUBLISH,
-  RELAY
+  RELAY,
+
+  /** The only one that a gateway may use, and served apart from the others. */
+  GATEWAY
 }

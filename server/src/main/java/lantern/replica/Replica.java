@@ -87,6 +87,7 @@ public final class Replica {
       case CONSENSUS -> consensus;
       case PUBLISH -> publishing;
       case RELAY -> relay;
+      case GATEWAY -> throw new IllegalArgumentException("gateways have threads of their own");
     };
   }
 

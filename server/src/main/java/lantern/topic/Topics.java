@@ -17,6 +17,15 @@ public interface Topics {
    */
   void read(Read read, Consumer<Page> answer);
 
+  /**
+   * Whether {@link #head} and {@link Tap#watch} can answer for the topic now, as they always can on
+   * a replica. If not, a gateway is asking for its head, and runs {@code then} once, on any thread,
+   * when it is worth calling this again.
+   */
+  default boolean fetch(Topic topic, Runnable then) {
+    return true;
+  }
+
   /** Opens a live feed. {@code sink} is called on one thread at a time and must not block. */
   Tap tap(Consumer<List<Change>> sink);
 

@@ -1,0 +1,48 @@
+package lantern.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.function.Consumer;
+
+/**
+ * The one plain byte that starts a gateway's connection. It lets the replica pass the connection to
+ * another thread before any TLS, and proves nothing.
+ */
+final class Preface {
+  /** Neither a TLS record nor the length of a greeting starts with this. */
+  private static final byte GATEWAY = 'G';
+
+  private Preface() {}
+
+  /** Goes first in the pipeline of a gateway that dials. */
+  static ChannelHandler writer() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelActive(ChannelHandlerContext context) {
+        context.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {GATEWAY}));
+        context.fireChannelActive().pipeline().remove(this);
+      }
+    };
+  }
+
+  /** Gives the first bytes of a connection, less any preface, to one of the two, and leaves. */
+  static ChannelHandler reader(Consumer<ByteBuf> fromReplica, Consumer<ByteBuf> fromGateway) {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object message) {
+        var bytes = (ByteBuf) message;
+        context.pipeline().remove(this);
+        if (bytes.getByte(bytes.readerIndex()) == GATEWAY) fromGateway.accept(bytes.skipBytes(1));
+        else fromReplica.accept(bytes);
+      }
+
+      @Override
+      public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        context.close();
+      }
+    };
+  }
+}
