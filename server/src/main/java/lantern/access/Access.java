@@ -1,7 +1,5 @@
 package lantern.access;
 
-import java.util.Optional;
-
 /** Turns tokens into grants. Safe on any thread, and never blocks. */
 public interface Access {
   /** {@code auth: none}: everyone may do everything, with a token or without. */
@@ -13,13 +11,12 @@ public interface Access {
         }
 
         @Override
-        public Optional<Grant> verify(String token) {
-          return Optional.of(Grant.EVERYTHING);
+        public Verdict verify(String token) {
+          return Verdict.ANYONE;
         }
       };
 
   boolean isOn();
 
-  /** Empty if the token is malformed, wrongly signed, out of date or for another audience. */
-  Optional<Grant> verify(String token);
+  Verdict verify(String token);
 }

@@ -1,9 +1,16 @@
 package lantern.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import lantern.access.Verdict.Accepted;
+import lantern.access.Verdict.Refused;
+import lantern.config.Config.Parties;
+import lantern.topic.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /** A grant as the claims of a JWT (RFC 7519). A claim of the wrong shape voids the token. */
@@ -13,33 +20,55 @@ final class Claims {
 
   private Claims() {}
 
-  static Map<String, Object> of(Grant grant, Optional<String> audience) {
+  static Map<String, Object> of(Grant grant, Parties parties) {
     var rights = new LinkedHashMap<String, Object>();
     if (!grant.subscribe().isEmpty()) rights.put("subscribe", grant.subscribe());
     if (!grant.publish().isEmpty()) rights.put("publish", grant.publish());
     if (grant.isAdmin()) rights.put("admin", true);
     var claims = new LinkedHashMap<String, Object>();
     claims.put("exp", Math.ceilDiv(grant.expiresAtEpochMillis(), 1000));
-    audience.ifPresent(name -> claims.put("aud", name));
+    parties.issuer().ifPresent(name -> claims.put("iss", name));
+    parties.audience().ifPresent(name -> claims.put("aud", name));
     claims.put("lantern", rights);
     return claims;
   }
 
   /** Leaves it to the caller to see whether the grant has expired. */
-  static Optional<Grant> grant(
-      Map<String, Object> claims, Optional<String> audience, long nowMillis) {
-    if (!(claims.get("exp") instanceof Number expiry)
-        || !(claims.get("lantern") instanceof Map<?, ?> rights)
-        || !hasBegun(claims.get("nbf"), nowMillis)
-        || !audience.map(name -> names(claims.get("aud"), name)).orElse(true)) {
-      return Optional.empty();
+  static Verdict judge(String token, Map<String, Object> claims, Parties parties, long nowMillis) {
+    if (!parties.issuer().map(name -> name.equals(claims.get("iss"))).orElse(true)) {
+      return new Refused("the token's iss is not exactly this cluster's auth.issuer");
+    }
+    if (!parties.audience().map(name -> names(claims.get("aud"), name)).orElse(true)) {
+      return new Refused("the token's aud does not name this cluster's auth.audience");
+    }
+    if (!(claims.get("exp") instanceof Number expiry)) {
+      return new Refused("the token needs an exp, as a number of seconds since 1970");
+    }
+    if (!hasBegun(claims.get("nbf"), nowMillis)) {
+      return new Refused("the token's nbf is not a number, or over 5 s ahead; check the clocks");
+    }
+    if (claims.get("lantern") == null) {
+      return new Refused("the token has no claim named exactly lantern at its top level");
+    }
+    if (!(claims.get("lantern") instanceof Map<?, ?> rights)) {
+      return new Refused("the token's lantern claim must be a JSON object, not text or a list");
+    }
+    Optional<List<String>> subscribe = patterns(rights.get("subscribe"));
+    Optional<List<String>> publish = patterns(rights.get("publish"));
+    if (subscribe.isEmpty() || publish.isEmpty()) {
+      String part = subscribe.isEmpty() ? "subscribe" : "publish";
+      return new Refused("the token's lantern." + part + " must be a list of strings");
     }
     boolean admin = Boolean.TRUE.equals(rights.get("admin"));
-    return patterns(rights.get("subscribe"))
-        .flatMap(
-            subscribe ->
-                patterns(rights.get("publish"))
-                    .map(publish -> new Grant(subscribe, publish, admin, millis(expiry))));
+    return new Accepted(
+        new Grant(subscribe.get(), publish.get(), admin, millis(expiry)),
+        user(claims.get("sub"), token));
+  }
+
+  /** Some issuers make {@code sub} a number. */
+  private static String user(@Nullable Object subject, String token) {
+    if (subject != null) return subject.toString();
+    return "token " + HexFormat.of().toHexDigits(Sha256.of(token.getBytes(UTF_8)).getLong());
   }
 
   private static boolean hasBegun(@Nullable Object notBefore, long nowMillis) {

@@ -21,12 +21,12 @@ import lantern.config.Config.TokenKeys;
 public final class Mint {
   private final JWSAlgorithm algorithm;
   private final JWSSigner signer;
-  private final Optional<String> audience;
+  private final Config.Parties parties;
 
-  private Mint(JWSAlgorithm algorithm, JWSSigner signer, Optional<String> audience) {
+  private Mint(JWSAlgorithm algorithm, JWSSigner signer, Config.Parties parties) {
     this.algorithm = algorithm;
     this.signer = signer;
-    this.audience = audience;
+    this.parties = parties;
   }
 
   /** Empty if the config holds only public keys. */
@@ -34,18 +34,18 @@ public final class Mint {
     if (!(auth.keys() instanceof TokenKeys.HmacSecret(KeyFile file))) return Optional.empty();
     try {
       var signer = new MACSigner(KeyBytes.read(file).secret());
-      return Optional.of(new Mint(JWSAlgorithm.HS256, signer, auth.audience()));
+      return Optional.of(new Mint(JWSAlgorithm.HS256, signer, auth.parties()));
     } catch (JOSEException e) {
       throw file.mistake(String.valueOf(e.getMessage()));
     }
   }
 
-  public static Mint ofPrivateKey(KeyFile file, Optional<String> audience) {
+  public static Mint ofPrivateKey(KeyFile file, Config.Parties parties) {
     try {
       return switch (KeyBytes.read(file).privateKey()) {
-        case RSAPrivateKey rsa -> new Mint(JWSAlgorithm.RS256, new RSASSASigner(rsa), audience);
+        case RSAPrivateKey rsa -> new Mint(JWSAlgorithm.RS256, new RSASSASigner(rsa), parties);
         case ECPrivateKey ec when ec.getParams().getOrder().bitLength() == 256 ->
-            new Mint(JWSAlgorithm.ES256, new ECDSASigner(ec), audience);
+            new Mint(JWSAlgorithm.ES256, new ECDSASigner(ec), parties);
         default -> throw file.mistake("the key must be P-256 or RSA");
       };
     } catch (JOSEException | IllegalArgumentException e) {
@@ -55,7 +55,7 @@ public final class Mint {
 
   public String token(Grant grant) {
     var header = new JWSHeader.Builder(algorithm).type(JOSEObjectType.JWT).build();
-    var token = new JWSObject(header, new Payload(Claims.of(grant, audience)));
+    var token = new JWSObject(header, new Payload(Claims.of(grant, parties)));
     try {
       token.sign(signer);
     } catch (JOSEException e) {

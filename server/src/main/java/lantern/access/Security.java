@@ -36,7 +36,7 @@ public final class Security implements AutoCloseable {
     access =
         config
             .auth()
-            .<Access>map(auth -> new Tokens(tokenKeys(auth.keys(), clock), auth.audience(), clock))
+            .<Access>map(auth -> new Tokens(tokenKeys(auth.keys(), clock), auth.parties(), clock))
             .orElse(Access.OFF);
     clientTls = config.clientTls().map(this::followClientTls);
     peerTls = config.peerTls().map(tls -> followPeerTls(tls, config.replicas()));

@@ -8,8 +8,10 @@ import java.security.MessageDigest;
 import java.text.ParseException;
 import java.time.Clock;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import lantern.access.Verdict.Accepted;
+import lantern.access.Verdict.Refused;
+import lantern.config.Config.Parties;
 
 /** Checks JWTs. A publisher sends the same one with every request, so good ones are remembered. */
 final class Tokens implements Access {
@@ -17,17 +19,17 @@ final class Tokens implements Access {
   private static final int REMEMBERED_MAX_BYTES = 8192;
 
   /** Holds only while {@code keys} are the current ones. */
-  private record Remembered(byte[] token, Verifiers keys, Grant grant) {}
+  private record Remembered(byte[] token, Verifiers keys, Accepted verdict) {}
 
   private final KeySource<Verifiers> source;
-  private final Optional<String> audience;
+  private final Parties parties;
   private final Clock clock;
   private final AtomicReferenceArray<Remembered> remembered =
       new AtomicReferenceArray<>(REMEMBERED_SLOTS);
 
-  Tokens(KeySource<Verifiers> source, Optional<String> audience, Clock clock) {
+  Tokens(KeySource<Verifiers> source, Parties parties, Clock clock) {
     this.source = source;
-    this.audience = audience;
+    this.parties = parties;
     this.clock = clock;
   }
 
@@ -37,36 +39,42 @@ final class Tokens implements Access {
   }
 
   @Override
-  public Optional<Grant> verify(String token) {
+  public Verdict verify(String token) {
     long nowMillis = clock.millis();
-    return recallOrCheck(token, nowMillis).filter(g -> nowMillis < g.expiresAtEpochMillis());
+    Verdict verdict = recallOrCheck(token, nowMillis);
+    boolean expired =
+        verdict instanceof Accepted(Grant grant, _) && nowMillis >= grant.expiresAtEpochMillis();
+    return expired ? Verdict.EXPIRED : verdict;
   }
 
-  private Optional<Grant> recallOrCheck(String token, long nowMillis) {
+  private Verdict recallOrCheck(String token, long nowMillis) {
     Verifiers keys = source.get();
     byte[] bytes = token.getBytes(UTF_8);
     int slot = Math.floorMod(token.hashCode(), REMEMBERED_SLOTS);
     Remembered known = remembered.get(slot);
     if (known != null && known.keys().equals(keys) && MessageDigest.isEqual(bytes, known.token())) {
-      return Optional.of(known.grant());
+      return known.verdict();
     }
-    Optional<Grant> grant =
-        signedClaims(token, keys).flatMap(claims -> Claims.grant(claims, audience, nowMillis));
-    if (grant.isPresent() && bytes.length <= REMEMBERED_MAX_BYTES) {
-      remembered.set(slot, new Remembered(bytes, keys, grant.get()));
+    Verdict verdict = check(token, keys, nowMillis);
+    if (verdict instanceof Accepted accepted && bytes.length <= REMEMBERED_MAX_BYTES) {
+      remembered.set(slot, new Remembered(bytes, keys, accepted));
     }
-    return grant;
+    return verdict;
   }
 
-  private Optional<Map<String, Object>> signedClaims(String token, Verifiers keys) {
+  private Verdict check(String token, Verifiers keys, long nowMillis) {
     try {
       JWSObject parsed = JWSObject.parse(token);
-      if (keys.signed(parsed)) return Optional.ofNullable(parsed.getPayload().toJSONObject());
-      source.missedKey();
-      return Optional.empty();
+      if (!keys.signed(parsed)) {
+        source.missedKey();
+        return new Refused(keys.whyNotSigned(parsed.getHeader()));
+      }
+      Map<String, Object> claims = parsed.getPayload().toJSONObject();
+      if (claims == null) return new Refused("the token's payload is not a JSON object");
+      return Claims.judge(token, claims, parties, nowMillis);
     } catch (ParseException | JOSEException | RuntimeException e) {
       // The library throws unchecked exceptions for some malformed headers.
-      return Optional.empty();
+      return new Refused("the token is not a signed JWT: three base64url parts, joined by dots");
     }
   }
 }

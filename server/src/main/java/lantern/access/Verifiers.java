@@ -106,6 +106,17 @@ final class Verifiers {
     return false;
   }
 
+  String whyNotSigned(JWSHeader header) {
+    if (keys.isEmpty()) return "the replica has no keys from auth.jwks_url yet; retry";
+    if (keys.stream().noneMatch(key -> key.algorithm().equals(header.getAlgorithm()))) {
+      var algorithms = keys.stream().map(Key::algorithm).distinct().toList();
+      return "the token's alg is not among those of this cluster's keys: " + algorithms;
+    }
+    return keys.stream().noneMatch(key -> key.suits(header))
+        ? "the token's kid is not in the key set; if the key is new, retry in 5 s"
+        : "the token's signature does not match this cluster's keys";
+  }
+
   private static boolean isMeantFor(JWK jwk, JWSAlgorithm algorithm) {
     return (jwk.getKeyUse() == null || jwk.getKeyUse().equals(KeyUse.SIGNATURE))
         && (jwk.getKeyOperations() == null || jwk.getKeyOperations().contains(KeyOperation.VERIFY))

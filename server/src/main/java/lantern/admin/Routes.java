@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import lantern.access.Access;
 import lantern.access.Grant;
+import lantern.access.Verdict;
 import lantern.config.Config;
 import lantern.replica.Controls;
 import lantern.replica.Controls.Change;
@@ -69,9 +70,13 @@ final class Routes implements HttpHandler, AutoCloseable {
     String path = exchange.getRequestURI().getRawPath();
     Optional<String> token = bearer(exchange.getRequestHeaders());
     if (path.startsWith("/v1/") && access.isOn()) {
-      Optional<Grant> grant = token.flatMap(access::verify);
-      if (grant.isEmpty()) return Reply.error(401, "unauthorized", "needs a valid admin token");
-      if (!grant.get().isAdmin()) return Reply.error(403, "forbidden", "the token lacks `admin`");
+      Verdict verdict = token.map(access::verify).orElse(Verdict.NO_TOKEN);
+      if (verdict instanceof Verdict.Refused(String cause)) {
+        return Reply.error(401, "unauthorized", "needs a valid admin token: " + cause);
+      }
+      if (verdict instanceof Verdict.Accepted(Grant grant, _) && !grant.isAdmin()) {
+        return Reply.error(403, "forbidden", "the token lacks `admin`");
+      }
     }
     String method = exchange.getRequestMethod().replace("HEAD", "GET");
     return switch (method + " " + path) {

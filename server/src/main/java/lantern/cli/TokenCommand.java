@@ -64,7 +64,7 @@ final class TokenCommand implements Runnable {
             .auth()
             .orElseThrow(() -> new ConfigException("auth is none: no token needed"));
     if (privateKey != null) {
-      return Mint.ofPrivateKey(new Config.KeyFile(privateKey, "--private-key"), auth.audience());
+      return Mint.ofPrivateKey(new Config.KeyFile(privateKey, "--private-key"), auth.parties());
     }
     return Mint.of(auth)
         .orElseThrow(() -> new ConfigException("the config has no secret: give --private-key"));

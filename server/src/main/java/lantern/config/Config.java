@@ -18,6 +18,7 @@ import lantern.cluster.Topology;
  * @param cluster a name that data folders remember, so that no other cluster takes them up
  * @param auth empty for {@code none}, like the two after it
  * @param allowedOrigins as a browser writes them in {@code Origin}
+ * @param allowedHosts names in lower case, without ports
  * @param replicas in the file's order
  */
 public record Config(
@@ -29,6 +30,7 @@ public record Config(
     Optional<Identity> clientTls,
     Optional<MutualTls> peerTls,
     List<String> allowedOrigins,
+    List<String> allowedHosts,
     List<Replica> replicas) {
 
   /** The addresses are unresolved, so that a name is looked up again on each reconnect. */
@@ -39,7 +41,12 @@ public record Config(
       InetSocketAddress peer,
       InetSocketAddress admin) {}
 
-  public record Auth(TokenKeys keys, Optional<String> audience) {}
+  public record Auth(TokenKeys keys, Parties parties) {}
+
+  /** Who must have made a token, and for whom. A claim is not checked if its setting is absent. */
+  public record Parties(Optional<String> issuer, Optional<String> audience) {
+    public static final Parties ANY = new Parties(Optional.empty(), Optional.empty());
+  }
 
   /** What tokens are checked against. */
   public sealed interface TokenKeys {
@@ -92,10 +99,11 @@ public record Config(
             retention,
             maxHold,
             drain,
-            auth.map(on -> on.keys().getClass().getSimpleName() + " " + on.audience()),
+            auth.map(on -> on.keys().getClass().getSimpleName() + " " + on.parties()),
             clientTls.isPresent(),
             peerTls.isPresent(),
             allowedOrigins,
+            allowedHosts,
             replicas.stream().map(replica -> replica.region() + "/" + replica.id()).toList());
     return HexFormat.of().toHexDigits(settings.toString().hashCode());
   }

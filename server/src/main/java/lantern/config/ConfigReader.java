@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
@@ -34,6 +35,7 @@ final class ConfigReader {
         "client_tls",
         "peer_tls",
         "allowed_origins",
+        "allowed_hosts",
         "regions");
     return new Config(
         top.find("cluster").map(s -> s.as(Notation::name)),
@@ -43,7 +45,8 @@ final class ConfigReader {
         unlessNone(top, "auth", "{hmac_secret_file: FILE}").map(ConfigReader::auth),
         unlessNone(top, "client_tls", "{cert: FILE, key: FILE}").map(ConfigReader::clientTls),
         unlessNone(top, "peer_tls", "{ca: FILE, cert: FILE, key: FILE}").map(ConfigReader::peerTls),
-        top.find("allowed_origins").map(ConfigReader::origins).orElse(List.of()),
+        list(top, "allowed_origins", Notation::origin),
+        list(top, "allowed_hosts", Notation::hostName),
         replicas(top.get("regions")));
   }
 
@@ -64,7 +67,7 @@ final class ConfigReader {
   }
 
   private static Auth auth(Setting auth) {
-    auth.allowOnly("hmac_secret_file", "public_key_file", "jwks_url", "audience");
+    auth.allowOnly("hmac_secret_file", "public_key_file", "jwks_url", "issuer", "audience");
     List<TokenKeys> keys =
         Stream.of(
                 auth.find("hmac_secret_file").map(s -> new TokenKeys.HmacSecret(keyFile(s))),
@@ -75,7 +78,20 @@ final class ConfigReader {
     if (keys.size() != 1) {
       throw auth.mistake("needs exactly one of hmac_secret_file, public_key_file and jwks_url");
     }
-    return new Auth(keys.getFirst(), auth.find("audience").map(Setting::text));
+    if (keys.getFirst() instanceof TokenKeys.Jwks) {
+      var missing =
+          Stream.of("issuer", "audience").filter(key -> auth.find(key).isEmpty()).toList();
+      if (!missing.isEmpty()) {
+        throw auth.mistake(
+            "jwks_url needs "
+                + String.join(" and ", missing)
+                + " too, since a key set may sign for strangers");
+      }
+    }
+    return new Auth(
+        keys.getFirst(),
+        new Config.Parties(
+            auth.find("issuer").map(Setting::text), auth.find("audience").map(Setting::text)));
   }
 
   private static Identity clientTls(Setting tls) {
@@ -97,8 +113,9 @@ final class ConfigReader {
         setting.as(setting.file().toAbsolutePath()::resolveSibling), setting.where());
   }
 
-  private static List<String> origins(Setting list) {
-    return list.items().stream().map(item -> item.as(Notation::origin)).toList();
+  private static List<String> list(Setting top, String key, Function<String, String> parser) {
+    List<Setting> items = top.find(key).map(Setting::items).orElse(List.of());
+    return items.stream().map(item -> item.as(parser)).toList();
   }
 
   private static List<Replica> replicas(Setting regions) {

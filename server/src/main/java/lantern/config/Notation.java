@@ -14,11 +14,12 @@ import java.util.regex.Pattern;
  */
 public final class Notation {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
-  private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}) ?(ms|s|m|h)");
+  private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}) ?(ms|s|m|h|d)");
   private static final Pattern ADDRESS =
       Pattern.compile("(?:([A-Za-z0-9.-]{1,253})|\\[([0-9A-Fa-f:.]{2,45})\\]):([0-9]{1,5})");
   private static final Pattern ORIGIN =
       Pattern.compile("[a-z][a-z0-9+.-]*://(?:[a-z0-9_.-]+|\\[[0-9a-f:.]+\\])(?::[0-9]{1,5})?");
+  private static final Pattern HOST_NAME = Pattern.compile("[a-z0-9_][a-z0-9_.-]*");
   private static final Pattern LOOPBACK = Pattern.compile("localhost|127(\\.[0-9]+){3}|\\[::1\\]");
 
   /** Sums of durations in nanoseconds then stay far from overflow. */
@@ -33,13 +34,14 @@ public final class Notation {
   }
 
   public static Duration duration(String text) {
-    Matcher parts = match(DURATION, text, "a whole number of ms, s, m or h, such as 10m");
+    Matcher parts = match(DURATION, text, "a whole number of ms, s, m, h or d, such as 10m");
     ChronoUnit unit =
         switch (parts.group(2)) {
           case "ms" -> ChronoUnit.MILLIS;
           case "s" -> ChronoUnit.SECONDS;
           case "m" -> ChronoUnit.MINUTES;
-          default -> ChronoUnit.HOURS;
+          case "h" -> ChronoUnit.HOURS;
+          default -> ChronoUnit.DAYS;
         };
     Duration duration = Duration.of(Long.parseLong(parts.group(1)), unit);
     if (duration.compareTo(DURATION_MAX) > 0) throw expected("at most ten years", text);
@@ -70,6 +72,12 @@ public final class Notation {
             .replaceFirst("^(https://.*):443$", "$1");
     match(ORIGIN, origin, "an origin with no path or wildcard, such as https://boards.example");
     return origin;
+  }
+
+  static String hostName(String text) {
+    String name = text.toLowerCase(Locale.ROOT);
+    match(HOST_NAME, name, "a host name with no scheme, port or wildcard, such as boards.example");
+    return name;
   }
 
   /** Whoever can change a key set on its way here can mint any token. */

@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class Session extends Bag.Member {
   public static final int MAX_TOPICS = 1000;
 
-  /** Reviews come every half second, so the first one past this is within 25 s. */
-  private static final long PING_AFTER_NANOS = MILLISECONDS.toNanos(24_400);
+  public static final int MAX_HEARTBEAT_SECONDS = 25;
+
+  /** Reviews come every half second, so a ping goes at the one that is nearest to its time. */
+  private static final long PING_EARLY_MILLIS = 450;
 
   private sealed interface Request {
     record Subscribe(Topic topic, Start start) implements Request {}
@@ -45,6 +47,7 @@ public final class Session extends Bag.Member {
   private @Nullable Subscription lastDue;
 
   private long lastSentNanos;
+  private int heartbeatSeconds = MAX_HEARTBEAT_SECONDS;
   private boolean awaitsTurn;
 
   private boolean awaitsHead;
@@ -74,6 +77,11 @@ public final class Session extends Bag.Member {
   /** Sends a frame in its place among the answers to requests. */
   public void say(Frame frame) {
     ask(new Request.Say(frame));
+  }
+
+  /** Sets how long the connection may be silent. */
+  public void setHeartbeat(int seconds) {
+    heartbeatSeconds = seconds;
   }
 
   /** Replaces what the client may read. No further event is sent on a topic that it has lost. */
@@ -326,7 +334,8 @@ public final class Session extends Bag.Member {
   }
 
   private boolean isPingDue(long nowNanos) {
-    return nowNanos - lastSentNanos >= PING_AFTER_NANOS;
+    return nowNanos - lastSentNanos
+        >= MILLISECONDS.toNanos(heartbeatSeconds * 1000L - PING_EARLY_MILLIS);
   }
 
   private void askForTurn() {

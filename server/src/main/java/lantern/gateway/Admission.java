@@ -31,6 +31,7 @@ final class Admission {
 
   private final BooleanSupplier ready;
   private volatile boolean stopping;
+  private volatile boolean takesPublishes = true;
 
   Admission(Limits limits, BooleanSupplier ready) {
     this.requestBytes = new Quota(limits.requestBytes());
@@ -40,6 +41,14 @@ final class Admission {
 
   void stop() {
     stopping = true;
+  }
+
+  void stopPublishes() {
+    takesPublishes = false;
+  }
+
+  boolean takesPublishes() {
+    return takesPublishes;
   }
 
   boolean isStopping() {

@@ -3,6 +3,7 @@ package lantern.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,8 @@ import lantern.topic.Topic;
 
 /**
  * A subscriber on {@code /v1/events}. Its response is always a 200, since a browser gives up for
- * good on any other status, and it ends by closing the connection, so it needs no chunks.
+ * good on any other status. Each event is one chunk: stock readers then pass it on at once, and can
+ * tell a crash from a clean end.
  */
 final class EventStream extends Subscriber {
   private static final int MAX_TOPICS = 32;
@@ -27,12 +29,12 @@ final class EventStream extends Subscriber {
   private static final int RETRY_MAX_MILLIS = 5000;
 
   /** {@code x-accel-buffering} keeps nginx from holding events back. */
-  private static final byte[] RESPONSE =
-      ("HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\ncache-control: no-store\r\n"
-              + "x-accel-buffering: no\r\nconnection: close\r\n"
-              + Reply.CORS
-              + "\r\n")
-          .getBytes(ISO_8859_1);
+  private static final String RESPONSE =
+      "HTTP/1.1 200 OK\r\ncontent-type: text/event-stream; charset=utf-8\r\n"
+          + "cache-control: no-store\r\nx-accel-buffering: no\r\nconnection: close\r\n"
+          + Reply.CORS;
+
+  private static final byte[] LINE_END = {'\r', '\n'};
 
   private static final byte[] ID = "id: ".getBytes(ISO_8859_1);
   private static final byte[] DATA = "data: ".getBytes(ISO_8859_1);
@@ -45,6 +47,9 @@ final class EventStream extends Subscriber {
   /** Each topic's epoch and the dash, from its first frame on. */
   private String[] epochs = {};
 
+  /** False only for HTTP/1.0, which has no chunks and which some proxies speak. */
+  private boolean chunked;
+
   private boolean failed;
   private boolean closing;
 
@@ -55,31 +60,30 @@ final class EventStream extends Subscriber {
   @Override
   void greet(HttpRequest request) {
     wire.channel().pipeline().addLast("subscriber", this);
-    wire.put(RESPONSE);
+    chunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    String framing = chunked ? "transfer-encoding: chunked\r\n\r\n" : "\r\n";
+    wire.put((RESPONSE + framing).getBytes(ISO_8859_1));
+    // By the standard, an event with no id makes the client forget the one that it had.
+    String lastId = request.headers().get("last-event-id", "");
+    if (!lastId.isEmpty()) cursors = new byte[][] {lastId.getBytes(ISO_8859_1)};
   }
 
   @Override
-  void begin(HttpRequest request, Session session) {
+  void begin(HttpRequest request, Query query, Session session) throws Refusal {
     String lastId = request.headers().get("last-event-id", "");
-    try {
-      Query query = Query.of(request.uri());
-      Grant grant = authenticate(request, query);
-      List<Topic> named = topics(query, grant);
-      List<String> given =
-          cursors(lastId.isEmpty() ? query.single("cursor").orElse("") : lastId, named);
-      topics = List.copyOf(named);
-      cursors = given.stream().map(cursor -> cursor.getBytes(ISO_8859_1)).toArray(byte[][]::new);
-      epochs = new String[cursors.length];
-      for (int i = 0; i < cursors.length; i++)
-        session.subscribe(topics.get(i), Start.parse(given.get(i)));
-      // Said now, so that browsers also spread their return after a crash.
-      putRetry();
-      expireWith(grant);
-    } catch (Refusal refusal) {
-      // By the standard, an event with no id makes the client forget the one that it had.
-      if (!lastId.isEmpty()) cursors = new byte[][] {lastId.getBytes(ISO_8859_1)};
-      refuse(refusal);
+    Grant grant = authenticate(request, query);
+    List<Topic> named = topics(query, grant);
+    List<String> given =
+        cursors(lastId.isEmpty() ? query.single("cursor").orElse("") : lastId, named);
+    topics = List.copyOf(named);
+    cursors = given.stream().map(cursor -> cursor.getBytes(ISO_8859_1)).toArray(byte[][]::new);
+    epochs = new String[cursors.length];
+    for (int i = 0; i < cursors.length; i++) {
+      session.subscribe(topics.get(i), Start.parse(given.get(i)));
     }
+    // Said now, so that browsers also spread their return after a crash.
+    putRetry();
+    expireWith(grant);
   }
 
   @Override
@@ -96,6 +100,9 @@ final class EventStream extends Subscriber {
   @Override
   public void send(Frame frame) {
     if (failed) return;
+    var json = FrameJson.of(frame);
+    // While the id is still that of the frame before.
+    announceIfLarge(json);
     switch (frame) {
       case Frame.Published published -> {
         int i = topics.indexOf(published.event().topic());
@@ -107,12 +114,21 @@ final class EventStream extends Subscriber {
       case Frame.Failure _ -> failed = true;
       case Frame.Unsubscribed _, Frame.Status _, Frame.Authed _, Frame.Ping _ -> {}
     }
+    put(json);
+  }
+
+  @Override
+  void put(FrameJson json) {
+    int idBytes = cursors.length == 0 ? 0 : ID.length + cursors.length;
+    for (byte[] cursor : cursors) idBytes += cursor.length;
+    beginChunk(DATA.length + json.length() + idBytes + 2);
     wire.put(DATA);
-    FrameJson.of(frame).writeTo(wire);
+    json.writeTo(wire);
     wire.put('\n');
     // Last, since some parsers take an id at once, and would skip an event that is cut short.
     putId();
     wire.put('\n');
+    endChunk();
   }
 
   @Override
@@ -127,17 +143,20 @@ final class EventStream extends Subscriber {
   }
 
   @Override
-  void reject() {
-    refuse(unauthorized());
+  void refuse(Refusal refusal) {
+    if (closing) return;
+    send(new Frame.Failure(refusal.code(), refusal.advice(), null));
+    close();
   }
 
   private Grant authenticate(HttpRequest request, Query query) throws Refusal {
     if (!shard.parts.access().isOn()) return Grant.EVERYTHING;
     Optional<String> inUrl = query.single("access_token");
-    return HttpConnection.bearerToken(request)
-        .or(() -> inUrl)
-        .flatMap(shard.parts.access()::verify)
-        .orElseThrow(Subscriber::unauthorized);
+    Optional<String> token = HttpConnection.bearerToken(request).or(() -> inUrl);
+    if (token.isEmpty()) {
+      throw new Refusal(ErrorCode.UNAUTHORIZED, "no token was sent; add access_token to the URL");
+    }
+    return Refusal.unlessAccepted(shard.parts.access().verify(token.get())).grant();
   }
 
   private List<Topic> topics(Query query, Grant grant) throws Refusal {
@@ -191,19 +210,28 @@ final class EventStream extends Subscriber {
    */
   private void putRetry() {
     int millis = ThreadLocalRandom.current().nextInt(RETRY_MIN_MILLIS, RETRY_MAX_MILLIS);
-    wire.put(("retry: " + millis + "\n").getBytes(ISO_8859_1));
+    byte[] line = ("retry: " + millis + "\n").getBytes(ISO_8859_1);
+    beginChunk(line.length);
+    wire.put(line);
+    endChunk();
   }
 
-  private void refuse(Refusal refusal) {
-    if (closing) return;
-    send(new Frame.Failure(refusal.code(), refusal.advice(), null));
-    close();
+  private void beginChunk(int length) {
+    if (!chunked) return;
+    wire.put(Integer.toHexString(length).getBytes(ISO_8859_1));
+    wire.put(LINE_END);
+  }
+
+  private void endChunk() {
+    if (chunked) wire.put(LINE_END);
   }
 
   private void close() {
     if (closing) return;
     closing = true;
     putRetry();
+    beginChunk(0);
+    endChunk();
     leave();
   }
 }

@@ -41,6 +41,10 @@ record FrameJson(byte[] opening, byte[] data) {
     };
   }
 
+  static FrameJson announcing(FrameJson next) {
+    return withoutData(typed("ping").member("next_bytes", next.length()));
+  }
+
   int length() {
     return opening.length + data.length + 1;
   }

@@ -24,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import lantern.access.Access;
+import lantern.access.Origins;
 import lantern.cluster.Topology;
 import lantern.delivery.Tally;
 import lantern.gateway.wire.SpillFile;
@@ -47,7 +48,7 @@ public final class Gateway implements AutoCloseable {
    *
    * @param ready whether to take new readers; called on the port's threads, so it must not block
    * @param tls gives the current certificate for each new connection
-   * @param allowedOrigins pages that may call, besides local ones, while auth is off
+   * @param origins who may call while auth is off
    * @param wallClock what tokens expire by
    * @param spillFile a name for scratch space, in a folder that is ours alone
    * @param diskHasRoom whether that may grow
@@ -60,7 +61,7 @@ public final class Gateway implements AutoCloseable {
       BooleanSupplier ready,
       Access access,
       Optional<Supplier<SslContext>> tls,
-      List<String> allowedOrigins,
+      Origins origins,
       InstantSource wallClock,
       Path spillFile,
       BooleanSupplier diskHasRoom) {}
@@ -122,7 +123,8 @@ public final class Gateway implements AutoCloseable {
 
   /**
    * Turns new clients away and sends the subscribers off, spread out so that the other replicas see
-   * no storm. Returns once they have gone and the publishes in flight are answered.
+   * no storm. Publishes are taken for the first half of the time, while load balancers notice.
+   * Returns once the subscribers have gone and the publishes in flight are answered.
    */
   public void drain(Duration atMost) {
     long startNanos = System.nanoTime();
@@ -132,8 +134,10 @@ public final class Gateway implements AutoCloseable {
     for (Shard shard : shards) {
       shard.dismissSubscribers(unhurried.compareTo(longest) < 0 ? unhurried : longest);
     }
+    waitWhile(() -> true, startNanos + atMost.toNanos() / 2);
+    admission.stopPublishes();
     // A publish in flight gets its answer, which takes at most 5 s, however short the drain.
-    waitWhile(() -> admission.requestBytes.used() > 0, startNanos + SECONDS.toNanos(5));
+    waitWhile(() -> admission.requestBytes.used() > 0, System.nanoTime() + SECONDS.toNanos(5));
     waitWhile(() -> admission.subscribers.get() > 0, startNanos + atMost.toNanos());
   }
 
@@ -164,7 +168,9 @@ public final class Gateway implements AutoCloseable {
   }
 
   private static void waitWhile(BooleanSupplier condition, long deadlineNanos) {
-    while (condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+    while (condition.getAsBoolean()
+        && System.nanoTime() - deadlineNanos < 0
+        && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(MILLISECONDS.toNanos(10));
     }
   }

@@ -1,6 +1,8 @@
 package lantern.gateway;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_ENCODING;
+import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -19,6 +21,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Optional;
 import lantern.access.Access;
 import lantern.access.Grant;
+import lantern.access.Verdict;
 import lantern.delivery.ErrorCode;
 import lantern.gateway.wire.Transport;
 import lantern.gateway.wire.Wire;
@@ -29,10 +32,13 @@ final class HttpConnection extends Client {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
   private static final long FIRST_REQUEST_NANOS = SECONDS.toNanos(10);
 
+  /** For a request or a reply that is under way and has stopped moving. Slow is not stopped. */
+  private static final long STALL_NANOS = SECONDS.toNanos(75);
+
   /**
-   * Longer than the 60 s for which proxies commonly keep a connection, so that they close first.
+   * Longer than the 600 s for which cloud balancers keep a connection, so that they close first.
    */
-  private static final long NEXT_REQUEST_NANOS = SECONDS.toNanos(75);
+  private static final long IDLE_NANOS = SECONDS.toNanos(620);
 
   /** What is being read now. */
   private sealed interface Reading {
@@ -51,14 +57,17 @@ final class HttpConnection extends Client {
   private final ReplyQueue replies;
   private @Nullable RequestDecoder decoder;
   private Reading reading = new Reading.Head();
-  private long lastRequestNanos;
+  private final long openedNanos = System.nanoTime();
+  private boolean hadRequest;
+
+  /** When the last request's head or a part of its body came. */
+  private long heardNanos;
 
   private HttpConnection(Shard shard, Wire wire, boolean surplus) {
     super(shard, wire);
     this.surplus = surplus;
     this.decoder = new RequestDecoder(wire.valve);
     this.replies = new ReplyQueue(wire, this::hangUp);
-    this.lastRequestNanos = System.nanoTime() + FIRST_REQUEST_NANOS - NEXT_REQUEST_NANOS;
   }
 
   /**
@@ -87,8 +96,9 @@ final class HttpConnection extends Client {
   @Override
   void read(Object message) {
     if (reading instanceof Reading.Nothing) return;
-    if (isOverdue()) {
-      // The process was frozen, and a publish might land long after its caller gave up.
+    heardNanos = System.nanoTime();
+    if (shard.freezes.mayHoldStaleInput(openedNanos, heardNanos)) {
+      // A publish might land long after its caller gave up, and after its key was forgotten.
       reading = new Reading.Nothing();
       wire.channel().close();
       return;
@@ -97,7 +107,7 @@ final class HttpConnection extends Client {
     if (failure != null) {
       refuseUnreadable(failure);
     } else if (message instanceof HttpRequest request) {
-      lastRequestNanos = System.nanoTime();
+      hadRequest = true;
       begin(request);
     } else if (reading instanceof Reading.Publish publish) {
       readBody(publish, (HttpContent) message);
@@ -138,10 +148,11 @@ final class HttpConnection extends Client {
 
   private void begin(HttpRequest request) {
     String origin = request.headers().get(ORIGIN);
-    boolean welcome =
-        origin == null
-            || shard.parts.access().isOn()
-            || new Origins(shard.parts.allowedOrigins()).allow(origin);
+    Optional<String> objection =
+        shard.parts.access().isOn()
+            ? Optional.empty()
+            : shard.parts.origins().objection(origin, request.headers().get(HOST));
+    boolean welcome = objection.isEmpty();
     String path = pathOf(request.uri());
     boolean mayUpgrade = welcome && replies.size() == 0 && request.method().equals(HttpMethod.GET);
     if (mayUpgrade && path.equals("/v1/events")) {
@@ -158,10 +169,7 @@ final class HttpConnection extends Client {
     exchange.last = surplus || shard.admission.isStopping() || !isReusable(request);
     reading = exchange.last ? new Reading.Nothing() : new Reading.Head();
     try {
-      if (!welcome) {
-        String advice = "with auth off, only local pages and those in allowed_origins may call";
-        throw new Refusal(ErrorCode.FORBIDDEN, advice);
-      }
+      if (objection.isPresent()) throw new Refusal(ErrorCode.FORBIDDEN, objection.get());
       route(request, path, exchange);
     } catch (Refusal refusal) {
       if (path.equals("/v1/publish")) shard.publishes.countRefused(refusal);
@@ -211,6 +219,9 @@ final class HttpConnection extends Client {
 
   private void beginPublish(HttpRequest request, Exchange exchange) throws Refusal {
     Grant grant = authenticate(request);
+    if (!request.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
+      throw Refusal.badRequest("Content-Encoding is not supported; send the body uncompressed");
+    }
     Upload.checkLength(HttpUtil.getContentLength(request, 0L));
     var upload = new Upload(shard.admission);
     exchange.whenOver(upload::release);
@@ -264,7 +275,8 @@ final class HttpConnection extends Client {
   private Grant authenticate(HttpRequest request) throws Refusal {
     Access access = shard.parts.access();
     if (!access.isOn()) return Grant.EVERYTHING;
-    return bearerToken(request).flatMap(access::verify).orElseThrow(Subscriber::unauthorized);
+    Verdict verdict = bearerToken(request).map(access::verify).orElse(Verdict.NO_TOKEN);
+    return Refusal.unlessAccepted(verdict).grant();
   }
 
   private static void requireMethod(HttpRequest request, HttpMethod method) throws Refusal {
@@ -291,17 +303,15 @@ final class HttpConnection extends Client {
     return request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
   }
 
-  /** Also ends a request that trickles in, and a reply that is never read. */
+  /** A head must come whole in time, since it is read before any token is checked. */
   private void closeIfIdle() {
-    if (isOverdue()) wire.channel().close();
-    else setAlarm(this::closeIfIdle, nanosLeft(), NANOSECONDS);
-  }
-
-  private boolean isOverdue() {
-    return nanosLeft() <= 0;
-  }
-
-  private long nanosLeft() {
-    return lastRequestNanos + NEXT_REQUEST_NANOS - System.nanoTime();
+    long nowNanos = System.nanoTime();
+    long quietNanos = Math.min(nowNanos - heardNanos, nowNanos - wire.drainedNanos());
+    long leftNanos =
+        hadRequest
+            ? (replies.size() > 0 ? STALL_NANOS : IDLE_NANOS) - quietNanos
+            : FIRST_REQUEST_NANOS - (nowNanos - openedNanos);
+    if (leftNanos <= 0) wire.channel().close();
+    else setAlarm(this::closeIfIdle, Math.min(leftNanos, STALL_NANOS), NANOSECONDS);
   }
 }

@@ -36,6 +36,19 @@ final class JsonReader {
     this.end = length;
   }
 
+  /** Passes over UTF-8's mark, and names the formats that a file may be in by mistake. */
+  void skipByteOrderMark() throws Refusal {
+    if (end < 3) return;
+    int first = (text[0] & 0xff) << 8 | (text[1] & 0xff);
+    if (first == 0xefbb && text[2] == (byte) 0xbf) {
+      at = 3;
+    } else if (first == 0x1f8b) {
+      throw Refusal.badRequest("the body is gzip; send it uncompressed");
+    } else if (first == 0xfffe || first == 0xfeff || text[0] == 0 || text[1] == 0) {
+      throw Refusal.badRequest("the body looks like UTF-16 or UTF-32; send it as UTF-8");
+    }
+  }
+
   /** Steps into an array or object if that is what comes next. */
   boolean enter(char bracket) {
     justOpened = take(bracket);

@@ -17,6 +17,7 @@ record PublishBody(List<Draft> drafts, boolean isArray) {
 
   static PublishBody parse(byte[] text, int length, TopicNames names) throws Refusal {
     var json = new JsonReader(text, length);
+    json.skipByteOrderMark();
     boolean isArray = json.enter('[');
     var body =
         new PublishBody(isArray ? drafts(json, names) : List.of(draft(json, names)), isArray);
@@ -65,7 +66,10 @@ record PublishBody(List<Draft> drafts, boolean isArray) {
           repeated = seq.isPresent();
           if (!json.takeNull()) seq = OptionalLong.of(json.positiveInteger("seq"));
         }
-        default -> json.skipValue();
+        // A misspelt key or seq would make a retry store the event twice.
+        default ->
+            throw Refusal.badRequest(
+                "unknown field " + quoted(name) + "; an event has topic, data, key and seq");
       }
       if (repeated) throw Refusal.badRequest("an event has " + name + " twice");
     }
@@ -76,8 +80,14 @@ record PublishBody(List<Draft> drafts, boolean isArray) {
     return new Draft(names.resolve(topic), data, key, seq);
   }
 
+  private static String quoted(String name) {
+    return '"' + (name.length() > 64 ? name.substring(0, 64) + "..." : name) + '"';
+  }
+
   /** Half a surrogate pair has no UTF-8, and two keys that differed only there would be one. */
   private static byte[] key(String key) throws Refusal {
+    if (key.isEmpty())
+      throw Refusal.badRequest("key is empty; for none, leave it out or send null");
     byte[] utf8 = key.getBytes(UTF_8);
     if (utf8.length > MAX_KEY_BYTES || !new String(utf8, UTF_8).equals(key)) {
       throw Refusal.badRequest("key is at most 128 bytes of UTF-8");

@@ -28,7 +28,7 @@ record Publishes(
   }
 
   void publish(Upload upload, Grant grant, Consumer<Reply> answer) throws Refusal {
-    if (admission.isStopping()) throw admission.refuse(Admission.Reason.STOPPING);
+    if (!admission.takesPublishes()) throw admission.refuse(Admission.Reason.STOPPING);
     PublishBody body = upload.parse(names);
     for (Draft draft : body.drafts()) {
       if (!grant.mayPublish(draft.topic())) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import lantern.delivery.ErrorCode;
+import lantern.delivery.Session;
 import lantern.topic.Topic;
 
 /** A URL's parameters, held as one character for each byte until they are known to be UTF-8. */
@@ -30,6 +31,16 @@ record Query(Map<String, List<String>> parameters) {
     List<String> values = parameters.getOrDefault(name, List.of());
     if (values.size() > 1) throw Refusal.badRequest("the URL has " + name + " more than once");
     return values.isEmpty() ? Optional.empty() : Optional.of(values.getFirst());
+  }
+
+  Optional<Integer> heartbeatSeconds() throws Refusal {
+    Optional<String> text = single("heartbeat");
+    if (text.isEmpty()) return Optional.empty();
+    int seconds = text.get().matches("[0-9]{1,2}") ? Integer.parseInt(text.get()) : 0;
+    if (seconds < 1 || seconds > Session.MAX_HEARTBEAT_SECONDS) {
+      throw Refusal.badRequest("heartbeat is a whole number of seconds, from 1 to 25");
+    }
+    return Optional.of(seconds);
   }
 
   /** At least one. */

@@ -1,5 +1,6 @@
 package lantern.gateway;
 
+import lantern.access.Verdict;
 import lantern.delivery.ErrorCode;
 
 /** Input that gets an error. It is an answer and no fault, so it has no stack trace. */
@@ -26,6 +27,17 @@ final class Refusal extends Exception {
 
   static Refusal badRequest(String advice) {
     return new Refusal(ErrorCode.BAD_REQUEST, advice);
+  }
+
+  static Refusal unauthorized(Verdict.Refused token) {
+    return new Refusal(ErrorCode.UNAUTHORIZED, token.cause());
+  }
+
+  static Verdict.Accepted unlessAccepted(Verdict verdict) throws Refusal {
+    return switch (verdict) {
+      case Verdict.Accepted accepted -> accepted;
+      case Verdict.Refused refused -> throw unauthorized(refused);
+    };
   }
 
   static Refusal wrongMethod(String allowed) {

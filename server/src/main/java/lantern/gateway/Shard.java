@@ -36,6 +36,7 @@ final class Shard {
   final Histories histories;
   final Subscribers subscribers;
   final HeldInput heldInput;
+  final Freezes freezes = new Freezes(System.nanoTime());
 
   private final Stage stage;
   private final ArrayDeque<Arrival> lobby = new ArrayDeque<>();
@@ -97,6 +98,7 @@ final class Shard {
   }
 
   private void tick() {
+    freezes.noteRunning(System.nanoTime());
     tally = delivery.tally();
     wake();
   }

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What WebSockets and event streams have in common: a session, and a token that runs out. */
 abstract class Subscriber extends Client implements Outlet {
+  /** An event that takes a second or more on the slowest links in use. */
+  private static final int LARGE_EVENT_BYTES = 8 * 1024;
+
+  private boolean watchesSilence;
   private long expiresAtEpochMillis = Long.MAX_VALUE;
 
   /** Null until it is admitted, and again once it has been sent away. */
@@ -25,13 +29,15 @@ abstract class Subscriber extends Client implements Outlet {
   /** Joins the pipeline and writes the HTTP response. */
   abstract void greet(HttpRequest request);
 
-  abstract void begin(HttpRequest request, Session session);
+  abstract void begin(HttpRequest request, Query query, Session session) throws Refusal;
+
+  abstract void put(FrameJson json);
 
   /** Tells the client to come back later, and leaves. */
   abstract void dismiss(Admission.Reason reason);
 
-  /** Tells the client that its token is no good, and leaves. */
-  abstract void reject();
+  /** Tells the client what is wrong with its request or token, and leaves. */
+  abstract void refuse(Refusal refusal);
 
   final void takeOver(HttpRequest request, boolean surplusSocket) {
     Transport.limitUnsentBytes(wire.channel());
@@ -46,8 +52,28 @@ abstract class Subscriber extends Client implements Outlet {
     shard.subscribers.add(this);
 
     wire.onDrained(this::drained);
-    begin(request, opened);
+    try {
+      Query query = Query.of(request.uri());
+      query
+          .heartbeatSeconds()
+          .ifPresent(
+              seconds -> {
+                watchesSilence = true;
+                opened.setHeartbeat(seconds);
+              });
+      begin(request, query, opened);
+    } catch (Refusal refusal) {
+      refuse(refusal);
+    }
     wire.flush();
+  }
+
+  /**
+   * A browser shows nothing of a frame until it has all of it, so a client that watches for silence
+   * is told when a long one starts.
+   */
+  final void announceIfLarge(FrameJson json) {
+    if (watchesSilence && json.length() > LARGE_EVENT_BYTES) put(FrameJson.announcing(json));
   }
 
   @Override
@@ -93,10 +119,6 @@ abstract class Subscriber extends Client implements Outlet {
   private void closeSession() {
     if (session != null) session.close();
     session = null;
-  }
-
-  static Refusal unauthorized() {
-    return new Refusal(ErrorCode.UNAUTHORIZED, "the token is missing, bad or expired; get another");
   }
 
   static Refusal forbidden(Topic topic) {

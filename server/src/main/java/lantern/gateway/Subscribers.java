@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
+import lantern.access.Verdict;
 
 /** One shard's subscribers, and the two things that end them from our side: tokens and drains. */
 final class Subscribers {
@@ -45,7 +46,7 @@ final class Subscribers {
       if (member.expiresAtEpochMillis() <= nowMillis) expired.add(member);
       else noteExpiry(member.expiresAtEpochMillis());
     }
-    expired.forEach(Subscriber::reject);
+    expired.forEach(member -> member.refuse(Refusal.unauthorized(Verdict.EXPIRED)));
   }
 
   /** Sends them all away, evenly over that time. */

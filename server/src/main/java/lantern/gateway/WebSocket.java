@@ -25,6 +25,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import lantern.access.Grant;
+import lantern.delivery.ErrorCode;
 import lantern.delivery.Frame;
 import lantern.delivery.Session;
 import lantern.delivery.Start;
@@ -45,8 +46,9 @@ final class WebSocket extends Subscriber {
   private static final int FINAL_CLOSE = 0x88;
   private static final int FINAL_PONG = 0x8a;
 
-  private static final WebSocketCloseStatus UNAUTHORIZED =
-      new WebSocketCloseStatus(4401, "the token is missing, bad or expired");
+  private static final Refusal NO_TOKEN =
+      new Refusal(
+          ErrorCode.UNAUTHORIZED, "no token was sent; send an auth frame first, within 10 s");
 
   /** RFC 6455, section 4.2.2: a refused handshake must say which version would do. */
   static final Reply BAD_HANDSHAKE =
@@ -89,10 +91,10 @@ final class WebSocket extends Subscriber {
   }
 
   @Override
-  void begin(HttpRequest request, Session session) {
+  void begin(HttpRequest request, Query query, Session session) {
     authenticated = !shard.parts.access().isOn();
     if (authenticated) return;
-    setAlarm(this::reject, AUTH_WITHIN_SECONDS, SECONDS);
+    setAlarm(() -> refuse(NO_TOKEN), AUTH_WITHIN_SECONDS, SECONDS);
     HttpConnection.bearerToken(request).ifPresent(token -> authenticate(token, session));
   }
 
@@ -139,6 +141,12 @@ final class WebSocket extends Subscriber {
   @Override
   public void send(Frame frame) {
     var json = FrameJson.of(frame);
+    announceIfLarge(json);
+    put(json);
+  }
+
+  @Override
+  void put(FrameJson json) {
     putHeader(FINAL_TEXT, json.length());
     json.writeTo(wire);
   }
@@ -163,8 +171,9 @@ final class WebSocket extends Subscriber {
   }
 
   @Override
-  void reject() {
-    close(UNAUTHORIZED);
+  void refuse(Refusal refusal) {
+    int code = refusal.code() == ErrorCode.UNAUTHORIZED ? 4401 : 1008;
+    close(new WebSocketCloseStatus(code, refusal.advice()));
   }
 
   private void readText(WebSocketFrame frame, Session session) {
@@ -187,7 +196,7 @@ final class WebSocket extends Subscriber {
         case ClientFrame.Auth(String token) -> {
           if (authenticate(token, session)) session.say(new Frame.Authed());
         }
-        case ClientFrame _ when !authenticated -> reject();
+        case ClientFrame _ when !authenticated -> refuse(NO_TOKEN);
         case ClientFrame.Subscribe(String name, Start start) -> subscribe(name, start, session);
         case ClientFrame.Unsubscribe(String name) ->
             Topic.parse(name)
@@ -196,7 +205,7 @@ final class WebSocket extends Subscriber {
       }
     } catch (Refusal refusal) {
       if (authenticated) session.say(new Frame.Failure(refusal.code(), refusal.advice(), null));
-      else reject();
+      else refuse(NO_TOKEN);
     }
     holdBackIfFlooded();
   }
@@ -210,9 +219,11 @@ final class WebSocket extends Subscriber {
   }
 
   private boolean authenticate(String token, Session session) {
-    Grant grant = shard.parts.access().verify(token).orElse(null);
-    if (grant == null) {
-      reject();
+    Grant grant;
+    try {
+      grant = Refusal.unlessAccepted(shard.parts.access().verify(token)).grant();
+    } catch (Refusal refusal) {
+      refuse(refusal);
       return false;
     }
     authenticated = true;

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import lantern.access.Origins;
 import lantern.access.Security;
 import lantern.admin.Admin;
 import lantern.cluster.ReplicaId;
@@ -49,7 +50,7 @@ public final class Server {
                 () -> replica.isReady() && security.hasKeys(),
                 security.access(),
                 security.clientTls(),
-                config.allowedOrigins(),
+                Origins.of(config, listed.client()),
                 InstantSource.system(),
                 data.resolve("spill"),
                 () -> disk.room() != Room.FULL));

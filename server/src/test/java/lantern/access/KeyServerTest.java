@@ -28,7 +28,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class KeyServerTest {
-  private static final String CLAIMS = "{\"exp\":1900000000,\"lantern\":{}}";
+  private static final String CLAIMS =
+      "{\"exp\":1900000000,\"iss\":\"us\",\"aud\":\"boards\",\"lantern\":{}}";
 
   private final AtomicInteger requests = new AtomicInteger();
   private volatile String answer = "out of order";
@@ -140,12 +141,14 @@ class KeyServerTest {
 
     assertTrue(accepts(security, first, "one"));
     assertFalse(accepts(security, second, "two"));
-    assertTrue(security.access().verify(hs256(secret, "{\"alg\":\"HS256\"}", CLAIMS)).isEmpty());
+    assertTrue(
+        security.access().verify(hs256(secret, "{\"alg\":\"HS256\"}", CLAIMS))
+            instanceof Verdict.Refused);
   }
 
   private Security open() throws IOException {
     String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/keys";
-    return folder.open("{jwks_url: \"" + url + "\"}", "none", "none");
+    return folder.open("{jwks_url: \"" + url + "\", issuer: us, audience: boards}", "none", "none");
   }
 
   private void wait(Security security, Duration time) {
@@ -163,6 +166,6 @@ class KeyServerTest {
   }
 
   private static boolean accepts(Security security, KeyPair pair, String id) throws Exception {
-    return security.access().verify(signed(pair, id, CLAIMS)).isPresent();
+    return security.access().verify(signed(pair, id, CLAIMS)) instanceof Verdict.Accepted;
   }
 }

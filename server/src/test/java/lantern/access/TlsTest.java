@@ -14,13 +14,23 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
 import java.util.List;
 import java.util.stream.Stream;
 import lantern.cluster.ReplicaId;
 import lantern.config.Config.KeyFile;
 import lantern.config.ConfigException;
+import org.bouncycastle.asn1.ASN1UTCTime;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.Time;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,6 +130,53 @@ class TlsTest {
     Security security = folder.open("none", "{cert: both.pem, key: both.pem}", "none");
 
     assertTrue(security.clientTls().orElseThrow().get().isServer());
+  }
+
+  @Test
+  void aChainThatIsBrokenOrOutOfOrderIsRefusedWithTheCause() throws Exception {
+    Authority.Issued issued = ours.issue(List.of("a.example"));
+    String root = Files.readString(folder.dir.resolve("ca.pem"));
+    install(issued);
+    folder.write("cert.pem", issued.cert() + issued.cert() + root);
+    assertTrue(openForClients().clientTls().isPresent());
+
+    for (String chain : List.of(issued.cert() + Authority.create().cert(), root + issued.cert())) {
+      folder.write("cert.pem", chain);
+      String message = assertThrows(ConfigException.class, this::openForClients).getMessage();
+      assertTrue(message.contains("broken chain: certificate 2 did not sign"), message);
+    }
+  }
+
+  @Test
+  void aCertificateMustAllowEachUseThatItIsPutTo() throws Exception {
+    installSelfSigned(KeyPurposeId.id_kp_serverAuth);
+    assertTrue(openForClients().clientTls().isPresent());
+    var asPeer =
+        assertThrows(
+            ConfigException.class,
+            () -> folder.open("none", "none", "{ca: cert.pem, cert: cert.pem, key: key.pem}"));
+    assertTrue(asPeer.getMessage().contains("key usage lacks clientAuth"), asPeer.getMessage());
+
+    installSelfSigned(KeyPurposeId.id_kp_clientAuth);
+    String message = assertThrows(ConfigException.class, this::openForClients).getMessage();
+    assertTrue(message.contains("key usage lacks serverAuth"), message);
+  }
+
+  private void installSelfSigned(KeyPurposeId use) throws Exception {
+    KeyPair pair = KeyFolder.keyPair("EC", 256);
+    var name = new X500Name("CN=a.example");
+    var certificate =
+        new JcaX509v3CertificateBuilder(
+                name,
+                BigInteger.ONE,
+                new Time(new ASN1UTCTime("200101000000Z")),
+                new Time(new ASN1UTCTime("490101000000Z")),
+                name,
+                pair.getPublic())
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(use))
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate()));
+    folder.write("cert.pem", KeyFolder.pem("CERTIFICATE", certificate.getEncoded()));
+    folder.write("key.pem", KeyFolder.pem("PRIVATE KEY", pair.getPrivate().getEncoded()));
   }
 
   private Authority authority(String name) throws Exception {

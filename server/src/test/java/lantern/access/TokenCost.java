@@ -52,7 +52,7 @@ class TokenCost {
   private static double microsEach(Access access, List<String> tokens) {
     var threads = ManagementFactory.getThreadMXBean();
     long startNanos = threads.getCurrentThreadCpuTime();
-    for (String token : tokens) assertTrue(access.verify(token).isPresent());
+    for (String token : tokens) assertTrue(access.verify(token) instanceof Verdict.Accepted);
     return (threads.getCurrentThreadCpuTime() - startNanos) / 1e3 / tokens.size();
   }
 }

@@ -8,6 +8,7 @@ import static lantern.access.KeyFolder.settle;
 import static lantern.access.KeyFolder.signed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import lantern.config.Config.KeyFile;
+import lantern.config.Config.Parties;
 import lantern.config.ConfigException;
 import lantern.topic.Topic;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,7 +132,7 @@ class TokensTest {
   @Test
   void aRememberedTokenStillExpires() throws Exception {
     String token = hs256(SECRET, HS256, CLAIMS);
-    assertEquals(1_800_000_060_000L, access.verify(token).orElseThrow().expiresAtEpochMillis());
+    assertEquals(1_800_000_060_000L, accepted(token).grant().expiresAtEpochMillis());
 
     folder.pass(Duration.ofSeconds(60));
 
@@ -197,30 +199,75 @@ class TokensTest {
     KeyPair pair = keyPair("EC", 256);
     folder.write("keys.pem", pem(pair.getPublic()));
     folder.write("signer.pem", pem("PRIVATE KEY", pair.getPrivate().getEncoded()));
-    open("{public_key_file: keys.pem, audience: boards}");
+    open("{public_key_file: keys.pem, audience: boards, issuer: us}");
     var grant = new Grant(List.of("a/é\"/*"), List.of("b/c"), true, 1_800_000_060_000L);
 
     var mint =
-        Mint.ofPrivateKey(new KeyFile(folder.dir.resolve("signer.pem"), ""), Optional.of("boards"));
+        Mint.ofPrivateKey(
+            new KeyFile(folder.dir.resolve("signer.pem"), ""),
+            new Parties(Optional.of("us"), Optional.of("boards")));
 
-    assertEquals(Optional.of(grant), access.verify(mint.token(grant)));
+    assertEquals(grant, accepted(mint.token(grant)).grant());
   }
 
   @Test
   void noDamageToATokenThrowsOrWidensItsGrant() throws Exception {
     String good = hs256(SECRET, HS256, CLAIMS);
-    Grant granted = access.verify(good).orElseThrow();
+    Grant granted = accepted(good).grant();
     var random = new SplittableRandom(1);
     for (int run = 0; run < 20_000; run++) {
       var token = new StringBuilder(good);
       int at = random.nextInt(token.length());
       token.replace(at, at + random.nextInt(3), Character.toString(random.nextInt(160)));
-      access.verify(token.toString()).ifPresent(grant -> assertEquals(granted, grant));
+      if (accepts(token.toString())) assertEquals(granted, accepted(token.toString()).grant());
     }
     for (String header : List.of("[".repeat(20_000), "{\"a\":".repeat(5000), "{\"jwk\":{}}", "")) {
       assertFalse(accepts(KeyFolder.encode(header.getBytes(UTF_8)) + ".e30.c2ln"));
       assertFalse(accepts(hs256(SECRET, HS256, header)));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "aud":"boards"  | "aud":"billing"                  | aud
+          "iss":"us"      | "iss":"them"                     | iss
+          "iss":"us"      | "x":1                            | iss
+          1800000060      | 1799999999                       | expired
+          1800000060      | "soon"                           | exp
+          1800000060      | 1800000060,"nbf":1800000030      | nbf
+          "lantern"       | "https://boards.example/lantern" | no claim named
+          {"publish":[]}  | "{}"                             | JSON object
+          []              | "a/b"                            | lantern.publish
+          HS256           | HS512                            | alg
+          """)
+  void aRefusalNamesItsCauseInWhatACloseFrameHolds(String good, String bad, String cause)
+      throws Exception {
+    open("{hmac_secret_file: jwt.key, audience: boards, issuer: us}");
+    String claims =
+        "{\"exp\":1800000060,\"aud\":\"boards\",\"iss\":\"us\",\"lantern\":{\"publish\":[]}}";
+    assertTrue(accepts(hs256(SECRET, HS256, claims)));
+
+    var refused =
+        (Verdict.Refused)
+            access.verify(hs256(SECRET, HS256.replace(good, bad), claims.replace(good, bad)));
+
+    assertTrue(refused.cause().contains(cause) && refused.cause().length() <= 123, refused.cause());
+  }
+
+  @Test
+  void theUserIsTheSubjectOrElseTheToken() throws Exception {
+    String named = CLAIMS.replace("{\"exp", "{\"sub\":\"ana\",\"exp");
+    assertEquals("ana", accepted(hs256(SECRET, HS256, named)).user());
+    assertNotEquals(
+        accepted(hs256(SECRET, HS256, CLAIMS)).user(),
+        accepted(hs256(SECRET, HS256, CLAIMS.replace("060", "061"))).user());
+  }
+
+  private Verdict.Accepted accepted(String token) {
+    return (Verdict.Accepted) access.verify(token);
   }
 
   private void open(String auth) throws IOException {
@@ -229,6 +276,6 @@ class TokensTest {
   }
 
   private boolean accepts(String token) {
-    return access.verify(token).isPresent();
+    return access.verify(token) instanceof Verdict.Accepted;
   }
 }

@@ -46,8 +46,13 @@ class ConfigTest {
     assertEquals(Duration.ofMinutes(30), config.maxHold());
     assertEquals(Duration.ofSeconds(20), config.drain());
     assertEquals(Optional.empty(), config.clientTls());
-    assertEquals(Optional.of("boards"), config.auth().orElseThrow().audience());
+    assertEquals(Optional.of("boards"), config.auth().orElseThrow().parties().audience());
     assertEquals(List.of("https://boards.example", "http://[::1]:3000"), config.allowedOrigins());
+  }
+
+  @Test
+  void aDayIsAUnit() {
+    assertEquals(Duration.ofDays(7), Notation.duration("7d"));
   }
 
   @Test
@@ -86,7 +91,7 @@ class ConfigTest {
       textBlock =
           """
           retention:        | retenshun:          | 1: retenshun: unknown setting; did you mean retention?
-          90s               | soon                | 1: retention: expected a whole number of ms, s, m or h
+          90s               | soon                | 1: retention: expected a whole number of ms, s, m, h or d
           90s               | 90                  | 1: retention: expected a whole number
           90s               | 0s                  | 1: retention: must be at least 1s
           90s               | 999999999h          | 1: retention: expected at most ten years
@@ -97,6 +102,8 @@ class ConfigTest {
           client_tls: none  | retention: 1m       | 3: retention: is already set on line 1
           audience: boards  | public_key_file: k  | 2: auth: needs exactly one of
           hmac_secret_file: keys/jwt.key | jwks_url: http://keys.example | 2: auth.jwks_url: expected an https URL
+          hmac_secret_file: keys/jwt.key | jwks_url: https://keys.example | 2: auth: jwks_url needs issuer too
+          allowed_origins   | allowed_hosts       | 5: allowed_hosts: expected a host name with no scheme
           443/              | 443/app             | 5: allowed_origins: expected an origin with no path
           'sydney:'         | 'syd/ney:'          | 7: regions.syd/ney: expected up to 63 letters
           id: 010           | id: ../x            | 10: regions.no.id: expected up to 63 letters

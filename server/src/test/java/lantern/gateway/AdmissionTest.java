@@ -148,14 +148,26 @@ class AdmissionTest {
       Caller publisher = port.connect().post(EVENT);
       Runnable answer = answers.take();
 
-      var drain = CompletableFuture.runAsync(() -> port.gateway.drain(Duration.ofHours(1)));
+      var drain = CompletableFuture.runAsync(() -> port.gateway.drain(Duration.ofSeconds(2)));
       viewer.expectClose(1012);
       port.webSocket().expectClose(1012);
+      Port.await(() -> !port.gateway.admission.takesPublishes());
       port.connect().post(EVENT).expect(503, "'not_ready'");
       assertFalse(drain.isDone());
       answer.run();
       publisher.expect(200, "'seq':1");
       drain.join();
+    }
+  }
+
+  @Test
+  void publishesAreTakenWhileBalancersNoticeADrain() throws Exception {
+    try (var port = new Port()) {
+      Caller viewer = port.viewer();
+      var drain = Thread.ofPlatform().daemon().start(() -> port.gateway.drain(Duration.ofHours(1)));
+      viewer.expectClose(1012);
+      assertEquals("", port.connect().post(EVENT).expect(200, "'seq':1").rest());
+      drain.interrupt();
     }
   }
 

@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -24,7 +26,7 @@ final class Caller implements AutoCloseable {
   record Message(int opcode, byte[] payload) {}
 
   private final Socket socket;
-  private final DataInputStream in;
+  private DataInputStream in;
 
   Caller(Socket socket, InetSocketAddress address) throws IOException {
     this.socket = socket;
@@ -57,7 +59,38 @@ final class Caller implements AutoCloseable {
     for (String line; !(line = line()).isEmpty(); head.append(line).append('\n')) {
       if (line.startsWith("content-length: ")) length = Integer.parseInt(line.substring(16));
     }
+    if (head.indexOf("transfer-encoding: chunked") >= 0) in = new DataInputStream(new Chunks(in));
     return new Response(status, head.toString(), text(in.readNBytes(length)));
+  }
+
+  /** A chunked body. It fails unless every length is exact and the last chunk comes. */
+  private static final class Chunks extends InputStream {
+    private final DataInputStream from;
+    private ByteArrayInputStream chunk = new ByteArrayInputStream(new byte[0]);
+    private boolean ended;
+
+    Chunks(DataInputStream from) {
+      this.from = from;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      return hasMore() ? chunk.read(into, offset, length) : -1;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return hasMore() ? chunk.read() : -1;
+    }
+
+    private boolean hasMore() throws IOException {
+      if (chunk.available() == 0 && !ended) {
+        chunk = new ByteArrayInputStream(from.readNBytes(Integer.parseInt(line(from), 16)));
+        assertEquals("", line(from));
+        ended = chunk.available() == 0;
+      }
+      return !ended;
+    }
   }
 
   Caller expect(int status, String inBody) throws IOException {
@@ -68,6 +101,10 @@ final class Caller implements AutoCloseable {
   }
 
   String line() throws IOException {
+    return line(in);
+  }
+
+  private static String line(InputStream in) throws IOException {
     var line = new ByteArrayOutputStream();
     for (int b; (b = in.read()) != '\n'; ) {
       if (b < 0) throw new EOFException();
@@ -83,10 +120,14 @@ final class Caller implements AutoCloseable {
 
   /** With the sample key of RFC 6455, section 1.3. */
   Caller upgrade(String... headers) throws IOException {
+    return upgradeAt("/v1/ws", headers);
+  }
+
+  Caller upgradeAt(String target, String... headers) throws IOException {
     String handshake =
         "Connection: keep-alive, Upgrade\r\nUpgrade: WebSocket\r\nSec-WebSocket-Version: 13\r\n"
             + "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==";
-    request("GET /v1/ws", headers.length == 0 ? handshake : handshake + "\r\n" + headers[0]);
+    request("GET " + target, headers.length == 0 ? handshake : handshake + "\r\n" + headers[0]);
     Response response = response();
     assertEquals(101, response.status);
     assertTrue(response.head.contains("s3pPLMBiTxaQ9kYGzzhZRbK+xOo="));
@@ -135,12 +176,14 @@ final class Caller implements AutoCloseable {
     return this;
   }
 
-  void expectClose(int code) throws IOException {
+  /** Returns the reason. */
+  String expectClose(int code) throws IOException {
     Message close = message();
     assertEquals(8, close.opcode, text(close.payload));
     assertEquals(code, ByteBuffer.wrap(close.payload).getShort());
     assertEquals("", rest());
     close();
+    return text(close.payload).substring(2);
   }
 
   @Override

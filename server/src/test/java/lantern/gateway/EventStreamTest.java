@@ -1,9 +1,13 @@
 package lantern.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static lantern.gateway.Port.BOARD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;
 import lantern.access.Grant;
@@ -85,6 +89,32 @@ class EventStreamTest {
     port.grants.put("brief", new Grant(List.of("*"), List.of(), false, soon));
     String body = port.connect().request(TWO_TOPICS + "&access_token=brief").expect(200, "").rest();
     assertTrue(body.contains("'error':'unauthorized'"), body);
+  }
+
+  @Test
+  void aCrashDoesNotLookLikeACleanEnd() throws IOException {
+    Caller stream = port.connect().request(TWO_TOPICS);
+    assertTrue(stream.response().head().contains("text/event-stream; charset=utf-8"));
+    port.gateway.close();
+    assertThrows(EOFException.class, stream::rest);
+  }
+
+  @Test
+  void http10GetsNoChunks() throws IOException {
+    Caller stream = port.connect().write(TWO_TOPICS + " HTTP/1.0\r\n\r\n");
+    assertFalse(stream.response().head().contains("chunked"));
+    assertTrue(stream.line().startsWith("retry: "));
+  }
+
+  @Test
+  void aHeartbeatBringsPingsAndWarnsOfALargeEventUnderTheOldId() throws IOException {
+    Caller stream = port.connect().request(TWO_TOPICS + "&heartbeat=1").expect(200, "");
+    while (!stream.line().contains("{'type':'ping'}")) {}
+    port.topics.publish(BOARD, "1".repeat(9000).getBytes(UTF_8));
+    while (!stream.line().contains("{'type':'ping','next_bytes':90")) {}
+    assertEquals("id: k3x9-0,k3x9-0", stream.line());
+    assertEquals("", stream.line());
+    expect(stream, "k3x9-1,k3x9-0", "'seq':1");
   }
 
   /**

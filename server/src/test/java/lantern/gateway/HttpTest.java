@@ -185,4 +185,31 @@ class HttpTest {
   void theBrowserClientIsServed() throws IOException {
     caller.request("GET /v1/client.js").expect(200, "Lantern");
   }
+
+  @Test
+  void withAuthOffANameThatWasPointedAtUsReadsNothing() throws IOException {
+    String request = HISTORY + " HTTP/1.1\r\nHost: %s\r\n\r\n";
+    for (String host :
+        List.of("LocalHost:80", "10.1.2.3:8080", "[::1]:1", "[::1]", "boards.example.")) {
+      caller.write(request.formatted(host)).expect(200, "'head'");
+    }
+    for (String host : List.of("other.example", "127.0.0.1.example:80", "localhost.example")) {
+      caller.write(request.formatted(host)).expect(403, "allowed_hosts");
+    }
+  }
+
+  @Test
+  void aCompressedBodyIsRefusedByName() throws IOException {
+    caller.post(EVENT, "Content-Encoding: gzip").expect(400, "Content-Encoding");
+  }
+
+  @Test
+  void connectionsThatSatThroughALongFreezeAreNotBelieved() {
+    long second = 1_000_000_000;
+    var freezes = new Freezes(0);
+    assertFalse(freezes.mayHoldStaleInput(second, 50 * second));
+    assertTrue(freezes.mayHoldStaleInput(second, 120 * second));
+    assertTrue(freezes.mayHoldStaleInput(120 * second, 122 * second));
+    assertFalse(freezes.mayHoldStaleInput(122 * second, 122 * second));
+  }
 }

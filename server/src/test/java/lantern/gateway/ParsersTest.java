@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.OptionalLong;
 import lantern.delivery.ErrorCode;
@@ -87,8 +89,8 @@ class ParsersTest {
   }
 
   @Test
-  void nullAndUnknownMembersAreIgnored() throws Refusal {
-    Draft draft = draft("1", ",\"key\":null,\"seq\":null,\"later\":{\"seq\":2}");
+  void nullMeansNone() throws Refusal {
+    Draft draft = draft("1", ",\"key\":null,\"seq\":null");
     assertEquals(null, draft.key());
     assertEquals(OptionalLong.empty(), draft.seq());
   }
@@ -110,6 +112,26 @@ class ParsersTest {
       })
   void malformedCursors(String text) {
     assertInstanceOf(Start.Malformed.class, Start.parse(text));
+  }
+
+  @Test
+  void mistakesThatWouldLoseOrRepeatEventsAreNamed() {
+    assertAdvice("key is empty", event("1", ",\"key\":\"\"").getBytes(UTF_8));
+    assertAdvice("\"Seq\"", event("1", ",\"Seq\":1").getBytes(UTF_8));
+    assertAdvice("UTF-16", event("1", "").getBytes(StandardCharsets.UTF_16));
+    assertAdvice("UTF-16", event("1", "").getBytes(StandardCharsets.UTF_16LE));
+    assertAdvice("gzip", new byte[] {0x1f, (byte) 0x8b, 8, 0});
+  }
+
+  @Test
+  void aBodySavedOnWindowsIsTaken() throws Refusal {
+    assertEquals(1, parse(("\uFEFF" + event("1", "") + "\r\n").getBytes(UTF_8)).drafts().size());
+  }
+
+  private static void assertAdvice(String part, byte[] body) {
+    Refusal refusal = assertThrows(Refusal.class, () -> parse(body));
+    assertEquals(ErrorCode.BAD_REQUEST, refusal.code());
+    assertTrue(refusal.advice().contains(part), refusal.advice());
   }
 
   static PublishBody parse(byte[] body) throws Refusal {

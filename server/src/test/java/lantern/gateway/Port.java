@@ -28,6 +28,8 @@ import javax.net.SocketFactory;
 import lantern.access.Access;
 import lantern.access.Authority;
 import lantern.access.Grant;
+import lantern.access.Origins;
+import lantern.access.Verdict;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
@@ -78,10 +80,13 @@ final class Port implements AutoCloseable {
           }
 
           @Override
-          public Optional<Grant> verify(String token) {
+          public Verdict verify(String token) {
             tokensChecked.incrementAndGet();
             if (token.equals(FAULTY_TOKEN)) throw new IllegalStateException("a fault, on purpose");
-            return isOn() ? Optional.ofNullable(grants.get(token)) : Access.OFF.verify(token);
+            if (!isOn()) return Verdict.ANYONE;
+            return grants.get(token) instanceof Grant grant
+                ? new Verdict.Accepted(grant, token)
+                : new Verdict.Refused("the token is a stranger's");
           }
         };
     parts =
@@ -93,7 +98,7 @@ final class Port implements AutoCloseable {
             () -> ready,
             access,
             tls.map(context -> () -> context),
-            List.of("https://boards.example"),
+            new Origins(List.of("https://boards.example"), List.of("lantern")),
             () -> Instant.now().plus(clockJump),
             folder.resolve("spill"),
             () -> diskHasRoom);

@@ -197,4 +197,20 @@ class WebSocketTest {
         "brief", new Grant(List.of(), List.of(), false, System.currentTimeMillis() + 200));
     port.webSocket("Authorization: Bearer brief").expectClose(4401);
   }
+
+  @Test
+  void aHeartbeatIsKeptOrRefusedByName() throws IOException {
+    port.connect().upgradeAt("/v1/ws?heartbeat=1").expectFrame("'ping'").expectFrame("'ping'");
+    for (String seconds : List.of("0", "26", "1.5", "")) {
+      Caller socket = port.connect().upgradeAt("/v1/ws?heartbeat=" + seconds);
+      assertTrue(socket.expectClose(1008).startsWith("heartbeat is"));
+    }
+  }
+
+  @Test
+  void theCloseSaysWhatIsWrongWithTheToken() throws IOException {
+    port.grants.put("good", Grant.EVERYTHING);
+    Caller socket = port.webSocket().say("{'type':'auth','token':'bad'}");
+    assertEquals("the token is a stranger's", socket.expectClose(4401));
+  }
 }

@@ -33,6 +33,7 @@ public final class Wire {
   private @Nullable Overflow overflow;
 
   private boolean blocked;
+  private long drainedNanos = System.nanoTime();
 
   public Wire(Channel channel, Stage stage) {
     this.channel = channel;
@@ -54,6 +55,11 @@ public final class Wire {
 
   public boolean isBlocked() {
     return blocked;
+  }
+
+  /** When a full socket last took bytes that had waited for it. */
+  public long drainedNanos() {
+    return drainedNanos;
   }
 
   public boolean hasRoom() {
@@ -155,6 +161,7 @@ public final class Wire {
   private void carryOn(boolean written) {
     if (written && channel.isActive()) {
       blocked = false;
+      drainedNanos = System.nanoTime();
       if (flush()) onDrained.run();
     } else {
       channel.close();

@@ -12,13 +12,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import lantern.access.Authority;
 import lantern.access.Grant;
 import lantern.access.Mint;
+import lantern.config.Config;
 import lantern.config.Config.KeyFile;
 import lantern.dev.Plan;
 
@@ -41,7 +41,8 @@ final class Keys {
     var all = List.of("*");
     var grant = new Grant(all, all, true, Instant.now().plus(Duration.ofHours(1)).toEpochMilli());
     token =
-        Mint.ofPrivateKey(write(name + "-signer.key", signer.key()), Optional.empty()).token(grant);
+        Mint.ofPrivateKey(write(name + "-signer.key", signer.key()), Config.Parties.ANY)
+            .token(grant);
   }
 
   static Plan secure(Plan plan) {
