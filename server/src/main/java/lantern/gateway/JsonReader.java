@@ -86,6 +86,13 @@ final class JsonReader {
     return escapes ? unescape(raw) : raw;
   }
 
+  boolean bool(String what) throws Refusal {
+    int first = peek();
+    if (first != 't' && first != 'f') throw Refusal.badRequest(what + " must be true or false");
+    skipValue();
+    return first == 't';
+  }
+
   long positiveInteger(String what) throws Refusal {
     try {
       long number = Long.parseLong(new String(value(), UTF_8));

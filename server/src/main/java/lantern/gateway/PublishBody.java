@@ -47,6 +47,7 @@ record PublishBody(List<Draft> drafts, boolean isArray) {
     byte[] data = null;
     byte[] key = null;
     var seq = OptionalLong.empty();
+    boolean reset = false;
     for (String name; (name = json.nextMember()) != null; ) {
       boolean repeated = false;
       switch (name) {
@@ -66,12 +67,22 @@ record PublishBody(List<Draft> drafts, boolean isArray) {
           repeated = seq.isPresent();
           if (!json.takeNull()) seq = OptionalLong.of(json.positiveInteger("seq"));
         }
+        case "reset" -> {
+          repeated = reset;
+          if (!json.takeNull()) reset = json.bool("reset");
+        }
         // A misspelt key or seq would make a retry store the event twice.
         default ->
             throw Refusal.badRequest(
-                "unknown field " + quoted(name) + "; an event has topic, data, key and seq");
+                "unknown field " + quoted(name) + "; an event has topic, data, key, seq and reset");
       }
       if (repeated) throw Refusal.badRequest("an event has " + name + " twice");
+    }
+    if (reset && topic != null) {
+      if (data != null) throw Refusal.badRequest("a reset has no data");
+      if (seq.orElse(0) > Draft.MAX_RESET_SEQ)
+        throw Refusal.badRequest("a reset's seq is at most 2^48");
+      return Draft.reset(names.resolve(topic), key, seq);
     }
     if (topic == null || data == null) throw Refusal.badRequest("an event needs topic and data");
     if (data.length > Event.MAX_DATA_BYTES) {

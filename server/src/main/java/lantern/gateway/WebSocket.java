@@ -46,10 +46,6 @@ final class WebSocket extends Subscriber {
   private static final int FINAL_CLOSE = 0x88;
   private static final int FINAL_PONG = 0x8a;
 
-  private static final Refusal NO_TOKEN =
-      new Refusal(
-          ErrorCode.UNAUTHORIZED, "no token was sent; send an auth frame first, within 10 s");
-
   /** RFC 6455, section 4.2.2: a refused handshake must say which version would do. */
   static final Reply BAD_HANDSHAKE =
       Reply.of(Refusal.badRequest("connect with a version 13 WebSocket"))
@@ -94,7 +90,7 @@ final class WebSocket extends Subscriber {
   void begin(HttpRequest request, Query query, Session session) {
     authenticated = !shard.parts.access().isOn();
     if (authenticated) return;
-    setAlarm(() -> refuse(NO_TOKEN), AUTH_WITHIN_SECONDS, SECONDS);
+    setAlarm(() -> refuse(noToken()), AUTH_WITHIN_SECONDS, SECONDS);
     HttpConnection.bearerToken(request).ifPresent(token -> authenticate(token, session));
   }
 
@@ -196,7 +192,7 @@ final class WebSocket extends Subscriber {
         case ClientFrame.Auth(String token) -> {
           if (authenticate(token, session)) session.say(new Frame.Authed());
         }
-        case ClientFrame _ when !authenticated -> refuse(NO_TOKEN);
+        case ClientFrame _ when !authenticated -> refuse(noToken());
         case ClientFrame.Subscribe(String name, Start start) -> subscribe(name, start, session);
         case ClientFrame.Unsubscribe(String name) ->
             Topic.parse(name)
@@ -205,7 +201,7 @@ final class WebSocket extends Subscriber {
       }
     } catch (Refusal refusal) {
       if (authenticated) session.say(new Frame.Failure(refusal.code(), refusal.advice(), null));
-      else refuse(NO_TOKEN);
+      else refuse(noToken());
     }
     holdBackIfFlooded();
   }
@@ -231,6 +227,11 @@ final class WebSocket extends Subscriber {
     session.permit(grant::maySubscribe);
     expireWith(grant);
     return true;
+  }
+
+  private static Refusal noToken() {
+    String advice = "no token was sent; send an auth frame first, within 10 s";
+    return new Refusal(ErrorCode.UNAUTHORIZED, advice);
   }
 
   private int waitingRequests() {

@@ -124,6 +124,16 @@ class ParsersTest {
   }
 
   @Test
+  void aResetHasNoDataAndABoundedNumber() throws Refusal {
+    String reset = "{\"topic\":\"lisbon/a\",\"reset\":true,\"seq\":%d}";
+    assertTrue(parse(reset.formatted(1L << 48).getBytes(UTF_8)).drafts().getFirst().isReset());
+    assertAdvice("2^48", reset.formatted((1L << 48) + 1).getBytes(UTF_8));
+    assertAdvice("no data", event("null", ",\"reset\":true").getBytes(UTF_8));
+    assertAdvice("true or false", event("1", ",\"reset\":1").getBytes(UTF_8));
+    assertEquals(1, draft("1", ",\"reset\":false").data().length);
+  }
+
+  @Test
   void aBodySavedOnWindowsIsTaken() throws Refusal {
     assertEquals(1, parse(("\uFEFF" + event("1", "") + "\r\n").getBytes(UTF_8)).drafts().size());
   }
