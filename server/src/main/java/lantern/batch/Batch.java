@@ -18,9 +18,11 @@ import lantern.topic.Event;
  * series     = topicDigest:16 firstSeq count blob{count}
  * blob       = (4 * length + 2 * isCompressed + hasKey) [keyDigest:12] bytes:length
  * </pre>
+ *
+ * A reset is a series of one blob with no bytes. Version 1 had none, and is otherwise the same.
  */
 public final class Batch {
-  static final byte VERSION = 1;
+  static final byte VERSION = 2;
   static final int NO_DICTIONARY = 0;
   static final int CARRIES_DICTIONARY = 1;
   static final int HAS_KEY = 1;
@@ -59,7 +61,8 @@ public final class Batch {
     this.entry = entry;
     groups = new ArrayList<>(Math.clamp(entry.eventCount(), 0, entry.sizeBytes() / Long.BYTES));
     var in = at(Entry.HEADER_BYTES);
-    require(in.get() == VERSION);
+    byte version = in.get();
+    require(version >= 1 && version <= VERSION);
     long reference = number(in);
     require(reference <= entry.position());
     boolean carries = reference == CARRIES_DICTIONARY;
@@ -75,6 +78,9 @@ public final class Batch {
       for (long seq = firstSeq, end = firstSeq + count; seq < end; seq += groups.getLast().count) {
         groups.add(takeGroup(in, topic, seq, end - seq));
       }
+      var last = groups.getLast();
+      if (isReset(last))
+        groups.add(new Group(topic.resets(), firstSeq, 1, last.offset, last.length));
     }
   }
 
@@ -100,8 +106,13 @@ public final class Batch {
     return entry.position();
   }
 
+  /** A reset is there twice: under its topic, and under {@link TopicDigest#resets}. */
   public List<Group> groups() {
     return groups;
+  }
+
+  public boolean isReset(Group group) {
+    return group.count == 1 && (entry.bytes()[group.offset] & ~HAS_KEY) == 0;
   }
 
   /** The position of the entry that carries this batch's dictionary, or 0 if it needs none. */

@@ -85,6 +85,16 @@ public final class Packer implements AutoCloseable {
   }
 
   private void putGroup(ByteBuffer out, Topic topic, List<Numbered> events) {
+    int start = 0;
+    for (int end = 1; end <= events.size(); end++) {
+      if (end < events.size() && !events.get(end).isReset() && !events.get(start).isReset())
+        continue;
+      putSeries(out, topic, events.subList(start, end));
+      start = end;
+    }
+  }
+
+  private void putSeries(ByteBuffer out, Topic topic, List<Numbered> events) {
     long seq = events.getFirst().seq();
     out.putLong(topic.digestHigh()).putLong(topic.digestLow());
     Batch.putNumber(out, seq);

@@ -18,7 +18,7 @@ import lantern.cluster.Topology;
  */
 record Identity(
     int format, String cluster, String region, String replica, int lanes, List<String> peers) {
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
   static final List<String> FILES = List.of("identity-a", "identity-b");
 
   static Identity of(String cluster, ReplicaId self, Topology topology) {

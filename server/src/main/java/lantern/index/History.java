@@ -67,7 +67,7 @@ final class History implements AutoCloseable {
     }
     if (keys != null) keys.advanceTo(entry.clockMillis());
     if (batch != null && keys != null) keys.rememberAll(batch.keys());
-    if (batch != null && entry.position() > headsThrough) raiseHeads(batch.groups());
+    if (batch != null && entry.position() > headsThrough) raiseHeads(batch);
     runs.add(entry, batch);
     last = entry;
     appliedThrough = entry.position();
@@ -107,7 +107,8 @@ final class History implements AutoCloseable {
   synchronized Optional<View> view(TopicDigest topic) {
     if (!isServing() || runs.isRetired()) return Optional.empty();
     var head = new Cursor(last.epoch(), lastSeq(topic));
-    return Optional.of(new View(head, last.expiredThrough(), last.clockMillis(), runs));
+    return Optional.of(
+        new View(head, lastSeq(topic.resets()), last.expiredThrough(), last.clockMillis(), runs));
   }
 
   synchronized HeadsWriter copyHeads() {
@@ -122,12 +123,15 @@ final class History implements AutoCloseable {
     if (keys != null) keys.close();
   }
 
-  private void raiseHeads(List<Batch.Group> groups) {
+  private void raiseHeads(Batch batch) {
+    var groups = batch.groups();
     boolean areExact = isWhole();
     for (var group : groups) heads.touch(group.topic().high());
     for (var group : groups) {
       long old = heads.raise(group.topic().high(), group.topic().low(), group.lastSeq());
-      check(!areExact || old == group.firstSeq() - 1, "a topic's numbers have no gap or repeat");
+      boolean follows =
+          old == group.firstSeq() - 1 || (batch.isReset(group) && old < group.firstSeq());
+      check(!areExact || follows, "a topic's numbers have no gap or repeat");
     }
     postingsApplied += groups.size();
   }

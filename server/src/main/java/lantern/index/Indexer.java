@@ -294,9 +294,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   private void tellPublished(Entry entry, Batch batch, Watched watched) {
     var needed = batch.dictionaryPosition() == 0 ? null : dictionary;
-    if (batch.dictionaryPosition() != (needed == null ? 0 : needed.position())) {
-      // Replay can fetch the dictionary; the core may not wait for it.
-      watched.watches.forEach(this::tellJumped);
+    // Replay can fetch a missing dictionary; the live feed may not wait for it.
+    if (batch.isReset(watched.group)
+        || batch.dictionaryPosition() != (needed == null ? 0 : needed.position())) {
+      var head = new Cursor(entry.epoch(), watched.group.lastSeq());
+      for (var watch : watched.watches) watch.outbox().add(new Change.Jumped(watch.topic(), head));
       return;
     }
     shared.unpacker.unpack(

@@ -42,8 +42,12 @@ public interface LaneIndex {
   /** False once no more last numbers can be kept, so that new topics must be refused. */
   boolean hasRoomForTopics();
 
-  /** An event that has been given its number. */
-  record Numbered(Topic topic, long seq, byte @Nullable [] key, byte[] data) {}
+  /** An event that has been given its number. With no data it is a reset, which may skip some. */
+  record Numbered(Topic topic, long seq, byte @Nullable [] key, byte[] data) {
+    public boolean isReset() {
+      return data.length == 0;
+    }
+  }
 
   /** The body of the batch that will directly follow {@link #appliedThrough}. */
   byte[] encode(List<Numbered> events);

@@ -63,7 +63,7 @@ final class Numbering {
       var draft = verdict.parcel.drafts.get(place);
       var original = original(draft);
       if (original.isEmpty()) {
-        seq++;
+        seq = draft.isReset() ? Math.max(seq + 1, draft.seq().orElse(0)) : seq + 1;
         if (failure == null && draft.seq().orElse(seq) != seq) failure = new Outcome.WrongSeq(head);
         if (failure == null && draft.key() != null && !index.hasRoomForKeys())
           failure = Outcome.Refused.OVERLOADED;

@@ -19,6 +19,7 @@ record WaitingRead(LaneId lane, Read read, Consumer<Page> answer, View asked) {
     var head = view.get().head();
     if (!head.epoch().equals(read.after().epoch())) return Optional.of(new Page.OtherEpoch(head));
     if (read.after().seq() >= head.seq()) return Optional.of(new Page.Events(List.of(), head));
+    if (read.after().seq() < view.get().resetSeq()) return Optional.of(new Page.Requested(head));
     return Optional.empty();
   }
 

@@ -40,7 +40,7 @@ final class BatchTest {
 
   @Test
   void eventsOfEverySizeComeBackAsSent() {
-    for (int size : new int[] {0, 1, 31, 32, 4096, 256 << 10}) {
+    for (int size : new int[] {1, 31, 32, 4096, 256 << 10}) {
       byte[] noise = new byte[size];
       random.nextBytes(noise);
       var sent =

@@ -103,7 +103,7 @@ final class ModelTest {
       String data =
           "{\"card\":%d,\"column\":\"%s\"}"
               .formatted(random.nextInt(), "done ".repeat(random.nextInt(150)));
-      drafts.add(new Rig.Draft(anyTopic(), key, data));
+      drafts.add(new Rig.Draft(anyTopic(), key, random.nextInt(400) == 0 ? "" : data));
     }
     var events = leader.number(drafts);
     var entry = leader.commit(events);
@@ -176,6 +176,7 @@ final class ModelTest {
       case Change.Published(var epoch, var event) -> {
         var before = watched.put(event.topic(), new Cursor(epoch, event.seq()));
         assertEquals(new Cursor(epoch, event.seq() - 1), before);
+        assertFalse(storedAt(event.topic(), event.seq()).event.isReset());
         assertArrayEquals(storedAt(event.topic(), event.seq()).event.data(), event.data());
       }
     }
@@ -217,6 +218,11 @@ final class ModelTest {
     for (int tries = 0; page instanceof Page.Unavailable && tries < 10; tries++) {
       rig.indexes.tend();
       page = rig.ask(read).join();
+    }
+    if (eventsOf(topic).subList((int) after.seq(), (int) head.seq()).stream()
+        .anyMatch(later -> later.event.isReset())) {
+      assertEquals(new Page.Requested(head), page);
+      return;
     }
     boolean isExpired = first.entry.position() <= last.expiredThrough();
     if (isExpired && (!read.underWay() || page instanceof Page.Expired)) {
