@@ -1,20 +1,30 @@
 /** The replicas to try, in turn from a random one, so that clients spread over them. */
 export class Addresses {
-  readonly #urls: string[];
+  readonly #urls: readonly string[];
   #index: number;
 
-  constructor(addresses: readonly string[], scheme: 'ws' | 'http', path: string) {
+  private constructor(urls: readonly string[]) {
+    this.#urls = urls;
+    this.#index = Math.floor(Math.random() * urls.length);
+  }
+
+  static of(addresses: readonly string[], scheme: 'ws' | 'http', path: string): Addresses {
     if (!Array.isArray(addresses) || addresses.length === 0) {
       throw new TypeError(
         'addresses must list at least one replica, such as ["https://example.com"]',
       );
     }
-    this.#urls = addresses.map((address) => {
+    const urls = addresses.map((address) => {
       const [, secure, rest] = /^(?:http|ws)(s?):\/\/([^?#]+?)\/*$/.exec(address) ?? [];
       if (!rest) throw new TypeError(`"${address}" is not an address like "https://example.com"`);
       return new URL(`${scheme}${secure}://${rest}${path}`).href;
     });
-    this.#index = Math.floor(Math.random() * addresses.length);
+    return new Addresses(urls);
+  }
+
+  /** The same replicas, with turns of their own. */
+  copy(): Addresses {
+    return new Addresses(this.#urls);
   }
 
   get current(): string {

@@ -57,7 +57,7 @@ export class Connection {
   #failures = 0;
 
   constructor(options: ConnectionOptions, listener: Listener) {
-    this.#addresses = new Addresses(options.addresses, 'ws', '/v1/ws');
+    this.#addresses = Addresses.of(options.addresses, 'ws', '/v1/ws');
     this.#tokens = new Tokens(options.token);
     this.#Socket = options.WebSocket ?? globalThis.WebSocket;
     if (!this.#Socket) {

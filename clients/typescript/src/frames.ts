@@ -19,5 +19,5 @@ export type Frame =
   | { type: 'authed' }
   | { type: 'ping' };
 
-export type ResetReason = 'expired' | 'unknown_cursor';
+export type ResetReason = 'expired' | 'unknown_cursor' | 'requested';
 export type HomeState = 'live' | 'lagging' | 'cut_off';

@@ -12,6 +12,7 @@ export interface Call {
   atMs: number;
   token: string | undefined;
   body: string;
+  signal: AbortSignal;
   drafts: Draft[];
 }
 
@@ -28,8 +29,9 @@ export class FakeHome {
   constructor(t: TestContext) {
     t.mock.method(globalThis, 'fetch', async (url: string, init: RequestInit) => {
       const body = init.body as string;
+      const signal = init.signal as AbortSignal;
       const token = (init.headers as Record<string, string>).authorization;
-      const call = { url, atMs: Date.now(), token, body, drafts: JSON.parse(body) };
+      const call = { url, atMs: Date.now(), token, body, signal, drafts: JSON.parse(body) };
       this.calls.push(call);
       return this.answer(call);
     });

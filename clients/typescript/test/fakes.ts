@@ -10,6 +10,8 @@ import {
 /** Freezes the clock and seeds `Math.random`. The result lets time pass, promises included. */
 export function fakeTime(t: TestContext, seed = 1) {
   t.mock.timers.enable({ apis: ['setTimeout', 'setInterval', 'Date'], now: 1_800_000_000_000 });
+  const { now } = Date;
+  t.mock.method(performance, 'now', () => now());
   let state = seed * 7919;
   const { random } = Math;
   Math.random = () => {

@@ -116,6 +116,45 @@ test('does not retry after a sleep in which the home may have forgotten the key'
   deepEqual([await result, home.calls.length], [['outcome_unknown'], 1]);
 });
 
+test('a step of the wall clock fails no fresh event', async (t) => {
+  const { publisher } = scene(t);
+  const receipt = publisher.publish('lisbon/a', 1);
+  t.mock.method(Date, 'now', () => 1e13);
+  equal((await receipt).seq, 1);
+});
+
+for (const [count, size, bytesPerSecond] of [
+  [300, 1_000, 32_000],
+  [1, 250_000, 6_000],
+] as const) {
+  test(`stores ${count} of ${size} bytes over an uplink of ${bytesPerSecond} a second`, async (t) => {
+    const { publisher, home, pass } = scene(t);
+    home.answer = (call) =>
+      new Promise((resolve, reject) => {
+        const tookMs = (call.body.length / bytesPerSecond) * 1000;
+        setTimeout(() => call.signal.aborted || resolve(home.store(call)), tookMs);
+        call.signal.onabort = reject;
+      });
+    const result = outcomes(
+      range(count).map(() => publisher.publish('lisbon/a', 'x'.repeat(size))),
+    );
+    await pass(60_000);
+    deepEqual(await result, range(count));
+  });
+}
+
+test('a home that is down drives no other off its replica', async (t) => {
+  const { publisher, home, pass } = scene(t);
+  home.answer = (call) =>
+    home.calls.length === 2 ? failure(503, 'home_unreachable') : home.store(call);
+  await publisher.publish('lisbon/a', 1);
+  publisher.publish('sydney/a', 1);
+  await pass(100);
+  await publisher.reset('lisbon/a', { key: 'k' });
+  equal(home.calls[3]?.url, home.calls[0]?.url);
+  equal(home.calls[3]?.body, '[{"topic":"lisbon/a","key":"k","reset":true}]');
+});
+
 test('renews a refused token once, then gives up without splitting the request', async (t) => {
   let issued = 0;
   const { publisher, home } = scene(t, { token: () => jwt(600 + issued++) });

@@ -1,4 +1,5 @@
 import { backoffMs } from '../backoff.ts';
+import { type Moment, plus } from '../clock.ts';
 import { LanternError } from '../error.ts';
 import type { Position } from '../subscription.ts';
 
@@ -24,7 +25,7 @@ export interface Pending {
   /** The event as it goes on the wire, key included, so that every attempt is the same. */
   readonly json: string;
   readonly bytes: number;
-  readonly deadlineMs: number;
+  readonly deadline: Moment;
   /** An attempt may have been stored, so no later refusal can show that it was not. */
   inDoubt: boolean;
   settle(outcome: Receipt | LanternError): void;
@@ -80,20 +81,20 @@ export class Backlog {
   }
 
   /** The next request, which is empty if no topic is ready. Its topics stay out until released. */
-  take(nowMs: number): Batch {
+  take(now: Moment, maxBytes: number): Batch {
     const batch = [];
     let maxEvents = BATCH_MAX_EVENTS;
     let count = 0;
     let bytes = 0;
     for (const queue of this.#ready) {
-      if (this.#expire(queue, nowMs)) {
+      if (this.#expire(queue, now)) {
         this.#forget(queue);
         continue;
       }
       maxEvents = Math.min(maxEvents, queue.maxEvents);
       let taken = 0;
       for (const event of queue.waiting) {
-        if (count >= maxEvents || bytes + event.bytes > BATCH_MAX_BYTES) break;
+        if (count >= maxEvents || (count > 0 && bytes + event.bytes > maxBytes)) break;
         bytes += event.bytes;
         count++;
         taken++;
@@ -109,7 +110,7 @@ export class Backlog {
    * Settles what the reply decides, and puts the rest back. Returns the topics that must wait before
    * they are released, and for how long; the others are released already.
    */
-  settle(batch: Batch, { results, retryAfterMs }: Reply, nowMs: number) {
+  settle(batch: Batch, { results, retryAfterMs }: Reply, now: Moment) {
     const whole = 'error' in results ? results : undefined;
     const total = batch.reduce((sum, { events }) => sum + events.length, 0);
     const held: Queue[] = [];
@@ -145,7 +146,7 @@ export class Backlog {
       if (queue.lastFailure?.error === 'overloaded') waitMs = OVERLOADED_WAIT_MS;
     }
     waitMs = (retryAfterMs ?? waitMs) + backoffMs(failures, 50, 2_000);
-    const expired = new Set(held.filter((queue) => this.#expire(queue, nowMs + waitMs)));
+    const expired = new Set(held.filter((queue) => this.#expire(queue, plus(now, waitMs))));
     this.release([...expired]);
     return { held: held.filter((queue) => !expired.has(queue)), waitMs };
   }
@@ -163,14 +164,19 @@ export class Backlog {
   }
 
   /** No attempt starts after the deadline, when the home might have forgotten the key. */
-  #expire(queue: Queue, atMs: number): boolean {
-    if (atMs < (queue.waiting[0]?.deadlineMs ?? 0)) return false;
+  #expire(queue: Queue, at: Moment): boolean {
+    if (!queue.waiting[0] || !isLate(queue.waiting[0], at)) return false;
     fail(
       queue,
       queue.lastFailure ?? { error: 'timeout', message: 'its turn did not come in time' },
     );
     return true;
   }
+}
+
+/** Keys expire while this machine sleeps. Only a repeat depends on one, and heeds the wall clock. */
+function isLate({ deadline, inDoubt }: Pending, at: Moment): boolean {
+  return at.steadyMs >= deadline.steadyMs || (inDoubt && at.wallMs >= deadline.wallMs);
 }
 
 /** The events behind a failed one fail too, or they would be stored after a hole. */

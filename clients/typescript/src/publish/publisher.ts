@@ -1,6 +1,8 @@
+import { now, plus } from '../clock.ts';
 import { LanternError } from '../error.ts';
 import type { Token } from '../tokens.ts';
 import { BATCH_MAX_BYTES, Backlog, type Batch, type Receipt } from './backlog.ts';
+import type { Route } from './route.ts';
 import { Sender } from './sender.ts';
 
 export interface PublisherOptions {
@@ -29,6 +31,7 @@ const EVENT_OVERHEAD_BYTES = 256;
 
 interface Home {
   readonly name: string;
+  readonly route: Route;
   readonly backlog: Backlog;
   requests: number;
   scheduled: boolean;
@@ -71,14 +74,19 @@ export class Publisher {
   publish(topic: string, data: unknown, options?: PublishOptions): Promise<Receipt> {
     const json = JSON.stringify(data);
     if (json === undefined) throw new TypeError('data must be a JSON value; null is one');
-    return this.#enqueue(topic, json, options);
+    return this.#enqueue(topic, `"data":${json}`, options);
   }
 
   /** As `publish`, for data that is already JSON text. Big numbers arrive digit for digit. */
   publishJson(topic: string, json: string, options?: PublishOptions): Promise<Receipt> {
     // Text such as `1,"topic":"x"` must not be able to reach outside its own event.
     JSON.parse(json);
-    return this.#enqueue(topic, escapeHalfPairs(json), options);
+    return this.#enqueue(topic, `"data":${escapeHalfPairs(json)}`, options);
+  }
+
+  /** Tells a topic's viewers to reload. It takes the next number, or any `seq` above the last. */
+  reset(topic: string, options?: PublishOptions): Promise<Receipt> {
+    return this.#enqueue(topic, '"reset":true', options);
   }
 
   /** Resolves when no event is pending: each has been acknowledged or has failed. */
@@ -86,7 +94,7 @@ export class Publisher {
     if (this.#pendingBytes > 0) await new Promise<void>((resolve) => this.#flushes.push(resolve));
   }
 
-  #enqueue(topic: string, data: string, { key, seq }: PublishOptions = {}): Promise<Receipt> {
+  #enqueue(topic: string, member: string, { key, seq }: PublishOptions = {}): Promise<Receipt> {
     if (seq !== undefined && !Number.isSafeInteger(seq)) throw new TypeError(`${seq} is not a seq`);
     const homeName = topic.split('/', 1)[0] as string;
     const fields = JSON.stringify({
@@ -94,7 +102,7 @@ export class Publisher {
       key: key ?? this.#keyPrefix + (this.#keys++).toString(36),
       seq,
     });
-    const json = `${fields.slice(0, -1)},"data":${data}}`;
+    const json = `${fields.slice(0, -1)},${member}}`;
     const bytes = utf8Length(json) + ','.length;
     const cost = bytes + EVENT_OVERHEAD_BYTES;
     if (bytes > BATCH_MAX_BYTES)
@@ -111,7 +119,7 @@ export class Publisher {
       home.backlog.add(topic, {
         json,
         bytes,
-        deadlineMs: Date.now() + this.#timeoutMs,
+        deadline: plus(now(), this.#timeoutMs),
         inDoubt: false,
         settle: (outcome) => {
           if (outcome instanceof LanternError) reject(outcome);
@@ -127,7 +135,13 @@ export class Publisher {
   #home(name: string): Home {
     let home = this.#homes.get(name);
     if (!home) {
-      home = { name, backlog: new Backlog(), requests: 0, scheduled: false };
+      home = {
+        name,
+        route: this.#sender.routeTo(name),
+        backlog: new Backlog(),
+        requests: 0,
+        scheduled: false,
+      };
       this.#homes.set(name, home);
     }
     return home;
@@ -140,7 +154,7 @@ export class Publisher {
     queueMicrotask(() => {
       home.scheduled = false;
       while (home.requests < REQUESTS_PER_HOME) {
-        const batch = home.backlog.take(Date.now());
+        const batch = home.backlog.take(now(), home.route.windowBytes);
         if (batch.length === 0) break;
         void this.#send(home, batch);
       }
@@ -151,9 +165,10 @@ export class Publisher {
   async #send(home: Home, batch: Batch): Promise<void> {
     home.requests++;
     const reply = await this.#sender.send(
-      batch.flatMap(({ events }) => events.map(({ json }) => json)),
+      home.route,
+      batch.flatMap(({ events }) => events),
     );
-    const { held, waitMs } = home.backlog.settle(batch, reply, Date.now());
+    const { held, waitMs } = home.backlog.settle(batch, reply, now());
     // A wait for some topics holds up no others. One for the whole request also keeps its slot.
     const keepsSlot = held.length > 0 && 'error' in reply.results;
     if (!keepsSlot) home.requests--;

@@ -1,10 +1,12 @@
 import { Addresses } from '../addresses.ts';
+import { steadyMs } from '../clock.ts';
 import type { LanternError } from '../error.ts';
 import { type Token, Tokens } from '../tokens.ts';
-import { type Failure, PASSING_ERRORS, type Reply } from './backlog.ts';
+import { type Failure, PASSING_ERRORS, type Pending, type Reply } from './backlog.ts';
+import { Route } from './route.ts';
 
-/** A replica answers within 5 s; the rest is for the way there and back. */
-const REQUEST_TIMEOUT_MS = 8_000;
+/** Far more than a cluster has. Misspelt topics could name any number. */
+const MAX_HOMES = 1_000;
 const NEVER_CONNECTED = new Set(['ECONNREFUSED', 'ENOTFOUND', 'EAI_AGAIN']);
 const PROXY_ERRORS: Record<number, string> = { 413: 'too_large', 429: 'overloaded' };
 
@@ -12,32 +14,41 @@ const PROXY_ERRORS: Record<number, string> = { 413: 'too_large', 429: 'overloade
 export class Sender {
   readonly #addresses: Addresses;
   readonly #tokens: Tokens;
+  readonly #routes = new Map<string, Route>();
 
   constructor(addresses: readonly string[], token: Token | undefined) {
-    this.#addresses = new Addresses(addresses, 'http', '/v1/publish');
+    this.#addresses = Addresses.of(addresses, 'http', '/v1/publish');
     this.#tokens = new Tokens(token);
   }
 
+  /** Each home has its own, so that one that is down drives no other off a good replica. */
+  routeTo(home: string): Route {
+    if (this.#routes.size > MAX_HOMES) this.#routes.clear();
+    const route = this.#routes.get(home) ?? new Route(this.#addresses.copy());
+    this.#routes.set(home, route);
+    return route;
+  }
+
   /** Never rejects. */
-  async send(events: readonly string[]): Promise<Reply> {
-    const url = this.#addresses.current;
-    let reply = await this.#post(url, events);
+  async send(route: Route, events: readonly Pending[]): Promise<Reply> {
+    const url = route.addresses.current;
+    let reply = await this.#post(route, url, events);
     if (
       'error' in reply.results &&
       reply.results.error === 'unauthorized' &&
       this.#tokens.renewable
     ) {
       this.#tokens.refused();
-      reply = await this.#post(url, events);
+      reply = await this.#post(route, url, events);
     }
     const results = 'error' in reply.results ? [reply.results] : reply.results;
     if (results.some((result) => 'error' in result && PASSING_ERRORS.has(result.error))) {
-      this.#addresses.failed(url);
+      route.addresses.failed(url);
     }
     return reply;
   }
 
-  async #post(url: string, events: readonly string[]): Promise<Reply> {
+  async #post(route: Route, url: string, events: readonly Pending[]): Promise<Reply> {
     const headers: Record<string, string> = { 'content-type': 'application/json' };
     try {
       const token = await this.#tokens.get();
@@ -45,21 +56,29 @@ export class Sender {
     } catch (error) {
       return { results: { error: 'no_token', message: (error as LanternError).message } };
     }
+    const bytes = events.reduce((sum, event) => sum + event.bytes, 0);
+    const startMs = steadyMs();
+    const request = new AbortController();
+    const timer = setTimeout(() => request.abort('it took too long'), route.timeoutMs(bytes));
     try {
       const response = await fetch(url, {
         method: 'POST',
         headers,
-        body: `[${events.join(',')}]`,
-        signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+        body: `[${events.map(({ json }) => json).join(',')}]`,
+        signal: request.signal,
       });
+      route.answered(bytes, steadyMs() - startMs);
       const retryAfterMs = Number(response.headers.get('retry-after')) * 1000 || undefined;
       return { results: read(response.status, await response.text(), events.length), retryAfterMs };
     } catch (error) {
+      if (request.signal.aborted) route.timedOut(bytes);
       const code = (error as { cause?: { code?: string } }).cause?.code ?? '';
       const message = `${url} did not answer: ${code || error}`;
       return {
         results: { error: NEVER_CONNECTED.has(code) ? 'unreachable' : 'outcome_unknown', message },
       };
+    } finally {
+      clearTimeout(timer);
     }
   }
 }

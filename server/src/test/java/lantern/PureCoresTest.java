@@ -38,7 +38,7 @@ class PureCoresTest {
   private static final String[] EDGES =
       Stream.of(
               "access", "admin", "bench", "cli", "client", "config", "dev", "disk", "gateway",
-              "index", "net", "replay", "server")
+              "index", "net", "outbox", "replay", "server")
           .map(name -> "lantern." + name + "..")
           .toArray(String[]::new);
 

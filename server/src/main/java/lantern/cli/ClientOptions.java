@@ -2,19 +2,24 @@ package lantern.cli;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import lantern.access.Authority;
+import lantern.client.Publisher;
 import lantern.config.Config.KeyFile;
 import lantern.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** How {@code publish} and {@code tail} reach the client port. */
+/** How commands reach the client port. */
 final class ClientOptions {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
   @Option(
       names = "--url",
       paramLabel = "URL",
@@ -34,6 +39,18 @@ final class ClientOptions {
   /** Without a final slash. */
   List<String> urls() {
     return urls.stream().map(ClientOptions::checked).toList();
+  }
+
+  /** A publisher to these replicas, with the token from the environment. */
+  Publisher.Builder publisher() throws GeneralSecurityException, IOException {
+    var http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT)
+            .sslContext(tls());
+    var builder = Publisher.to(urls().toArray(String[]::new)).httpClient(http.build());
+    Credentials.given().ifPresent(token -> builder.token(() -> token));
+    return builder;
   }
 
   SSLContext tls() throws GeneralSecurityException, IOException {

@@ -36,6 +36,7 @@ import picocli.CommandLine.TypeConversionException;
       ServeCommand.class,
       PublishCommand.class,
       TailCommand.class,
+      OutboxCommand.class,
       TokenCommand.class,
       StatusCommand.class,
       MembersCommand.class,

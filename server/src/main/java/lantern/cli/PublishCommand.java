@@ -6,15 +6,17 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
-import java.net.http.HttpClient;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import lantern.admin.Json;
 import lantern.client.Event;
 import lantern.client.PublishException;
 import lantern.client.Publisher;
+import lantern.client.Receipt;
 import lantern.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,25 +55,25 @@ final class PublishCommand implements Callable<Integer> {
   @Option(names = "--seq", paramLabel = "N", description = "Store it only as this number.")
   private @Nullable Long seq;
 
+  @Option(names = "--reset", description = "Send no data, and tell the topic's viewers to reload.")
+  private boolean reset;
+
   @Mixin private ClientOptions client = new ClientOptions();
 
   private final PrintStream out = new PrintStream(System.out, true, UTF_8);
 
   @Override
   public Integer call() throws GeneralSecurityException, IOException {
-    if (json == null && (key != null || seq != null)) {
+    if (reset && json != null) throw new ConfigException("--reset takes no data");
+    if (!reset && json == null && (key != null || seq != null)) {
       throw new ConfigException("--key and --seq are for one event, given as an argument");
     }
-    var builder = Publisher.to(client.urls().toArray(String[]::new)).timeout(RETRY_FOR);
-    Credentials.given().ifPresent(token -> builder.token(() -> token));
-    try (var http =
-            HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .sslContext(client.tls())
-                .build();
-        var publisher = builder.httpClient(http).build()) {
-      boolean stored =
-          json == null ? storeInput(publisher) : store(publisher, new Event(topic, json, key, seq));
+    try (var publisher = client.publisher().timeout(RETRY_FOR).build()) {
+      boolean stored;
+      if (reset) stored = store(() -> publisher.reset(topic, key, seq));
+      else if (json instanceof String data)
+        stored = store(() -> publisher.publish(new Event(topic, data, key, seq)));
+      else stored = storeInput(publisher);
       return stored ? 0 : 1;
     }
   }
@@ -80,14 +82,15 @@ final class PublishCommand implements Callable<Integer> {
   private boolean storeInput(Publisher publisher) throws IOException {
     var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()));
     for (String line; (line = lines.readLine()) != null; ) {
-      if (!line.isBlank() && !store(publisher, Event.of(topic, line))) return false;
+      String data = line;
+      if (!data.isBlank() && !store(() -> publisher.publish(topic, data))) return false;
     }
     return true;
   }
 
-  private boolean store(Publisher publisher, Event event) {
+  private boolean store(Supplier<CompletableFuture<Receipt>> publish) {
     try {
-      out.println(Terminal.oneLine(Json.write(publisher.publish(event).join())));
+      out.println(Terminal.oneLine(Json.write(publish.get().join())));
       return true;
     } catch (CompletionException e) {
       return failed(e.getCause() == null ? e : e.getCause());

@@ -78,14 +78,14 @@ final class Backlog {
   }
 
   /** The next request, which is empty if no topic is ready. Its topics stay out until released. */
-  Batch take(long nowMillis) {
+  Batch take(Moment now, int maxBytes) {
     var runs = new ArrayList<Run>();
     var events = new ArrayList<Pending>();
     int maxEvents = BATCH_MAX_EVENTS;
-    int roomBytes = BATCH_MAX_BYTES;
+    int roomBytes = maxBytes;
     while (!ready.isEmpty()) {
       var queue = ready.getFirst();
-      if (expire(queue, nowMillis)) {
+      if (expire(queue, now)) {
         release(ready.removeFirst());
         continue;
       }
@@ -93,7 +93,7 @@ final class Backlog {
       int first = events.size();
       while (events.size() < maxEvents
           && !queue.waiting.isEmpty()
-          && queue.waiting.getFirst().json.length <= roomBytes) {
+          && (events.isEmpty() || queue.waiting.getFirst().json.length <= roomBytes)) {
         events.add(queue.waiting.removeFirst());
         roomBytes -= events.getLast().json.length;
       }
@@ -104,7 +104,7 @@ final class Backlog {
   }
 
   /** Settles what the reply decides and puts the rest back. Topics not held are released. */
-  Hold settle(Batch batch, Reply reply, long nowMillis) {
+  Hold settle(Batch batch, Reply reply, Moment now) {
     var held = new ArrayList<Queue>();
     int index = 0;
     for (var run : batch.runs()) {
@@ -129,7 +129,7 @@ final class Backlog {
         conclude(queue, worst, reply instanceof Reply.Whole ? batch.events() : unsettled);
       }
     }
-    return hold(held, reply, nowMillis);
+    return hold(held, reply, now);
   }
 
   void release(Queue queue) {
@@ -147,7 +147,7 @@ final class Backlog {
     release(queue);
   }
 
-  private Hold hold(List<Queue> retrying, Reply reply, long nowMillis) {
+  private Hold hold(List<Queue> retrying, Reply reply, Moment now) {
     int failures = 0;
     long leastMillis = 0;
     for (var queue : retrying) {
@@ -160,15 +160,15 @@ final class Backlog {
     long waitMillis = reply.retryAfterMillis().orElse(leastMillis) + random.nextLong(ceiling);
     var held = new ArrayList<Queue>();
     for (var queue : retrying) {
-      if (expire(queue, nowMillis + waitMillis)) release(queue);
+      if (expire(queue, now.plus(waitMillis))) release(queue);
       else held.add(queue);
     }
     return new Hold(held, waitMillis);
   }
 
   /** No attempt starts after the deadline, when the home might have forgotten the key. */
-  private boolean expire(Queue queue, long atMillis) {
-    if (atMillis < queue.waiting.getFirst().deadlineMillis) return false;
+  private boolean expire(Queue queue, Moment at) {
+    if (!queue.waiting.getFirst().isLate(at)) return false;
     var failure = queue.retryingAfter;
     fail(
         queue, failure != null ? failure : new Failure("timeout", "its turn did not come in time"));

@@ -10,15 +10,21 @@ final class Pending {
   /** The event as it goes on the wire, key included, so that every attempt is the same. */
   final byte[] json;
 
-  final long deadlineMillis;
+  final Moment deadline;
   final CompletableFuture<Receipt> future = new CompletableFuture<>();
 
   /** An attempt may have been stored, so no later refusal can show that it was not. */
   boolean inDoubt;
 
-  Pending(byte[] json, long deadlineMillis) {
+  Pending(byte[] json, Moment deadline) {
     this.json = json;
-    this.deadlineMillis = deadlineMillis;
+    this.deadline = deadline;
+  }
+
+  /** Only a repeat depends on the key, so only a repeat heeds the wall clock. */
+  boolean isLate(Moment at) {
+    return at.steadyMillis() >= deadline.steadyMillis()
+        || (inDoubt && at.wallMillis() >= deadline.wallMillis());
   }
 
   int costBytes() {

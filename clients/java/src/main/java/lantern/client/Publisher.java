@@ -79,14 +79,27 @@ public final class Publisher implements AutoCloseable {
    * @throws IllegalArgumentException if the data is not one JSON value
    */
   public CompletableFuture<Receipt> publish(Event event) {
-    var key =
-        event.key() != null ? event.key() : keyPrefix + Long.toString(keys.getAndIncrement(), 36);
-    // The wall clock, because it alone runs on while a machine is suspended, as keys' ages do.
-    var pending = new Pending(Wire.encode(event, key), System.currentTimeMillis() + timeoutMillis);
+    return enqueue(event.topic(), event.json(), event.key(), event.seq());
+  }
+
+  /** Tells a topic's viewers to reload. The reset takes the topic's next number. */
+  public CompletableFuture<Receipt> reset(String topic) {
+    return reset(topic, null, null);
+  }
+
+  /** As {@link #reset(String)}, with an event's options. Any {@code seq} above the last will do. */
+  public CompletableFuture<Receipt> reset(String topic, @Nullable String key, @Nullable Long seq) {
+    return enqueue(topic, null, key, seq);
+  }
+
+  private CompletableFuture<Receipt> enqueue(
+      String topic, @Nullable String json, @Nullable String key, @Nullable Long seq) {
+    if (key == null) key = keyPrefix + Long.toString(keys.getAndIncrement(), 36);
+    var pending = new Pending(Wire.encode(topic, json, key, seq), Moment.now().plus(timeoutMillis));
     if (pending.json.length > Backlog.BATCH_MAX_BYTES) {
-      throw refusal("too_large", event.topic() + ": data is over 256 KiB");
+      throw refusal("too_large", topic + ": data is over 256 KiB");
     }
-    var homeName = event.topic().substring(0, Math.max(0, event.topic().indexOf('/')));
+    var homeName = topic.substring(0, Math.max(0, topic.indexOf('/')));
     synchronized (lock) {
       if (closed) throw refusal("closed", "this publisher has been closed");
       if (pendingBytes + pending.costBytes() > maxPendingBytes) {
@@ -94,7 +107,7 @@ public final class Publisher implements AutoCloseable {
       }
       pendingBytes += pending.costBytes();
       var home = homes.computeIfAbsent(homeName, Home::new);
-      home.backlog.add(event.topic(), pending);
+      home.backlog.add(topic, pending);
       home.wake();
     }
     return pending.future;
@@ -120,6 +133,7 @@ public final class Publisher implements AutoCloseable {
   /** One home's backlog, and the threads that carry its requests. */
   private final class Home {
     private final String name;
+    private final Route route;
     private final Backlog backlog = new Backlog(new SplittableRandom(), this::settled);
     private int requests;
 
@@ -128,6 +142,7 @@ public final class Publisher implements AutoCloseable {
 
     Home(String name) {
       this.name = name;
+      this.route = sender.routeTo(name);
     }
 
     void wake() {
@@ -147,18 +162,18 @@ public final class Publisher implements AutoCloseable {
           step(
               () -> {
                 starting = false;
-                var taken = backlog.take(System.currentTimeMillis());
+                var taken = backlog.take(Moment.now(), route.windowBytes());
                 if (taken.events().isEmpty()) requests--;
                 return taken;
               });
       if (batch.events().isEmpty()) return null;
-      var reply = sender.send(batch.events());
+      var reply = sender.send(route, batch.events());
       // A wait for some topics holds up no others. One for the whole request also keeps its slot.
       boolean whole = reply instanceof Reply.Whole;
       var hold =
           step(
               () -> {
-                var settled = backlog.settle(batch, reply, System.currentTimeMillis());
+                var settled = backlog.settle(batch, reply, Moment.now());
                 if (!whole || settled.queues().isEmpty()) requests--;
                 return settled;
               });

@@ -6,50 +6,55 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one attempt at a request, and moves to the next replica when one fails. */
 final class Sender {
-  /** A replica answers within 5 s; the rest is for the way there and back. */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
+  /** Far more than a cluster has. Misspelt topics could name any number. */
+  private static final int MAX_HOMES = 1_000;
 
   private final HttpClient http;
   private final List<URI> replicas;
   private final @Nullable Supplier<String> token;
-  private final AtomicInteger current;
+  private final Map<String, Route> routes = new HashMap<>();
 
   Sender(HttpClient http, List<URI> replicas, @Nullable Supplier<String> token) {
     this.http = http;
     this.replicas = replicas;
     this.token = token;
-    this.current = new AtomicInteger(ThreadLocalRandom.current().nextInt(replicas.size()));
   }
 
-  Reply send(List<Pending> events) throws InterruptedException {
-    int index = current.get();
-    var reply = post(replicas.get(index), events);
+  /** Each home has its own, so that one that is down drives no other off a good replica. */
+  synchronized Route routeTo(String home) {
+    if (routes.size() > MAX_HOMES) routes.clear();
+    return routes.computeIfAbsent(home, name -> new Route(replicas.size()));
+  }
+
+  Reply send(Route route, List<Pending> events) throws InterruptedException {
+    int index = route.replica();
+    var reply = post(route, replicas.get(index), events);
     if (IntStream.range(0, events.size())
         .anyMatch(i -> reply.result(i) instanceof Failure failure && failure.passing())) {
-      current.compareAndSet(index, (index + 1) % replicas.size());
+      route.failed(index);
     }
     return reply;
   }
 
-  private Reply post(URI replica, List<Pending> events) throws InterruptedException {
+  private Reply post(Route route, URI replica, List<Pending> events) throws InterruptedException {
+    byte[] body = Wire.request(events);
     var request =
         HttpRequest.newBuilder(replica)
             .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofByteArray(Wire.request(events)));
+            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
     try {
       if (token != null) request.header("Authorization", "Bearer " + token.get().strip());
     } catch (Exception e) {
@@ -58,13 +63,16 @@ final class Sender {
           "no_token", "the token supplier failed with " + e.getClass().getName());
     }
     // A request's own timeout ends with the headers, and a replica can stall after those.
+    long startMillis = Moment.now().steadyMillis();
     var exchange = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     try {
-      var response = exchange.get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      var response = exchange.get(route.timeoutMillis(body.length), TimeUnit.MILLISECONDS);
+      route.answered(body.length, Moment.now().steadyMillis() - startMillis);
       return Wire.reply(
           response.statusCode(), response.body(), events.size(), retryAfterMillis(response));
     } catch (ExecutionException | TimeoutException e) {
       exchange.cancel(true);
+      if (e instanceof TimeoutException) route.timedOut(body.length);
       var cause = e instanceof ExecutionException ? e.getCause() : e;
       boolean unsent =
           cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON of {@code POST /v1/publish}, both ways. */
 final class Wire {
@@ -30,17 +31,17 @@ final class Wire {
 
   private Wire() {}
 
-  /** The event followed by a comma, ready to be copied into an array. */
-  static byte[] encode(Event event, String key) {
-    requireOneValue(event.json());
+  /** The event followed by a comma, ready to be copied into an array. With no data, a reset. */
+  static byte[] encode(String topic, @Nullable String json, String key, @Nullable Long seq) {
+    if (json != null) requireOneValue(json);
     var text =
         "{\"topic\":\""
-            + escape(event.topic())
+            + escape(topic)
             + "\",\"key\":\""
             + escape(key)
-            + (event.seq() == null ? "\"" : "\",\"seq\":" + event.seq())
-            + ",\"data\":"
-            + event.json()
+            + (seq == null ? "\"" : "\",\"seq\":" + seq)
+            + (json == null ? ",\"reset\":" : ",\"data\":")
+            + (json == null ? "true" : json)
             + "},";
     requireWholeCharacters(text);
     return text.getBytes(UTF_8);

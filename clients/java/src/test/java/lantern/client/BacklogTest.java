@@ -33,11 +33,11 @@ class BacklogTest {
   @Test
   void fillsRequestsUpToTheLimitsOnEventsAndBytes() {
     for (int i = 0; i < 1_500; i++) add("a/" + i % 3, 10);
-    assertEquals(1_000, backlog.take(0).events().size());
-    assertEquals(500, backlog.take(0).events().size());
+    assertEquals(1_000, take(0).events().size());
+    assertEquals(500, take(0).events().size());
     for (int i = 0; i < 6; i++) add("a/big", 250_000);
-    assertEquals(4, backlog.take(0).events().size());
-    assertEquals(List.of(), backlog.take(0).events(), "a topic is in one request at a time");
+    assertEquals(4, take(0).events().size());
+    assertEquals(List.of(), take(0).events(), "a topic is in one request at a time");
   }
 
   @Test
@@ -46,10 +46,10 @@ class BacklogTest {
     var others = IntStream.range(0, 200).mapToObj(i -> add("a/" + i, 10)).toList();
     int requests = 0;
     for (; !backlog.isEmpty(); requests++) {
-      var batch = backlog.take(0);
+      var batch = take(0);
       boolean bad = batch.events().contains(run.get(2));
       backlog.settle(
-          batch, bad ? new Reply.Whole("too_large", "") : store(batch, topic -> false), 0);
+          batch, bad ? new Reply.Whole("too_large", "") : store(batch, topic -> false), at(0));
     }
     assertEquals(List.of("1", "2", "too_large", "aborted", "aborted"), describe(run));
     assertEquals(List.of("1"), describe(others).stream().distinct().toList());
@@ -68,7 +68,7 @@ class BacklogTest {
     long now = 0;
     for (var code = first; !backlog.isEmpty(); code = rest) {
       assertTrue(now < DEADLINE, "an attempt after the deadline");
-      var hold = backlog.settle(backlog.take(now), new Reply.Whole(code, ""), now);
+      var hold = backlog.settle(take(now), new Reply.Whole(code, ""), at(now));
       now += hold.waitMillis();
       hold.queues().forEach(backlog::release);
     }
@@ -79,19 +79,38 @@ class BacklogTest {
   void doesNotRetryAfterASleepInWhichTheKeyMayHaveExpired() {
     var event = add("a/x", 10);
     backlog
-        .settle(backlog.take(0), new Reply.Whole("outcome_unknown", ""), 0)
+        .settle(take(0), new Reply.Whole("outcome_unknown", ""), at(0))
         .queues()
         .forEach(backlog::release);
-    assertEquals(List.of(), backlog.take(600_000).events());
+    assertEquals(List.of(), backlog.take(new Moment(0, 600_000), 1_000).events());
     assertEquals(List.of("outcome_unknown"), describe(List.of(event)));
     assertTrue(backlog.isEmpty());
+  }
+
+  @Test
+  void aStepOfTheWallClockFailsNoFreshEvent() {
+    var event = add("a/x", 10);
+    assertEquals(List.of(event), backlog.take(new Moment(0, 600_000), 1_000).events());
+  }
+
+  @Test
+  void aSlowLinkGetsSmallerRequestsAndThenMoreTime() {
+    var route = new Route(1);
+    for (int i = 0; i < 300; i++) add("a/x", 1_000);
+    route.timedOut(300_000);
+    assertEquals(37, backlog.take(at(0), route.windowBytes()).events().size());
+    add("a/large", 250_000);
+    assertEquals(1, backlog.take(at(0), route.windowBytes()).events().size());
+    assertEquals(53, route.timeoutMillis(250_000) / 1_000);
+    route.answered(37_000, 10);
+    assertEquals(Backlog.BATCH_MAX_BYTES, route.windowBytes());
   }
 
   @Test
   void waitsAsLongAsRetryAfterSays() {
     add("a/x", 10);
     var reply = new Reply.Whole(new Failure("overloaded", ""), OptionalLong.of(3_000));
-    assertEquals(3, backlog.settle(backlog.take(0), reply, 0).waitMillis() / 1_000);
+    assertEquals(3, backlog.settle(take(0), reply, at(0)).waitMillis() / 1_000);
     assertFalse(backlog.hasReady());
   }
 
@@ -104,7 +123,7 @@ class BacklogTest {
       if (topics.size() < 2_000)
         add("a/" + random.nextInt(8), random.nextInt(100) == 0 ? 400_000 : 10);
       if (!due.isEmpty() && random.nextBoolean()) due.remove(random.nextInt(due.size())).run();
-      var batch = backlog.take(0);
+      var batch = take(0);
       if (batch.events().isEmpty()) continue;
       due.add(
           () -> {
@@ -118,7 +137,7 @@ class BacklogTest {
                   }
                   default -> store(batch, topic -> false);
                 };
-            var hold = backlog.settle(batch, reply, 0);
+            var hold = backlog.settle(batch, reply, at(0));
             if (!hold.queues().isEmpty()) due.add(() -> hold.queues().forEach(backlog::release));
           });
     }
@@ -134,7 +153,7 @@ class BacklogTest {
   }
 
   private Pending add(String topic, int bytes) {
-    var event = new Pending(new byte[bytes], DEADLINE);
+    var event = new Pending(new byte[bytes], at(DEADLINE));
     topics.put(event, topic);
     backlog.add(topic, event);
     return event;
@@ -166,5 +185,13 @@ class BacklogTest {
                   case Failure failure -> failure.code();
                 })
         .toList();
+  }
+
+  private Backlog.Batch take(long nowMillis) {
+    return backlog.take(at(nowMillis), Backlog.BATCH_MAX_BYTES);
+  }
+
+  private static Moment at(long millis) {
+    return new Moment(millis, millis);
   }
 }

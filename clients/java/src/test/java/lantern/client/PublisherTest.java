@@ -93,6 +93,32 @@ class PublisherTest {
   }
 
   @Test
+  void sendsAResetWithNoData() throws Exception {
+    try (var publisher = builder.build()) {
+      publisher.reset("a/x", "k", 7L);
+      assertEquals(
+          "[{\"topic\":\"a/x\",\"key\":\"k\",\"seq\":7,\"reset\":true}]",
+          answer(requests.take(), 200, STORED));
+    }
+  }
+
+  @Test
+  void aHomeThatIsDownDrivesNoOtherOffItsReplica() throws Exception {
+    try (var publisher = builder.build()) {
+      publisher.publish("a/x", "1");
+      var before = requests.take();
+      answer(before, 200, STORED);
+      publisher.publish("b/x", "1");
+      answer(requests.take(), 503, "{\"error\":\"home_unreachable\"}");
+      answer(requests.take(), 200, STORED);
+      publisher.publish("a/x", "2");
+      var after = requests.take();
+      answer(after, 200, STORED);
+      assertEquals(before.getRequestURI(), after.getRequestURI());
+    }
+  }
+
+  @Test
   void reportsAWrongSeqWithTheHead() throws Exception {
     try (var publisher = builder.build()) {
       var receipt = publisher.publish(Event.of("a/x", "1").withSeq(3));

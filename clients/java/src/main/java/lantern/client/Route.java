@@ -1,0 +1,53 @@
+package lantern.client;
+
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The way to one home: which replica takes its requests, and how large they may be. HTTP clients do
+ * not show an upload's progress, so a slow link looks like a dead replica. Each timeout therefore
+ * shrinks the next request, and an event that is larger still gets more time.
+ */
+final class Route {
+  /** A replica answers within 5 s; the rest is for the way there and back. */
+  private static final long TIMEOUT_MILLIS = 8_000;
+
+  /** The last attempt must end before its keys do. */
+  private static final long LONGEST_TIMEOUT_MILLIS = 60_000;
+
+  private static final int SMALLEST_WINDOW_BYTES = 4_000;
+
+  private final int replicas;
+  private int replica;
+  private int windowBytes = Backlog.BATCH_MAX_BYTES;
+
+  Route(int replicas) {
+    this.replicas = replicas;
+    this.replica = ThreadLocalRandom.current().nextInt(replicas);
+  }
+
+  synchronized int replica() {
+    return replica;
+  }
+
+  synchronized int windowBytes() {
+    return windowBytes;
+  }
+
+  synchronized long timeoutMillis(int bytes) {
+    return Math.clamp(TIMEOUT_MILLIS * bytes / windowBytes, TIMEOUT_MILLIS, LONGEST_TIMEOUT_MILLIS);
+  }
+
+  /** Moves on, unless an earlier failure of the same replica already has. */
+  synchronized void failed(int tried) {
+    if (tried == replica) replica = (replica + 1) % replicas;
+  }
+
+  synchronized void timedOut(int bytes) {
+    windowBytes = Math.max(SMALLEST_WINDOW_BYTES, Math.min(windowBytes, bytes) / 8);
+  }
+
+  synchronized void answered(int bytes, long tookMillis) {
+    long fitsInHalfTheTime = bytes * (TIMEOUT_MILLIS / 2) / Math.max(1, tookMillis);
+    windowBytes = Math.clamp(fitsInHalfTheTime, windowBytes, Backlog.BATCH_MAX_BYTES);
+  }
+}

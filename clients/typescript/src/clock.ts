@@ -1,0 +1,15 @@
+/** Milliseconds on a clock that nobody can set. It may stand still while the machine sleeps. */
+export const steadyMs = () => performance.now();
+
+/** A time on both clocks, for the few things that go on ageing while the machine sleeps. */
+export interface Moment {
+  readonly steadyMs: number;
+  readonly wallMs: number;
+}
+
+export const now = (): Moment => ({ steadyMs: steadyMs(), wallMs: Date.now() });
+
+export const plus = (at: Moment, ms: number): Moment => ({
+  steadyMs: at.steadyMs + ms,
+  wallMs: at.wallMs + ms,
+});

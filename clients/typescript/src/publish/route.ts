@@ -1,0 +1,36 @@
+import type { Addresses } from '../addresses.ts';
+import { BATCH_MAX_BYTES } from './backlog.ts';
+
+/** A replica answers within 5 s; the rest is for the way there and back. */
+const TIMEOUT_MS = 8_000;
+/** The last attempt must end before its keys do. */
+const LONGEST_TIMEOUT_MS = 60_000;
+const SMALLEST_WINDOW_BYTES = 4_000;
+
+/**
+ * The way to one home: which replica takes its requests, and how large they may be. `fetch` does
+ * not show an upload's progress, so a slow link looks like a dead replica. Each timeout therefore
+ * shrinks the next request, and an event that is larger still gets more time.
+ */
+export class Route {
+  windowBytes = BATCH_MAX_BYTES;
+
+  constructor(readonly addresses: Addresses) {}
+
+  timeoutMs(bytes: number): number {
+    const scaledMs = Math.ceil((TIMEOUT_MS * bytes) / this.windowBytes);
+    return clamp(scaledMs, TIMEOUT_MS, LONGEST_TIMEOUT_MS);
+  }
+
+  timedOut(bytes: number): void {
+    this.windowBytes = Math.max(SMALLEST_WINDOW_BYTES, Math.min(this.windowBytes, bytes) / 8);
+  }
+
+  answered(bytes: number, tookMs: number): void {
+    const fitsInHalfTheTime = (bytes * TIMEOUT_MS) / 2 / tookMs;
+    this.windowBytes = clamp(fitsInHalfTheTime, this.windowBytes, BATCH_MAX_BYTES);
+  }
+}
+
+const clamp = (value: number, least: number, most: number) =>
+  Math.min(most, Math.max(least, value));
