@@ -77,11 +77,20 @@ public final class Topology {
 
   /** Deals the lanes out evenly, and gives one replica's lanes different heirs. */
   public List<ReplicaId> succession(List<ReplicaId> among, LaneId lane) {
-    int slot = regions.indexOf(lane.home()) * lanesPerHome + lane.number();
+    int slot = slot(lane);
     var order = new ArrayList<>(among);
     Collections.sort(order);
     Collections.rotate(order, -slot);
     Collections.rotate(order.subList(1, order.size()), -(slot / order.size()) - lanesPerHome + 1);
     return order;
+  }
+
+  /** Lanes are dealt to a region's replicas in rounds, one each. This gives a lane's, from 0. */
+  public int round(LaneId lane, int replicas) {
+    return slot(lane) / replicas;
+  }
+
+  private int slot(LaneId lane) {
+    return regions.indexOf(lane.home()) * lanesPerHome + lane.number();
   }
 }

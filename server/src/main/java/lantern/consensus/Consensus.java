@@ -12,15 +12,13 @@ import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
+import lantern.health.Health;
 import lantern.log.Lane;
 import lantern.log.Mark;
 import lantern.log.RegionRoom;
 import lantern.log.Room;
 import lantern.peer.Endpoint;
 import lantern.peer.Link;
-import lantern.peer.Mesh;
-import lantern.peer.Network;
-import lantern.peer.Service;
 import lantern.peer.WireReader;
 import lantern.relay.HomeLanes;
 
@@ -47,14 +45,13 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       Topology topology,
       List<Lane> homeLanes,
       Retention.Policy policy,
-      Network network,
+      Health health,
       Supplier<Room> room,
       RandomGenerator random,
       long nowNanos) {
     this.home = topology.regionOf(self);
-    var mesh = new Mesh(self, topology.neighbours(self), network, Service.CONSENSUS, nowNanos);
     var retention = new Retention(policy, topology, home, nowNanos);
-    var host = new Host(self, topology, mesh, retention, room, random);
+    var host = new Host(self, topology, health, retention, room, random);
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
     this.startedAtNanos = nowNanos;
@@ -65,11 +62,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
 
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
-    int lane = in.below(groups.size() + 1) - 1;
-    if (lane < 0) host.mesh.greeted(link);
-    else if (link.equals(host.mesh.link(link.peer()))) {
-      groups.get(lane).receive(link, Message.decode(in), nowNanos);
-    }
+    groups.get(in.below(groups.size())).receive(link, Message.decode(in), nowNanos);
   }
 
   /**
@@ -79,10 +72,14 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
    * @param serving the replica is ready and not stopping
    */
   public void advance(boolean serving, long nowNanos) {
-    host.willingToLead = serving && host.room.get() != Room.FULL && nowNanos >= leavingUntilNanos;
+    host.willingToLead =
+        serving
+            && !host.health.isSick(nowNanos)
+            && host.room.get() != Room.FULL
+            && nowNanos >= leavingUntilNanos;
     if (nowNanos >= tickAtNanos) {
       tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
-      host.mesh.tend(nowNanos);
+
       if (nowNanos >= vouchedUntilNanos) host.gone = List.of();
       long[] applied =
           groups.stream().mapToLong(group -> group.lane.index().appliedThrough()).toArray();

@@ -51,9 +51,9 @@ final class Follower implements Role {
 
   @Override
   public @Nullable ReplicaId leader(long nowNanos) {
-    return leader == null || leader.isClosed() || nowNanos - heardAtNanos > LEADER_SILENT_NANOS
-        ? null
-        : leader.peer();
+    if (leader == null || leader.isClosed()) return null;
+    long patienceNanos = LEADER_SILENT_NANOS + group.host.health.graceNanos(nowNanos);
+    return nowNanos - heardAtNanos > patienceNanos ? null : leader.peer();
   }
 
   boolean wantsCatchUp() {

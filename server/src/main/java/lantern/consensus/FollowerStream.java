@@ -67,7 +67,7 @@ final class FollowerStream {
   }
 
   boolean isHeard(long nowNanos) {
-    return nowNanos - heardAtNanos < SILENT_NANOS;
+    return nowNanos - heardAtNanos < SILENT_NANOS + group.host.health.graceNanos(nowNanos);
   }
 
   /** It answers, and keeps up. */

@@ -8,10 +8,13 @@ import lantern.cluster.ReplicaId;
 import lantern.consensus.Message.TakeOver;
 import org.jspecify.annotations.Nullable;
 
-/** Passes a lane on without an election: when its leader must go, or a better heir is back. */
+/** Passes a lane on without an election: when its leader must go, or a preferred one is back. */
 final class Handover {
   /** A replica that comes and goes must not take the lane with it each time. */
   private static final long STEADY_NANOS = SECONDS.toNanos(2);
+
+  /** One that is back takes its lanes one at a time, so that a cold process is not swamped. */
+  private static final long BETWEEN_LANES_NANOS = MILLISECONDS.toNanos(400);
 
   private static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(400);
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
@@ -20,7 +23,7 @@ final class Handover {
   private final Host host;
   private final Map<ReplicaId, FollowerStream> streams;
 
-  private @Nullable ReplicaId heir;
+  private @Nullable ReplicaId target;
   private boolean told;
   private long sinceNanos;
   private long retryAtNanos;
@@ -32,39 +35,42 @@ final class Handover {
     this.retryAtNanos = nowNanos;
   }
 
-  /** Nothing is written meanwhile, so that the heir's log stays as new as any. */
+  /** Nothing is written meanwhile, so that the target's log stays as new as any. */
   boolean isUnderWay() {
-    return heir != null;
+    return target != null;
   }
 
   void review(long nowNanos) {
-    if (heir != null && nowNanos - sinceNanos > GIVE_UP_NANOS) {
-      heir = null;
-      retryAtNanos = nowNanos + (host.willingToLead ? RETRY_NANOS : GIVE_UP_NANOS);
+    if (target != null && nowNanos - sinceNanos > GIVE_UP_NANOS) {
+      target = null;
+      retryAtNanos = nowNanos + RETRY_NANOS;
     }
-    if (heir != null || nowNanos < retryAtNanos) return;
-    heir = chooseHeir(nowNanos);
+    if (!host.willingToLead) retryAtNanos = Math.min(retryAtNanos, sinceNanos + 2 * GIVE_UP_NANOS);
+    if (target != null || nowNanos < retryAtNanos) return;
+    target = chooseTarget(nowNanos);
     told = false;
     sinceNanos = nowNanos;
   }
 
   /** Call it when all that was written has committed. */
   void speak(long nowNanos) {
-    var stream = heir == null ? null : streams.get(heir);
-    if (heir == null || stream == null || told) return;
+    var stream = target == null ? null : streams.get(target);
+    if (target == null || stream == null || told) return;
     told = stream.ack().syncedThrough() == group.log.last().position();
-    if (told) group.send(heir, new TakeOver(group.term()), nowNanos);
+    if (told) group.send(target, new TakeOver(group.term()), nowNanos);
   }
 
-  private @Nullable ReplicaId chooseHeir(long nowNanos) {
+  private @Nullable ReplicaId chooseTarget(long nowNanos) {
     boolean staying = host.willingToLead && group.roster().has(host.self);
+    int round = group.lane.id().number() / group.roster().ids().size();
+    long steadyNanos = staying ? STEADY_NANOS + round * BETWEEN_LANES_NANOS : 0;
     for (var id : host.topology.succession(group.roster().ids(), group.lane.id())) {
       if (staying && id.equals(host.self)) return null;
       var stream = streams.get(id);
       if (stream != null
           && group.roster().counts(id, stream.ack().voter())
           && stream.ack().syncedThrough() >= group.log.committedThrough() - 2
-          && stream.steadyNanos(nowNanos) >= (staying ? STEADY_NANOS : 0)) {
+          && stream.steadyNanos(nowNanos) >= steadyNanos) {
         return id;
       }
     }

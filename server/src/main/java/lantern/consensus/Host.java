@@ -5,20 +5,24 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
+import lantern.health.Health;
 import lantern.log.Room;
-import lantern.peer.Mesh;
+import lantern.peer.Channel;
 
 /** What the groups of one replica share. */
 final class Host {
   final ReplicaId self;
   final Topology topology;
   final List<ReplicaId> neighbours;
-  final Mesh mesh;
+  final Channel mesh;
+  final Health health;
   final Retention retention;
   final Supplier<Room> room;
   final RandomGenerator random;
 
-  /** Ready, staying and with disk to spare. An unwilling replica still leads if no other can. */
+  /**
+   * Ready, well, staying and with disk to spare. An unwilling replica still leads if no other can.
+   */
   boolean willingToLead;
 
   /** The replicas that an operator has declared gone for good. */
@@ -27,14 +31,15 @@ final class Host {
   Host(
       ReplicaId self,
       Topology topology,
-      Mesh mesh,
+      Health health,
       Retention retention,
       Supplier<Room> room,
       RandomGenerator random) {
     this.self = self;
     this.topology = topology;
     this.neighbours = topology.neighbours(self);
-    this.mesh = mesh;
+    this.mesh = health.consensus();
+    this.health = health;
     this.retention = retention;
     this.room = room;
     this.random = random;

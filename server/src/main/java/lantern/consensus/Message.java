@@ -56,9 +56,8 @@ sealed interface Message {
   /** To the leader: someone holds this as committed, and it may not be in the lane. */
   record Dispute(Mark theirs) implements Message {}
 
-  /** The first number is never 0, which the mesh keeps for itself. */
   default byte[] encode(int lane) {
-    var out = new WireWriter().number(lane + 1L);
+    var out = new WireWriter().number(lane);
     switch (this) {
       case Append m -> {
         out.number(0).number(m.term).number(m.previousPosition).int64(m.previousChain);

@@ -74,11 +74,21 @@ final class Seating {
             .filter(id -> group.roster().has(id) && !isPresent(id, nowNanos))
             .toList();
     if (next.seats().size() - absent.size() < next.majority()) {
+      // A new leader has yet to hear from its followers, and the operator's command asks again.
+      if (absent.stream().anyMatch(id -> isAwaited(id, nowNanos))) return Optional.empty();
       return Optional.of(
           "that would leave no majority, with " + absent + " away; bring them back first");
     }
     wanted = new Wanted(group.roster(), next);
     return Optional.empty();
+  }
+
+  private boolean isAwaited(ReplicaId id, long nowNanos) {
+    var stream = streams.get(id);
+    return stream != null
+        && host.reaches(id)
+        && stream.isHeard(nowNanos)
+        && stream.ack().term() == 0;
   }
 
   private Voter voter(ReplicaId id, long nowNanos) {

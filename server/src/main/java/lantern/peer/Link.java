@@ -11,27 +11,25 @@ public final class Link {
   public static final int MAX_FRAME_BYTES = 16 << 20;
 
   private static final int HEAD_BYTES = 16;
-  private static final long UNKNOWN = Long.MIN_VALUE;
   private static final byte[] NOTHING = {};
 
-  /** Two clocks are taken to drift apart by at most one part in this many. */
-  private static final long DRIFT = 2_000;
-
-  /** Bounds that cross by more than this mean that a clock has jumped, or stood still. */
-  private static final long CROSSED_NANOS = 10_000_000;
-
   private final Pipe pipe;
-
-  // The peer's clock minus ours lies between these two.
-  private long aheadAtLeastNanos = UNKNOWN;
-  private long aheadAtMostNanos = UNKNOWN;
-
-  private long receivedAtNanos;
-  private long sentAtNanos;
-  private long peerSentAtNanos;
+  private final PeerClock clock;
+  private final byte[] tag;
 
   public Link(Pipe pipe) {
+    this(pipe, new PeerClock(), NOTHING);
+  }
+
+  private Link(Pipe pipe, PeerClock clock, byte[] tag) {
     this.pipe = pipe;
+    this.clock = clock;
+    this.tag = tag;
+  }
+
+  /** The same connection, for one of several users: each message is led by this number. */
+  Link tagged(int number) {
+    return new Link(pipe, clock, new WireWriter().number(number).toBytes());
   }
 
   public ReplicaId peer() {
@@ -40,7 +38,7 @@ public final class Link {
 
   /** Both ends have heard each other. Messages may be sent, and clocks compared, only then. */
   public boolean isUp() {
-    return aheadAtMostNanos != UNKNOWN && !pipe.isClosed();
+    return clock.isKnown() && !pipe.isClosed();
   }
 
   public boolean isClosed() {
@@ -53,9 +51,10 @@ public final class Link {
 
   /** Sends a message that is not empty. The same array may be sent on many links. */
   public void send(byte[] message, long nowNanos) {
-    long bound = aheadAtLeastNanos == UNKNOWN ? UNKNOWN : aheadAtLeastNanos - driftNanos(nowNanos);
-    sentAtNanos = nowNanos;
-    pipe.send(ByteBuffer.allocate(HEAD_BYTES).putLong(nowNanos).putLong(bound).array(), message);
+    var head = ByteBuffer.allocate(HEAD_BYTES + (message.length == 0 ? 0 : tag.length));
+    head.putLong(nowNanos).putLong(clock.tell(nowNanos));
+    if (message.length > 0) head.put(tag);
+    pipe.send(head.array(), message);
   }
 
   /** Sends an empty frame. The dialling edge does so once, to start the link. */
@@ -65,7 +64,12 @@ public final class Link {
 
   /** Pings if nothing was sent for this long. */
   public void keepAlive(long intervalNanos, long nowNanos) {
-    if (isUp() && nowNanos - sentAtNanos >= intervalNanos) ping(nowNanos);
+    if (isUp() && idleNanos(nowNanos) >= intervalNanos) ping(nowNanos);
+  }
+
+  /** How long nothing has been sent. */
+  public long idleNanos(long nowNanos) {
+    return nowNanos - clock.toldAtNanos();
   }
 
   public long queuedBytes() {
@@ -87,22 +91,22 @@ public final class Link {
 
   /** The round trip when nothing queues. */
   public long roundTripNanos() {
-    return Math.max(0, aheadAtMostNanos - aheadAtLeastNanos);
+    return clock.roundTripNanos();
   }
 
   /** How much longer the latest frame took than the quickest. */
   public long queueDelayNanos() {
-    return aheadAtLeastNanos - (peerSentAtNanos - receivedAtNanos);
+    return clock.queueDelayNanos();
   }
 
   /** A time on the peer's clock that comes no later than this local time. For deadlines. */
   public long toPeerNanos(long localNanos) {
-    return localNanos + aheadAtLeastNanos - driftNanos(localNanos);
+    return clock.toPeerNanos(localNanos);
   }
 
   /** A local time that comes no later than this time on the peer's clock. For ages. */
   public long toLocalNanos(long peerNanos) {
-    return peerNanos - aheadAtMostNanos - Math.abs(peerSentAtNanos - peerNanos) / DRIFT;
+    return clock.toLocalNanos(peerNanos);
   }
 
   /** The edge hands over each frame that arrives. */
@@ -110,27 +114,12 @@ public final class Link {
     try {
       var in = new WireReader(frame);
       boolean wasUp = isUp();
-      learnClock(in.int64(), in.int64(), nowNanos);
-      if (isUp() && aheadAtLeastNanos - aheadAtMostNanos > CROSSED_NANOS) close();
+      clock.learn(in.int64(), in.int64(), nowNanos);
+      if (isUp() && clock.hasJumped()) close();
       if (!wasUp) ping(nowNanos);
       if (isUp() && in.hasMore()) endpoint.receive(this, in, nowNanos);
     } catch (WireReader.Malformed e) {
       close();
     }
-  }
-
-  private void learnClock(long sentAtNanos, long peersBoundNanos, long nowNanos) {
-    long seen = sentAtNanos - nowNanos;
-    aheadAtLeastNanos =
-        aheadAtLeastNanos == UNKNOWN
-            ? seen
-            : Math.max(seen, aheadAtLeastNanos - driftNanos(nowNanos));
-    if (peersBoundNanos != UNKNOWN) aheadAtMostNanos = -peersBoundNanos;
-    peerSentAtNanos = sentAtNanos;
-    receivedAtNanos = nowNanos;
-  }
-
-  private long driftNanos(long nowNanos) {
-    return Math.abs(nowNanos - receivedAtNanos) / DRIFT;
   }
 }

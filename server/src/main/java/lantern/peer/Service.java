@@ -2,7 +2,10 @@ package lantern.peer;
 
 /** The part of a replica that a link talks to. The order is part of the peer format. */
 public enum Service {
-  CONSENSUS,
+  /** Heartbeats and consensus, inside a region. */
+  CONTROL,
+  /** Publishes and copies of lanes, inside a region. */
+  BULK,
   PUBLISH,
   RELAY,
 

@@ -11,14 +11,11 @@ import lantern.topic.Topic;
 
 /** What replicas say to each other about publishes. */
 sealed interface Message {
-  /** The first message on a link to a neighbour. The mesh sends it. */
-  record Hello() implements Message {}
-
   /** The first message on a link to another region: tell me which homes you reach. */
   record Watch() implements Message {}
 
   /**
-   * @param leaving the sender is stopping, so send it nothing new
+   * @param leaving the sender is stopping or sick, so send it nothing new
    */
   record Reach(List<Sighting> sightings, boolean leaving) implements Message {}
 
@@ -38,30 +35,28 @@ sealed interface Message {
   default byte[] encode() {
     var out = new WireWriter();
     switch (this) {
-      case Hello _ -> out.number(0);
-      case Watch _ -> out.number(1);
+      case Watch _ -> out.number(0);
       case Reach m ->
-          out.number(2)
+          out.number(1)
               .list(m.sightings, seen -> out.text(seen.home.name()).int64(seen.atNanos))
               .flag(m.leaving);
       case Forward m ->
-          out.number(3)
+          out.number(2)
               .number(m.id)
               .int64(m.deadlineNanos)
               .number(m.hopsLeft)
               .list(m.drafts, draft -> write(draft, out));
-      case Reply m -> out.number(4).number(m.id).list(m.outcomes, outcome -> write(outcome, out));
+      case Reply m -> out.number(3).number(m.id).list(m.outcomes, outcome -> write(outcome, out));
     }
     return out.toBytes();
   }
 
   static Message decode(WireReader in) {
-    return switch (in.below(5)) {
-      case 0 -> new Hello();
-      case 1 -> new Watch();
-      case 2 ->
+    return switch (in.below(4)) {
+      case 0 -> new Watch();
+      case 1 ->
           new Reach(in.list(() -> new Sighting(new Region(in.text()), in.int64())), in.flag());
-      case 3 -> new Forward(in.count(), in.int64(), in.below(256), in.list(() -> readDraft(in)));
+      case 2 -> new Forward(in.count(), in.int64(), in.below(256), in.list(() -> readDraft(in)));
       default -> new Reply(in.count(), in.list(() -> readOutcome(in)));
     };
   }

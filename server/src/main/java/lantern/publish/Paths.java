@@ -69,6 +69,7 @@ final class Paths {
   private final long startedAtNanos;
   private long tellAtNanos;
   private boolean leaving;
+  private boolean isSick;
 
   Paths(ReplicaId self, Topology topology, Network network, RandomGenerator random, long nowNanos) {
     this.topology = topology;
@@ -149,6 +150,11 @@ final class Paths {
     tell(watchers, nowNanos);
   }
 
+  /** A sick replica asks the same, for as long as that lasts. */
+  void noteSick(boolean isSick) {
+    this.isSick = isSick;
+  }
+
   boolean isWatched() {
     return !watchers.isEmpty();
   }
@@ -206,7 +212,7 @@ final class Paths {
     if (links.isEmpty()) return;
     var sightings = new ArrayList<Sighting>();
     sightedAtNanos.forEach((home, atNanos) -> sightings.add(new Sighting(home, atNanos)));
-    byte[] message = new Reach(sightings, leaving).encode();
+    byte[] message = new Reach(sightings, leaving || isSick).encode();
     links.forEach(link -> link.send(message, nowNanos));
   }
 }

@@ -16,13 +16,13 @@ import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.consensus.Leaders;
+import lantern.health.Health;
 import lantern.log.Lane;
 import lantern.log.Room;
+import lantern.peer.Channel;
 import lantern.peer.Endpoint;
 import lantern.peer.Link;
-import lantern.peer.Mesh;
 import lantern.peer.Network;
-import lantern.peer.Service;
 import lantern.peer.WireReader;
 import lantern.publish.Message.Forward;
 import lantern.publish.Message.Reply;
@@ -38,9 +38,6 @@ public final class Publishing implements Endpoint {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(5);
 
-  /** Longer than a working neighbour goes without a word. */
-  private static final long SILENT_NANOS = MILLISECONDS.toNanos(500);
-
   private static final long IN_HAND_MAX_BYTES = 64 << 20;
 
   private record Sent(Parcel parcel, Link link) {}
@@ -52,7 +49,8 @@ public final class Publishing implements Endpoint {
   private final List<Lane> homeLanes;
   private final Leaders leaders;
   private final Supplier<Room> room;
-  private final Mesh mesh;
+  private final Channel mesh;
+  private final Health health;
   private final Paths paths;
   private final Sequencers sequencers;
 
@@ -71,6 +69,7 @@ public final class Publishing implements Endpoint {
       List<Lane> homeLanes,
       Leaders leaders,
       Network network,
+      Health health,
       Supplier<Room> room,
       RandomGenerator random,
       long nowNanos) {
@@ -79,7 +78,8 @@ public final class Publishing implements Endpoint {
     this.homeLanes = homeLanes;
     this.leaders = leaders;
     this.room = room;
-    this.mesh = new Mesh(self, topology.neighbours(self), network, Service.PUBLISH, nowNanos);
+    this.mesh = health.publishes();
+    this.health = health;
     this.paths = new Paths(self, topology, network, random, nowNanos);
     this.sequencers =
         new Sequencers(
@@ -107,7 +107,6 @@ public final class Publishing implements Endpoint {
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
     switch (Message.decode(in)) {
-      case Message.Hello _ -> mesh.greeted(link);
       case Message.Watch _ -> paths.watchedBy(link, nowNanos);
       case Message.Reach reach -> paths.receive(link, reach);
       case Forward forward -> receive(link, forward, nowNanos);
@@ -223,7 +222,7 @@ public final class Publishing implements Endpoint {
 
   private void tick(long nowNanos) {
     tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
-    mesh.tend(nowNanos);
+    paths.noteSick(health.isSick(nowNanos));
     homeLanes.forEach(lane -> lane.asOfNanos().ifPresent(at -> paths.sighted(region, at)));
     paths.tend(link -> sent.values().stream().anyMatch(one -> one.link.equals(link)), nowNanos);
     for (var one : sent.values()) {
@@ -244,7 +243,7 @@ public final class Publishing implements Endpoint {
   private boolean isLost(Sent one, long nowNanos) {
     var lane = one.parcel.lane;
     if (one.link.isClosed()) return true;
-    if (!lane.home().equals(region) || one.link.silenceNanos(nowNanos) < SILENT_NANOS) return false;
+    if (!lane.home().equals(region) || health.isHeard(one.link.peer(), nowNanos)) return false;
     var leader = leaders.leader(lane.number(), nowNanos);
     return leader.isPresent() && !leader.get().equals(one.link.peer());
   }

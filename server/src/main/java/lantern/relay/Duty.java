@@ -6,16 +6,15 @@ import lantern.relay.LaneStatus.Claim;
 import lantern.relay.LaneStatus.Fitness;
 
 /**
- * Whether this replica is a lane's porter. The best ranked of those who hear each other is, with no
- * vote, so a region without a majority is still fed. A porter that is alive hands over in steps:
- * its heir opens its links and says that it is ready, the porter stops at a fence, and only then
- * does the heir begin.
+ * Whether this replica is a lane's puller. The best ranked of those who hear each other is, with no
+ * vote, so a region without a majority is still fed. The next best stands by with its links open,
+ * and takes over at once if the puller dies. A puller that is alive hands over in steps: the
+ * standby says that it is ready, the puller stops at a fence, and only then does the standby begin.
  */
 final class Duty {
   enum Role {
     FOLLOWER,
-    /** The best ranked, and opening its links. */
-    HEIR,
+    STANDBY,
     READY,
     PORTER,
     /** Still the porter, until what it asked for has arrived. */
@@ -23,13 +22,28 @@ final class Duty {
   }
 
   private static final long WARM_UP_NANOS = MILLISECONDS.toNanos(800);
+
+  /** A replica that is back takes its lanes one at a time, so that a cold one is not swamped. */
+  private static final long BETWEEN_LANES_NANOS = MILLISECONDS.toNanos(400);
+
+  /** A puller that stalled along with everyone else is sick only until it hears so. */
+  private static final long RELIEVE_UNFIT_NANOS = MILLISECONDS.toNanos(150);
+
   private static final long RELIEVE_LEAVER_NANOS = MILLISECONDS.toNanos(2000);
   private static final long DEFER_TO_UNHEARD_NANOS = MILLISECONDS.toNanos(500);
 
-  private final Streak heir = new Streak();
+  private final long relieveFitNanos;
+  private final Streak best = new Streak();
   private final Streak warm = new Streak();
   private final Streak bypassed = new Streak();
   private Role role = Role.FOLLOWER;
+
+  /**
+   * @param round how many lanes its first choice of puller takes before this one
+   */
+  Duty(int round) {
+    this.relieveFitNanos = WARM_UP_NANOS + round * BETWEEN_LANES_NANOS;
+  }
 
   Role role() {
     return role;
@@ -37,7 +51,7 @@ final class Duty {
 
   Claim claim() {
     return switch (role) {
-      case FOLLOWER, HEIR -> Claim.NONE;
+      case FOLLOWER, STANDBY -> Claim.NONE;
       case READY -> Claim.READY;
       case PORTER, RESIGNING -> Claim.PORTER;
     };
@@ -48,28 +62,30 @@ final class Duty {
    * @param isPulling entries from another region may still arrive
    */
   void review(Peer.Rank own, Peers peers, boolean hasSource, boolean isPulling, long nowNanos) {
-    boolean isBest = !peers.any(peer -> peer.rank().beats(own));
-    boolean unheardPorter = peers.bridge() != null;
-    heir.note(isBest, nowNanos);
-    warm.note(isBest && hasSource, nowNanos);
-    bypassed.note(unheardPorter && role == Role.PORTER, nowNanos);
+    boolean isNext = !peers.any(peer -> !peer.isPorter() && peer.rank().beats(own));
+    var puller = peers.porter();
+    boolean isBest = isNext && (puller == null || own.beats(puller.rank()));
+    boolean unheardPuller = (isBest || role == Role.PORTER) && peers.bridge() != null;
+    best.note(isBest, nowNanos);
+    warm.note(hasSource, nowNanos);
+    bypassed.note(unheardPuller && role == Role.PORTER, nowNanos);
     role =
         switch (role) {
-          case FOLLOWER, HEIR, READY ->
-              isBest && !unheardPorter ? asHeir(peers, nowNanos) : Role.FOLLOWER;
+          case FOLLOWER, STANDBY, READY -> {
+            if (!isBest || unheardPuller) yield isNext ? Role.STANDBY : Role.FOLLOWER;
+            if (puller == null) yield Role.PORTER;
+            yield mayRelieve(puller, nowNanos) ? Role.READY : Role.STANDBY;
+          }
           case PORTER -> isRelieved(own, peers, nowNanos) ? Role.RESIGNING : Role.PORTER;
           case RESIGNING -> isPulling ? Role.RESIGNING : Role.FOLLOWER;
         };
   }
 
-  private Role asHeir(Peers peers, long nowNanos) {
-    var porter = peers.porter();
-    if (porter == null) return Role.PORTER;
-    boolean leaving = porter.status().fitness() == Fitness.LEAVING;
-    boolean ready =
-        warm.hasLasted(WARM_UP_NANOS, nowNanos)
-            || (leaving && heir.hasLasted(RELIEVE_LEAVER_NANOS, nowNanos));
-    return ready ? Role.READY : Role.HEIR;
+  private boolean mayRelieve(Peer puller, long nowNanos) {
+    var fitness = puller.status().fitness();
+    if (fitness == Fitness.LEAVING && best.hasLasted(RELIEVE_LEAVER_NANOS, nowNanos)) return true;
+    return warm.hasLasted(WARM_UP_NANOS, nowNanos)
+        && best.hasLasted(fitness == Fitness.FIT ? relieveFitNanos : RELIEVE_UNFIT_NANOS, nowNanos);
   }
 
   private boolean isRelieved(Peer.Rank own, Peers peers, long nowNanos) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 import java.util.Objects;
 import lantern.cluster.ReplicaId;
+import lantern.health.Stall;
 import lantern.log.Lane;
 import lantern.log.Room;
 import lantern.peer.Link;
@@ -37,7 +38,7 @@ final class LaneRelay {
   private final Tally tally;
   private final int ownTurn;
   private final Bulletins bulletins = new Bulletins();
-  private final Duty duty = new Duty();
+  private final Duty duty;
   private final Copier copier;
   private final Outlets outlets;
   private final Guests guests;
@@ -45,7 +46,7 @@ final class LaneRelay {
   private final Streak unwritable = new Streak();
   private final Streak stranded = new Streak();
 
-  /** Only on the porter of another home's lane, and on its heir. */
+  /** Only on the puller of another home's lane, and on its standby. */
   private @Nullable Router router;
 
   private Peers peers;
@@ -63,6 +64,11 @@ final class LaneRelay {
     this.tally = tally;
     this.ownTurn =
         context.topology().succession(context.region(), lane.id()).indexOf(context.self());
+    this.duty =
+        new Duty(
+            context
+                .topology()
+                .round(lane.id(), context.topology().replicas(context.region()).size()));
     this.copier = new Copier(supply, nowNanos);
     this.outlets = new Outlets(context, supply, bulletins);
     this.guests = new Guests(supply, nowNanos);
@@ -95,7 +101,7 @@ final class LaneRelay {
 
   /** Nothing more can be stored here until someone makes room. */
   boolean isOutOfRoom(long nowNanos) {
-    return isDiskFull() && unwritable.hasLasted(UNWRITABLE_NANOS, nowNanos);
+    return isDiskFull() && cannotWrite(nowNanos);
   }
 
   void leave() {
@@ -192,7 +198,9 @@ final class LaneRelay {
     var rank =
         new Peer.Rank(
             context.neighbourhood().side().isMajority(), fitness, ownTurn, context.self());
-    duty.review(rank, peers, hasSource, router != null && router.isPulling(), nowNanos);
+    // What cannot be stored here is not worth waiting for.
+    boolean isPulling = router != null && router.isPulling() && !cannotWrite(nowNanos);
+    duty.review(rank, peers, hasSource, isPulling, nowNanos);
     if (oldClaim == Claim.PORTER && !supply.isHome()) pulledThrough = supply.position();
 
     var other = peers.porter();
@@ -226,11 +234,14 @@ final class LaneRelay {
       standAsideUntilNanos = nowNanos + STAND_ASIDE_NANOS;
     }
     if (leaving) return Fitness.LEAVING;
-    if (!copier.isLevel() || unwritable.hasLasted(UNWRITABLE_NANOS, nowNanos)) {
-      return Fitness.BEHIND;
-    }
+    if (!copier.isLevel() || cannotWrite(nowNanos)) return Fitness.BEHIND;
     boolean unfed = supply.isHome() ? !hasSource : nowNanos < standAsideUntilNanos;
-    return unfed || isDiskFull() ? Fitness.UNFED : Fitness.FIT;
+    if (unfed || isDiskFull()) return Fitness.UNFED;
+    return context.neighbourhood().health().sickness() == Stall.NONE ? Fitness.FIT : Fitness.SICK;
+  }
+
+  private boolean cannotWrite(long nowNanos) {
+    return unwritable.hasLasted(UNWRITABLE_NANOS, nowNanos);
   }
 
   private boolean isDiskFull() {
@@ -256,6 +267,7 @@ final class LaneRelay {
           duty.role() == Role.PORTER
               && inCharge
               && source == null
+              && !context.neighbourhood().health().mayBeSplit()
               && !bulletins.isOutranked(context.self(), nowNanos);
       router.tend(mayPull, nowNanos);
     }

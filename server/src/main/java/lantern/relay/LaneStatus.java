@@ -27,6 +27,8 @@ record LaneStatus(
   /** How good a porter it would make, best first. The order is part of the peer format. */
   enum Fitness {
     FIT,
+    /** It keeps stalling. */
+    SICK,
     /** It has found no way to a working home, or its disk is full. */
     UNFED,
     /** It is behind its neighbours, or cannot write. */

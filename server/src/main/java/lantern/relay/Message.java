@@ -16,9 +16,6 @@ sealed interface Message {
     if (link.isUp()) link.send(MessageCodec.write(this), nowNanos);
   }
 
-  /** Opens a link between neighbours. The mesh sends it. */
-  record Hello() implements Message {}
-
   /** What a replica tells its neighbours, a few times a second. */
   record Status(boolean hearsMajority, Room room, List<LaneStatus> lanes) implements Message {}
 

@@ -20,7 +20,6 @@ import lantern.relay.Message.Entries;
 import lantern.relay.Message.Fetch;
 import lantern.relay.Message.Fetched;
 import lantern.relay.Message.Heads;
-import lantern.relay.Message.Hello;
 import lantern.relay.Message.Install;
 import lantern.relay.Message.Padding;
 import lantern.relay.Message.Path;
@@ -35,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class MessageCodec {
   /** The order is part of the format. */
   private enum Tag {
-    HELLO,
     STATUS,
     WATCH,
     BEAT,
@@ -65,7 +63,6 @@ final class MessageCodec {
   static byte[] write(Message message) {
     var out = new WireWriter();
     return (switch (message) {
-          case Hello _ -> out.choice(Tag.HELLO);
           case Watch _ -> out.choice(Tag.WATCH);
           case Beat _ -> out.choice(Tag.BEAT);
           case Status m ->
@@ -102,7 +99,6 @@ final class MessageCodec {
 
   static Message read(WireReader in) {
     return switch (in.choice(TAGS)) {
-      case HELLO -> new Hello();
       case WATCH -> new Watch();
       case BEAT -> new Beat();
       case STATUS -> new Status(in.flag(), in.choice(ROOMS), in.list(() -> laneStatus(in)));

@@ -9,36 +9,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import lantern.cluster.ReplicaId;
+import lantern.health.Health;
 import lantern.log.RegionRoom;
 import lantern.log.Room;
 import lantern.peer.Link;
-import lantern.peer.Mesh;
-import lantern.peer.Network;
-import lantern.peer.Service;
 import lantern.relay.Message.Status;
 
 /** Who in this region is being heard, and the statuses that they trade. */
 final class Neighbourhood {
   private static final long STATUS_EVERY_NANOS = MILLISECONDS.toNanos(200);
-  private static final long SILENT_NANOS = MILLISECONDS.toNanos(700);
+  private static final long LONG_PAUSE_NANOS = MILLISECONDS.toNanos(700);
   private static final long WAIT_FOR_ALL_NANOS = MILLISECONDS.toNanos(600);
   private static final long WAIT_FOR_MAJORITY_NANOS = MILLISECONDS.toNanos(2000);
 
   private final ReplicaId self;
   private final List<ReplicaId> ids;
-  private final Mesh mesh;
+  private final Health health;
   private final Supplier<Room> room;
   private final Map<ReplicaId, Neighbour> heard = new LinkedHashMap<>();
   private Side side;
   private boolean settled;
   private long awakeSinceNanos;
   private long statusAtNanos;
+  private long tendedVersion;
 
   Neighbourhood(
-      ReplicaId self, List<ReplicaId> ids, Network network, Supplier<Room> room, long nowNanos) {
+      ReplicaId self, List<ReplicaId> ids, Health health, Supplier<Room> room, long nowNanos) {
     this.self = self;
     this.ids = ids;
-    this.mesh = new Mesh(self, ids, network, Service.RELAY, nowNanos);
+    this.health = health;
     this.room = room;
     this.side = new Side(ids.isEmpty(), 1, self);
     this.awakeSinceNanos = nowNanos;
@@ -72,32 +71,33 @@ final class Neighbourhood {
     return RegionRoom.of(rooms, ids.size() + 1);
   }
 
-  void greeted(Link link, long nowNanos) {
-    mesh.greeted(link);
-    announce(nowNanos);
+  Health health() {
+    return health;
+  }
+
+  /** Someone's health has changed since the last {@link #tend}. */
+  boolean hasNews() {
+    return health.version() != tendedVersion;
   }
 
   void receive(Link link, Status status, long nowNanos) {
-    if (!link.equals(mesh.link(link.peer()))) return;
+    if (!link.equals(health.copies().link(link.peer()))) return;
     if (heard.put(link.peer(), new Neighbour(link, status)) == null) announce(nowNanos);
   }
 
   /** After a long pause the neighbours have closed their links, and need time to come back. */
   void wake(long pausedNanos, long nowNanos) {
     awakeSinceNanos = nowNanos;
-    if (pausedNanos > SILENT_NANOS) settled = false;
+    if (pausedNanos > LONG_PAUSE_NANOS) settled = false;
   }
 
   void tend(long nowNanos) {
-    mesh.tend(nowNanos);
+    tendedVersion = health.version();
     long awakeNanos = nowNanos - awakeSinceNanos;
     heard
         .values()
         .removeIf(
-            neighbour ->
-                neighbour.link().isClosed()
-                    || Math.min(awakeNanos, neighbour.link().silenceNanos(nowNanos))
-                        > SILENT_NANOS);
+            neighbour -> neighbour.link().isClosed() || !health.isHeard(neighbour.id(), nowNanos));
     var least = self;
     for (var id : heard.keySet()) if (id.compareTo(least) < 0) least = id;
     side = new Side(heard.size() + 1 >= majority(), heard.size() + 1, least);
@@ -115,7 +115,7 @@ final class Neighbourhood {
     if (nowNanos < statusAtNanos || ids.isEmpty()) return;
     statusAtNanos = nowNanos + STATUS_EVERY_NANOS;
     byte[] status = MessageCodec.write(new Status(side.isMajority(), room.get(), lanes.get()));
-    for (var id : ids) mesh.send(id, status, nowNanos);
+    for (var id : ids) health.copies().send(id, status, nowNanos);
   }
 
   private int majority() {

@@ -42,13 +42,18 @@ record Peers(ReplicaId self, List<Peer> all) {
     return best(Peer::isPorter);
   }
 
-  /** A neighbour that hears a porter which this replica does not. */
+  /**
+   * A neighbour that hears a porter which this replica does not. A sick one is slow to notice a
+   * death, so its word does not count.
+   */
   @Nullable Peer bridge() {
     var porter = porter();
     return best(
         peer -> {
           var named = peer.status().porter();
-          if (named == null || named.equals(self)) return false;
+          if (named == null
+              || named.equals(self)
+              || peer.status().fitness() == LaneStatus.Fitness.SICK) return false;
           return (porter == null || !named.equals(porter.id())) && get(named) == null;
         });
   }

@@ -18,6 +18,7 @@ import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
+import lantern.health.Health;
 import lantern.log.Lane;
 import lantern.log.Room;
 import lantern.peer.Encoder;
@@ -59,6 +60,7 @@ public final class Relay implements Endpoint {
       Map<LaneId, Lane> lanes,
       HomeLanes home,
       Network network,
+      Health health,
       Supplier<Room> room,
       RandomGenerator random,
       long nowNanos) {
@@ -71,7 +73,7 @@ public final class Relay implements Endpoint {
             home,
             network,
             random,
-            new Neighbourhood(self, topology.neighbours(self), network, room, nowNanos),
+            new Neighbourhood(self, topology.neighbours(self), health, room, nowNanos),
             new Watches(network),
             new DiskThrottle(nowNanos),
             new Encoder<>(MessageCodec::write));
@@ -94,7 +96,6 @@ public final class Relay implements Endpoint {
       return;
     }
     switch (MessageCodec.read(in)) {
-      case Message.Hello _ -> context.neighbourhood().greeted(link, nowNanos);
       case Message.Status status -> receive(link, status, nowNanos);
       case Message.Watch _ -> context.watches().watchedOn(link, nowNanos);
       case Message.Beat _ -> context.watches().beatOn(link);
@@ -104,7 +105,7 @@ public final class Relay implements Endpoint {
 
   @Override
   public long turn(long nowNanos) {
-    if (nowNanos >= tendAtNanos) tend(nowNanos);
+    if (nowNanos >= tendAtNanos || context.neighbourhood().hasNews()) tend(nowNanos);
     for (var lane : homeLanes) if (lane.hasGrown()) stirred.add(lane);
     if (stirred.isEmpty()) return tendAtNanos;
     for (var lane : stirred) lane.pumpFar(nowNanos);

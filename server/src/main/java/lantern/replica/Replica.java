@@ -16,6 +16,8 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.consensus.Consensus;
 import lantern.consensus.Retention;
+import lantern.health.Health;
+import lantern.health.Stall;
 import lantern.log.Lane;
 import lantern.log.Room;
 import lantern.peer.Datagrams;
@@ -50,6 +52,7 @@ public final class Replica {
   private final Region region;
   private final Supplier<Room> room;
   private final List<Lane> lanes;
+  private final Health health;
   private final Consensus consensus;
   private final Publishing publishing;
   private final Relay relay;
@@ -75,16 +78,21 @@ public final class Replica {
     var byId = new LinkedHashMap<LaneId, Lane>();
     lanes.forEach(lane -> byId.put(lane.id(), lane));
     var homeLanes = topology.lanes(region).stream().map(byId::get).toList();
-    consensus =
-        new Consensus(self, topology, homeLanes, retention, network, room, random, nowNanos);
+    health = new Health(self, topology, lanes, network, nowNanos);
+    consensus = new Consensus(self, topology, homeLanes, retention, health, room, random, nowNanos);
     publishing =
-        new Publishing(self, topology, homeLanes, consensus, network, room, random, nowNanos);
-    relay = new Relay(self, topology, byId, consensus, network, room, random, nowNanos);
+        new Publishing(
+            self, topology, homeLanes, consensus, network, health, room, random, nowNanos);
+    relay = new Relay(self, topology, byId, consensus, network, health, room, random, nowNanos);
+    health.consensus().deliverTo(consensus);
+    health.publishes().deliverTo(publishing);
+    health.copies().deliverTo(relay);
   }
 
   public Endpoint endpoint(Service service) {
     return switch (service) {
-      case CONSENSUS -> consensus;
+      case CONTROL -> health.control();
+      case BULK -> health.bulk();
       case PUBLISH -> publishing;
       case RELAY -> relay;
       case GATEWAY -> throw new IllegalArgumentException("gateways have threads of their own");
@@ -101,12 +109,15 @@ public final class Replica {
 
   /** Acts on all input since the last turn, and returns the latest time for the next. */
   public long turn(long nowNanos) {
-    if (phase instanceof Phase.Starting && notCaughtUp(nowNanos).isEmpty())
+    long next = health.turn(nowNanos);
+    if (phase instanceof Phase.Starting && notCaughtUp(nowNanos).isEmpty()) {
       phase = new Phase.Serving();
+      health.started();
+    }
     consensus.advance(phase instanceof Phase.Serving, nowNanos);
     boolean moreToApply = false;
     for (var lane : lanes) moreToApply |= lane.apply();
-    long next = publishing.turn(nowNanos);
+    next = Math.min(next, publishing.turn(nowNanos));
     next = Math.min(next, consensus.turn(nowNanos));
     next = Math.min(next, relay.turn(nowNanos));
     return moreToApply ? nowNanos : next;
@@ -117,11 +128,15 @@ public final class Replica {
     return switch (phase) {
       case Phase.Starting _ -> notCaughtUp(nowNanos).or(() -> Optional.of("starting"));
       case Phase.Draining _ -> Optional.of("stopping");
-      case Phase.Serving _ ->
-          room.get() == Room.FULL && consensus.isLeftBehind(nowNanos)
-              ? Optional.of("its disk is full, and the region has gone on without it; make room")
-              : Optional.empty();
+      case Phase.Serving _ -> diskTrouble(nowNanos);
     };
+  }
+
+  private Optional<String> diskTrouble(long nowNanos) {
+    if (room.get() != Room.FULL) return unless(!health.isDiskHung(), Stall.HUNG_DISK.advice());
+    return unless(
+        !consensus.isLeftBehind(nowNanos),
+        "its disk is full, and the region has gone on without it; make room");
   }
 
   private Optional<String> notCaughtUp(long nowNanos) {

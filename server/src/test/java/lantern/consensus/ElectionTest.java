@@ -18,12 +18,11 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.consensus.Message.Answer;
 import lantern.consensus.Message.Ask;
+import lantern.health.Health;
 import lantern.log.Lane;
 import lantern.log.LaneIndex;
 import lantern.log.MemoryLog;
 import lantern.log.Room;
-import lantern.peer.Mesh;
-import lantern.peer.Service;
 import lantern.peer.Tape;
 import lantern.peer.WireReader;
 import org.junit.jupiter.api.Test;
@@ -87,7 +86,7 @@ class ElectionTest {
 
   private static Message sentTo(Tape peer) {
     byte[] frame = peer.frames.removeLast();
-    return Message.decode(new WireReader(Arrays.copyOfRange(frame, 17, frame.length)));
+    return Message.decode(new WireReader(Arrays.copyOfRange(frame, 18, frame.length)));
   }
 
   private Group group() {
@@ -95,14 +94,14 @@ class ElectionTest {
     var home = new Region("lisbon");
     var topology =
         new Topology(new LinkedHashMap<>(Map.of(home, List.of(self, b.peer(), c.peer()))), 1);
-    var mesh = new Mesh(self, topology.neighbours(self), null, Service.CONSENSUS, 0);
-    mesh.greeted(b.link);
-    mesh.greeted(c.link);
+    var health = new Health(self, topology, List.of(), null, 0);
+    health.control().receive(b.link, new WireReader(new byte[1]), 0);
+    health.control().receive(c.link, new WireReader(new byte[1]), 0);
     var retention =
         new Retention(
             new Retention.Policy(Duration.ofMinutes(1), Duration.ofMinutes(1)), topology, home, 0);
     var host =
-        new Host(self, topology, mesh, retention, () -> Room.PLENTY, new SplittableRandom(1));
+        new Host(self, topology, health, retention, () -> Room.PLENTY, new SplittableRandom(1));
     var emptyIndex =
         (LaneIndex)
             Proxy.newProxyInstance(

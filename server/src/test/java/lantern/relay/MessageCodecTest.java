@@ -31,7 +31,6 @@ class MessageCodecTest {
 
   private static final List<Message> MESSAGES =
       List.of(
-          new Message.Hello(),
           new Message.Watch(),
           new Message.Beat(),
           new Message.Status(

@@ -14,6 +14,7 @@ import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
+import lantern.health.Health;
 import lantern.log.Entry;
 import lantern.log.Lane;
 import lantern.log.LaneIndex;
@@ -22,7 +23,9 @@ import lantern.log.Mark;
 import lantern.log.MemoryLog;
 import lantern.log.Room;
 import lantern.peer.Link;
+import lantern.peer.Network;
 import lantern.peer.Pipe;
+import lantern.peer.Service;
 import lantern.topic.Epoch;
 
 /** Two relays of one home with one lane, and no consensus. The reader's disk can misbehave. */
@@ -42,6 +45,7 @@ final class Pair {
   long bytesToReader;
 
   private final Map<ReplicaId, Relay> relays = new LinkedHashMap<>();
+  private final Map<ReplicaId, Health> healths = new LinkedHashMap<>();
   private final Queue<Runnable> inFlight = new ArrayDeque<>();
   private long nowNanos = -1_000_000_000L;
 
@@ -49,6 +53,9 @@ final class Pair {
     var topology = new Topology(new LinkedHashMap<>(Map.of(HOME, List.of(WRITER, READER))), 1);
     for (var id : List.of(WRITER, READER)) {
       var lane = new Lane(LANE, id.equals(WRITER) ? written : faulty(read), idleIndex());
+      Network network = (peer, service) -> dial(id, peer, service);
+      var health = new Health(id, topology, List.of(), network, nowNanos);
+      healths.put(id, health);
       relays.put(
           id,
           new Relay(
@@ -56,10 +63,12 @@ final class Pair {
               topology,
               Map.of(LANE, lane),
               new Leaderless(),
-              (peer, _) -> dial(id, peer),
+              network,
+              health,
               () -> Room.PLENTY,
               new SplittableRandom(1),
               nowNanos));
+      health.copies().deliverTo(relays.get(id));
     }
   }
 
@@ -87,22 +96,23 @@ final class Pair {
     for (int step = 0; step < millis; step++) {
       nowNanos += 1_000_000;
       while (!inFlight.isEmpty()) inFlight.remove().run();
+      healths.values().forEach(health -> health.turn(nowNanos));
       relays.values().forEach(relay -> relay.turn(nowNanos));
     }
   }
 
   /** Sends the writer a message on a link of its own. */
   void inject(byte[] message) {
-    var link = dial(READER, WRITER);
+    var link = dial(READER, WRITER, Service.RELAY);
     run(1);
     link.send(message, nowNanos);
     run(1);
     link.close();
   }
 
-  private Link dial(ReplicaId from, ReplicaId to) {
-    var near = new End(from, to);
-    near.other = new End(to, from);
+  private Link dial(ReplicaId from, ReplicaId to, Service service) {
+    var near = new End(from, to, service);
+    near.other = new End(to, from, service);
     near.other.other = near;
     near.link.ping(nowNanos);
     return near.link;
@@ -156,12 +166,14 @@ final class Pair {
   private final class End implements Pipe {
     final ReplicaId owner;
     final ReplicaId peer;
+    final Service service;
     final Link link = new Link(this);
     End other = this;
     long heardAtNanos = nowNanos;
     boolean closed;
 
-    End(ReplicaId owner, ReplicaId peer) {
+    End(ReplicaId owner, ReplicaId peer, Service service) {
+      this.service = service;
       this.owner = owner;
       this.peer = peer;
     }
@@ -181,7 +193,9 @@ final class Pair {
     private void receive(byte[] frame) {
       if (closed) return;
       heardAtNanos = nowNanos;
-      link.deliver(frame, relays.get(owner), nowNanos);
+      var health = healths.get(owner);
+      var mesh = service == Service.CONTROL ? health.control() : health.bulk();
+      link.deliver(frame, service == Service.RELAY ? relays.get(owner) : mesh, nowNanos);
     }
 
     @Override

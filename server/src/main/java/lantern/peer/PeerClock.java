@@ -1,0 +1,69 @@
+package lantern.peer;
+
+/** Bounds on a peer's monotonic clock, from the two numbers that lead every frame. */
+final class PeerClock {
+  private static final long UNKNOWN = Long.MIN_VALUE;
+
+  /** Two clocks are taken to drift apart by at most one part in this many. */
+  private static final long DRIFT = 2_000;
+
+  /** Bounds that cross by more than this mean that a clock has jumped, or stood still. */
+  private static final long CROSSED_NANOS = 10_000_000;
+
+  // The peer's clock minus ours lies between these two.
+  private long aheadAtLeastNanos = UNKNOWN;
+  private long aheadAtMostNanos = UNKNOWN;
+
+  private long receivedAtNanos;
+  private long peerSentAtNanos;
+  private long toldAtNanos;
+
+  boolean isKnown() {
+    return aheadAtMostNanos != UNKNOWN;
+  }
+
+  boolean hasJumped() {
+    return aheadAtLeastNanos - aheadAtMostNanos > CROSSED_NANOS;
+  }
+
+  /** The bound to put in a frame that is sent now. */
+  long tell(long nowNanos) {
+    toldAtNanos = nowNanos;
+    return aheadAtLeastNanos == UNKNOWN ? UNKNOWN : aheadAtLeastNanos - driftNanos(nowNanos);
+  }
+
+  long toldAtNanos() {
+    return toldAtNanos;
+  }
+
+  void learn(long sentAtNanos, long peersBoundNanos, long nowNanos) {
+    long seen = sentAtNanos - nowNanos;
+    aheadAtLeastNanos =
+        aheadAtLeastNanos == UNKNOWN
+            ? seen
+            : Math.max(seen, aheadAtLeastNanos - driftNanos(nowNanos));
+    if (peersBoundNanos != UNKNOWN) aheadAtMostNanos = -peersBoundNanos;
+    peerSentAtNanos = sentAtNanos;
+    receivedAtNanos = nowNanos;
+  }
+
+  long roundTripNanos() {
+    return Math.max(0, aheadAtMostNanos - aheadAtLeastNanos);
+  }
+
+  long queueDelayNanos() {
+    return aheadAtLeastNanos - (peerSentAtNanos - receivedAtNanos);
+  }
+
+  long toPeerNanos(long localNanos) {
+    return localNanos + aheadAtLeastNanos - driftNanos(localNanos);
+  }
+
+  long toLocalNanos(long peerNanos) {
+    return peerNanos - aheadAtMostNanos - Math.abs(peerSentAtNanos - peerNanos) / DRIFT;
+  }
+
+  private long driftNanos(long nowNanos) {
+    return Math.abs(nowNanos - receivedAtNanos) / DRIFT;
+  }
+}
