@@ -41,6 +41,10 @@ public final class Worker implements AutoCloseable {
     if (!isDue.get() && !isDue.getAndSet(true)) executor.execute(runRound);
   }
 
+  public void wakeAfter(Duration delay) {
+    executor.schedule(this::wake, delay);
+  }
+
   /** Waits for the round under way, and closes the executor. */
   @Override
   public void close() {

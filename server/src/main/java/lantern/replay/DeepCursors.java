@@ -2,6 +2,7 @@ package lantern.replay;
 
 import java.util.concurrent.atomic.AtomicLongArray;
 import lantern.topic.Topic;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers where old replays have got to, so that their next reads join their lane's turn at once
@@ -10,16 +11,20 @@ import lantern.topic.Topic;
 final class DeepCursors {
   private static final int SLOTS = 1 << 16;
 
-  private final AtomicLongArray marks = new AtomicLongArray(SLOTS);
+  /** Absent until the first old replay. */
+  private volatile @Nullable AtomicLongArray marks;
 
   void add(Topic topic, long seq) {
     long mark = markOf(topic, seq);
-    marks.setOpaque(slotOf(mark), mark);
+    var table = marks;
+    if (table == null) marks = table = new AtomicLongArray(SLOTS);
+    table.setOpaque(slotOf(mark), mark);
   }
 
   boolean contains(Topic topic, long seq) {
     long mark = markOf(topic, seq);
-    return marks.getOpaque(slotOf(mark)) == mark;
+    var table = marks;
+    return table != null && table.getOpaque(slotOf(mark)) == mark;
   }
 
   private static long markOf(Topic topic, long seq) {

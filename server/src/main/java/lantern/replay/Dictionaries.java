@@ -13,17 +13,17 @@ final class Dictionaries implements AutoCloseable {
   private static final int MAX_PLACES = 4096;
   private static final int MAX_DISTINCT = 192;
 
-  private record Place(Runs history, long position) {}
+  private record Place(Object history, long position) {}
 
   private final Map<Place, Dictionary> byPlace = new HashMap<>();
   private final Map<Object, Dictionary> byContents = new HashMap<>();
 
-  @Nullable Dictionary at(Runs history, long position) {
+  @Nullable Dictionary at(Object history, long position) {
     return byPlace.get(new Place(history, position));
   }
 
   /** Returns the copy to use, which is good until the next call. */
-  Dictionary add(Runs history, Dictionary found) {
+  Dictionary add(Object history, Dictionary found) {
     if (byPlace.size() == MAX_PLACES || byContents.size() == MAX_DISTINCT) close();
     Dictionary shared = byContents.computeIfAbsent(found.contents(), _ -> found);
     byPlace.put(new Place(history, found.position()), shared);

@@ -12,7 +12,10 @@ final class EventCache {
   private static final int MAX_BYTES = 8 << 20;
   private static final int SLOTS = 1 << 15;
 
-  record Cached(Runs history, Event event, long position) {}
+  /** What the heap spends on an event besides its data. */
+  private static final int OVERHEAD_BYTES = 96;
+
+  record Cached(Object history, Event event, long position) {}
 
   private final long[] askedFor = new long[SLOTS];
   private final @Nullable Cached[] slots = new Cached[SLOTS];
@@ -34,25 +37,29 @@ final class EventCache {
     boolean isIt =
         cached != null
             && cached.event.seq() == page.nextSeq()
-            && cached.history.equals(page.view.runs())
+            && cached.history.equals(page.view.runs().identity())
             && cached.event.topic().equals(page.request.read().topic());
     return isIt ? cached : null;
   }
 
   void put(OpenPage reader, Event event, long position) {
     if (!reader.isShared) return;
-    bytes += event.data().length;
+    bytes += weight(event);
     while (bytes > MAX_BYTES) {
       evict(evictionHand);
       evictionHand = (evictionHand + 1) % SLOTS;
     }
     int slot = slotOf(reader.topic, event.seq());
     evict(slot);
-    slots[slot] = new Cached(reader.view.runs(), event, position);
+    slots[slot] = new Cached(reader.view.runs().identity(), event, position);
+  }
+
+  private static int weight(Event event) {
+    return event.data().length + OVERHEAD_BYTES;
   }
 
   private void evict(int slot) {
-    if (slots[slot] instanceof Cached old) bytes -= old.event.data().length;
+    if (slots[slot] instanceof Cached old) bytes -= weight(old.event);
     slots[slot] = null;
   }
 

@@ -17,14 +17,17 @@ final class Fetcher implements AutoCloseable {
   private final Unpacker unpacker = new Unpacker();
   private final Dictionaries dictionaries = new Dictionaries();
   private final ByteBuffer part = ByteBuffer.allocate(Batch.MAX_GROUP_BYTES);
-  private final EventCache cache;
+  private final EventCache cache = new EventCache();
   private final Mappings mappings;
   private final LongAdder bytesRead;
 
-  Fetcher(EventCache cache, Mappings mappings, LongAdder bytesRead) {
-    this.cache = cache;
+  Fetcher(Mappings mappings, LongAdder bytesRead) {
     this.mappings = mappings;
     this.bytesRead = bytesRead;
+  }
+
+  OpenPage open(WaitingRead request, View view) {
+    return new OpenPage(request, view, cache);
   }
 
   /** Gives a page as many of its next events as the cache has. */
@@ -82,10 +85,10 @@ final class Fetcher implements AutoCloseable {
   }
 
   private @Nullable Dictionary dictionaryOf(OpenPage page, Posting posting) {
-    var known = dictionaries.at(page.view.runs(), posting.dictionaryPosition());
+    var known = dictionaries.at(page.view.runs().identity(), posting.dictionaryPosition());
     if (known != null) return known;
     return entryAt(page, posting, posting.dictionaryPosition()) instanceof Entry carrier
-        ? dictionaries.add(page.view.runs(), unpacker.dictionaryIn(carrier))
+        ? dictionaries.add(page.view.runs().identity(), unpacker.dictionaryIn(carrier))
         : null;
   }
 

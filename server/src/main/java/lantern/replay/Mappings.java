@@ -15,11 +15,21 @@ import org.jspecify.annotations.Nullable;
  * is waiting for the same lane.
  */
 final class Mappings implements AutoCloseable {
-  /** A seek costs about as much as 100 KiB in sequence, and a run covers up to 24 MiB of log. */
-  private static final int PICKS = 256;
+  /** How many others are likely to want the same stretch. */
+  enum Demand {
+    /** Only enough picks to pass over a stretch that one or two of the crowd need. */
+    CROWD(2),
+    /** A seek costs about as much as 100 KiB in sequence, and a run covers up to 24 MiB of log. */
+    FEW(256),
+    /** The reads go from lane to lane, and whole stretches would push the crowds' out of memory. */
+    SCATTERED(Integer.MAX_VALUE);
 
-  /** Only enough to pass over a stretch that one or two of the crowd need. */
-  private static final int PICKS_FOR_A_CROWD = 2;
+    private final int maxPicks;
+
+    Demand(int maxPicks) {
+      this.maxPicks = maxPicks;
+    }
+  }
 
   private static final class Use {
     int filePicks;
@@ -30,10 +40,10 @@ final class Mappings implements AutoCloseable {
 
   private final Map<Run, Use> uses = new HashMap<>();
   private @Nullable Arena arena;
-  private int maxPicks = PICKS;
+  private int maxPicks;
 
-  void expectCrowd(boolean isCrowded) {
-    maxPicks = isCrowded ? PICKS_FOR_A_CROWD : PICKS;
+  void expect(Demand demand) {
+    maxPicks = demand.maxPicks;
   }
 
   /** Null if the caller should pick its piece from the file. */

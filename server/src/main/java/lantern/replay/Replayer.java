@@ -1,5 +1,8 @@
 package lantern.replay;
 
+import static lantern.disk.Worker.Next.AT_ONCE;
+import static lantern.disk.Worker.Next.WHEN_WOKEN;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,14 +14,17 @@ import java.util.function.Function;
 import lantern.cluster.LaneId;
 import lantern.cluster.Topology;
 import lantern.disk.SerialExecutor;
+import lantern.disk.Worker;
 import lantern.disk.Workers;
+import lantern.fairness.Shares;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Page;
 import lantern.topic.Topics.Read;
 
 /**
- * Answers reads. One thread serves recent cursors, whose events are in the page cache. Others serve
- * the rest, so that a wait for the disk delays only those who need the disk.
+ * Answers reads. Recent cursors, whose events are in the page cache, have one backlog and old ones
+ * another, so that a wait for the disk delays only those who need the disk. One thread serves the
+ * first, by lane and by rank in turn. The second has threads of both kinds.
  */
 public final class Replayer implements AutoCloseable {
   private static final int MAX_WAITING_READS = 250_000;
@@ -30,41 +36,45 @@ public final class Replayer implements AutoCloseable {
   /** So that some decode while others wait for the disk, or for their clients. */
   private static final int DEEP_THREADS = 3;
 
+  private final Workers workers;
   private final Topology topology;
   private final Function<Topic, Optional<View>> views;
+  private final Shares<Object> places = new Shares<>(MAX_WAITING_READS);
   private final Backlog recent = new Backlog();
   private final Backlog deep = new Backlog();
   private final DeepCursors deepCursors = new DeepCursors();
   private final LongAdder bytesRead = new LongAdder();
-  private final List<SerialExecutor> threads = new ArrayList<>();
+  private final List<Runnable> closers = new ArrayList<>();
 
   /** {@code views} gives nothing for a topic that this replica cannot answer for now. */
   public Replayer(Workers workers, Topology topology, Function<Topic, Optional<View>> views) {
+    this.workers = workers;
     this.topology = topology;
     this.views = views;
-    var recentBeat = new Worker.Beat(RECENT, Duration.ZERO, this::sendDeep, new ReentrantLock());
-    var deepBeat =
-        new Worker.Beat(
-            Duration.ofMillis(Long.MAX_VALUE), DEEP_STAY, this::sendDeep, new ReentrantLock(true));
-    start(workers.executor("replay-recent"), new Worker(recent, recentBeat, views, bytesRead));
+    var near = new PageReader.Source(views, RECENT, this::sendDeep, bytesRead);
+    var far =
+        new PageReader.Source(views, Duration.ofMillis(Long.MAX_VALUE), this::sendDeep, bytesRead);
+    var passThrough = new LaneServer.Policy(Duration.ZERO, new ReentrantLock(), true);
+    serveByLane(recent, passThrough, near, workers.executor("replay-recent"));
+    var stay = new LaneServer.Policy(DEEP_STAY, new ReentrantLock(true), false);
     for (int i = 0; i < DEEP_THREADS; i++) {
-      var worker = new Worker(deep, deepBeat, views, bytesRead);
       // So that pages are sent as fast as they are made, and live events before either.
-      start(workers.lowPriorityExecutor("replay-deep"), worker);
+      serveByLane(deep, stay, far, workers.lowPriorityExecutor("replay-deep"));
     }
+    serveByRank(deep, far, workers.executor("replay-deep-rank"));
   }
 
   public void read(Read read, Consumer<Page> answer) {
     var view = views.apply(read.topic());
     var page = WaitingRead.answerWithoutEvents(read, view);
     if (page.isPresent()) answer.accept(page.get());
-    else if (waitingReads() >= MAX_WAITING_READS) answer.accept(new Page.Unavailable());
-    else enqueue(new WaitingRead(read.topic().lane(topology), read, answer, view.orElseThrow()));
+    else if (!places.tryTake(read.asker().user(), 1)) answer.accept(new Page.Unavailable());
+    else enqueue(read, answer, view.orElseThrow());
   }
 
   /** Whether old cursors may wait so long that their lane must keep events past their time. */
   public boolean isBacklogged(LaneId lane) {
-    return deep.size() >= Worker.CROWD_READS || deep.size(lane) > 0;
+    return deep.size() >= LaneServer.CROWD_READS || deep.size(lane) > 0;
   }
 
   public long waitingReads() {
@@ -78,13 +88,16 @@ public final class Replayer implements AutoCloseable {
   /** Finishes the rounds under way. Reads that still wait are never answered. */
   @Override
   public void close() {
-    recent.close();
-    deep.close();
-    threads.forEach(SerialExecutor::close);
+    closers.forEach(Runnable::run);
   }
 
-  private void enqueue(WaitingRead request) {
-    var read = request.read();
+  private void enqueue(Read read, Consumer<Page> answer, View view) {
+    Consumer<Page> leave =
+        page -> {
+          places.giveBack(read.asker().user(), 1);
+          answer.accept(page);
+        };
+    var request = new WaitingRead(read.topic().lane(topology), read, leave, view);
     if (deepCursors.contains(read.topic(), read.after().seq())) sendDeep(request);
     else recent.add(request);
   }
@@ -102,8 +115,34 @@ public final class Replayer implements AutoCloseable {
     deep.add(new WaitingRead(request.lane(), request.read(), answer, request.asked()));
   }
 
-  private void start(SerialExecutor thread, Runnable worker) {
-    threads.add(thread);
-    thread.execute(worker);
+  private void serveByLane(
+      Backlog backlog, LaneServer.Policy policy, PageReader.Source source, SerialExecutor thread) {
+    var reader = readerOn(thread, source);
+    var worker = new Worker(thread, PageReader.KEEP_MAPPINGS);
+    backlog.whenALaneGetsReads(worker::wake);
+    worker.start(new LaneServer(backlog, policy, reader, worker, workers::nanoTime)::round);
+  }
+
+  private void serveByRank(Backlog backlog, PageReader.Source source, SerialExecutor thread) {
+    var reader = readerOn(thread, source);
+    var worker = new Worker(thread, PageReader.KEEP_MAPPINGS);
+    backlog.whenRanksDiffer(worker::wake);
+    worker.start(
+        () -> {
+          reader.tidy(workers.nanoTime());
+          var request = backlog.takeAheadOfOthers();
+          request.ifPresent(it -> reader.answer(it, Mappings.Demand.SCATTERED));
+          return request.isPresent() ? AT_ONCE : WHEN_WOKEN;
+        });
+  }
+
+  private PageReader readerOn(SerialExecutor thread, PageReader.Source source) {
+    var reader = new PageReader(source, workers.nanoTime());
+    closers.add(
+        () -> {
+          thread.execute(reader::close); // Only its own thread may unmap its files.
+          thread.close();
+        });
+    return reader;
   }
 }

@@ -25,8 +25,7 @@ final class RunFiles {
 
   /** The bytes are good until the next call. */
   ByteBuffer read(Volume folder, String file, long offset, int length) throws IOException {
-    if (buffer.capacity() < length) buffer = ByteBuffer.allocate(length).order(LITTLE_ENDIAN);
-    folder.fill(file, offset, buffer.clear().limit(length));
+    folder.fill(file, offset, emptyBuffer(length));
     if (buffer.hasRemaining()) throw new EOFException();
     return buffer.flip();
   }
@@ -35,8 +34,14 @@ final class RunFiles {
   ByteBuffer read(StoredRun run, long offset, int length) throws IOException {
     if (mappings != null && mappings.fileOf(run) instanceof ByteBuffer whole) {
       if (offset + length > whole.limit()) throw new EOFException();
-      return whole.slice((int) offset, length);
+      // If the file is cut short, a copy throws, where a checksum in place would crash the JVM.
+      return emptyBuffer(length).put(whole.slice((int) offset, length)).flip();
     }
     return read(run.folder(), run.file(), offset, length);
+  }
+
+  private ByteBuffer emptyBuffer(int length) {
+    if (buffer.capacity() < length) buffer = ByteBuffer.allocate(length).order(LITTLE_ENDIAN);
+    return buffer.clear().limit(length);
   }
 }

@@ -22,13 +22,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Runs {
   private static final System.Logger LOG = System.getLogger(Runs.class.getName());
-  private static final long MIN_RUN_MILLIS = 60_000;
-  private static final int QUIET_RUNS_PER_RETENTION = 16;
+
+  /** A run that does not fill ends after about this long, within a range of runs a retention. */
+  private static final long QUIET_RUN_MILLIS = 60_000;
+
+  private static final int MIN_QUIET_RUNS = 4;
+  private static final int MAX_QUIET_RUNS = 16;
   private static final int REBUILD_READ_BYTES = 1 << 20;
 
   private final Volume folder;
   private final LaneReader log;
   private final long maxRunMillis;
+  private final Object identity = new Object();
   private volatile List<Run> runs = List.of();
   private volatile @Nullable OpenRun growing;
   private volatile boolean isRetired;
@@ -37,7 +42,9 @@ public final class Runs {
   public Runs(Volume folder, LaneReader log, Duration retention) {
     this.folder = folder;
     this.log = log;
-    this.maxRunMillis = Math.max(MIN_RUN_MILLIS, retention.toMillis() / QUIET_RUNS_PER_RETENTION);
+    long millis = retention.toMillis();
+    this.maxRunMillis =
+        Math.clamp(QUIET_RUN_MILLIS, millis / MAX_QUIET_RUNS, millis / MIN_QUIET_RUNS);
   }
 
   /**
@@ -133,6 +140,11 @@ public final class Runs {
 
   public boolean isRetired() {
     return isRetired;
+  }
+
+  /** Tells this history from others in a cache, and keeps none of it in memory. */
+  Object identity() {
+    return identity;
   }
 
   List<Run> all() {

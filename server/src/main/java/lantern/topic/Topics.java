@@ -32,7 +32,17 @@ public interface Topics {
   /**
    * @param underWay this continues a replay, which may finish on events that have just expired
    */
-  record Read(Topic topic, Cursor after, int maxEvents, int maxBytes, boolean underWay) {}
+  record Read(
+      Topic topic, Cursor after, int maxEvents, int maxBytes, boolean underWay, Asker asker) {
+    public Read(Topic topic, Cursor after, int maxEvents, int maxBytes, boolean underWay) {
+      this(topic, after, maxEvents, maxBytes, underWay, Asker.ANYONE);
+    }
+  }
+
+  /** Whose read it is, so that reads are served fairly. Each part is only compared with others. */
+  record Asker(Object user, Object connection) {
+    public static final Asker ANYONE = new Asker("", "");
+  }
 
   /** The answer to a read. */
   sealed interface Page {

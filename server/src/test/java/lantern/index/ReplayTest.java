@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import lantern.batch.Batch;
 import lantern.log.Entry;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReplayTest {
   private static final Topic BOARD = Rig.topic("board");
@@ -117,6 +120,35 @@ final class ReplayTest {
     var pages = IntStream.range(0, 2_000).mapToObj(_ -> rig.ask(read)).toList();
     for (var page : pages) assertEquals(40, ((Page.Events) page.join()).events().size());
     assertEquals(bytesForOne, rig.indexes.report().replayBytesRead() - bytesForOne);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the flooder", "another user"})
+  void aResumeDoesNotWaitForAFlood(String user) throws InterruptedException {
+    rig.publish(BOARD, "1");
+    var start = new Cursor(rig.epoch, 0);
+    var stalled = new Semaphore(0);
+    var mayGoOn = new Semaphore(0);
+    rig.topics()
+        .read(
+            new Topics.Read(BOARD, start, 1, 1, false),
+            _ -> {
+              stalled.release();
+              mayGoOn.acquireUninterruptibly();
+            });
+    stalled.acquire();
+    var answered = new AtomicInteger();
+    for (int i = 0; i < 20_000; i++) {
+      var flooder = new Topics.Asker("the flooder", i % 20);
+      var read = new Topics.Read(BOARD, start, 1, 1, false, flooder);
+      rig.topics().read(read, _ -> answered.incrementAndGet());
+    }
+
+    var resume = new Topics.Read(BOARD, start, 1, 1, false, new Topics.Asker(user, "a new one"));
+    var waitedFor = rig.ask(resume).thenApply(_ -> answered.get());
+    mayGoOn.release();
+
+    assertTrue(waitedFor.join() < 40, "it waited for " + waitedFor.join());
   }
 
   @Test
