@@ -1,5 +1,5 @@
 /**
- * The TCP connections between replicas: dialling, TLS, greetings and framing. The Netty edge of
- * {@code peer}; everything here runs on the core thread.
+ * The peer port: TCP connections with their TLS, greetings and framing, and sealed datagrams over
+ * UDP. The Netty edge of {@code peer}; a {@code PeerNetwork} runs on one thread.
  */
 package lantern.net;

@@ -1,0 +1,105 @@
+package lantern.net;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.function.Consumer;
+import lantern.cluster.ReplicaId;
+import lantern.config.Config;
+import lantern.peer.Service;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to other replicas, and checks who has answered. */
+final class Dialler {
+  private static final byte[] NOTHING = {};
+
+  private final EventLoop loop;
+  private final Config config;
+  private final ReplicaId self;
+  private final Channels channels;
+
+  Dialler(EventLoop loop, Config config, ReplicaId self, Channels channels) {
+    this.loop = loop;
+    this.config = config;
+    this.self = self;
+    this.channels = channels;
+  }
+
+  /**
+   * @param service null for a session of datagrams
+   * @param greeted runs once frames may be sent; if they never may, the connection closes
+   */
+  void dial(
+      Connection connection, @Nullable Service service, Consumer<byte[]> frames, Runnable greeted) {
+    var greeting = new Greeting(self, connection.peer(), Optional.ofNullable(service));
+    lookUp(connection.peer(), address -> connect(address, connection, greeting, frames, greeted));
+  }
+
+  /** Looking up a name blocks, and is done anew each time so that a machine can be replaced. */
+  void lookUp(ReplicaId peer, Consumer<InetSocketAddress> found) {
+    var named = config.replica(peer).peer();
+    Thread.startVirtualThread(
+        () -> {
+          var address = new InetSocketAddress(named.getHostString(), named.getPort());
+          if (!loop.isShuttingDown()) loop.execute(() -> found.accept(address));
+        });
+  }
+
+  private void connect(
+      InetSocketAddress address,
+      Connection connection,
+      Greeting greeting,
+      Consumer<byte[]> frames,
+      Runnable greeted) {
+    if (address.isUnresolved()) connection.close();
+    if (connection.isClosed()) return;
+    var client = new Bootstrap().group(loop).channel(Sockets.channel());
+    client.option(
+        ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(Pipes.ANSWER_NANOS));
+    Sockets.longLinkBufferBytes().ifPresent(bytes -> client.option(ChannelOption.SO_RCVBUF, bytes));
+    client.handler(
+        Channels.initializer(
+            channel -> {
+              if (greeting.isFromGateway()) channel.pipeline().addLast(Preface.writer());
+              channels.tls.ifPresent(
+                  peerTls -> channel.pipeline().addLast(peerTls.dialling(channel.alloc())));
+              channel.pipeline().addLast(channels.receiver(channel, _ -> {}));
+              channels.attach(channel, connection, frames);
+            }));
+    var connecting = client.connect(address);
+    var channel = connecting.channel();
+    connecting.addListener(
+        connected -> {
+          if (!connected.isSuccess()) {
+            connection.close();
+            return;
+          }
+          connection.connected(channel);
+          var secure = channel.pipeline().get(SslHandler.class);
+          (secure == null ? connected : secure.handshakeFuture())
+              .addListener(done -> greet(done.isSuccess(), channel, connection, greeting, greeted));
+        });
+  }
+
+  private void greet(
+      boolean secured,
+      Channel channel,
+      Connection connection,
+      Greeting greeting,
+      Runnable greeted) {
+    if (secured && channels.isCertified(channel, greeting.to())) {
+      connection.send(greeting.encode(), NOTHING);
+      greeted.run();
+      channels.flush();
+    } else {
+      if (secured) channels.complain(channel, "its certificate does not name " + greeting.to());
+      connection.close();
+    }
+  }
+}

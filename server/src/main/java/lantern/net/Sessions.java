@@ -1,0 +1,94 @@
+package lantern.net;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import lantern.cluster.ReplicaId;
+import lantern.peer.Datagrams;
+import lantern.peer.Pipe;
+import lantern.peer.WireReader;
+
+/**
+ * A session for each replica that datagrams are exchanged with, so at most as many as the config
+ * file lists. It has no socket or clock. A UDP packet is known by its key, not by its source, and
+ * is never answered.
+ */
+final class Sessions {
+  /** What sessions need of the world. */
+  interface Edge {
+    /** The pipe is later given to {@link Sessions#opened}, or closes. */
+    Pipe dial(ReplicaId peer);
+
+    void sendPacket(ReplicaId to, byte[] packet);
+
+    /** Whether a packet too large for its path is dropped, so that one which arrives has fitted. */
+    boolean neverFragments();
+
+    void deliver(ReplicaId from, byte[] datagram);
+  }
+
+  private final ReplicaId self;
+  private final Edge edge;
+  private final RandomGenerator random;
+  private final Map<ReplicaId, Session> sessions = new HashMap<>();
+  private final Map<Long, Opener> openers = new HashMap<>();
+
+  /**
+   * @param random must be fit for keys
+   */
+  Sessions(ReplicaId self, Edge edge, RandomGenerator random) {
+    this.self = self;
+    this.edge = edge;
+    this.random = random;
+  }
+
+  void send(ReplicaId to, byte[] datagram, long nowNanos) {
+    session(to, nowNanos).send(datagram, nowNanos);
+  }
+
+  int maxBytes(ReplicaId to) {
+    var session = sessions.get(to);
+    return session == null ? Datagrams.MIN_BYTES : session.maxBytes();
+  }
+
+  /** Takes a connection, dialled by either end, once it is known who is at the other. */
+  void opened(Pipe pipe, long nowNanos) {
+    session(pipe.peer(), nowNanos).opened(pipe, nowNanos);
+  }
+
+  void receiveFrame(Pipe pipe, byte[] frame, long nowNanos) {
+    try {
+      session(pipe.peer(), nowNanos).receive(pipe, Signal.decode(frame), nowNanos);
+    } catch (WireReader.Malformed e) {
+      pipe.close();
+    }
+  }
+
+  /** Takes any bytes that reach the UDP port. */
+  void receivePacket(byte[] packet, long nowNanos) {
+    if (packet.length < DatagramKey.OVERHEAD_BYTES) return;
+    var opener = openers.get(DatagramKey.idOf(packet));
+    if (opener == null) return;
+    byte[] datagram = opener.open(packet, nowNanos);
+    if (datagram != null) edge.deliver(opener.peer, datagram);
+  }
+
+  /** Call it every {@link Session#TICK_NANOS}. */
+  void tick(long nowNanos) {
+    sessions.values().forEach(session -> session.tick(nowNanos));
+  }
+
+  /** The replicas that TCP reaches and UDP does not. */
+  List<ReplicaId> onTcp(long nowNanos) {
+    return sessions.entrySet().stream()
+        .filter(entry -> entry.getValue().isOnTcp(nowNanos))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Session session(ReplicaId peer, long nowNanos) {
+    return sessions.computeIfAbsent(
+        peer, _ -> new Session(self, peer, edge, openers, random, nowNanos));
+  }
+}

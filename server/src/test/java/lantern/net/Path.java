@@ -1,0 +1,197 @@
+package lantern.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import lantern.cluster.ReplicaId;
+import lantern.peer.Pipe;
+
+/** Two replicas' sessions and the network between them, in steps of a simulated millisecond. */
+final class Path {
+  final Host a = new Host("a");
+  final Host b = new Host("b");
+  int nowMs;
+  int oneWayMs;
+  boolean cut;
+
+  private final Random random = new Random(1);
+  private final TreeMap<Integer, List<Runnable>> due = new TreeMap<>();
+
+  Path(int oneWayMs) {
+    this.oneWayMs = oneWayMs;
+    a.restart();
+    b.restart();
+  }
+
+  long nowNanos() {
+    return MILLISECONDS.toNanos(nowMs);
+  }
+
+  void run(int forMs) {
+    for (int end = nowMs + forMs; nowMs < end; nowMs++) {
+      var now = due.remove(nowMs);
+      if (now != null) now.forEach(Runnable::run);
+      a.step();
+      b.step();
+    }
+  }
+
+  private void after(int delayMs, Runnable action) {
+    due.computeIfAbsent(nowMs + delayMs, _ -> new ArrayList<>()).add(action);
+  }
+
+  /** Sends a datagram that holds the time, every 10 ms, while {@link #datagramBytes} is not 0. */
+  final class Host implements Sessions.Edge {
+    final ReplicaId id;
+    final List<End> ends = new ArrayList<>();
+    final List<byte[]> packetsSent = new ArrayList<>();
+
+    /** When each datagram that has arrived here was sent. */
+    final List<Integer> received = new ArrayList<>();
+
+    Sessions sessions;
+    int datagramBytes = 1350;
+    int packetMaxBytes = 1472;
+    double packetLoss;
+    int dials;
+
+    Host(String name) {
+      this.id = new ReplicaId(name);
+    }
+
+    Host other() {
+      return equals(a) ? b : a;
+    }
+
+    /** As a machine does, with no word to the other end. */
+    void restart() {
+      ends.forEach(end -> end.closed = true);
+      sessions = new Sessions(id, this, random);
+    }
+
+    boolean isOnTcp() {
+      return !sessions.onTcp(nowNanos()).isEmpty();
+    }
+
+    /** How long after that time the first datagram was sent from which on none is missing. */
+    int wholeAfter(int sinceMs) {
+      int firstMs = (nowMs - 2 * oneWayMs - 20) / 10 * 10;
+      var arrived = new HashSet<>(received);
+      while (firstMs >= sinceMs && arrived.contains(firstMs)) firstMs -= 10;
+      return firstMs + 10 - sinceMs;
+    }
+
+    private void step() {
+      if (datagramBytes > 0 && nowMs % 10 == 0) {
+        byte[] datagram = ByteBuffer.allocate(datagramBytes).putInt(nowMs).array();
+        sessions.send(other().id, datagram, nowNanos());
+      }
+      if (nowNanos() % Session.TICK_NANOS == 0) sessions.tick(nowNanos());
+    }
+
+    /** A call that meets a cut is never answered, as if TCP's back-off were endless. */
+    @Override
+    public Pipe dial(ReplicaId peer) {
+      dials++;
+      var near = new End(this);
+      if (cut) after(7000, near::close);
+      else after(4 * oneWayMs, near::greet);
+      return near;
+    }
+
+    @Override
+    public void sendPacket(ReplicaId to, byte[] packet) {
+      packetsSent.add(packet);
+      if (cut || packet.length > packetMaxBytes || random.nextDouble() < packetLoss) return;
+      after(oneWayMs, () -> other().sessions.receivePacket(packet, nowNanos()));
+    }
+
+    @Override
+    public boolean neverFragments() {
+      return true;
+    }
+
+    @Override
+    public void deliver(ReplicaId from, byte[] datagram) {
+      received.add(ByteBuffer.wrap(datagram).getInt());
+    }
+  }
+
+  /** One end of a TCP connection. What meets a cut is tried again after a growing back-off. */
+  final class End implements Pipe {
+    private final Host host;
+    private final ArrayDeque<Runnable> stalled = new ArrayDeque<>();
+    private End far;
+    private long heardAtNanos;
+    private boolean closed;
+
+    End(Host host) {
+      this.host = host;
+      host.ends.add(this);
+    }
+
+    private void greet() {
+      if (closed) return;
+      far = new End(host.other());
+      far.far = this;
+      transmit(() -> far.host.sessions.opened(far, nowNanos()));
+      heardAtNanos = nowNanos();
+      host.sessions.opened(this, nowNanos());
+    }
+
+    @Override
+    public ReplicaId peer() {
+      return host.other().id;
+    }
+
+    @Override
+    public void send(byte[] head, byte[] body) {
+      if (!closed) transmit(() -> far.host.sessions.receiveFrame(far, body, nowNanos()));
+    }
+
+    private void transmit(Runnable arrival) {
+      stalled.add(arrival);
+      if (stalled.size() == 1) retry(200);
+    }
+
+    private void retry(int backOffMs) {
+      if (cut) after(backOffMs, () -> retry(2 * backOffMs));
+      while (!cut && !stalled.isEmpty()) {
+        var arrival = stalled.remove();
+        after(
+            oneWayMs,
+            () -> {
+              far.heardAtNanos = nowNanos();
+              if (!far.closed) arrival.run();
+            });
+      }
+    }
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public long heardAtNanos() {
+      return heardAtNanos;
+    }
+
+    @Override
+    public void close() {
+      if (!closed && far != null) transmit(() -> far.closed = true);
+      closed = true;
+    }
+
+    @Override
+    public boolean isClosed() {
+      return closed;
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package lantern.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.net.Loopback.A;
+import static lantern.net.Loopback.B;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import lantern.config.Config;
+import lantern.peer.WireWriter;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(30)
+class PeerNetworkTest {
+  private final BlockingQueue<byte[]> atB = new LinkedBlockingQueue<>();
+  private Config config;
+
+  @BeforeEach
+  void choosePorts(@TempDir Path folder) throws IOException {
+    try (var one = new ServerSocket(0);
+        var two = new ServerSocket(0)) {
+      config = Loopback.config(folder, one.getLocalPort(), two.getLocalPort());
+    }
+  }
+
+  private static void send(Loopback from, List<byte[]> datagrams) {
+    from.loop.execute(
+        () -> {
+          datagrams.forEach(datagram -> from.network.send(B, datagram));
+          from.network.flush();
+        });
+  }
+
+  private void knockUntilHeard(Loopback a) throws InterruptedException {
+    do send(a, List.of(new byte[1]));
+    while (atB.poll(20, MILLISECONDS) == null);
+  }
+
+  @Test
+  void aBurstOfMixedSizesArrivesWholeOverUdp() throws Exception {
+    assumeTrue(UdpSocket.neverFragments(), "only Linux finds larger sizes");
+    try (var a = new Loopback(config, A, _ -> {});
+        var _ = new Loopback(config, B, atB::add)) {
+      do knockUntilHeard(a);
+      while (a.loop.submit(() -> a.network.maxBytes(B)).get() != 8400);
+      var random = new Random(1);
+      var burst = new ArrayList<byte[]>();
+      for (int i = 0; i < 80; i++) {
+        burst.add(new byte[i < 50 ? 1350 : new int[] {2, 700, 1350, 8400}[random.nextInt(4)]]);
+        random.nextBytes(burst.getLast());
+      }
+      send(a, burst);
+      for (byte[] sent : burst) {
+        byte[] arrived;
+        do arrived = atB.poll(10, SECONDS);
+        while (arrived.length == 1);
+        assertArrayEquals(sent, arrived);
+      }
+      assertEquals(List.of(), a.report().onTcp());
+    }
+  }
+
+  @Test
+  void aReplicaOnAnotherFormatIsRefusedAndReportedUntilItIsUpgraded() throws Exception {
+    try (var b = new Loopback(config, B, atB::add)) {
+      try (var old =
+          new Socket(InetAddress.getLoopbackAddress(), config.replica(B).peer().getPort())) {
+        byte[] greeting =
+            new WireWriter().text("lantern").number(1).text("a").text("b").number(2).toBytes();
+        var out = new DataOutputStream(old.getOutputStream());
+        out.writeInt(greeting.length);
+        out.write(greeting);
+        assertEquals(-1, old.getInputStream().read());
+      }
+      assertEquals(Map.of(A, 1L), b.report().otherFormats());
+      try (var a = new Loopback(config, A, _ -> {})) {
+        knockUntilHeard(a);
+        assertEquals(Map.of(), b.report().otherFormats());
+      }
+    }
+  }
+}
