@@ -60,6 +60,10 @@ public final class WireWriter {
     return this;
   }
 
+  public int sizeBytes() {
+    return out.position();
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOf(out.array(), out.position());
   }

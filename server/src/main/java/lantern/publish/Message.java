@@ -1,13 +1,9 @@
 package lantern.publish;
 
 import java.util.List;
-import java.util.OptionalLong;
 import lantern.cluster.Region;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
-import lantern.topic.Cursor;
-import lantern.topic.Epoch;
-import lantern.topic.Topic;
 
 /** What replicas say to each other about publishes. */
 sealed interface Message {
@@ -45,8 +41,9 @@ sealed interface Message {
               .number(m.id)
               .int64(m.deadlineNanos)
               .number(m.hopsLeft)
-              .list(m.drafts, draft -> write(draft, out));
-      case Reply m -> out.number(3).number(m.id).list(m.outcomes, outcome -> write(outcome, out));
+              .list(m.drafts, draft -> Codec.write(draft, out));
+      case Reply m ->
+          out.number(3).number(m.id).list(m.outcomes, outcome -> Codec.write(outcome, out));
     }
     return out.toBytes();
   }
@@ -56,42 +53,9 @@ sealed interface Message {
       case 0 -> new Watch();
       case 1 ->
           new Reach(in.list(() -> new Sighting(new Region(in.text()), in.int64())), in.flag());
-      case 2 -> new Forward(in.count(), in.int64(), in.below(256), in.list(() -> readDraft(in)));
-      default -> new Reply(in.count(), in.list(() -> readOutcome(in)));
-    };
-  }
-
-  private static void write(Draft draft, WireWriter out) {
-    out.text(draft.topic().name()).bytes(draft.data()).flag(draft.key() != null);
-    if (draft.key() != null) out.bytes(draft.key());
-    out.flag(draft.seq().isPresent());
-    draft.seq().ifPresent(out::number);
-  }
-
-  private static Draft readDraft(WireReader in) {
-    return new Draft(
-        Topic.parse(in.text()).orElseThrow(() -> new WireReader.Malformed("a topic is invalid")),
-        in.bytes(),
-        in.flag() ? in.bytes() : null,
-        in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty());
-  }
-
-  private static void write(Outcome outcome, WireWriter out) {
-    switch (outcome) {
-      case Outcome.Stored(Cursor cursor, boolean duplicate) ->
-          out.number(0).int64(cursor.epoch().value()).number(cursor.seq()).flag(duplicate);
-      case Outcome.WrongSeq(long head) -> out.number(1).number(head);
-      case Outcome.Refused refused -> out.number(2).choice(refused);
-      case Outcome.Unknown _ -> out.number(3);
-    }
-  }
-
-  private static Outcome readOutcome(WireReader in) {
-    return switch (in.below(4)) {
-      case 0 -> new Outcome.Stored(new Cursor(new Epoch(in.int64()), in.count()), in.flag());
-      case 1 -> new Outcome.WrongSeq(in.count());
-      case 2 -> in.choice(Outcome.Refused.values());
-      default -> new Outcome.Unknown();
+      case 2 ->
+          new Forward(in.count(), in.int64(), in.below(256), in.list(() -> Codec.readDraft(in)));
+      default -> new Reply(in.count(), in.list(() -> Codec.readOutcome(in)));
     };
   }
 }

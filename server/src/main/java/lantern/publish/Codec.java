@@ -1,0 +1,47 @@
+package lantern.publish;
+
+import java.util.OptionalLong;
+import lantern.peer.WireReader;
+import lantern.peer.WireWriter;
+import lantern.topic.Cursor;
+import lantern.topic.Epoch;
+import lantern.topic.Topic;
+
+/** Drafts and outcomes as they cross a link, from a replica or from a gateway. */
+public final class Codec {
+  private Codec() {}
+
+  public static void write(Draft draft, WireWriter out) {
+    out.text(draft.topic().name()).bytes(draft.data()).flag(draft.key() != null);
+    if (draft.key() != null) out.bytes(draft.key());
+    out.flag(draft.seq().isPresent());
+    draft.seq().ifPresent(out::number);
+  }
+
+  public static Draft readDraft(WireReader in) {
+    return new Draft(
+        Topic.parse(in.text()).orElseThrow(() -> new WireReader.Malformed("a topic is invalid")),
+        in.bytes(),
+        in.flag() ? in.bytes() : null,
+        in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty());
+  }
+
+  public static void write(Outcome outcome, WireWriter out) {
+    switch (outcome) {
+      case Outcome.Stored(Cursor cursor, boolean duplicate) ->
+          out.number(0).int64(cursor.epoch().value()).number(cursor.seq()).flag(duplicate);
+      case Outcome.WrongSeq(long head) -> out.number(1).number(head);
+      case Outcome.Refused refused -> out.number(2).choice(refused);
+      case Outcome.Unknown _ -> out.number(3);
+    }
+  }
+
+  public static Outcome readOutcome(WireReader in) {
+    return switch (in.below(4)) {
+      case 0 -> new Outcome.Stored(new Cursor(new Epoch(in.int64()), in.count()), in.flag());
+      case 1 -> new Outcome.WrongSeq(in.count());
+      case 2 -> in.choice(Outcome.Refused.values());
+      default -> new Outcome.Unknown();
+    };
+  }
+}
