@@ -1,11 +1,12 @@
 # shellcheck shell=bash
 # Runs replicas on loopback, each sized for 8 GiB, until the calling script ends.
+# LANTERN names another build to run them with.
 
-./lantern --version
+"${LANTERN:=./lantern}" --version
 folder=$(mktemp -d)
 pids=()
 admins=()
-trap 'kill "${pids[@]}"; wait; rm -rf "$folder"' EXIT
+trap 'kill "${pids[@]}" 2>/dev/null || true; wait; rm -rf "$folder"' EXIT
 
 # configure REGION:REPLICAS...
 configure() {
@@ -24,7 +25,7 @@ configure() {
 # serve REPLICA CORES
 serve() {
   JAVA_OPTS="-XX:MaxRAM=8g ${JAVA_OPTS:-}" taskset -c "$2" \
-    ./lantern serve --config "$folder/lantern.yaml" --replica "$1" --data "$folder/$1" &
+    "$LANTERN" serve --config "$folder/lantern.yaml" --replica "$1" --data "$folder/$1" &
   pids+=($!)
 }
 
@@ -33,4 +34,16 @@ await_ready() {
   for admin in "${admins[@]}"; do
     curl -sf --retry 60 --retry-delay 1 --retry-all-errors -o /dev/null "$admin/readyz"
   done
+}
+
+await_file() {
+  until [[ -e $1 ]]; do sleep 0.1; done
+}
+
+# cores SKIP COUNT: some of the cores that this process may use, as a list for taskset.
+cores() {
+  local range
+  for range in $(sed -n 's/^Cpus_allowed_list:\s*//p' /proc/$$/status | tr , ' '); do
+    seq "${range%-*}" "${range#*-}"
+  done | sed -n "$(($1 + 1)),$(($1 + $2))p" | paste -sd,
 }
