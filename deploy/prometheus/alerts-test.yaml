@@ -75,3 +75,30 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, region: lisbon}
             exp_annotations: {summary: "lisbon has lanes with no leader, and refuses their publishes"}
+
+  - name: a sick replica, a limit that runs short and a refused project are named
+    interval: 1m
+    input_series:
+      - {series: 'lantern_sick{region="lisbon",instance="a",cause="slow_disk"}', values: 1x20}
+      - {series: 'lantern_sick{region="lisbon",instance="b",cause="slow_disk"}', values: 0x20}
+      - {series: 'lantern_limit_used{region="lisbon",instance="a",limit="keys"}', values: 80x20}
+      - {series: 'lantern_limit_max{region="lisbon",instance="a",limit="keys"}', values: 100x20}
+      - {series: 'lantern_limit_used{region="lisbon",instance="a",limit="topics"}', values: 79x20}
+      - {series: 'lantern_limit_max{region="lisbon",instance="a",limit="topics"}', values: 100x20}
+      - {series: 'lantern_project_refusals_total{project="lisbon/acme",limit="keys"}', values: 0+9x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: LanternReplicaSick
+        exp_alerts:
+          - exp_labels: {severity: ticket, region: lisbon, instance: a, cause: slow_disk}
+            exp_annotations: {summary: "a is sick (slow_disk), and its neighbours do its work"}
+      - eval_time: 15m
+        alertname: LanternNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: ticket, region: lisbon, limit: keys}
+            exp_annotations: {summary: Replicas of lisbon have used 80% of their limit on keys}
+      - eval_time: 15m
+        alertname: LanternProjectRefused
+        exp_alerts:
+          - exp_labels: {severity: ticket, project: lisbon/acme, limit: keys}
+            exp_annotations: {summary: "The project lisbon/acme is being refused, at the limit on keys"}

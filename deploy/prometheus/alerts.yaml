@@ -4,7 +4,7 @@
 #     static_configs:
 #       - {targets: ["lis1.example:9400", "lis2.example:9400"], labels: {region: lisbon}}
 #
-# Each alert is one for a region, not one for each of its replicas. `lantern status` says more.
+# Most alerts are one for a region, not one for each of its replicas. `lantern status` says more.
 groups:
   - name: lantern-page
     rules:
@@ -64,12 +64,26 @@ groups:
         annotations:
           summary: "{{ $value }} replicas of {{ $labels.region }} are down or not ready"
 
+      - alert: LanternReplicaSick
+        expr: lantern_sick > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is sick ({{ $labels.cause }}), and its neighbours do its work"
+
       - alert: LanternNearlyFull
-        expr: count by (region) (lantern_connections > 0.8 * lantern_max_connections)
+        expr: count by (region, limit) (lantern_limit_used / lantern_limit_max >= 0.8)
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Replicas of {{ $labels.region }} are near their limit of connections"
+          summary: "Replicas of {{ $labels.region }} have used 80% of their limit on {{ $labels.limit }}"
+
+      - alert: LanternProjectRefused
+        expr: sum by (project, limit) (rate(lantern_project_refusals_total[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The project {{ $labels.project }} is being refused, at the limit on {{ $labels.limit }}"
 
       - alert: LanternUnsteadyLeaders
         expr: sum by (region) (increase(lantern_elections_total[15m])) > 24

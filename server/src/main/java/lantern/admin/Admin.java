@@ -14,6 +14,7 @@ import lantern.config.Notation;
 import lantern.disk.DiskReport;
 import lantern.gateway.GatewayReport;
 import lantern.index.IndexReport;
+import lantern.meter.Meters;
 import lantern.replica.Controls;
 import lantern.topic.Freshness;
 
@@ -37,7 +38,8 @@ public final class Admin implements AutoCloseable {
       Freshness freshness,
       Supplier<GatewayReport> gateway,
       Supplier<DiskReport> disk,
-      Supplier<IndexReport> index) {}
+      Supplier<IndexReport> index,
+      Meters meters) {}
 
   private final HttpServer server;
   private final Routes routes;

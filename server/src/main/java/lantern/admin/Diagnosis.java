@@ -26,6 +26,8 @@ import lantern.admin.ReplicaState.Lane;
 final class Diagnosis {
   private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(7);
 
+  private static final int REFUSED_NAMED_MAX = 3;
+
   private record Finding(String region, String what) {}
 
   private final Map<Finding, Set<String>> replicasByFinding = new LinkedHashMap<>();
@@ -38,7 +40,9 @@ final class Diagnosis {
     var diagnosis = new Diagnosis();
     everyone.forEach(diagnosis::checkLanes);
     regions.forEach(diagnosis::checkAnswers);
+    everyone.forEach(diagnosis::checkHealth);
     everyone.forEach(diagnosis::checkDisk);
+    everyone.forEach(diagnosis::checkLimits);
     Set<String> stalledHomes =
         regions.stream().filter(Diagnosis::isStalled).map(RegionView::region).collect(toSet());
     everyone.forEach(state -> diagnosis.checkHomes(state, stalledHomes));
@@ -102,6 +106,24 @@ final class Diagnosis {
                     .formatted(home.home()));
         default -> {}
       }
+    }
+  }
+
+  private void checkHealth(ReplicaState state) {
+    String sick = state.sick();
+    if (sick != null && !sick.equals(state.notReady())) note(state, "is sick: " + sick);
+  }
+
+  private void checkLimits(ReplicaState state) {
+    for (var refused : state.refused().stream().limit(REFUSED_NAMED_MAX).toList()) {
+      note(
+          state,
+          "refuses the project %s, at the limit on %s"
+              .formatted(refused.project(), refused.limit()));
+    }
+    for (var usage : state.limits()) {
+      if (usage.runsShort())
+        note(state, "has used 80%% or more of its limit on %s".formatted(usage.limit()));
     }
   }
 

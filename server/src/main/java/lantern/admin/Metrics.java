@@ -6,25 +6,37 @@ import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Exemplars;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import lantern.admin.Reading.Lag;
 import lantern.consensus.GroupReport;
+import lantern.health.Stall;
+import lantern.meter.Histogram;
+import lantern.meter.Meters;
 import lantern.relay.RelayReport.Totals;
 
-/** A reading as Prometheus text. No label's value comes from a client, so series stay few. */
+/**
+ * A reading as Prometheus text. Clients name only projects, of which few are kept, so series stay
+ * few.
+ */
 final class Metrics {
   private static final PrometheusRegistry PROCESS = new PrometheusRegistry();
 
@@ -49,6 +61,7 @@ final class Metrics {
     metrics.lanes();
     metrics.homes();
     metrics.storage();
+    metrics.meters(now.meters());
     PROCESS.scrape().forEach(metrics.all::metricSnapshot);
     var text = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(text, metrics.all.build());
@@ -63,6 +76,12 @@ final class Metrics {
             "version", Reading.VERSION);
     gauge("replica", "Always 1; the labels say which replica this is.", Map.of(identity, 1));
     gauge("ready", "1 if it takes clients.", now.notReady().isEmpty() ? 1 : 0);
+    var sicknesses = new HashMap<Labels, Integer>();
+    for (var cause : EnumSet.complementOf(EnumSet.of(Stall.NONE))) {
+      var labels = Labels.of("cause", cause.name().toLowerCase(Locale.ROOT));
+      sicknesses.put(labels, now.replica().sickness() == cause ? 1 : 0);
+    }
+    gauge("sick", "1 while it leaves its duties to its neighbours.", sicknesses);
     gauge("key_troubles", "Key files or servers that cannot be loaded.", now.keyTroubles().size());
     var expiries = new HashMap<Labels, Long>();
     now.certificateExpiries()
@@ -137,8 +156,9 @@ final class Metrics {
     gauge("disk_pressure", "0 with room to spare, 1 when short of it, 2 when full.", pressure);
     gauge("disk_used_bytes", "What the lanes' logs take up.", disk.usedBytes());
     gauge("disk_free_bytes", "What is left on their file system.", disk.freeBytes());
-    counter("disk_fsyncs", "Calls of fsync.", disk.fsyncs());
-    counter("disk_fsync_seconds", "Time spent in them.", disk.fsyncNanos() / 1e9);
+    counter("disk_fsyncs", "Calls of fsync.", disk.fsyncs().count());
+    counter("disk_fsync_seconds", "Time spent in them.", disk.fsyncs().sumSeconds());
+    histogram("fsync_seconds", "How long each fsync took.", disk.fsyncs());
     counter("disk_write_failures", "Writes that failed.", disk.writeFailures());
     counter("disk_damaged_reads", "Stretches of a log found damaged.", disk.damagedReads());
     counter("disk_repairs", "Damaged stretches fetched again from a peer.", disk.repairs());
@@ -148,6 +168,25 @@ final class Metrics {
     gauge("index_bytes", "Memory outside the heap for topics and keys.", index.tableBytes());
     gauge("replay_reads_waiting", "Reads of old events that wait.", index.replayReadsWaiting());
     counter("replay_read_bytes", "Bytes of the log read for replay.", index.replayBytesRead());
+  }
+
+  private void meters(Meters.Snapshot meters) {
+    var used = new HashMap<Labels, Long>();
+    var max = new HashMap<Labels, Long>();
+    for (var usage : meters.limits()) {
+      used.put(Labels.of("limit", usage.limit()), usage.used());
+      max.put(Labels.of("limit", usage.limit()), usage.max());
+    }
+    gauge("limit_used", "How much of a limit is taken.", used);
+    gauge("limit_max", "Where it starts to refuse.", max);
+    var refused = new HashMap<Labels, Long>();
+    for (var one : meters.refused()) {
+      refused.put(Labels.of("project", one.project(), "limit", one.limit()), one.count());
+    }
+    counter("project_refusals", "For the projects refused most in the last minute.", refused);
+    histogram(
+        "ack_seconds", "From reading a publish to acknowledging it.", meters.acknowledgement());
+    histogram("delivery_seconds", "From an event's arrival here to its write.", meters.delivery());
   }
 
   private long count(Predicate<GroupReport> test) {
@@ -187,6 +226,15 @@ final class Metrics {
 
   private void counter(String name, String help, Number value) {
     counter(name, help, Map.of(Labels.EMPTY, value));
+  }
+
+  private void histogram(String name, String help, Histogram.Snapshot values) {
+    var buckets = ClassicHistogramBuckets.of(Histogram.boundsSeconds(), values.counts());
+    var point =
+        new HistogramDataPointSnapshot(
+            buckets, values.sumSeconds(), Labels.EMPTY, Exemplars.EMPTY, 0);
+    all.metricSnapshot(
+        HistogramSnapshot.builder().name("lantern_" + name).help(help).dataPoint(point).build());
   }
 
   /** The writer adds {@code _total} to the name. */

@@ -66,6 +66,7 @@ final class Probe {
         parts.gateway().get(),
         parts.disk().get(),
         parts.index().get(),
+        parts.meters().snapshot(nowNanos),
         parts.security().troubles(),
         parts.security().certificateExpiries());
   }

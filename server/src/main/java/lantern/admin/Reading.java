@@ -14,7 +14,9 @@ import lantern.config.Config;
 import lantern.consensus.GroupReport;
 import lantern.disk.DiskReport;
 import lantern.gateway.GatewayReport;
+import lantern.health.Stall;
 import lantern.index.IndexReport;
+import lantern.meter.Meters;
 import lantern.relay.RelayReport;
 import lantern.replica.ReplicaReport;
 import lantern.topic.Freshness.Standing;
@@ -30,6 +32,7 @@ record Reading(
     GatewayReport gateway,
     DiskReport disk,
     IndexReport index,
+    Meters.Snapshot meters,
     List<String> keyTroubles,
     Map<String, Instant> certificateExpiries) {
 
@@ -89,7 +92,10 @@ record Reading(
         new ReplicaState.Disk(
             replica.room().name().toLowerCase(Locale.ROOT), disk.usedBytes(), disk.freeBytes()),
         keyTroubles,
-        expiries);
+        expiries,
+        replica.sickness() == Stall.NONE ? null : replica.sickness().advice(),
+        meters.limits(),
+        meters.refused());
   }
 
   private ReplicaState.Clients clients() {

@@ -2,6 +2,9 @@ package lantern.admin;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import lantern.meter.Refusals;
+import lantern.meter.Usage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param configId the same on replicas whose files agree in all but addresses and paths
  * @param notReady why it takes no clients; null when it is ready
  * @param certificateExpiries in seconds since 1970, by setting
+ * @param sick why it leaves its duties to its neighbours; null when it is well
+ * @param refused the projects refused most in the last minute
  */
 public record ReplicaState(
     String replica,
@@ -28,7 +33,16 @@ public record ReplicaState(
     Clients clients,
     Disk disk,
     List<String> keyTroubles,
-    Map<String, Long> certificateExpiries) {
+    Map<String, Long> certificateExpiries,
+    @Nullable String sick,
+    List<Usage> limits,
+    List<Refusals.Refused> refused) {
+
+  /** Version 0.1 reports neither list. */
+  public ReplicaState {
+    limits = Objects.requireNonNullElse(limits, List.of());
+    refused = Objects.requireNonNullElse(refused, List.of());
+  }
 
   public record Feed(String home, int lane, String parent) {}
 

@@ -1,5 +1,7 @@
 package lantern.disk;
 
+import lantern.meter.Histogram;
+
 /**
  * The data folder at one moment. Counts run from the start of the process.
  *
@@ -11,8 +13,7 @@ package lantern.disk;
 public record DiskReport(
     long usedBytes,
     long freeBytes,
-    long fsyncs,
-    long fsyncNanos,
+    Histogram.Snapshot fsyncs,
     long writeFailures,
     long damagedReads,
     long repairs) {}

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import lantern.meter.Histogram;
 
 /** Counts what the disk does, and remembers which kinds of work are failing. Any thread. */
 final class Health {
@@ -17,8 +18,7 @@ final class Health {
     void run() throws IOException;
   }
 
-  private final LongAdder fsyncs = new LongAdder();
-  private final LongAdder fsyncNanos = new LongAdder();
+  private final Histogram fsyncs = new Histogram();
   private final LongAdder writeFailures = new LongAdder();
   private final LongAdder damagedReads = new LongAdder();
   private final LongAdder repairs = new LongAdder();
@@ -42,8 +42,7 @@ final class Health {
   }
 
   void countFsync(long nanos) {
-    fsyncs.increment();
-    fsyncNanos.add(nanos);
+    fsyncs.add(nanos, 1);
   }
 
   void countDamage() {
@@ -58,8 +57,7 @@ final class Health {
     return new DiskReport(
         usedBytes,
         freeBytes,
-        fsyncs.sum(),
-        fsyncNanos.sum(),
+        fsyncs.snapshot(),
         writeFailures.sum(),
         damagedReads.sum(),
         repairs.sum());

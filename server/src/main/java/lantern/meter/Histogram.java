@@ -26,7 +26,15 @@ public final class Histogram {
   /**
    * @param counts for each of {@link #boundsSeconds}, those above the bound before it
    */
-  public record Snapshot(List<Long> counts, long sumMicros) {}
+  public record Snapshot(List<Long> counts, long sumMicros) {
+    public long count() {
+      return counts.stream().mapToLong(Long::longValue).sum();
+    }
+
+    public double sumSeconds() {
+      return sumMicros / 1e6;
+    }
+  }
 
   private final List<LongAdder> counts =
       Stream.generate(LongAdder::new).limit(BOUNDS_MICROS.length).toList();

@@ -7,13 +7,17 @@ import java.util.function.Supplier;
 
 /** The meters of one process. Its parts write to them, and the admin port reads them. */
 public final class Meters {
+  /** All of them at one moment. */
+  public record Snapshot(
+      List<Usage> limits,
+      List<Refusals.Refused> refused,
+      Histogram.Snapshot acknowledgement,
+      Histogram.Snapshot delivery) {}
+
   public final Refusals refusals = new Refusals();
 
   /** From reading a publish to its acknowledgement, for each event. */
   public final Histogram acknowledgement = new Histogram();
-
-  /** Each fsync of the write-ahead log. */
-  public final Histogram fsync = new Histogram();
 
   /** From an event's arrival in this process to its write to a live subscriber's socket. */
   public final Histogram delivery = new Histogram();
@@ -25,7 +29,11 @@ public final class Meters {
     limits.add(limit);
   }
 
-  public List<Usage> limits() {
-    return limits.stream().map(Supplier::get).toList();
+  public Snapshot snapshot(long nowNanos) {
+    return new Snapshot(
+        limits.stream().map(Supplier::get).toList(),
+        refusals.recent(nowNanos),
+        acknowledgement.snapshot(),
+        delivery.snapshot());
   }
 }

@@ -7,7 +7,7 @@ package lantern.meter;
  */
 public record Usage(String limit, long used, long max) {
   /** At least 80% is used, which leaves an operator time to act. */
-  public boolean isHigh() {
+  public boolean runsShort() {
     return max > 0 && used >= 0.8 * max;
   }
 }

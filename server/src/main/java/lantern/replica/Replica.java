@@ -194,6 +194,7 @@ public final class Replica {
     return new ReplicaReport(
         self,
         notReady(nowNanos).orElse(null),
+        health.isSick(nowNanos) ? health.sickness() : Stall.NONE,
         room.get(),
         consensus.report(nowNanos),
         relay.report(),

@@ -15,6 +15,7 @@ import lantern.disk.Disk;
 import lantern.gateway.Gateway;
 import lantern.index.Indexes;
 import lantern.log.Room;
+import lantern.meter.Meters;
 
 /** Builds one replica from its parts, and takes it down in order. */
 public final class Server {
@@ -25,6 +26,7 @@ public final class Server {
 
   private final Config config;
   private final CoreThread core = new CoreThread();
+  private final Meters meters = new Meters();
   private final Disk disk;
   private final Indexes indexes;
   private final RunningReplica replica;
@@ -65,7 +67,8 @@ public final class Server {
             replica,
             gateway::report,
             disk::report,
-            indexes::report));
+            indexes::report,
+            meters));
   }
 
   /** Never returns. SIGTERM drains the replica and ends the process with code 0. */

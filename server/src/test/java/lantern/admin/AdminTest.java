@@ -24,6 +24,7 @@ import lantern.access.Mint;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.config.Config;
+import lantern.health.Stall;
 import lantern.replica.Controls.Change;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +103,24 @@ class AdminTest {
             "lantern_relay_events_received_total{home=\"sydney\"} 11.0",
             "lantern_relay_events_admitted_total{home=\"sydney\"} 10.0",
             "lantern_relay_route_changes_total{home=\"sydney\"} 2.0")) {
+      assertTrue(lines.contains(line), line);
+    }
+  }
+
+  @Test
+  void metricsNameSicknessLimitsAndRefusedProjects() throws Exception {
+    replica.sickness = Stall.SLOW_DISK;
+
+    List<String> lines = send(request("/metrics")).body().lines().toList();
+
+    for (String line :
+        List.of(
+            "lantern_sick{cause=\"slow_disk\"} 1.0",
+            "lantern_sick{cause=\"processor\"} 0.0",
+            "lantern_limit_used{limit=\"keys\"} 85.0",
+            "lantern_project_refusals_total{limit=\"keys\",project=\"lisbon/\\\"acme\"} 3.0",
+            "lantern_ack_seconds_bucket{le=\"0.005\"} 0",
+            "lantern_ack_seconds_bucket{le=\"0.01\"} 2")) {
       assertTrue(lines.contains(line), line);
     }
   }
@@ -223,7 +242,7 @@ class AdminTest {
     return Pattern.compile("lantern_\\w+")
         .matcher(text)
         .results()
-        .map(r -> r.group())
+        .map(r -> r.group().replaceFirst("_seconds_(bucket|count|sum)$", "_seconds"))
         .distinct()
         .toList();
   }

@@ -18,8 +18,12 @@ import lantern.config.Config;
 import lantern.consensus.GroupReport;
 import lantern.disk.DiskReport;
 import lantern.gateway.GatewayReport;
+import lantern.health.Stall;
 import lantern.index.IndexReport;
 import lantern.log.Room;
+import lantern.meter.Histogram;
+import lantern.meter.Meters;
+import lantern.meter.Usage;
 import lantern.relay.RelayReport;
 import lantern.replica.Controls;
 import lantern.replica.ReplicaReport;
@@ -31,7 +35,9 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
   private static final Region SYDNEY = new Region("sydney");
 
   final List<Change> changes = new CopyOnWriteArrayList<>();
+  final Meters meters = new Meters();
   final Admin admin;
+  volatile Stall sickness = Stall.NONE;
   volatile String notReady;
   volatile String refusal;
   volatile boolean dead;
@@ -40,6 +46,9 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
 
   FakeReplica(Config config) throws IOException {
     security = Security.open(config);
+    meters.watch(() -> new Usage("keys", 85, 100));
+    meters.refusals.add("lisbon/\"acme", "keys", 3, System.nanoTime());
+    meters.acknowledgement.add(7_000_000, 2);
     var clients =
         new GatewayReport(
             40, 100, 60, 0, 12_345_678, Map.of("stored", 25L), Map.of("expired", 7L), Map.of());
@@ -53,8 +62,9 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 this,
                 this,
                 () -> clients,
-                () -> new DiskReport(1, 2, 3, 4, 0, 0, 0),
-                () -> new IndexReport(1, 2, 3, 4, 5)));
+                () -> new DiskReport(1, 2, new Histogram().snapshot(), 0, 0, 0),
+                () -> new IndexReport(1, 2, 3, 4, 5),
+                meters));
   }
 
   @Override
@@ -75,7 +85,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             Map.of(SYDNEY, new RelayReport.Totals(11, 10, 900, 2)),
             List.of());
     return CompletableFuture.completedFuture(
-        new ReplicaReport(ID, notReady, Room.PLENTY, groups, relay, Map.of()));
+        new ReplicaReport(ID, notReady, sickness, Room.PLENTY, groups, relay, Map.of()));
   }
 
   @Override

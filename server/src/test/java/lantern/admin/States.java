@@ -7,12 +7,17 @@ import lantern.admin.ClusterView.Answer;
 import lantern.admin.ClusterView.RegionView;
 import lantern.admin.ReplicaState.Home;
 import lantern.admin.ReplicaState.Lane;
+import lantern.meter.Refusals;
+import lantern.meter.Usage;
 
 /** Builds what a region's replicas would answer. Healthy until a field is changed. */
 public final class States {
   public List<String> voters;
   public String leader;
   public String trouble;
+  public String secondIsSick;
+  public List<Usage> limits = List.of();
+  public List<Refusals.Refused> refused = List.of();
   public String configId = "same";
   public List<Home> homes = List.of();
   public List<ReplicaState.Feed> feeds = List.of();
@@ -48,7 +53,10 @@ public final class States {
         new ReplicaState.Clients(10_000, 0, 0, 0, 0),
         new ReplicaState.Disk("plenty", 0, 50_000_000_000L),
         List.of(),
-        certificateExpiries);
+        certificateExpiries,
+        number == 2 ? secondIsSick : null,
+        limits,
+        refused);
   }
 
   /** The last {@code down} replicas do not answer. */

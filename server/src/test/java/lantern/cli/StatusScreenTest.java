@@ -11,6 +11,8 @@ import lantern.admin.ClusterView;
 import lantern.admin.ReplicaState.Feed;
 import lantern.admin.ReplicaState.Home;
 import lantern.admin.States;
+import lantern.meter.Refusals;
+import lantern.meter.Usage;
 import org.junit.jupiter.api.Test;
 
 class StatusScreenTest {
@@ -71,6 +73,23 @@ class StatusScreenTest {
 
     assertTrue(screen.contains("lisbon-3: is not a voter; run `lantern members add`"), screen);
     assertTrue(screen.contains("lisbon-9: is a voter that the config does not list"), screen);
+  }
+
+  @Test
+  void namesASickReplicaARefusedProjectAndALimitThatRunsShort() {
+    var lisbon = new States("lisbon", 2);
+    lisbon.secondIsSick = "it keeps pausing";
+    lisbon.limits = List.of(new Usage("keys", 80, 100), new Usage("topics", 79, 100));
+    lisbon.refused = List.of(new Refusals.Refused("lisbon/acme", "keys", 12));
+
+    String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
+
+    assertEquals(
+        List.of(
+            "! lisbon-2: is sick: it keeps pausing",
+            "! lisbon-1, lisbon-2: refuses the project lisbon/acme, at the limit on keys",
+            "! lisbon-1, lisbon-2: has used 80% or more of its limit on keys"),
+        screen.lines().filter(line -> line.startsWith("!")).toList());
   }
 
   private static Home home(String name, String state, long lagMillis) {

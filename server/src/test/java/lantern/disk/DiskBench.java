@@ -95,7 +95,7 @@ public final class DiskBench {
         micros.getValueAtPercentile(99),
         micros.getValueAtPercentile(99.9),
         micros.getMaxValue(),
-        disk.report().fsyncs() / seconds,
+        disk.report().fsyncs().count() / seconds,
         diskCpuSeconds() / seconds);
   }
 
