@@ -148,7 +148,9 @@ final class ReplayTest {
     var waitedFor = rig.ask(resume).thenApply(_ -> answered.get());
     mayGoOn.release();
 
-    assertTrue(waitedFor.join() < 40, "it waited for " + waitedFor.join());
+    // Among one user's connections, the first 8 reads of each rank alike.
+    int most = user.equals("the flooder") ? 2 * 20 * 8 + 16 : 16;
+    assertTrue(waitedFor.join() <= most, "it waited for " + waitedFor.join());
   }
 
   @Test
