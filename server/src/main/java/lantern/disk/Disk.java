@@ -17,6 +17,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -52,6 +53,7 @@ public final class Disk implements AutoCloseable {
   private final Host host;
   private final List<Worker> workers;
   private final Closeable files;
+  private final Origin origin;
   private final Store store;
   private boolean isClosed;
 
@@ -69,7 +71,8 @@ public final class Disk implements AutoCloseable {
     this.host = host;
     this.files = files;
     Volume volume = host.folder.folder("lanes");
-    Identity.of(cluster, self, topology).claim(volume);
+    int format = Identity.of(cluster, self, topology).claim(volume);
+    origin = new Origin(volume, format, host.workers.nanoTime());
     var journal = worker("disk-journal", Duration.ofSeconds(1));
     var writer = worker("disk-writer", Duration.ofMillis(50));
     var keeper = worker("disk-keeper", Duration.ofMillis(500));
@@ -85,9 +88,14 @@ public final class Disk implements AutoCloseable {
             host.random,
             topology.regionOf(self),
             topology.lanes());
+    if (origin.isCopy()) {
+      store.suspect("its folder is a copy");
+      store.syncJournal();
+    }
+    renewOrigin();
     journal.start(() -> store.syncJournal() ? WHEN_WOKEN : AFTER_A_PAUSE);
     writer.start(() -> store.write() ? AT_ONCE : WHEN_WOKEN);
-    keeper.start(() -> store.keep() ? WHEN_WOKEN : AFTER_A_PAUSE);
+    keeper.start(() -> store.keep() && renewOrigin() ? WHEN_WOKEN : AFTER_A_PAUSE);
     loader.start(() -> store.load() ? AT_ONCE : WHEN_WOKEN);
   }
 
@@ -161,6 +169,12 @@ public final class Disk implements AutoCloseable {
     }
   }
 
+  private boolean renewOrigin() {
+    return !store.areBallotsSynced()
+        || host.health.attempt(
+            "stamp the folder", () -> origin.renewIfDue(host.workers.nanoTime()));
+  }
+
   private Worker worker(String name, Duration period) {
     return new Worker(host.workers.executor(name), period);
   }
@@ -192,7 +206,7 @@ public final class Disk implements AutoCloseable {
       if (!Files.getFileStore(MEMORY).type().equals("tmpfs")) {
         throw new IOException(MEMORY + " is not in memory");
       }
-      return Marker.open(path, ownFile);
+      return MarkerFile.open(path, ownFile, InstantSource.system(), Boot::ofLinux);
     } catch (IOException absent) {
       Health.LOG.log(INFO, "No marker in memory, so every restart counts as a reboot: {0}", absent);
       return Marker.ABSENT;

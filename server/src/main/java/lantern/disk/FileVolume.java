@@ -3,6 +3,7 @@ package lantern.disk;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +81,14 @@ public final class FileVolume implements Volume, Closeable {
     try (var files = Files.list(folder)) {
       return files.map(file -> file.getFileName().toString()).sorted().toList();
     }
+  }
+
+  /** Inodes are used again, and not every file system keeps a birth time, so it takes both. */
+  @Override
+  public String birth(String file) throws IOException {
+    Path path = folder.resolve(file);
+    var created = (FileTime) Files.getAttribute(path, "creationTime");
+    return created.to(NANOSECONDS) + "-" + Files.getAttribute(path, "unix:ino");
   }
 
   @Override

@@ -101,10 +101,12 @@ record FoundLane(
     Entry last = tail.isEmpty() ? Entry.NONE : tail.getLast();
     long committed = Math.max(journaled.committedThrough(), last.committedThrough());
     committed = Math.clamp(Math.max(committed, scan.lastPosition()), 0, last.position());
-    Ballot ballot = isProven && isWhole ? journaled.ballot() : unproven(journaled.ballot(), last);
+    Ballot ballot =
+        isProven && isWhole ? journaled.ballot() : raised(journaled.ballot(), last).unproven();
     return new FoundLane(archive, ballot, first, committed, journaled.rosters(), tail);
   }
 
+  /** In the home this means that the journal has lost frames, or that there never were any. */
   private static FoundLane fromSegments(
       Shelf shelf, SegmentScan scan, long generation, Ballot ballot) throws IOException {
     Optional<Entry> last = scan.last();
@@ -116,18 +118,19 @@ record FoundLane(
         Segment.delete(shelf.volume(), segment.name());
       }
       var archive = new Archive(shelf, generation + 1, List.of(), 0, 0);
-      return new FoundLane(archive, unproven(ballot, Entry.NONE), 1, 0, List.of(), List.of());
+      Ballot kept = ballot.equals(Ballot.NONE) ? ballot : ballot.suspect();
+      return new FoundLane(archive, kept, 1, 0, List.of(), List.of());
     }
     if (shelf.isHome()) shelf.volume().syncNames();
     long through = last.get().position();
     var archive = new Archive(shelf, generation, scan.segments(), through, through);
     long oldestRoster = rosters.stream().mapToLong(Entry::position).min().orElse(1);
     long first = Math.max(scan.firstPosition(), oldestRoster);
-    Ballot kept = shelf.isHome() ? unproven(ballot, last.get()) : Ballot.NONE;
+    Ballot kept = shelf.isHome() ? raised(ballot, last.get()).suspect() : Ballot.NONE;
     return new FoundLane(archive, kept, first, through, rosters, List.of(last.get()));
   }
 
-  private static Ballot unproven(Ballot ballot, Entry last) {
-    return new Ballot(Math.max(ballot.term(), last.term()), 0, 0);
+  private static Ballot raised(Ballot ballot, Entry last) {
+    return new Ballot(Math.max(ballot.term(), last.term()), ballot.boot(), ballot.ticket());
   }
 }

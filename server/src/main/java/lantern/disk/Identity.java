@@ -32,8 +32,11 @@ record Identity(
     return new Identity(FORMAT, cluster, region, self.name(), topology.lanesPerHome(), peers);
   }
 
-  /** Refuses a folder that is another's, and otherwise brings both copies up to date. */
-  void claim(Volume volume) throws IOException {
+  /**
+   * Refuses a folder that is another's, and otherwise brings both copies up to date. Returns the
+   * format that it was in.
+   */
+  int claim(Volume volume) throws IOException {
     Optional<Identity> a = read(volume, FILES.getFirst());
     Optional<Identity> b = read(volume, FILES.getLast());
     Optional<Identity> stored = a.or(() -> b);
@@ -42,7 +45,8 @@ record Identity(
     } else if (!FILES.containsAll(volume.list())) {
       throw refusal("it holds logs, but its identity files are missing or damaged");
     }
-    if (a.equals(b) && a.equals(Optional.of(this))) return;
+    int found = stored.orElse(this).format;
+    if (a.equals(b) && a.equals(Optional.of(this))) return found;
     try {
       // The copy that was read goes last, so that a whole one exists at every moment.
       for (String file : a.isPresent() ? FILES.reversed() : FILES) {
@@ -55,6 +59,7 @@ record Identity(
       if (stored.isEmpty()) throw failure;
       Health.LOG.log(System.Logger.Level.WARNING, "Cannot update the identity: {0}", failure);
     }
+    return found;
   }
 
   private void checkSameAs(Identity stored) throws IOException {

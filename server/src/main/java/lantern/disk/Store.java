@@ -1,5 +1,6 @@
 package lantern.disk;
 
+import static java.lang.System.Logger.Level.WARNING;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
@@ -28,10 +29,13 @@ final class Store {
   /** A round that writes this much is followed by the next at once. */
   private static final int BUSY_ROUND_BYTES = 2 << 20;
 
+  private static final String REVERTED = "its wall clock leapt, as when a machine is reverted";
+
   /** Ways to say that a thread has work. */
   record Wakes(Runnable core, Runnable journal, Runnable keeper, Runnable loader) {}
 
   private final Volume volume;
+  private final Marker marker;
   private final Health health;
   private final Limits limits;
   private final Wakes wakes;
@@ -48,6 +52,9 @@ final class Store {
   private final AtomicBoolean hasCheckpointed = new AtomicBoolean();
   private long writerRounds;
 
+  /** The journal syncs nothing until the core has acted on this. */
+  private volatile boolean isReverted;
+
   /**
    * @param ids with the home's lanes in the order of their numbers
    */
@@ -62,6 +69,7 @@ final class Store {
       List<LaneId> ids)
       throws IOException {
     this.volume = volume;
+    this.marker = marker;
     this.health = health;
     this.limits = limits;
     this.wakes = wakes;
@@ -73,6 +81,10 @@ final class Store {
     health.attempt("measure the free space", space::check);
     health.attempt("write the journal", journal::settle);
     recover(home, ids);
+    if (marker.noticesRevert()) suspect(REVERTED);
+    else if (marker.token() != Marker.NO_TOKEN && !journal.isProven()) {
+      suspect("its journal lacks what was last synced");
+    }
     syncJournal();
   }
 
@@ -89,8 +101,24 @@ final class Store {
     return health.report(usedBytes + journal.usedBytes(), space.freeBytes());
   }
 
+  /** The home's lanes may lack entries that they acknowledged, so they must join again. */
+  void suspect(String reason) {
+    if (homeLanes.stream().anyMatch(lane -> lane.last().position() > 0)) {
+      Health.LOG.log(WARNING, "This replica must catch up before it votes: {0}", reason);
+    }
+    for (StoredLane lane : homeLanes) lane.store(lane.ballot().suspect());
+  }
+
+  boolean areBallotsSynced() {
+    return homeLanes.stream().allMatch(StoredLane::isBallotSynced);
+  }
+
   /** The core's round. */
   void flush() {
+    if (isReverted) {
+      suspect(REVERTED);
+      isReverted = false;
+    }
     for (StoredLane lane : homeLanes) {
       if (lane.isChanged()) {
         wakes.journal.run();
@@ -110,7 +138,8 @@ final class Store {
     return health.attempt(
         "write the journal",
         () -> {
-          if (journal.sync(homeLanes)) wakes.core.run();
+          if (marker.noticesRevert()) isReverted = true;
+          if (isReverted || journal.sync(homeLanes)) wakes.core.run();
         });
   }
 

@@ -16,6 +16,12 @@ public interface Volume {
   /** Fails if there is no such file. */
   long size(String file) throws IOException;
 
+  /**
+   * Letters, digits and dashes that tell a file which is never written from each copy of it. A
+   * rename or a reboot leaves them as they are.
+   */
+  String birth(String file) throws IOException;
+
   /** Fewer bytes than asked for at the end of the file, and none if there is no such file. */
   ByteBuffer read(String file, long offset, int maxBytes) throws IOException;
 

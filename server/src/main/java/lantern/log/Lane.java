@@ -132,7 +132,7 @@ public final class Lane {
 
   /** A voter that drops entries is no better than one with a new disk, so it must join again. */
   private void dropLog() {
-    if (log.ballot().boot() != 0) log.store(new Ballot(log.ballot().term(), 0, 0));
+    if (!log.ballot().equals(Ballot.NONE)) log.store(log.ballot().suspect());
     log.clear();
     nextTrim = Entry.NONE;
     asOfNanos = OptionalLong.empty();

@@ -9,11 +9,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /** A folder in memory, with a page cache that is as unkind as Linux allows. */
 final class FaultyVolume implements Volume {
   private static final int SECTOR_BYTES = 64;
+  private static final AtomicLong BIRTHS = new AtomicLong();
 
   /** Ends the process in the middle of a call. */
   static final class Killed extends RuntimeException {}
@@ -22,6 +24,7 @@ final class FaultyVolume implements Volume {
     byte[] cached = new byte[0];
     byte[] stored = new byte[0];
     final BitSet dirty = new BitSet();
+    final long birth = BIRTHS.incrementAndGet();
 
     void store(int sector) {
       int from = sector * SECTOR_BYTES;
@@ -99,6 +102,11 @@ final class FaultyVolume implements Volume {
   @Override
   public long size(String name) {
     return read(name, 0, Integer.MAX_VALUE).remaining();
+  }
+
+  @Override
+  public String birth(String name) {
+    return Long.toString(files.get(name).birth);
   }
 
   @Override

@@ -18,6 +18,7 @@ final class Machine {
 
   final FaultyVolume volume;
   Store store;
+  boolean isReverted;
 
   private final RandomGenerator random;
   private long markedToken = Marker.NO_TOKEN;
@@ -35,6 +36,13 @@ final class Machine {
           @Override
           public long token() {
             return markedToken;
+          }
+
+          @Override
+          public boolean noticesRevert() {
+            boolean noticed = isReverted;
+            isReverted = false;
+            return noticed;
           }
 
           @Override

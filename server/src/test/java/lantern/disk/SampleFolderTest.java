@@ -13,7 +13,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import lantern.log.Ballot;
 import lantern.log.Lane;
 import lantern.topic.Cursor;
 import lantern.topic.Event;
@@ -52,7 +51,9 @@ class SampleFolderTest {
       Topic own = SampleFolder.RETAINED.getFirst();
       Lane home = sample.laneOf(own);
       assertEquals(OptionalLong.of(700), home.index().seqOfKey(own, SampleFolder.key(700)));
-      assertEquals(new Ballot(SampleFolder.BALLOT.term(), 0, 0), home.log().ballot());
+      // The sample is copied, which only a folder of format 1 cannot show.
+      var stored = SampleFolder.BALLOT;
+      assertEquals(format == 1 ? stored.unproven() : stored.suspect(), home.log().ballot());
       assertEquals(home.log().committedThrough() + 1, home.log().last().position());
       assertEquals(0, sample.disk.report().damagedReads());
     }

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 class StoreTest {
   private static final Ballot CONFIRMED = new Ballot(3, 11, 5);
-  private static final Ballot UNPROVEN = new Ballot(3, 0, 0);
+  private static final Ballot SUSPECT = new Ballot(3, 0, Ballot.SUSPECT);
   private static final long MIB = 1 << 20;
 
   private final Machine machine = new Machine(new SplittableRandom(1));
@@ -62,9 +62,9 @@ class StoreTest {
 
     volume.restore(backup);
     machine.start();
-    assertEquals(UNPROVEN, log(FIRST).ballot());
+    assertEquals(SUSPECT, log(FIRST).ballot());
     machine.start();
-    assertEquals(UNPROVEN, log(FIRST).ballot());
+    assertEquals(SUSPECT, log(FIRST).ballot());
   }
 
   @Test
@@ -76,7 +76,7 @@ class StoreTest {
     volume.replace("journal-b", journal);
     machine.start();
     machine.start();
-    assertEquals(Ballot.NONE, log(FIRST).ballot());
+    assertEquals(Ballot.NONE.suspect(), log(FIRST).ballot());
   }
 
   @Test
