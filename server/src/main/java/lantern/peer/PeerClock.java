@@ -1,8 +1,9 @@
 package lantern.peer;
 
 /** Bounds on a peer's monotonic clock, from the two numbers that lead every frame. */
-final class PeerClock {
-  private static final long UNKNOWN = Long.MIN_VALUE;
+public final class PeerClock {
+  /** Stands for no bound. */
+  public static final long UNKNOWN = Long.MIN_VALUE;
 
   /** Two clocks are taken to drift apart by at most one part in this many. */
   private static final long DRIFT = 2_000;
@@ -18,25 +19,25 @@ final class PeerClock {
   private long peerSentAtNanos;
   private long toldAtNanos;
 
-  boolean isKnown() {
+  public boolean isKnown() {
     return aheadAtMostNanos != UNKNOWN;
   }
 
-  boolean hasJumped() {
+  public boolean hasJumped() {
     return aheadAtLeastNanos - aheadAtMostNanos > CROSSED_NANOS;
   }
 
   /** The bound to put in a frame that is sent now. */
-  long tell(long nowNanos) {
+  public long tell(long nowNanos) {
     toldAtNanos = nowNanos;
     return aheadAtLeastNanos == UNKNOWN ? UNKNOWN : aheadAtLeastNanos - driftNanos(nowNanos);
   }
 
-  long toldAtNanos() {
+  public long toldAtNanos() {
     return toldAtNanos;
   }
 
-  void learn(long sentAtNanos, long peersBoundNanos, long nowNanos) {
+  public void learn(long sentAtNanos, long peersBoundNanos, long nowNanos) {
     long seen = sentAtNanos - nowNanos;
     aheadAtLeastNanos =
         aheadAtLeastNanos == UNKNOWN
@@ -47,19 +48,19 @@ final class PeerClock {
     receivedAtNanos = nowNanos;
   }
 
-  long roundTripNanos() {
+  public long roundTripNanos() {
     return Math.max(0, aheadAtMostNanos - aheadAtLeastNanos);
   }
 
-  long queueDelayNanos() {
+  public long queueDelayNanos() {
     return aheadAtLeastNanos - (peerSentAtNanos - receivedAtNanos);
   }
 
-  long toPeerNanos(long localNanos) {
+  public long toPeerNanos(long localNanos) {
     return localNanos + aheadAtLeastNanos - driftNanos(localNanos);
   }
 
-  long toLocalNanos(long peerNanos) {
+  public long toLocalNanos(long peerNanos) {
     return peerNanos - aheadAtMostNanos - Math.abs(peerSentAtNanos - peerNanos) / DRIFT;
   }
 

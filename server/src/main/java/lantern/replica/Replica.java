@@ -29,6 +29,7 @@ import lantern.publish.Outcome;
 import lantern.publish.Publishing;
 import lantern.relay.Relay;
 import lantern.topic.Freshness.Standing;
+import lantern.wan.Wan;
 
 /**
  * Publishing numbers events, consensus commits them, the relay spreads them, and lanes apply them.
@@ -53,6 +54,7 @@ public final class Replica {
   private final Supplier<Room> room;
   private final List<Lane> lanes;
   private final Health health;
+  private final Wan wan;
   private final Consensus consensus;
   private final Publishing publishing;
   private final Relay relay;
@@ -79,6 +81,7 @@ public final class Replica {
     lanes.forEach(lane -> byId.put(lane.id(), lane));
     var homeLanes = topology.lanes(region).stream().map(byId::get).toList();
     health = new Health(self, topology, lanes, network, nowNanos);
+    wan = new Wan(self, topology, datagrams, random, nowNanos);
     consensus = new Consensus(self, topology, homeLanes, retention, health, room, random, nowNanos);
     publishing =
         new Publishing(
@@ -99,8 +102,10 @@ public final class Replica {
     };
   }
 
-  /** Takes a datagram from another replica. No core sends any yet. */
-  public void receive(ReplicaId from, byte[] datagram, long nowNanos) {}
+  /** Takes a datagram from a replica of another region. */
+  public void receive(ReplicaId from, byte[] datagram, long nowNanos) {
+    wan.receive(from, datagram, nowNanos);
+  }
 
   public void publish(
       List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer, long nowNanos) {
@@ -110,6 +115,7 @@ public final class Replica {
   /** Acts on all input since the last turn, and returns the latest time for the next. */
   public long turn(long nowNanos) {
     long next = health.turn(nowNanos);
+    wan.advance(nowNanos);
     if (phase instanceof Phase.Starting && notCaughtUp(nowNanos).isEmpty()) {
       phase = new Phase.Serving();
       health.started();
@@ -120,6 +126,7 @@ public final class Replica {
     next = Math.min(next, publishing.turn(nowNanos));
     next = Math.min(next, consensus.turn(nowNanos));
     next = Math.min(next, relay.turn(nowNanos));
+    next = Math.min(next, wan.flush(nowNanos));
     return moreToApply ? nowNanos : next;
   }
 

@@ -1,55 +1,61 @@
 package lantern.sim;
 
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
-import java.util.SequencedMap;
 
-/** A cap on some paths together. The connections take turns, a packet at a time. */
+/** A cap on some paths together: one queue, which drops the datagrams that it has no room for. */
 final class Bottleneck {
-  private static final int PACKET_BYTES = 1500;
-
-  /** The last packet of a frame says what happens once it is through. */
-  private record Packet(int bytes, Runnable passed) {}
+  private static final Duration USUAL_QUEUE = Duration.ofMillis(100);
+  private static final int MIN_QUEUE_BYTES = 6000;
 
   private final World world;
-  private final SequencedMap<Wires.End, Queue<Packet>> waiting = new LinkedHashMap<>();
+  private final long queueNanos;
   private long bytesPerSecond;
-  private boolean busy;
+  private long busyUntilNanos;
 
-  private Bottleneck(World world, long bytesPerSecond) {
+  long passedBytes;
+  long droppedBytes;
+
+  /** Caps all that one side sends to the other. */
+  Bottleneck(
+      World world, List<Machine> from, List<Machine> to, long bytesPerSecond, Duration queue) {
     this.world = world;
+    this.bytesPerSecond = bytesPerSecond;
+    this.queueNanos = queue.toNanos();
+    from.forEach(a -> to.forEach(b -> world.wires.path(a, b).bottleneck = this));
+  }
+
+  /** The same with the usual queue, until the result is run. */
+  static Runnable cap(World world, List<Machine> from, List<Machine> to, long bytesPerSecond) {
+    return new Bottleneck(world, from, to, bytesPerSecond, USUAL_QUEUE)::lift;
+  }
+
+  void resize(long bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
   }
 
-  /** Caps all that one side sends to the other, until the result is run. */
-  static Runnable cap(World world, List<Machine> from, List<Machine> to, long bytesPerSecond) {
-    var bottleneck = new Bottleneck(world, bytesPerSecond);
-    from.forEach(a -> to.forEach(b -> world.wires.path(a, b).bottleneck = bottleneck));
-    return () -> bottleneck.bytesPerSecond = Long.MAX_VALUE;
+  void lift() {
+    resize(Long.MAX_VALUE);
   }
 
-  void pass(Wires.End sender, int bytes, Runnable passed) {
-    var packets = waiting.computeIfAbsent(sender, _ -> new ArrayDeque<>());
-    for (; bytes > PACKET_BYTES; bytes -= PACKET_BYTES) {
-      packets.add(new Packet(PACKET_BYTES, () -> {}));
-    }
-    packets.add(new Packet(bytes, passed));
-    if (!busy) serve();
+  /** False if the datagram is dropped. */
+  boolean admits(int bytes) {
+    long waitNanos = busyUntilNanos - world.time.nowNanos();
+    boolean admits =
+        bytesPerSecond == Long.MAX_VALUE
+            || waitNanos <= Math.max(queueNanos, nanosFor(MIN_QUEUE_BYTES));
+    if (!admits) droppedBytes += bytes;
+    return admits;
   }
 
-  private void serve() {
-    var turn = waiting.pollFirstEntry();
-    busy = turn != null;
-    if (!busy) return;
-    var packet = turn.getValue().remove();
-    if (!turn.getValue().isEmpty()) waiting.put(turn.getKey(), turn.getValue());
-    world.time.after(
-        1_000_000_000L * packet.bytes / bytesPerSecond,
-        () -> {
-          packet.passed.run();
-          serve();
-        });
+  /** Returns how long it takes until these bytes are through. */
+  long enqueue(int bytes) {
+    passedBytes += bytes;
+    busyUntilNanos = Math.max(busyUntilNanos, world.time.nowNanos()) + nanosFor(bytes);
+    return busyUntilNanos - world.time.nowNanos();
+  }
+
+  private long nanosFor(int bytes) {
+    return 1_000_000_000L * bytes / bytesPerSecond;
   }
 }

@@ -23,6 +23,7 @@ final class Instance {
 
   final Machine machine;
   final Replica replica;
+  final DatagramSocket socket;
   final ModelTopics topics;
   final List<Lane> lanes = new ArrayList<>();
   final Set<Wires.End> ends = new LinkedHashSet<>();
@@ -41,6 +42,7 @@ final class Instance {
   Instance(Machine machine) {
     this.machine = machine;
     this.world = machine.world;
+    this.socket = new DatagramSocket(world, this);
     this.topics = new ModelTopics(world.topology);
     machine.logs.forEach(
         (id, log) -> lanes.add(new Lane(id, log, topics.add(id, new ModelIndex(id, log, this)))));
@@ -53,7 +55,7 @@ final class Instance {
             world.settings.retention(),
             lanes,
             (peer, service) -> world.wires.dial(this, peer, service),
-            world.wires.datagrams(this),
+            socket,
             () -> machine.room,
             world.random.split(),
             nowNanos());

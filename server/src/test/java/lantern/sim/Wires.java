@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import lantern.cluster.ReplicaId;
-import lantern.peer.Datagrams;
 import lantern.peer.Link;
 import lantern.peer.Pipe;
 import lantern.peer.Service;
@@ -27,6 +26,10 @@ final class Wires {
     long delayNanos;
     long extraNanos;
     double loss;
+
+    /** A random extra delay for each datagram, which reorders them. */
+    long jitterNanos;
+
     Bottleneck bottleneck;
 
     /** How many faults block it now. */
@@ -44,30 +47,6 @@ final class Wires {
 
   Path path(Machine from, Machine to) {
     return paths[from.number][to.number];
-  }
-
-  Datagrams datagrams(Instance from) {
-    return new Datagrams() {
-      @Override
-      public void send(ReplicaId to, byte[] datagram) {
-        var remote = world.machine(to);
-        var path = path(from.machine, remote);
-        if (path.cuts > 0 || world.random.nextDouble() < path.loss) return;
-        world.time.after(
-            path.delayNanos + path.extraNanos,
-            () -> {
-              var process = remote.process;
-              if (process != null)
-                process.input(
-                    () -> process.replica.receive(from.machine.id, datagram, process.nowNanos()));
-            });
-      }
-
-      @Override
-      public int maxBytes(ReplicaId to) {
-        return MIN_BYTES;
-      }
-    };
   }
 
   Link dial(Instance from, ReplicaId peer, Service service) {
@@ -139,7 +118,7 @@ final class Wires {
       outgoingBytes += bytes.length;
       var bottleneck = path(process.machine, remote).bottleneck;
       if (bottleneck == null) travel(bytes);
-      else bottleneck.pass(this, bytes.length, () -> travel(bytes));
+      else world.time.after(bottleneck.enqueue(bytes.length), () -> travel(bytes));
     }
 
     private void travel(byte[] bytes) {

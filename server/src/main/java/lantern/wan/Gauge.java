@@ -1,0 +1,121 @@
+package lantern.wan;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.jspecify.annotations.Nullable;
+
+/** Measures what arrives on a link, one short window at a time. */
+final class Gauge {
+  /**
+   * @param queueNanos the least that any datagram queued, so that only a standing queue shows
+   * @param paced the granted rate held the sender back for most of the window
+   */
+  record Window(
+      long nanos, long bytes, long sent, long lost, long queueNanos, boolean paced, long demand) {
+    long rate() {
+      return (long) (bytes * 1e9 / (double) nanos);
+    }
+
+    /** Whether more than this share was lost, beyond what chance explains in a small sample. */
+    boolean lostOver(double share) {
+      return lost > 3 + share * sent;
+    }
+  }
+
+  static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A thin flow gets longer windows, to hold this many datagrams. */
+  private static final int MIN_DATAGRAMS = 12;
+
+  /** A delay that has lasted for one or two of these is the path's own, and no queue. */
+  private static final long BASE_NANOS = SECONDS.toNanos(5);
+
+  private long startNanos;
+  private long heardAtNanos;
+  private long startNumber;
+  private long highestNumber;
+  private long bytes;
+  private int received;
+  private int paced;
+  private long leastDelayNanos = Long.MAX_VALUE;
+
+  private long extraDelayNanos;
+  private long baseSinceNanos;
+  private long baseNanos;
+  private long olderBaseNanos;
+
+  Gauge(long firstNumber, long nowNanos) {
+    this.startNanos = nowNanos;
+    this.heardAtNanos = nowNanos;
+    this.baseSinceNanos = nowNanos;
+    this.startNumber = firstNumber;
+    this.highestNumber = firstNumber;
+  }
+
+  /** How much longer datagrams now take than the quickest ever did. */
+  long extraDelayNanos() {
+    return extraDelayNanos;
+  }
+
+  /** The part of that which has lasted for seconds. */
+  long lastingDelayNanos() {
+    return Math.min(baseNanos, olderBaseNanos);
+  }
+
+  /**
+   * Gives the window that this datagram ends, if any.
+   *
+   * @param delayNanos how much longer it took than the quickest
+   */
+  @Nullable Window add(Header header, long number, int sizeBytes, long delayNanos, long nowNanos) {
+    // What a cut swallowed says nothing about the link's capacity.
+    boolean wasCut = nowNanos - heardAtNanos > WINDOW_NANOS && number - highestNumber > 3;
+    heardAtNanos = nowNanos;
+    highestNumber = Math.max(highestNumber, number);
+    if (wasCut) {
+      restart(nowNanos);
+      return null;
+    }
+    received++;
+    bytes += sizeBytes;
+    if (header.paced()) paced++;
+    leastDelayNanos = Math.min(leastDelayNanos, delayNanos);
+    extraDelayNanos = Math.min(extraDelayNanos, delayNanos);
+    long nanos = nowNanos - startNanos;
+    if (nanos < (received < MIN_DATAGRAMS ? 5 * WINDOW_NANOS : WINDOW_NANOS)) return null;
+
+    noteDelay(leastDelayNanos, nowNanos);
+    long sent = highestNumber - startNumber;
+    var window =
+        new Window(
+            nanos,
+            bytes,
+            sent,
+            Math.max(0, sent - received),
+            extraDelayNanos - lastingDelayNanos(),
+            2 * paced > received,
+            header.demand());
+    restart(nowNanos);
+    return window;
+  }
+
+  private void noteDelay(long delayNanos, long nowNanos) {
+    extraDelayNanos = delayNanos;
+    if (nowNanos - baseSinceNanos > BASE_NANOS) {
+      baseSinceNanos = nowNanos;
+      olderBaseNanos = baseNanos;
+      baseNanos = delayNanos;
+    }
+    baseNanos = Math.min(baseNanos, delayNanos);
+  }
+
+  private void restart(long nowNanos) {
+    startNanos = nowNanos;
+    startNumber = highestNumber;
+    bytes = 0;
+    received = 0;
+    paced = 0;
+    leastDelayNanos = Long.MAX_VALUE;
+  }
+}

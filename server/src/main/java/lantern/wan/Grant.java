@@ -1,0 +1,24 @@
+package lantern.wan;
+
+/**
+ * A receiver's verdict on one direction of a link.
+ *
+ * @param rate the bytes a second that the sender may send
+ * @param limited the link has lately been found full. Otherwise the rate holds only for backlogs,
+ *     and what is fresh goes at once
+ * @param lossy it has lately lost more than the odd datagram
+ * @param extraDelayNanos how much longer datagrams now take than the quickest ever did
+ */
+public record Grant(long rate, boolean limited, boolean lossy, long extraDelayNanos) {
+  static final Grant INITIAL = new Grant(RateControl.START_RATE, false, false, 0);
+
+  /** The rate for a backlog, given the rate that would only keep up. */
+  public long backlogRate(long demand) {
+    return limited ? rate : Math.max(rate, 2 * demand);
+  }
+
+  /** Whether the link cannot keep up with this many bytes a second. */
+  public boolean isFull(long demand) {
+    return limited && rate < demand;
+  }
+}

@@ -1,0 +1,91 @@
+package lantern.wan;
+
+import java.nio.ByteBuffer;
+import lantern.peer.WireReader;
+
+/**
+ * What leads every datagram.
+ *
+ * @param session names one life of the sender's end of the link
+ * @param peerSession the receiver's, as the sender last heard it
+ * @param number counts the session's datagrams, and wraps
+ * @param placeInGroup how many datagrams of its parity group came before it
+ * @param clockBoundNanos the sender's bound on the receiver's clock
+ * @param paced the granted rate is holding the sender back
+ * @param demand the bytes a second that the sender must carry to keep up
+ * @param grant the sender's verdict on the opposite direction
+ */
+record Header(
+    int session,
+    int peerSession,
+    int number,
+    Kind kind,
+    int placeInGroup,
+    long sentAtNanos,
+    long clockBoundNanos,
+    boolean paced,
+    long demand,
+    Grant grant) {
+
+  /** The order is part of the peer format. */
+  enum Kind {
+    MESSAGES,
+    FIRST_PARITY,
+    SECOND_PARITY
+  }
+
+  static final int BYTES = 36;
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final int KIND_BITS = 3;
+  private static final int PACED = 4;
+  private static final int LIMITED = 8;
+  private static final int LOSSY = 16;
+  private static final double RATE_STEPS = 1024;
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  void write(ByteBuffer out) {
+    int flags = (paced ? PACED : 0) | (grant.limited() ? LIMITED : 0) | (grant.lossy() ? LOSSY : 0);
+    out.putInt(session).putInt(peerSession).putInt(number);
+    out.put((byte) (flags | kind.ordinal())).put((byte) placeInGroup);
+    out.putLong(sentAtNanos).putLong(clockBoundNanos);
+    out.putShort(packRate(demand)).putShort(packRate(grant.rate()));
+    out.putShort((short) Math.clamp(grant.extraDelayNanos() / NANOS_PER_MILLI, 0, Short.MAX_VALUE));
+  }
+
+  static Header read(ByteBuffer in) {
+    if (in.remaining() < BYTES) throw new WireReader.Malformed("a datagram is cut short");
+    int session = in.getInt();
+    int peerSession = in.getInt();
+    int number = in.getInt();
+    int flags = in.get();
+    int placeInGroup = Byte.toUnsignedInt(in.get());
+    if ((flags & KIND_BITS) >= KINDS.length || placeInGroup >= Parity.MAX_GROUP + 2) {
+      throw new WireReader.Malformed("a datagram has no place in a group");
+    }
+    return new Header(
+        session,
+        peerSession,
+        number,
+        KINDS[flags & KIND_BITS],
+        placeInGroup,
+        in.getLong(),
+        in.getLong(),
+        (flags & PACED) != 0,
+        unpackRate(in.getShort()),
+        new Grant(
+            Math.max(RateControl.MIN_RATE, unpackRate(in.getShort())),
+            (flags & LIMITED) != 0,
+            (flags & LOSSY) != 0,
+            Math.max(0, in.getShort()) * NANOS_PER_MILLI));
+  }
+
+  /** A logarithm, which is good to a thousandth. */
+  private static short packRate(long rate) {
+    return (short) Math.min(Short.MAX_VALUE, Math.round(Math.log1p((double) rate) * RATE_STEPS));
+  }
+
+  private static long unpackRate(short packed) {
+    return Math.clamp(Math.round(Math.expm1(packed / RATE_STEPS)), 0, RateControl.MAX_RATE);
+  }
+}

@@ -1,0 +1,175 @@
+package lantern.wan;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import lantern.cluster.ReplicaId;
+import lantern.peer.Datagrams;
+import lantern.wan.Header.Kind;
+
+/** The sending half of a link: packs messages into datagrams, adds parity, and keeps the pace. */
+final class Sender {
+  interface Headers {
+    Header next(Kind kind, int placeInGroup, boolean paced, long nowNanos);
+  }
+
+  /** A parity group is closed when it is this old, so a rebuilt datagram is at most this late. */
+  static final long GROUP_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Rebuilds all but one in 700 of the datagrams that a link with 0.5% loss drops. */
+  private static final int LOSSY_GROUP = 10;
+
+  /** The pace of what is fresh, on a link that has not been found full. */
+  private static final long FRESH_RATE = 125_000_000;
+
+  /** Turns come late, so this much of the time that was not used may be made up for. */
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
+
+  private static final long MAX_BURST_BYTES = 256 << 10;
+
+  /** Control messages are never held back, so on a very thin link they could run up a debt. */
+  private static final long MAX_DEBT_NANOS = 25 * BURST_NANOS;
+
+  private final ReplicaId peer;
+  private final Datagrams datagrams;
+  private final Headers headers;
+  private final Parity parity = new Parity();
+
+  private ByteBuffer open = ByteBuffer.allocate(0);
+  private Priority openPriority = Priority.CONTROL;
+  private Grant grant = Grant.INITIAL;
+  private long demand;
+  private long groupEndsNanos;
+  private long sentAtNanos;
+  private long paidUntilNanos;
+  private boolean paidAtGrantedRate;
+  private long pacedUntilNanos;
+
+  Sender(ReplicaId peer, Datagrams datagrams, Headers headers, long nowNanos) {
+    this.peer = peer;
+    this.datagrams = datagrams;
+    this.headers = headers;
+    this.sentAtNanos = nowNanos;
+    this.pacedUntilNanos = nowNanos;
+    this.paidUntilNanos = nowNanos - BURST_NANOS;
+  }
+
+  Grant grant() {
+    return grant;
+  }
+
+  void obey(Grant grant) {
+    this.grant = grant;
+  }
+
+  long demand() {
+    return demand;
+  }
+
+  void addDemand(long bytesPerSecond) {
+    demand += bytesPerSecond;
+  }
+
+  long sentAtNanos() {
+    return sentAtNanos;
+  }
+
+  long readyAtNanos() {
+    return paidUntilNanos;
+  }
+
+  /** Asking and being refused is what tells the receiver that a higher rate would be used. */
+  boolean isReady(long nowNanos) {
+    if (nowNanos >= paidUntilNanos) return true;
+    if (paidAtGrantedRate) pacedUntilNanos = paidUntilNanos + BURST_NANOS;
+    return false;
+  }
+
+  /** The longest message that the open datagram, or else the next, would hold whole. */
+  int room(int atLeastBytes) {
+    int left = open.position() == 0 ? 0 : open.remaining() - Frames.HEAD_BYTES;
+    return left >= atLeastBytes ? left : capacity() - Header.BYTES - Frames.HEAD_BYTES;
+  }
+
+  void write(Wan.User user, Priority priority, byte[] message, long nowNanos) {
+    int offset = 0;
+    do {
+      int left = message.length - offset;
+      if (open.position() > 0 && open.remaining() < Frames.HEAD_BYTES + left) seal(nowNanos);
+      openIfNeeded();
+      if (priority.compareTo(openPriority) > 0) openPriority = priority;
+      offset += Frames.write(open, user, message, offset);
+    } while (offset < message.length);
+    if (open.remaining() <= Frames.HEAD_BYTES) seal(nowNanos);
+  }
+
+  /** Makes sure that the next flush sends a header, if nothing else. */
+  void openIfNeeded() {
+    if (open.position() > 0) return;
+    if (open.capacity() != capacity()) open = ByteBuffer.allocate(capacity());
+    open.position(Header.BYTES);
+  }
+
+  /** Sends the open datagram, and returns when to call again. */
+  long flush(long nowNanos) {
+    if (open.position() > 0) seal(nowNanos);
+    if (parity.count() > 0 && nowNanos >= groupEndsNanos) closeGroup(nowNanos);
+    return parity.count() > 0 ? groupEndsNanos : Long.MAX_VALUE;
+  }
+
+  private int capacity() {
+    return datagrams.maxBytes(peer) - Parity.OVERHEAD_BYTES;
+  }
+
+  /** A full link gets no parity, which would only take the place of data. */
+  private void seal(long nowNanos) {
+    byte[] datagram = Arrays.copyOf(open.array(), open.position());
+    var priority = openPriority;
+    open.clear();
+    openPriority = Priority.CONTROL;
+    int place = parity.count();
+    if (place == 0) groupEndsNanos = nowNanos + GROUP_NANOS;
+    if (place > 0 || (priority != Priority.CONTROL && !grant.isFull(demand))) {
+      parity.add(datagram, Header.BYTES, datagram.length - Header.BYTES);
+    }
+    pay(datagram.length, priority, nowNanos);
+    send(Kind.MESSAGES, place, datagram, nowNanos);
+    // A link that is limited loses datagrams by design, each time its rate is raised too far.
+    boolean lossy = grant.lossy() && !grant.limited();
+    if (parity.count() >= (lossy ? LOSSY_GROUP : Parity.MAX_GROUP)) closeGroup(nowNanos);
+  }
+
+  private void closeGroup(long nowNanos) {
+    int place = parity.count();
+    var kind = Kind.FIRST_PARITY;
+    for (byte[] block : parity.finish()) {
+      byte[] datagram = new byte[Header.BYTES + block.length];
+      System.arraycopy(block, 0, datagram, Header.BYTES, block.length);
+      pay(datagram.length, Priority.CONTROL, nowNanos);
+      send(kind, place++, datagram, nowNanos);
+      kind = Kind.SECOND_PARITY;
+    }
+  }
+
+  private void pay(int bytes, Priority priority, long nowNanos) {
+    boolean free = !grant.limited() && priority != Priority.BACKLOG;
+    long rate = free ? Math.max(FRESH_RATE, grant.rate()) : grant.backlogRate(demand);
+    long burstNanos = Math.min(BURST_NANOS, nanosFor(MAX_BURST_BYTES, rate));
+    if (priority != Priority.CONTROL) paidAtGrantedRate = !free;
+    paidUntilNanos = Math.max(paidUntilNanos, nowNanos - burstNanos) + nanosFor(bytes, rate);
+    paidUntilNanos = Math.min(paidUntilNanos, nowNanos + MAX_DEBT_NANOS);
+  }
+
+  private static long nanosFor(long bytes, long rate) {
+    return bytes * 1_000_000_000 / rate;
+  }
+
+  private void send(Kind kind, int place, byte[] datagram, long nowNanos) {
+    headers
+        .next(kind, place, nowNanos < pacedUntilNanos, nowNanos)
+        .write(ByteBuffer.wrap(datagram));
+    sentAtNanos = nowNanos;
+    datagrams.send(peer, datagram);
+  }
+}

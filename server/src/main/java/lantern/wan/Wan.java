@@ -1,0 +1,120 @@
+package lantern.wan;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import lantern.cluster.ReplicaId;
+import lantern.cluster.Topology;
+import lantern.peer.Datagrams;
+import lantern.peer.WireReader;
+
+/** A link to every replica of every other region. All are kept warm, so none costs a handshake. */
+public final class Wan {
+  /** Who a message is for. The order is part of the peer format. */
+  public enum User {
+    RELAY,
+    PUBLISH
+  }
+
+  public interface Listener {
+    /**
+     * Messages come in the order sent, less any that were lost. Malformed input is dropped.
+     *
+     * @param late it was taken for lost, and later ones have come before it
+     */
+    void receive(WanLink link, WireReader message, boolean late, long nowNanos);
+  }
+
+  static final long KEEP_WARM_NANOS = SECONDS.toNanos(5);
+
+  /** How often a link that is not up is tried, if its users send nothing. */
+  static final long RETRY_NANOS = KEEP_WARM_NANOS / 10;
+
+  private final RandomGenerator random;
+  private final Map<ReplicaId, WanLink> links = new LinkedHashMap<>();
+  private final List<Listener> listeners = new ArrayList<>();
+
+  /** The links that may have something to send or to deliver. */
+  private final Set<WanLink> stirred = new LinkedHashSet<>();
+
+  private long tendAtNanos;
+
+  public Wan(
+      ReplicaId self,
+      Topology topology,
+      Datagrams datagrams,
+      RandomGenerator random,
+      long nowNanos) {
+    this.random = random;
+    this.tendAtNanos = nowNanos;
+    for (var _ : User.values()) listeners.add((_, _, _, _) -> {});
+    for (var region : topology.regions()) {
+      if (region.equals(topology.regionOf(self))) continue;
+      for (var peer : topology.replicas(region)) {
+        links.put(peer, new WanLink(this, peer, region, datagrams, nowNanos - RETRY_NANOS));
+      }
+    }
+  }
+
+  public void listen(User user, Listener listener) {
+    listeners.set(user.ordinal(), listener);
+  }
+
+  public WanLink link(ReplicaId ofAnotherRegion) {
+    return Objects.requireNonNull(links.get(ofAnotherRegion));
+  }
+
+  public void receive(ReplicaId from, byte[] datagram, long nowNanos) {
+    var link = links.get(from);
+    try {
+      if (link != null) link.receive(datagram, nowNanos);
+    } catch (WireReader.Malformed e) {
+      // As good as lost.
+    }
+  }
+
+  /** Starts a turn: delivers what has waited for long enough behind a lost datagram. */
+  public void advance(long nowNanos) {
+    if (!stirred.isEmpty()) for (var link : List.copyOf(stirred)) link.advance(nowNanos);
+  }
+
+  /** Ends a turn, and returns the latest time for the next. */
+  public long flush(long nowNanos) {
+    if (nowNanos >= tendAtNanos) keepWarm(nowNanos);
+    long nextNanos = tendAtNanos;
+    for (var each = stirred.iterator(); each.hasNext(); ) {
+      var link = each.next();
+      long dueNanos = Math.min(link.flush(nowNanos), link.deliverAtNanos());
+      if (dueNanos == Long.MAX_VALUE) each.remove();
+      nextNanos = Math.min(nextNanos, dueNanos);
+    }
+    return nextNanos;
+  }
+
+  Listener listener(User user) {
+    return listeners.get(user.ordinal());
+  }
+
+  void stir(WanLink link) {
+    stirred.add(link);
+  }
+
+  /** Never zero, which stands for none. */
+  int drawSession() {
+    return random.nextInt() | 1;
+  }
+
+  private void keepWarm(long nowNanos) {
+    tendAtNanos = nowNanos + RETRY_NANOS;
+    for (var link : links.values()) {
+      if (link.idleNanos(nowNanos) >= (link.isUp() ? KEEP_WARM_NANOS : RETRY_NANOS)) link.ping();
+    }
+  }
+}

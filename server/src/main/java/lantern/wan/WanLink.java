@@ -1,0 +1,254 @@
+package lantern.wan;
+
+import static lantern.cluster.Invariants.check;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import lantern.cluster.Region;
+import lantern.cluster.ReplicaId;
+import lantern.peer.Datagrams;
+import lantern.peer.PeerClock;
+import lantern.peer.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This replica's link to one replica of another region. It is never opened or closed: it only falls
+ * silent, and works again as soon as datagrams cross. Rates are in bytes a second.
+ */
+public final class WanLink {
+  public static final int MAX_MESSAGE_BYTES = Frames.MAX_MESSAGE_BYTES;
+
+  private final Wan wan;
+  private final ReplicaId peer;
+  private final Region region;
+  private final Sender sender;
+
+  private int session;
+  private int nextNumber;
+  private @Nullable Receiver receiver;
+  private int formerPeerSession;
+  private long heardAtNanos;
+
+  WanLink(Wan wan, ReplicaId peer, Region region, Datagrams datagrams, long nowNanos) {
+    this.wan = wan;
+    this.peer = peer;
+    this.region = region;
+    this.sender = new Sender(peer, datagrams, this::nextHeader, nowNanos);
+    this.session = wan.drawSession();
+    this.heardAtNanos = nowNanos - Wan.KEEP_WARM_NANOS;
+  }
+
+  public ReplicaId peer() {
+    return peer;
+  }
+
+  public Region region() {
+    return region;
+  }
+
+  /** Each end has heard the other, so clocks can be compared. Only then are messages delivered. */
+  public boolean isUp() {
+    return receiver != null && receiver.clock.isKnown();
+  }
+
+  public long silenceNanos(long nowNanos) {
+    return nowNanos - heardAtNanos;
+  }
+
+  /** Sends a message at the end of this turn. It arrives at most once, or is lost unannounced. */
+  public void send(Wan.User user, Priority priority, byte[] message, long nowNanos) {
+    check(message.length <= MAX_MESSAGE_BYTES, "a message has a limit");
+    sender.write(user, priority, message, nowNanos);
+    wan.stir(this);
+  }
+
+  /** Whether data may be sent now. Ask only with data at hand: a refusal asks for a higher rate. */
+  public boolean isReady(long nowNanos) {
+    return sender.isReady(nowNanos);
+  }
+
+  public long readyAtNanos() {
+    return sender.readyAtNanos();
+  }
+
+  /** The size of a message that would exactly fill a datagram, and is no shorter than this. */
+  public int room(int atLeastBytes) {
+    return sender.room(atLeastBytes);
+  }
+
+  /** Changes the rate that this end must send to keep up. Each user takes back what it added. */
+  public void addDemand(long rate) {
+    sender.addDemand(rate);
+  }
+
+  public long demand() {
+    return sender.demand();
+  }
+
+  /** The peer's, as it last said. */
+  public long peerDemand() {
+    return receiver == null ? 0 : receiver.peerDemand;
+  }
+
+  /** The peer's verdict on what this end sends. */
+  public Grant outbound() {
+    return sender.grant();
+  }
+
+  /** This end's verdict on what the peer sends. */
+  public Grant inbound() {
+    return receiver == null ? Grant.INITIAL : receiver.grant;
+  }
+
+  /** With the queues as they are now. */
+  public long roundTripNanos() {
+    if (receiver == null) return 0;
+    return receiver.clock.roundTripNanos()
+        + receiver.gauge.extraDelayNanos()
+        + outbound().extraDelayNanos();
+  }
+
+  /** How long the peer's datagrams take, leaving out queues that have not lasted. */
+  public long steadyDelayNanos() {
+    if (receiver == null) return 0;
+    return receiver.clock.roundTripNanos() / 2 + receiver.gauge.lastingDelayNanos();
+  }
+
+  /** A time on the peer's clock that comes no later than this local time. For deadlines. */
+  public long toPeerNanos(long localNanos) {
+    return clock().toPeerNanos(localNanos);
+  }
+
+  /** A local time that comes no later than this time on the peer's clock. For ages. */
+  public long toLocalNanos(long peerNanos) {
+    return clock().toLocalNanos(peerNanos);
+  }
+
+  long idleNanos(long nowNanos) {
+    return nowNanos - sender.sentAtNanos();
+  }
+
+  /** Sends a header at the end of this turn, if nothing else. */
+  void ping() {
+    sender.openIfNeeded();
+    wan.stir(this);
+  }
+
+  void receive(byte[] datagram, long nowNanos) {
+    var header = Header.read(ByteBuffer.wrap(datagram));
+    if (receiver == null || header.session() != receiver.session) {
+      // A straggler from before the peer's restart must not undo it.
+      boolean isStraggler =
+          header.session() == formerPeerSession && silenceNanos(nowNanos) < Wan.RETRY_NANOS;
+      if (isStraggler && receiver != null) return;
+      formerPeerSession = receiver == null ? 0 : receiver.session;
+      receiver = new Receiver(header, nowNanos);
+    }
+    heardAtNanos = nowNanos;
+    receiver.receive(header, datagram, nowNanos);
+  }
+
+  /** Delivers what has waited for long enough. */
+  void advance(long nowNanos) {
+    if (receiver != null) receiver.resequencer.advance(nowNanos);
+  }
+
+  long deliverAtNanos() {
+    return receiver == null ? Long.MAX_VALUE : receiver.resequencer.giveUpAtNanos();
+  }
+
+  /** Returns when to call again. */
+  long flush(long nowNanos) {
+    return sender.flush(nowNanos);
+  }
+
+  private PeerClock clock() {
+    if (receiver == null) throw new IllegalStateException("the link is not up");
+    return receiver.clock;
+  }
+
+  private Header nextHeader(Header.Kind kind, int placeInGroup, boolean paced, long nowNanos) {
+    return new Header(
+        session,
+        receiver == null ? 0 : receiver.session,
+        nextNumber++,
+        kind,
+        placeInGroup,
+        nowNanos,
+        receiver == null ? PeerClock.UNKNOWN : receiver.clock.tell(nowNanos),
+        paced,
+        sender.demand(),
+        inbound());
+  }
+
+  /** All that this end knows of one of the peer's sessions. */
+  private final class Receiver implements Resequencer.Sink {
+    final int session;
+    final PeerClock clock = new PeerClock();
+    final RateControl rates = new RateControl();
+    final Frames frames = new Frames();
+    final Resequencer resequencer;
+    final Gauge gauge;
+    Grant grant = Grant.INITIAL;
+    long peerDemand;
+
+    Receiver(Header first, long nowNanos) {
+      this.session = first.session();
+      this.resequencer = new Resequencer(first.number(), this);
+      this.gauge = new Gauge(first.number(), nowNanos);
+      sender.obey(Grant.INITIAL);
+    }
+
+    void receive(Header header, byte[] datagram, long nowNanos) {
+      boolean knowsUs = header.peerSession() == WanLink.this.session;
+      if (!knowsUs || !clock.isKnown()) ping();
+      clock.learn(
+          header.sentAtNanos(), knowsUs ? header.clockBoundNanos() : PeerClock.UNKNOWN, nowNanos);
+      if (clock.isKnown() && clock.hasJumped()) {
+        WanLink.this.session = wan.drawSession();
+        receiver = null;
+        ping();
+        return;
+      }
+      if (knowsUs) sender.obey(header.grant());
+      peerDemand = header.demand();
+      long number = resequencer.widen(header.number());
+      var window = gauge.add(header, number, datagram.length, clock.queueDelayNanos(), nowNanos);
+      if (window != null) review(window, nowNanos);
+      resequencer.add(
+          header, Arrays.copyOfRange(datagram, Header.BYTES, datagram.length), nowNanos);
+      wan.stir(WanLink.this);
+    }
+
+    private void review(Gauge.Window window, long nowNanos) {
+      rates.review(window, roundTripNanos(), nowNanos);
+      var before = grant;
+      grant = rates.grant(gauge.extraDelayNanos());
+      boolean changed = grant.rate() != before.rate() || grant.lossy() != before.lossy();
+      if (changed || (window.demand() > 0 && idleNanos(nowNanos) > Gauge.WINDOW_NANOS)) ping();
+    }
+
+    @Override
+    public void inOrder(byte[] body, boolean afterGap, long nowNanos) {
+      if (afterGap) frames.dropUnfinished();
+      deliver(frames, body, false, nowNanos);
+    }
+
+    @Override
+    public void late(byte[] body, long nowNanos) {
+      deliver(new Frames(), body, true, nowNanos);
+    }
+
+    private void deliver(Frames reader, byte[] body, boolean late, long nowNanos) {
+      if (!clock.isKnown()) return;
+      try {
+        reader.read(
+            body,
+            (user, message) ->
+                wan.listener(user).receive(WanLink.this, new WireReader(message), late, nowNanos));
+      } catch (WireReader.Malformed e) {
+        reader.dropUnfinished(); // The rest of the datagram is as good as lost.
+      }
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package lantern.sim;
+
+import static lantern.sim.Judge.require;
+
+import java.util.HashMap;
+import java.util.Map;
+import lantern.cluster.ReplicaId;
+import lantern.peer.Datagrams;
+
+/**
+ * One process's datagrams, which are lost, delayed and reordered as their path has it. A cut also
+ * drops what is in flight. The first to each process are lost while the two agree on keys.
+ */
+final class DatagramSocket implements Datagrams {
+  private static final int PACKET_OVERHEAD_BYTES = 60;
+  private static final int HANDSHAKE_TRIPS = 6;
+
+  /** A frozen process loses what its socket's buffer cannot hold. */
+  private static final int BUFFERED_DATAGRAMS = 3000;
+
+  private record Handshake(Instance peer, long doneAtNanos) {}
+
+  private final World world;
+  private final Instance process;
+  private final Map<Machine, Handshake> handshakes = new HashMap<>();
+  private int unread;
+
+  DatagramSocket(World world, Instance process) {
+    this.world = world;
+    this.process = process;
+  }
+
+  @Override
+  public int maxBytes(ReplicaId to) {
+    return MIN_BYTES;
+  }
+
+  @Override
+  public void send(ReplicaId to, byte[] datagram) {
+    require(datagram.length <= MIN_BYTES, "a datagram fits a packet");
+    var remote = world.machine(to);
+    var peer = remote.process;
+    var path = world.wires.path(process.machine, remote);
+    if (path.cuts > 0 || peer == null || !hasKeys(peer, path)) return;
+    long delayNanos = path.delayNanos + path.extraNanos;
+    if (path.bottleneck != null) {
+      if (!path.bottleneck.admits(datagram.length + PACKET_OVERHEAD_BYTES)) return;
+      delayNanos += path.bottleneck.enqueue(datagram.length + PACKET_OVERHEAD_BYTES);
+    }
+    if (path.loss > 0 && world.random.nextDouble() < path.loss) return;
+    if (path.jitterNanos > 0) delayNanos += world.random.nextLong(path.jitterNanos);
+    world.time.after(
+        delayNanos,
+        () -> {
+          if (path.cuts > 0 || peer.socket.unread >= BUFFERED_DATAGRAMS) return;
+          peer.socket.unread++;
+          peer.input(() -> peer.socket.read(process.machine, datagram));
+        });
+  }
+
+  private void read(Machine from, byte[] datagram) {
+    unread--;
+    process.replica.receive(from.id, datagram, process.nowNanos());
+  }
+
+  private boolean hasKeys(Instance peer, Wires.Path path) {
+    var handshake = handshakes.get(peer.machine);
+    if (handshake == null || !handshake.peer.equals(peer)) {
+      handshake = new Handshake(peer, world.time.nowNanos() + HANDSHAKE_TRIPS * path.delayNanos);
+      handshakes.put(peer.machine, handshake);
+      peer.socket.handshakes.put(process.machine, new Handshake(process, handshake.doneAtNanos));
+    }
+    return world.time.nowNanos() >= handshake.doneAtNanos;
+  }
+}
