@@ -18,11 +18,26 @@ record DevState(List<Replica> replicas, List<Link> links) {
     }
   }
 
-  record Link(String a, String b, boolean cut, int delayMs, int usualDelayMs, double capMbit) {
+  record Link(
+      String a,
+      String b,
+      boolean cut,
+      int delayMs,
+      int usualDelayMs,
+      double capMbit,
+      double lossPercent,
+      double rivalMbit) {
     static Link of(Wan wan, Region a, Region b) {
       var now = wan.conditions(a, b);
       return new Link(
-          a.name(), b.name(), now.cut(), now.delayMs(), wan.usual(a, b).delayMs(), now.capMbit());
+          a.name(),
+          b.name(),
+          now.cut(),
+          now.delayMs(),
+          wan.usual(a, b).delayMs(),
+          now.capMbit(),
+          now.lossPercent(),
+          wan.rivalMbit(a, b));
     }
   }
 

@@ -2,22 +2,30 @@ package lantern.dev;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import lantern.cluster.Region;
+import lantern.dev.wan.Conditions;
 
 /** The orders that a running dev cluster takes, in the same words over HTTP and in a shell. */
 final class Faults {
   static final String HELP =
       """
-        cut REGION [REGION]        Silently cut a link, or all of a region's
-        delay REGION [REGION] MS   Set the one-way delay
-        cap REGION [REGION] MBIT   Cap each direction in Mbit/s; 0 for no cap
-        heal [REGION [REGION]]     Undo those three
-        kill WHO                   SIGKILL a replica, or all of a region's
-        stop WHO                   SIGTERM, so that it drains
-        pause WHO, resume WHO      SIGSTOP and SIGCONT
-        wipe WHO                   Kill it and empty its disk
-        start WHO                  Start it again
+        cut REGION [REGION]          Silently cut a link, or all of a region's
+        delay REGION [REGION] MS     Set the one-way delay
+        cap REGION [REGION] MBIT     Cap each direction in Mbit/s; 0 for no cap
+        queue REGION [REGION] MS     Set how much waits at the cap; 0 polices
+        loss REGION [REGION] PCT     Lose this percentage of packets
+        reorder REGION [REGION] PCT  Hold this percentage back by 10 ms
+        jitter REGION [REGION] MS    Delay packets by up to this much more
+        egress REGION MBIT           Cap all that a region sends
+        rival FROM TO                Start a download that competes like TCP
+        heal [REGION [REGION]]       Undo all of those
+        kill WHO                     SIGKILL a replica, or all of a region's
+        stop WHO                     SIGTERM, so that it drains
+        pause WHO, resume WHO        SIGSTOP and SIGCONT
+        wipe WHO                     Kill it and empty its disk
+        start WHO                    Start it again
       """;
 
   private final DevCluster cluster;
@@ -30,15 +38,22 @@ final class Faults {
   void obey(String verb, List<String> words) {
     var wan = cluster.wan();
     switch (verb) {
-      case "heal" -> eachLink(words, 0, wan::heal);
+      case "heal" -> heal(words);
       case "cut" -> eachLink(words, 1, wan::cut);
-      case "delay" -> {
-        int delayMs = (int) Math.round(amount(words));
-        eachLink(allButLast(words), 1, (a, b) -> wan.change(a, b, now -> now.withDelay(delayMs)));
+      case "delay" -> set(words, (now, ms) -> now.withDelay((int) Math.round(ms)));
+      case "cap" -> set(words, Conditions::withCap);
+      case "queue" -> set(words, (now, ms) -> now.withQueue((int) Math.round(ms)));
+      case "loss" -> set(words, Conditions::withLoss);
+      case "reorder" -> set(words, Conditions::withReordering);
+      case "jitter" -> set(words, (now, ms) -> now.withJitter((int) Math.round(ms)));
+      case "egress" -> {
+        if (words.size() != 2) throw misuse("name one region, and a rate");
+        wan.capEgress(cluster.region(words.getFirst()), amount(words));
       }
-      case "cap" -> {
-        double capMbit = amount(words);
-        eachLink(allButLast(words), 1, (a, b) -> wan.change(a, b, now -> now.withCap(capMbit)));
+      case "rival" -> {
+        if (words.size() != 2 || words.getFirst().equals(words.getLast()))
+          throw misuse("name two different regions");
+        wan.addRival(cluster.region(words.getFirst()), cluster.region(words.getLast()));
       }
       case "kill" -> eachReplica(words, ReplicaProcess::kill);
       case "stop" -> eachReplica(words, replica -> replica.stop().join());
@@ -48,6 +63,22 @@ final class Faults {
       case "start" -> eachReplica(words, ReplicaProcess::start);
       default -> throw misuse("there is no order '" + verb + "'");
     }
+  }
+
+  private void heal(List<String> names) {
+    eachLink(names, 0, cluster.wan()::heal);
+    for (var region : cluster.regions()) {
+      if (names.isEmpty() || names.equals(List.of(region.name())))
+        cluster.wan().capEgress(region, 0);
+    }
+  }
+
+  private void set(List<String> words, BiFunction<Conditions, Double, Conditions> change) {
+    double amount = amount(words);
+    eachLink(
+        allButLast(words),
+        1,
+        (a, b) -> cluster.wan().change(a, b, now -> change.apply(now, amount)));
   }
 
   private void eachLink(List<String> names, int atLeast, BiConsumer<Region, Region> action) {

@@ -1,6 +1,7 @@
 package lantern.dev;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -59,7 +60,8 @@ final class Ports {
   }
 
   private static boolean isFree(int port) {
-    try (var socket = new ServerSocket()) {
+    try (var socket = new ServerSocket();
+        var _ = new DatagramSocket(address(port))) {
       socket.bind(address(port));
       return true;
     } catch (IOException inUse) {

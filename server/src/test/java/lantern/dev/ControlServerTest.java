@@ -47,7 +47,9 @@ class ControlServerTest {
     assertEquals(200, status("POST /dev/cap/lisbon/sydney/2.5", ownHost));
     assertEquals(
         200, status("POST /dev/delay/lisbon/sydney/7", ownHost, "Origin: " + server.url()));
-    assertEquals(new Conditions(7, 2.5, true), link("sydney", "lisbon"));
+    assertEquals(200, status("POST /dev/loss/sydney/0.5", ownHost));
+    assertEquals(
+        Conditions.healthy(7).withCap(2.5).withLoss(0.5).withCut(), link("sydney", "lisbon"));
     assertTrue(link("mumbai", "sydney").cut());
     assertFalse(link("lisbon", "mumbai").cut());
 
@@ -77,6 +79,9 @@ class ControlServerTest {
         "delay/lisbon/sydney/-1",
         "delay/lisbon/sydney/60001",
         "cap/lisbon/sydney/NaN",
+        "loss/lisbon/101",
+        "egress/lisbon/sydney/1",
+        "rival/lisbon",
         "kill",
         "kill/lisbon-9",
         "melt/lisbon"

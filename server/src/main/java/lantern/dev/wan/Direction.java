@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,9 @@ final class Direction {
   private @Nullable Future<?> alarm;
   private long alarmAtNanos;
 
-  Direction(EventLoop loop, Conditions conditions) {
+  Direction(EventLoop loop, Conditions conditions, Bottleneck egress) {
     this.loop = loop;
-    this.wire = new Wire(conditions, System.nanoTime());
+    this.wire = new Wire(conditions, egress, new SplittableRandom(), System.nanoTime());
   }
 
   Conditions conditions() {
@@ -46,6 +47,11 @@ final class Direction {
 
   Wire.Flow open(Wire.Ends ends) {
     return wire.open(ends);
+  }
+
+  void sendPacket(int payloadBytes, Runnable arrive) {
+    wire.sendPacket(payloadBytes, arrive, System.nanoTime());
+    wakeAt(System.nanoTime());
   }
 
   void advance() {

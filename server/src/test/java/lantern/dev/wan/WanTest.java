@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -48,9 +50,22 @@ class WanTest {
                 caller.shutdownOutput();
                 return null;
               });
-      wan.change(LISBON, SYDNEY, _ -> new Conditions(20, 500, false));
+      wan.change(LISBON, SYDNEY, _ -> Conditions.healthy(20).withCap(500).withLoss(0.01));
       assertArrayEquals(sent, callee.getInputStream().readAllBytes());
       writing.get();
+    }
+  }
+
+  @Test
+  void carriesUdpOnTheSamePort() throws IOException {
+    try (var sender = new DatagramSocket();
+        var receiver = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      var port = wan.entrance(LISBON, SYDNEY, (InetSocketAddress) receiver.getLocalSocketAddress());
+      sender.send(new DatagramPacket(new byte[1473], 1473, port));
+      sender.send(new DatagramPacket(new byte[1472], 1472, port));
+      var packet = new DatagramPacket(new byte[2000], 2000);
+      receiver.receive(packet);
+      assertEquals(1472, packet.getLength());
     }
   }
 

@@ -5,12 +5,18 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class WireTest {
   private static final long MS = 1_000_000;
 
-  private final Wire wire = new Wire(Conditions.healthy(100), 0);
+  private final Bottleneck egress = new Bottleneck(0);
+  private final Wire wire = new Wire(Conditions.healthy(100), egress, new Random(1), 0);
+  private final List<Long> packetDelaysMs = new ArrayList<>();
   private long nowNanos;
 
   private final class Connection implements Wire.Ends {
@@ -45,6 +51,57 @@ class WireTest {
       nowNanos = next.getAsLong();
     }
     nowNanos = ms * MS;
+  }
+
+  /** 16 Mbit/s of UDP. */
+  private void floodForMs(int ms) {
+    for (int i = 0; i < ms; i++) {
+      long sentNanos = nowNanos;
+      for (int packet = 0; packet < 2; packet++)
+        wire.sendPacket(972, () -> packetDelaysMs.add((nowNanos - sentNanos) / MS), nowNanos);
+      runUntilMs(nowNanos / MS + 1);
+    }
+  }
+
+  @Test
+  void aFullQueueDelaysAndDropsPacketsButStarvesNoFlow() {
+    wire.set(wire.conditions().withCap(8));
+    var connection = new Connection();
+    floodForMs(500);
+    connection.flow.send(new byte[10]);
+    floodForMs(500);
+    runUntilMs(2_000);
+    assertEquals(1_100, packetDelaysMs.size(), 3);
+    assertEquals(200, Collections.max(packetDelaysMs), 2);
+    assertEquals(700, connection.arrivedAtMs, 2);
+  }
+
+  @Test
+  void aPolicerDropsPacketsAndDelaysNone() {
+    wire.set(wire.conditions().withCap(8).withQueue(0));
+    floodForMs(1_000);
+    runUntilMs(2_000);
+    assertEquals(1_010, packetDelaysMs.size(), 3);
+    assertEquals(100, Collections.max(packetDelaysMs));
+  }
+
+  @Test
+  void anEgressCapHoldsWhateverTheLinkAllows() {
+    egress.set(4, 100);
+    floodForMs(1_000);
+    runUntilMs(2_000);
+    assertEquals(550, packetDelaysMs.size(), 3);
+  }
+
+  @Test
+  void lossAndACutDropPacketsForGood() {
+    wire.set(wire.conditions().withLoss(10));
+    floodForMs(1_100);
+    wire.set(wire.conditions().withCut());
+    floodForMs(100);
+    wire.set(Conditions.healthy(100));
+    runUntilMs(2_000);
+    assertEquals(1_800, packetDelaysMs.size(), 50);
   }
 
   @Test
