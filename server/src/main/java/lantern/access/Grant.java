@@ -1,6 +1,7 @@
 package lantern.access;
 
 import java.util.List;
+import java.util.Optional;
 import lantern.topic.Topic;
 
 /**
@@ -23,6 +24,21 @@ public record Grant(
   public static boolean isPattern(String text) {
     String example = isWildcard(text) ? text.substring(0, text.length() - 1) + "x" : text;
     return text.equals("*") || Topic.parse(example).isPresent();
+  }
+
+  /** The project that all its patterns are in, if there is one. */
+  public Optional<String> project() {
+    String common = null;
+    for (List<String> patterns : List.of(subscribe, publish)) {
+      for (String pattern : patterns) {
+        int end = pattern.indexOf('/', pattern.indexOf('/') + 1);
+        String project = end < 0 ? pattern : pattern.substring(0, end);
+        if (isWildcard(project) || (common != null && !common.equals(project)))
+          return Optional.empty();
+        common = project;
+      }
+    }
+    return Optional.ofNullable(common);
   }
 
   public boolean maySubscribe(Topic topic) {

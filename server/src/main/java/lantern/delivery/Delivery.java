@@ -28,21 +28,13 @@ public final class Delivery {
   private static final int OTHER_TURNS_WHEN_IDLE = 32;
   private static final int OTHER_TURNS_WHEN_BUSY = 16;
 
-  /**
-   * @param subscriptions past this many, a new one is refused as {@code overloaded}
-   * @param tailsBytes recent events kept for sessions that await a turn; the rest are read again
-   */
-  public record Limits(long subscriptions, long tailsBytes) {
-    /** Pages overlap and share their events, so they take less memory than they count for. */
-    long pagesBytes() {
-      return 4 * tailsBytes;
-    }
-  }
-
   final Counts counts = new Counts();
 
   final Feeds feeds;
-  final Replays replays;
+
+  // Sessions that replay many topics at once have a budget apart, so that nobody waits for them.
+  final Replays narrowReplays;
+  final Replays broadReplays;
 
   /** Subscriptions whose cursor is past the replica's head, and perhaps past the home's. */
   final List<Subscription> ahead = new ArrayList<>();
@@ -52,7 +44,6 @@ public final class Delivery {
       Stream.generate(Bag<Session>::new).limit(TICKS_PER_REVIEW).toList();
 
   private final Topics topics;
-  private final Limits limits;
   private final Runnable wake;
   private final Inbox inbox;
   private final Tails tails;
@@ -63,17 +54,20 @@ public final class Delivery {
   private int ticks;
 
   /**
+   * @param tailsBytes recent events kept for sessions that await a turn; the rest are read again
    * @param wake asks, from any thread, for a call to {@link #work} soon. It must not make the call
    *     itself.
    */
-  public Delivery(Topics topics, Freshness freshness, Limits limits, Runnable wake, long nowNanos) {
+  public Delivery(
+      Topics topics, Freshness freshness, long tailsBytes, Runnable wake, long nowNanos) {
     this.topics = topics;
-    this.limits = limits;
     this.wake = wake;
     this.inbox = new Inbox(wake);
-    this.tails = new Tails(limits.tailsBytes);
+    this.tails = new Tails(tailsBytes);
     this.feeds = new Feeds(topics, freshness, inbox, tails);
-    this.replays = new Replays(topics, inbox, limits.pagesBytes());
+    // Pages overlap and share their events, so they take less memory than they count for.
+    this.narrowReplays = new Replays(topics, inbox, 3 * tailsBytes);
+    this.broadReplays = new Replays(topics, inbox, tailsBytes);
     this.nowNanos = nowNanos;
     this.nextTickNanos = nowNanos;
   }
@@ -97,8 +91,9 @@ public final class Delivery {
     int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
     giveTurns(catchingUp, others);
     tails.fitBudget(nowNanos);
-    replays.start(others);
-    return !isIdle() || replays.canStart();
+    narrowReplays.start(others);
+    broadReplays.start(others);
+    return !isIdle() || narrowReplays.canStart() || broadReplays.canStart();
   }
 
   public Tally tally() {
@@ -107,10 +102,6 @@ public final class Delivery {
 
   long nowNanos() {
     return nowNanos;
-  }
-
-  boolean isFull() {
-    return counts.subscriptions >= limits.subscriptions;
   }
 
   void enqueue(Session session, boolean isLive) {
@@ -137,7 +128,7 @@ public final class Delivery {
     nextTickNanos += ((nowNanos - nextTickNanos) / TICK.toNanos() + 1) * TICK.toNanos();
     tails.age(isIdle(), nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
-    replays.retryPostponed();
+    narrowReplays.retryPostponed();
     ahead.removeIf(subscription -> subscription.judgeAhead(topics));
     ticks = (ticks + 1) % TICKS_PER_REVIEW;
     // Good news waits for its round, so a lag that hovers at the limit cannot flood the sockets.

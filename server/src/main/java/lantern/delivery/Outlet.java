@@ -1,5 +1,7 @@
 package lantern.delivery;
 
+import lantern.topic.Topic;
+
 /** Where one session's frames go. A turn is any number of sends and then one flush. */
 public interface Outlet {
   /** Whether this turn's write should take another frame. True at the start of every turn. */
@@ -10,4 +12,14 @@ public interface Outlet {
 
   /** False if some bytes had to wait: the session then has no turn until {@link Session#resume}. */
   boolean flush();
+
+  /** False if there is no room for this client to have another subscription. */
+  default boolean tryTakeSubscription(Topic topic) {
+    return true;
+  }
+
+  default void giveBackSubscription(Topic topic) {}
+
+  /** For metrics: that many live events were sent, of which the first had waited so long. */
+  default void timeLiveEvents(long waitedNanos, long events) {}
 }

@@ -9,7 +9,10 @@ final class Paging {
   private static final int FIRST_WINDOW = 32;
 
   private final Session session;
-  private final Replays replays;
+  private final Delivery delivery;
+
+  /** Changes only while it has no pages. */
+  private Replays replays;
 
   /** Absent while empty, as it is on nearly every connection. */
   private @Nullable ArrayDeque<Subscription> wanting;
@@ -25,9 +28,10 @@ final class Paging {
 
   private boolean isInLine;
 
-  Paging(Session session, Replays replays) {
+  Paging(Session session, Delivery delivery) {
     this.session = session;
-    this.replays = replays;
+    this.delivery = delivery;
+    this.replays = delivery.narrowReplays;
   }
 
   boolean isIdle() {
@@ -56,6 +60,15 @@ final class Paging {
 
   void startReads() {
     isInLine = false;
+    if (wanting == null) return;
+    boolean isBroad = wanting.size() + pages > FIRST_WINDOW;
+    Replays fitting = isBroad ? delivery.broadReplays : delivery.narrowReplays;
+    if (pages == 0 && !fitting.equals(replays)) {
+      replays = fitting;
+      joinLine();
+      return;
+    }
+    if (isBroad && !fitting.equals(replays)) return; // It moves once its pages are sent.
     while (wanting != null && pages < window && session.canSend()) {
       Subscription subscription = wanting.removeFirst();
       if (wanting.isEmpty()) wanting = null;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import lantern.topic.Cursor;
 import lantern.topic.Topic;
+import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ public final class Session extends Bag.Member {
   private @Nullable Subscription firstDue;
   private @Nullable Subscription lastDue;
 
+  /** Whose turn its reads take. Sessions of no known user each count as one. */
+  private Object user = this;
+
   private long lastSentNanos;
   private int heartbeatSeconds = MAX_HEARTBEAT_SECONDS;
   private boolean awaitsTurn;
@@ -59,7 +63,7 @@ public final class Session extends Bag.Member {
     this.round = round;
     this.delivery = delivery;
     this.outlet = outlet;
-    this.paging = new Paging(this, delivery.replays);
+    this.paging = new Paging(this, delivery);
     this.lastSentNanos = nowNanos;
   }
 
@@ -77,6 +81,10 @@ public final class Session extends Bag.Member {
   /** Sends a frame in its place among the answers to requests. */
   public void say(Frame frame) {
     ask(new Request.Say(frame));
+  }
+
+  public void setUser(String name) {
+    user = name;
   }
 
   /** Sets how long the connection may be silent. */
@@ -154,6 +162,14 @@ public final class Session extends Bag.Member {
     return outlet.hasRoom();
   }
 
+  Topics.Asker asker() {
+    return new Topics.Asker(user, this);
+  }
+
+  void timeLiveEvents(Frame.Published first, long events) {
+    outlet.timeLiveEvents(delivery.nowNanos() - first.arrivedNanos, events);
+  }
+
   void deliver(Frame.Published frame) {
     delivery.counts.deliveries++;
     lastSentNanos = delivery.nowNanos();
@@ -205,7 +221,7 @@ public final class Session extends Bag.Member {
 
   void postpone(Subscription subscription) {
     awaitsReview = true;
-    delivery.replays.postpone(subscription);
+    delivery.narrowReplays.postpone(subscription);
   }
 
   void giveUp(Subscription subscription) {
@@ -282,12 +298,16 @@ public final class Session extends Bag.Member {
       refuse(topic, ErrorCode.BAD_CURSOR, Start.RULE);
     } else if (subscriptions.size() >= MAX_TOPICS) {
       refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
-    } else if (delivery.isFull()) {
-      refuse(topic, ErrorCode.OVERLOADED, "the replica is full; retry later, or on another");
+    } else if (!outlet.tryTakeSubscription(topic)) {
+      refuse(
+          topic,
+          ErrorCode.OVERLOADED,
+          "no room for more subscriptions of this user or project; retry later, or on another replica");
     } else if (delivery.feeds.join(topic).orElse(null)
         instanceof Feeds.Joined(var feed, var head)) {
       add(feed, start.on(head), head, nowNanos);
     } else {
+      outlet.giveBackSubscription(topic);
       refuse(topic, ErrorCode.NOT_READY, "the replica has yet to hear from that home; retry");
     }
   }
@@ -305,6 +325,7 @@ public final class Session extends Bag.Member {
     subscriptions.remove(subscription.feed.topic);
     delivery.feeds.leave(subscription.feed, subscription);
     delivery.counts.subscriptions--;
+    outlet.giveBackSubscription(subscription.feed.topic);
     if (subscription.isAnswered()) statuses.unfollow(subscription.feed.home);
     subscription.end();
   }

@@ -116,7 +116,12 @@ final class Subscription extends Bag.Member {
   Topics.@Nullable Read nextRead() {
     if (state == State.ENDED) return null;
     return new Topics.Read(
-        feed.topic, new Cursor(epoch, seq), PAGE_MAX_EVENTS, pageBytes, answered || vetted);
+        feed.topic,
+        new Cursor(epoch, seq),
+        PAGE_MAX_EVENTS,
+        pageBytes,
+        answered || vetted,
+        session.asker());
   }
 
   void receive(Page received) {
@@ -190,9 +195,13 @@ final class Subscription extends Bag.Member {
   }
 
   private void sendTail() {
+    Frame.Published first = feed.after(epoch, seq);
+    if (first == null) return;
+    long before = seq;
     for (Frame.Published frame; session.hasRoom() && (frame = feed.after(epoch, seq)) != null; ) {
       send(frame);
     }
+    session.timeLiveEvents(first, seq - before);
   }
 
   /** False if the page brought nothing, and the subscription now waits or has ended. */

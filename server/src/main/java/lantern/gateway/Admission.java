@@ -2,9 +2,12 @@ package lantern.gateway;
 
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import lantern.delivery.ErrorCode;
+import lantern.meter.Meters;
+import lantern.meter.Usage;
 
 /** Decides who is told to come back later. Safe on any thread. */
 final class Admission {
@@ -14,6 +17,7 @@ final class Admission {
     NOT_READY("the replica is not ready; retry, or use another"),
     CONNECTIONS("the replica has all the connections it can take; retry later, or use another"),
     HANDSHAKES("too many clients are connecting at once; retry later"),
+    EVICTED("the socket was needed for a client with a token"),
     MEMORY("too many bytes are in flight; retry shortly");
 
     final String advice;
@@ -23,7 +27,16 @@ final class Admission {
     }
   }
 
-  final AtomicLong sockets = new AtomicLong();
+  final OpenSockets sockets;
+
+  /** Sockets that have shown no token. */
+  final LongAdder strangers = new LongAdder();
+
+  /** The sockets of subscribers and publishers. */
+  final Allowance connections;
+
+  final Allowance subscriptions;
+  final Meters meters;
   final AtomicLong subscribers = new AtomicLong();
   final Quota requestBytes;
   final Quota historyBytes;
@@ -33,10 +46,19 @@ final class Admission {
   private volatile boolean stopping;
   private volatile boolean takesPublishes = true;
 
-  Admission(Limits limits, BooleanSupplier ready) {
+  Admission(Limits limits, BooleanSupplier ready, Meters meters) {
+    this.sockets = new OpenSockets(limits.sockets());
+    this.connections = new Allowance(limits.sockets());
+    this.subscriptions = new Allowance(limits.subscriptions());
+    this.meters = meters;
     this.requestBytes = new Quota(limits.requestBytes());
     this.historyBytes = new Quota(limits.historyBytes());
     this.ready = ready;
+    meters.watch(sockets::usage);
+    meters.watch(() -> new Usage("sockets_without_token", strangers.sum(), limits.sockets()));
+    meters.watch(() -> subscriptions.total().usage("subscriptions"));
+    meters.watch(() -> requestBytes.usage("request_bytes"));
+    meters.watch(() -> historyBytes.usage("history_bytes"));
   }
 
   void stop() {
@@ -56,10 +78,9 @@ final class Admission {
   }
 
   /** Why a client may not read from this replica now, if there is a reason. */
-  Optional<Reason> barToReading(boolean surplusSocket) {
+  Optional<Reason> barToReading() {
     if (stopping) return Optional.of(count(Reason.STOPPING));
-    if (!ready.getAsBoolean()) return Optional.of(count(Reason.NOT_READY));
-    return surplusSocket ? Optional.of(count(Reason.CONNECTIONS)) : Optional.empty();
+    return ready.getAsBoolean() ? Optional.empty() : Optional.of(count(Reason.NOT_READY));
   }
 
   Refusal refuse(Reason reason) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import lantern.access.Verdict;
 import lantern.gateway.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   final Shard shard;
   final Wire wire;
   private @Nullable Future<?> alarm;
+
+  // Whose share of the sockets it has taken. With auth off, neither is known.
+  private boolean hasShare;
+  private @Nullable String user;
+  private @Nullable String project;
 
   Client(Shard shard, Wire wire) {
     this.shard = shard;
@@ -38,6 +44,31 @@ abstract class Client extends ChannelInboundHandlerAdapter {
 
   /** Lets go of that input now, and tells the client to come back later. */
   abstract void shedInput();
+
+  /**
+   * Takes a share of the sockets, which keeps this one from being evicted. The first token decides
+   * whose it is. False if that user or project has had its share.
+   */
+  final boolean takeShare(Verdict.Accepted token) {
+    if (hasShare) return true;
+    if (shard.parts.access().isOn()) {
+      user = token.user();
+      project = token.grant().project().orElse(null);
+    }
+    hasShare = shard.admission.connections.tryTake(user, project);
+    if (hasShare) shard.evictions.remove(this);
+    else if (project != null)
+      shard.admission.meters.refusals.add(project, "sockets", 1, System.nanoTime());
+    return hasShare;
+  }
+
+  final boolean hasShare() {
+    return hasShare;
+  }
+
+  final @Nullable String user() {
+    return user;
+  }
 
   final int heldBytes() {
     return inputBytes() + wire.encryptedBytes();
@@ -64,7 +95,15 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public final void handlerAdded(ChannelHandlerContext context) {
+    shard.evictions.addStranger(this);
+  }
+
+  @Override
   public final void handlerRemoved(ChannelHandlerContext context) {
+    if (hasShare) shard.admission.connections.giveBack(user, project);
+    hasShare = false;
+    shard.evictions.remove(this);
     shard.heldInput.forget(this);
   }
 

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import lantern.access.Grant;
+import lantern.access.Verdict;
 import lantern.delivery.ErrorCode;
 import lantern.delivery.Frame;
 import lantern.delivery.Session;
@@ -71,8 +72,9 @@ final class EventStream extends Subscriber {
   @Override
   void begin(HttpRequest request, Query query, Session session) throws Refusal {
     String lastId = request.headers().get("last-event-id", "");
-    Grant grant = authenticate(request, query);
-    List<Topic> named = topics(query, grant);
+    Verdict.Accepted token = authenticate(request, query);
+    if (!admit(token, session)) return;
+    List<Topic> named = topics(query, token.grant());
     List<String> given =
         cursors(lastId.isEmpty() ? query.single("cursor").orElse("") : lastId, named);
     topics = List.copyOf(named);
@@ -83,7 +85,6 @@ final class EventStream extends Subscriber {
     }
     // Said now, so that browsers also spread their return after a crash.
     putRetry();
-    expireWith(grant);
   }
 
   @Override
@@ -149,14 +150,14 @@ final class EventStream extends Subscriber {
     close();
   }
 
-  private Grant authenticate(HttpRequest request, Query query) throws Refusal {
-    if (!shard.parts.access().isOn()) return Grant.EVERYTHING;
+  private Verdict.Accepted authenticate(HttpRequest request, Query query) throws Refusal {
+    if (!shard.parts.access().isOn()) return Verdict.ANYONE;
     Optional<String> inUrl = query.single("access_token");
     Optional<String> token = HttpConnection.bearerToken(request).or(() -> inUrl);
     if (token.isEmpty()) {
       throw new Refusal(ErrorCode.UNAUTHORIZED, "no token was sent; add access_token to the URL");
     }
-    return Refusal.unlessAccepted(shard.parts.access().verify(token.get())).grant();
+    return Refusal.unlessAccepted(shard.parts.access().verify(token.get()));
   }
 
   private List<Topic> topics(Query query, Grant grant) throws Refusal {

@@ -29,6 +29,7 @@ import lantern.cluster.Topology;
 import lantern.delivery.Tally;
 import lantern.gateway.wire.SpillFile;
 import lantern.gateway.wire.Transport;
+import lantern.meter.Meters;
 import lantern.publish.Publisher;
 import lantern.topic.Freshness;
 import lantern.topic.Topics;
@@ -64,7 +65,8 @@ public final class Gateway implements AutoCloseable {
       Origins origins,
       InstantSource wallClock,
       Path spillFile,
-      BooleanSupplier diskHasRoom) {}
+      BooleanSupplier diskHasRoom,
+      Meters meters) {}
 
   private final Limits limits;
   final Admission admission;
@@ -76,7 +78,7 @@ public final class Gateway implements AutoCloseable {
 
   private Gateway(Parts parts, Limits limits, Transport transport) {
     this.limits = limits;
-    this.admission = new Admission(limits, parts.ready());
+    this.admission = new Admission(limits, parts.ready(), parts.meters());
     this.spill = new SpillFile(parts.spillFile(), parts.diskHasRoom());
     int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);
     var threads = new DefaultThreadFactory("gateway");
@@ -91,7 +93,11 @@ public final class Gateway implements AutoCloseable {
   }
 
   public static Gateway start(InetSocketAddress address, Parts parts) throws IOException {
-    return start(address, parts, Limits.ofThisMachine(parts.topology()), Transport.best());
+    return start(
+        address,
+        parts,
+        Limits.ofThisMachine(parts.topology(), parts.tls().isPresent()),
+        Transport.best());
   }
 
   static Gateway start(InetSocketAddress address, Parts parts, Limits limits, Transport transport)
@@ -107,9 +113,7 @@ public final class Gateway implements AutoCloseable {
     listener.config().setRecvByteBufAllocator(accepts);
     var forAnyone = shards.subList(0, limits.shards());
     var forPublishers = shards.subList(limits.shards(), shards.size());
-    listener
-        .pipeline()
-        .addLast(new Listener(forAnyone, forPublishers, admission, limits.sockets()));
+    listener.pipeline().addLast(new Listener(forAnyone, forPublishers, admission.sockets));
     loops.register(listener).syncUninterruptibly();
     Throwable failure = listener.bind(address).awaitUninterruptibly().cause();
     if (failure == null) return;

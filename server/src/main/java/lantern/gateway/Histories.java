@@ -37,27 +37,28 @@ record Histories(
 
   private record Call(Topics.Read read, long askedNanos, Exchange exchange) {}
 
-  void read(Query query, Grant grant, Exchange exchange) throws Refusal {
+  void read(Query query, Grant grant, Topics.Asker asker, Exchange exchange) throws Refusal {
     List<Topic> named = query.topics(names);
     if (named.size() > 1) throw Refusal.badRequest("history reads one topic at a time");
     Topic topic = named.getFirst();
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
-    fetch(topic, start, limit(query), exchange);
+    fetch(topic, start, limit(query), asker, exchange);
   }
 
-  private void fetch(Topic topic, Start start, int limit, Exchange exchange) {
-    if (!topics.fetch(topic, () -> loop.execute(() -> fetch(topic, start, limit, exchange))))
+  private void fetch(Topic topic, Start start, int limit, Topics.Asker asker, Exchange exchange) {
+    if (!topics.fetch(topic, () -> loop.execute(() -> fetch(topic, start, limit, asker, exchange))))
       return;
     try {
-      begin(topic, start, limit, exchange);
+      begin(topic, start, limit, asker, exchange);
     } catch (Refusal refusal) {
       exchange.answer(Reply.of(refusal));
     }
   }
 
-  private void begin(Topic topic, Start start, int limit, Exchange exchange) throws Refusal {
+  private void begin(Topic topic, Start start, int limit, Topics.Asker asker, Exchange exchange)
+      throws Refusal {
     Standing standing = freshness.of(topic.home());
     Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
     Cursor after = start.on(head);
@@ -65,7 +66,7 @@ record Histories(
       exchange.answer(page(List.of(), after, head, standing));
     } else {
       draw(exchange, BYTES_WHILE_READING);
-      var read = new Topics.Read(topic, after, limit, PAGE_MAX_BYTES, false);
+      var read = new Topics.Read(topic, after, limit, PAGE_MAX_BYTES, false, asker);
       ask(new Call(read, System.nanoTime(), exchange));
     }
   }

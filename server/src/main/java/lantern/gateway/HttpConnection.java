@@ -25,6 +25,7 @@ import lantern.access.Verdict;
 import lantern.delivery.ErrorCode;
 import lantern.gateway.wire.Transport;
 import lantern.gateway.wire.Wire;
+import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's HTTP requests, until one of them turns it into a subscriber. */
@@ -32,12 +33,10 @@ final class HttpConnection extends Client {
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
   private static final long FIRST_REQUEST_NANOS = SECONDS.toNanos(10);
 
-  /** For a request or a reply that is under way and has stopped moving. Slow is not stopped. */
+  /** For a request or a reply that has stopped moving, and for others than publishers to idle. */
   private static final long STALL_NANOS = SECONDS.toNanos(75);
 
-  /**
-   * Longer than the 600 s for which cloud balancers keep a connection, so that they close first.
-   */
+  /** For publishers: longer than cloud balancers keep a connection, so that they close first. */
   private static final long IDLE_NANOS = SECONDS.toNanos(620);
 
   /** What is being read now. */
@@ -53,7 +52,6 @@ final class HttpConnection extends Client {
     record Nothing() implements Reading {}
   }
 
-  private final boolean surplus;
   private final ReplyQueue replies;
   private @Nullable RequestDecoder decoder;
   private Reading reading = new Reading.Head();
@@ -63,18 +61,14 @@ final class HttpConnection extends Client {
   /** When the last request's head or a part of its body came. */
   private long heardNanos;
 
-  private HttpConnection(Shard shard, Wire wire, boolean surplus) {
+  private HttpConnection(Shard shard, Wire wire) {
     super(shard, wire);
-    this.surplus = surplus;
     this.decoder = new RequestDecoder(wire.valve);
     this.replies = new ReplyQueue(wire, this::hangUp);
   }
 
-  /**
-   * @param surplus the socket is past the limit, so it gets one answer and may not subscribe
-   */
-  static void install(Shard shard, Wire wire, boolean surplus) {
-    var connection = new HttpConnection(shard, wire, surplus);
+  static void install(Shard shard, Wire wire) {
+    var connection = new HttpConnection(shard, wire);
     wire.channel().pipeline().addLast("http", connection.decoder);
     wire.channel().pipeline().addLast("routes", connection);
     connection.closeIfIdle();
@@ -166,7 +160,7 @@ final class HttpConnection extends Client {
     Exchange exchange = replies.add();
     exchange.forPage = origin != null && welcome;
     exchange.withoutBody = request.method().equals(HttpMethod.HEAD);
-    exchange.last = surplus || shard.admission.isStopping() || !isReusable(request);
+    exchange.last = shard.admission.isStopping() || !isReusable(request);
     reading = exchange.last ? new Reading.Nothing() : new Reading.Head();
     try {
       if (objection.isPresent()) throw new Refusal(ErrorCode.FORBIDDEN, objection.get());
@@ -191,10 +185,11 @@ final class HttpConnection extends Client {
       }
       case "/v1/history" -> {
         requireGetOrHead(request);
-        Grant grant = authenticate(request);
-        Admission.Reason bar = shard.admission.barToReading(false).orElse(null);
+        Verdict.Accepted token = authenticate(request);
+        if (!hasShare()) shard.evictions.addReader(this);
+        Admission.Reason bar = shard.admission.barToReading().orElse(null);
         if (bar != null) throw Admission.asRefusal(bar);
-        shard.histories.read(Query.of(request.uri()), grant, exchange);
+        shard.histories.read(Query.of(request.uri()), token.grant(), asker(token), exchange);
         // A page is costly, so a client that does not read gets one made, and little of it sent.
         if (replies.size() > 0) Transport.limitUnsentBytes(wire.channel());
         replies.finishFirst();
@@ -218,14 +213,16 @@ final class HttpConnection extends Client {
   }
 
   private void beginPublish(HttpRequest request, Exchange exchange) throws Refusal {
-    Grant grant = authenticate(request);
+    Verdict.Accepted token = authenticate(request);
+    // Past its share, a publisher is still answered, but does not keep the socket.
+    exchange.last |= !takeShare(token);
     if (!request.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
       throw Refusal.badRequest("Content-Encoding is not supported; send the body uncompressed");
     }
     Upload.checkLength(HttpUtil.getContentLength(request, 0L));
     var upload = new Upload(shard.admission);
     exchange.whenOver(upload::release);
-    reading = new Reading.Publish(exchange, grant, upload);
+    reading = new Reading.Publish(exchange, token.grant(), upload);
     if (replies.size() == 1 && HttpUtil.is100ContinueExpected(request)) {
       wire.put(CONTINUE);
       wire.flush();
@@ -248,7 +245,7 @@ final class HttpConnection extends Client {
     reading = new Reading.Nothing();
     cancelAlarm();
     ChannelPipeline pipeline = wire.channel().pipeline();
-    upgrade.subscriber.takeOver(upgrade.request, surplus);
+    upgrade.subscriber.takeOver(upgrade.request);
     // In this order, bytes that the decoder holds reach the subscriber as they are.
     pipeline.remove(this);
     pipeline.remove("http");
@@ -272,11 +269,15 @@ final class HttpConnection extends Client {
     exchange.answer(Reply.of(refusal));
   }
 
-  private Grant authenticate(HttpRequest request) throws Refusal {
+  private Verdict.Accepted authenticate(HttpRequest request) throws Refusal {
     Access access = shard.parts.access();
-    if (!access.isOn()) return Grant.EVERYTHING;
+    if (!access.isOn()) return Verdict.ANYONE;
     Verdict verdict = bearerToken(request).map(access::verify).orElse(Verdict.NO_TOKEN);
-    return Refusal.unlessAccepted(verdict).grant();
+    return Refusal.unlessAccepted(verdict);
+  }
+
+  private Topics.Asker asker(Verdict.Accepted token) {
+    return new Topics.Asker(shard.parts.access().isOn() ? token.user() : this, this);
   }
 
   private static void requireMethod(HttpRequest request, HttpMethod method) throws Refusal {
@@ -309,7 +310,7 @@ final class HttpConnection extends Client {
     long quietNanos = Math.min(nowNanos - heardNanos, nowNanos - wire.drainedNanos());
     long leftNanos =
         hadRequest
-            ? (replies.size() > 0 ? STALL_NANOS : IDLE_NANOS) - quietNanos
+            ? (hasShare() && replies.size() == 0 ? IDLE_NANOS : STALL_NANOS) - quietNanos
             : FIRST_REQUEST_NANOS - (nowNanos - openedNanos);
     if (leftNanos <= 0) wire.channel().close();
     else setAlarm(this::closeIfIdle, Math.min(leftNanos, STALL_NANOS), NANOSECONDS);

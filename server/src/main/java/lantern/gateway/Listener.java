@@ -16,27 +16,25 @@ final class Listener extends ChannelInboundHandlerAdapter {
 
   private final List<Shard> shards;
   private final List<Shard> publishers;
-  private final Admission admission;
-  private final long maxSockets;
+  private final OpenSockets sockets;
   private final ChannelFutureListener uncount;
   private int next;
 
-  Listener(List<Shard> shards, List<Shard> publishers, Admission admission, long maxSockets) {
+  Listener(List<Shard> shards, List<Shard> publishers, OpenSockets sockets) {
     this.shards = shards;
     this.publishers = publishers;
-    this.admission = admission;
-    this.maxSockets = maxSockets;
-    this.uncount = _ -> admission.sockets.decrementAndGet();
+    this.sockets = sockets;
+    this.uncount = _ -> sockets.closed();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var channel = (Channel) accepted;
-    long sockets = admission.sockets.incrementAndGet();
+    sockets.accepted();
     channel.closeFuture().addListener(uncount);
     next = (next + 1) % shards.size();
-    shards.get(next).adopt(channel, sockets > maxSockets, publishers.get(next % publishers.size()));
-    if (isAtCeiling()) pause(context, PAUSE_MILLIS);
+    shards.get(next).adopt(channel, publishers.get(next % publishers.size()));
+    if (sockets.areAtCeiling()) pause(context, PAUSE_MILLIS);
   }
 
   @Override
@@ -45,16 +43,13 @@ final class Listener extends ChannelInboundHandlerAdapter {
     pause(context, PAUSE_AFTER_FAILURE_MILLIS);
   }
 
-  private boolean isAtCeiling() {
-    return admission.sockets.get() >= maxSockets + Limits.SURPLUS_SOCKETS;
-  }
-
   /** Leaves new clients in the kernel's backlog, where they hold none of our descriptors. */
   private void pause(ChannelHandlerContext context, long millis) {
     context.channel().config().setAutoRead(false);
     Runnable lookAgain =
         () -> {
-          if (isAtCeiling()) pause(context, PAUSE_MILLIS);
+          sockets.review();
+          if (sockets.areAtCeiling()) pause(context, PAUSE_MILLIS);
           else context.channel().config().setAutoRead(true);
         };
     context.executor().schedule(lookAgain, millis, MILLISECONDS);

@@ -36,8 +36,16 @@ record Publishes(
         throw new Refusal(ErrorCode.FORBIDDEN, advice);
       }
     }
+    long askedNanos = System.nanoTime();
     publisher.publish(
-        body.drafts(), outcomes -> loop.execute(() -> answer.accept(reply(body, outcomes))));
+        body.drafts(),
+        outcomes ->
+            loop.execute(
+                () -> {
+                  admission.meters.acknowledgement.add(
+                      System.nanoTime() - askedNanos, outcomes.size());
+                  answer.accept(reply(body, outcomes));
+                }));
   }
 
   void countRefused(Refusal refusal) {

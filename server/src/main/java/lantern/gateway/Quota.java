@@ -1,6 +1,7 @@
 package lantern.gateway;
 
 import java.util.concurrent.atomic.AtomicLong;
+import lantern.meter.Usage;
 
 /** A limited amount of something that all shards draw on. */
 final class Quota {
@@ -23,5 +24,9 @@ final class Quota {
 
   long used() {
     return used.get();
+  }
+
+  Usage usage(String name) {
+    return new Usage(name, used(), limit);
   }
 }

@@ -25,7 +25,7 @@ final class Shard {
   private static final int TLS_STARTS_AT_A_TIME = 4;
   private static final long LOBBY_MAX_NANOS = SECONDS.toNanos(10);
 
-  private record Arrival(Channel channel, boolean surplus, Shard publishers, long atNanos) {}
+  private record Arrival(Channel channel, Shard publishers, long atNanos) {}
 
   final EventLoop loop;
   final Gateway.Parts parts;
@@ -36,6 +36,7 @@ final class Shard {
   final Histories histories;
   final Subscribers subscribers;
   final HeldInput heldInput;
+  final Evictions evictions;
   final Freezes freezes = new Freezes(System.nanoTime());
 
   private final Stage stage;
@@ -57,13 +58,14 @@ final class Shard {
     this.admission = admission;
     this.subscribers = new Subscribers(admission, parts.wallClock());
     this.heldInput = new HeldInput(limits.inputBytes());
+    this.evictions = new Evictions(admission);
     this.stage = new Stage(limits.unsentBytes(), limits.stashBytes(), spill, this::execute);
     this.names = new TopicNames(parts.topology());
     this.publishes = new Publishes(publisher, names, admission, results, loop);
     this.histories = new Histories(parts.topics(), parts.freshness(), names, admission, loop);
     this.delivery =
         new Delivery(
-            parts.topics(), parts.freshness(), limits.eachShard(), this::wake, System.nanoTime());
+            parts.topics(), parts.freshness(), limits.tailsBytes(), this::wake, System.nanoTime());
     long tickNanos = Delivery.TICK.toNanos();
     loop.scheduleAtFixedRate(this::tick, tickNanos, tickNanos, NANOSECONDS);
   }
@@ -78,8 +80,8 @@ final class Shard {
    *
    * @param publishers where the connection moves if it turns out to be a publisher's
    */
-  void adopt(Channel channel, boolean surplus, Shard publishers) {
-    var arrival = new Arrival(channel, surplus, publishers, System.nanoTime());
+  void adopt(Channel channel, Shard publishers) {
+    var arrival = new Arrival(channel, publishers, System.nanoTime());
     loop.execute(() -> lobby.addLast(arrival));
     wake();
   }
@@ -109,6 +111,7 @@ final class Shard {
     try {
       subscribers.rejectExpired();
       boolean more = delivery.work(nowNanos);
+      if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
       startArrivals(nowNanos);
       // The loop runs a plain task at once, and a scheduled one only after it has polled the
       // sockets.
@@ -140,13 +143,13 @@ final class Shard {
     parts.tls().ifPresent(current -> Tls.install(channel, current.get()));
     loop.register(channel);
     if (!channel.isOpen()) return;
-    channel.pipeline().addLast("usher", new Usher(arrival.publishers, arrival.surplus));
-    serve(channel, arrival.surplus);
+    channel.pipeline().addLast("usher", new Usher(arrival.publishers));
+    serve(channel);
   }
 
   /** Starts reading HTTP from a channel that is registered with this loop. */
-  void serve(Channel channel, boolean surplus) {
+  void serve(Channel channel) {
 
-    HttpConnection.install(this, new Wire(channel, stage), surplus);
+    HttpConnection.install(this, new Wire(channel, stage));
   }
 }

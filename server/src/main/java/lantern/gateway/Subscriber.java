@@ -3,6 +3,7 @@ package lantern.gateway;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Optional;
 import lantern.access.Grant;
+import lantern.access.Verdict;
 import lantern.delivery.ErrorCode;
 import lantern.delivery.Outlet;
 import lantern.delivery.Session;
@@ -39,10 +40,10 @@ abstract class Subscriber extends Client implements Outlet {
   /** Tells the client what is wrong with its request or token, and leaves. */
   abstract void refuse(Refusal refusal);
 
-  final void takeOver(HttpRequest request, boolean surplusSocket) {
+  final void takeOver(HttpRequest request) {
     Transport.limitUnsentBytes(wire.channel());
     greet(request);
-    Optional<Admission.Reason> bar = shard.admission.barToReading(surplusSocket);
+    Optional<Admission.Reason> bar = shard.admission.barToReading();
     if (bar.isPresent()) {
       dismiss(bar.get());
       return;
@@ -76,6 +77,35 @@ abstract class Subscriber extends Client implements Outlet {
     if (watchesSilence && json.length() > LARGE_EVENT_BYTES) put(FrameJson.announcing(json));
   }
 
+  /** False if it has been sent away instead. */
+  final boolean admit(Verdict.Accepted token, Session session) {
+    if (!takeShare(token)) {
+      dismiss(shard.admission.count(Admission.Reason.CONNECTIONS));
+      return false;
+    }
+    if (user() instanceof String user) session.setUser(user);
+    expireWith(token.grant());
+    return true;
+  }
+
+  @Override
+  public boolean tryTakeSubscription(Topic topic) {
+    String project = topic.project();
+    if (shard.admission.subscriptions.tryTake(user(), project)) return true;
+    shard.admission.meters.refusals.add(project, "subscriptions", 1, System.nanoTime());
+    return false;
+  }
+
+  @Override
+  public void giveBackSubscription(Topic topic) {
+    shard.admission.subscriptions.giveBack(user(), topic.project());
+  }
+
+  @Override
+  public void timeLiveEvents(long waitedNanos, long events) {
+    shard.admission.meters.delivery.add(waitedNanos, events);
+  }
+
   @Override
   public boolean hasRoom() {
     return wire.hasRoom();
@@ -107,7 +137,7 @@ abstract class Subscriber extends Client implements Outlet {
   }
 
   /** Has the client rejected when the grant runs out, unless another replaces it first. */
-  final void expireWith(Grant grant) {
+  private void expireWith(Grant grant) {
     expiresAtEpochMillis = grant.expiresAtEpochMillis();
     shard.subscribers.noteExpiry(expiresAtEpochMillis);
   }

@@ -14,14 +14,12 @@ import java.util.List;
  */
 final class Usher extends ChannelInboundHandlerAdapter {
   private final Shard publishers;
-  private final boolean surplus;
 
   /** What has been read while the connection is on its way. */
   private final List<Object> held = new ArrayList<>();
 
-  Usher(Shard publishers, boolean surplus) {
+  Usher(Shard publishers) {
     this.publishers = publishers;
-    this.surplus = surplus;
   }
 
   @Override
@@ -58,7 +56,7 @@ final class Usher extends ChannelInboundHandlerAdapter {
 
   private void arrive(ChannelHandlerContext context) {
     if (context.channel().isOpen()) {
-      publishers.serve(context.channel(), surplus);
+      publishers.serve(context.channel());
       held.forEach(context::fireChannelRead);
       context.fireChannelReadComplete();
       context.pipeline().remove(this);

@@ -24,7 +24,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
-import lantern.access.Grant;
+import lantern.access.Verdict;
 import lantern.delivery.ErrorCode;
 import lantern.delivery.Frame;
 import lantern.delivery.Session;
@@ -88,8 +88,10 @@ final class WebSocket extends Subscriber {
 
   @Override
   void begin(HttpRequest request, Query query, Session session) {
-    authenticated = !shard.parts.access().isOn();
-    if (authenticated) return;
+    if (!shard.parts.access().isOn()) {
+      authenticated = admit(Verdict.ANYONE, session);
+      return;
+    }
     setAlarm(() -> refuse(noToken()), AUTH_WITHIN_SECONDS, SECONDS);
     HttpConnection.bearerToken(request).ifPresent(token -> authenticate(token, session));
   }
@@ -215,17 +217,17 @@ final class WebSocket extends Subscriber {
   }
 
   private boolean authenticate(String token, Session session) {
-    Grant grant;
+    Verdict.Accepted accepted;
     try {
-      grant = Refusal.unlessAccepted(shard.parts.access().verify(token)).grant();
+      accepted = Refusal.unlessAccepted(shard.parts.access().verify(token));
     } catch (Refusal refusal) {
       refuse(refusal);
       return false;
     }
+    if (!admit(accepted, session)) return false;
     authenticated = true;
     cancelAlarm();
-    session.permit(grant::maySubscribe);
-    expireWith(grant);
+    session.permit(accepted.grant()::maySubscribe);
     return true;
   }
 

@@ -55,7 +55,8 @@ public final class Server {
                 Origins.of(config, listed.client()),
                 InstantSource.system(),
                 data.resolve("spill"),
-                () -> disk.room() != Room.FULL));
+                () -> disk.room() != Room.FULL,
+                meters));
     replica.start(bound(listed.peer(), bindHost));
     Admin.start(
         bound(listed.admin(), bindHost),

@@ -68,6 +68,12 @@ public final class Topic {
     return home;
   }
 
+  /** The first two segments. */
+  public String project() {
+    int end = name.indexOf('/', name.indexOf('/') + 1);
+    return end < 0 ? name : name.substring(0, end);
+  }
+
   public LaneId lane(Topology topology) {
     return new LaneId(home, (int) ((digestLow >>> 32) % topology.lanesPerHome()));
   }

@@ -250,17 +250,33 @@ class DeliveryTest {
   }
 
   @Test
-  void subscriptionsAreLimitedForAConnectionAndForTheReplica() {
-    var small = new Scene(new Delivery.Limits(1001, 1 << 20));
+  void subscriptionsAreLimitedForAConnection() {
+    var small = new Scene();
     var greedy = small.reader();
     for (int i = 0; i <= 1000; i++) greedy.session.subscribe(Scene.topic("t" + i), LATEST);
     assertEquals("TOO_MANY_TOPICS", greedy.take().getLast());
-    var late = small.following(BOARD);
-    late.session.subscribe(OTHER, LATEST);
-    assertEquals(List.of("OVERLOADED"), late.take());
+    small.following(BOARD);
     greedy.session.close();
     assertEquals(1, small.delivery.tally().subscriptions());
     assertEquals(1, small.topics.watched());
+  }
+
+  @Test
+  void aResumeDoesNotWaitForTheBudgetOfThoseWhoReplayManyTopics() {
+    var small = new Scene(10_000);
+    var greedy = small.reader();
+    for (int i = 0; i < 200; i++) {
+      small.topics.publish(Scene.topic("t" + i), new byte[1000]);
+      greedy.session.subscribe(Scene.topic("t" + i), FIRST);
+    }
+    while (small.topics.reads() == 0) small.step();
+    greedy.stall();
+    small.settle();
+
+    small.topics.publish(BOARD, 1);
+    var modest = small.reader();
+    modest.session.subscribe(BOARD, FIRST);
+    assertTrue(modest.take().contains("1"));
   }
 
   @Test

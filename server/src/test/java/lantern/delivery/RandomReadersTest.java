@@ -35,7 +35,7 @@ class RandomReadersTest {
   }
 
   private static void run(Random random) {
-    var scene = new Scene(new Delivery.Limits(1000, 1 << random.nextInt(6, 16)));
+    var scene = new Scene(1L << random.nextInt(6, 16));
     var clients = Stream.generate(() -> new Client(scene.reader())).limit(5).toList();
     for (int step = 0; step < 600; step++) {
       Client client = clients.get(random.nextInt(clients.size()));

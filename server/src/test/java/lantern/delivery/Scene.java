@@ -27,11 +27,11 @@ final class Scene {
   private boolean woken;
 
   Scene() {
-    this(new Delivery.Limits(5000, 1 << 20));
+    this(1 << 20);
   }
 
-  Scene(Delivery.Limits limits) {
-    delivery = new Delivery(topics, _ -> standing(), limits, () -> woken = true, nowNanos);
+  Scene(long tailsBytes) {
+    delivery = new Delivery(topics, _ -> standing(), tailsBytes, () -> woken = true, nowNanos);
   }
 
   static Topic topic(String name) {

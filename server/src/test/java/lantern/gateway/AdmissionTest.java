@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import lantern.access.Grant;
@@ -24,8 +25,9 @@ class AdmissionTest {
 
   @Test
   void aThousandFilesAreKeptForLogsAndPeers() {
-    assertEquals(19_000, Limits.of(2, 3L << 30, 20_000).sockets());
-    assertEquals(8192, Limits.of(2, 64 << 20, 20_000).sockets());
+    assertEquals(19_000, Limits.of(2, 3L << 30, 20_000, false).sockets());
+    assertEquals(8192, Limits.of(2, 64 << 20, 20_000, false).sockets());
+    assertEquals(2048, Limits.of(2, 64 << 20, 20_000, true).sockets());
   }
 
   @Test
@@ -39,9 +41,68 @@ class AdmissionTest {
 
       first.close();
       publisher.close();
-      Port.await(() -> port.gateway.admission.sockets.get() == 0);
+      Port.await(() -> port.gateway.admission.connections.total().used() == 0);
       port.viewer();
     }
+  }
+
+  @Test
+  void socketsWithNoTokenMakeWayForThoseWithOne() throws Exception {
+    try (var port = new Port(limits(20, 1 << 20), Transport.best())) {
+      port.grants.put("ana", Grant.EVERYTHING);
+      Caller first = port.connect().request("OPTIONS /v1/publish").expect(200, "");
+      for (int i = 0; i < 220; i++) port.connect();
+      Port.await(() -> usage(port, "sockets_without_token") > 20);
+
+      Caller viewer = port.viewer("Authorization: Bearer ana");
+      port.connect()
+          .post(EVENT.replace("/a", "/board"), "Authorization: Bearer ana")
+          .expect(200, "'seq':1");
+      assertTrue(viewer.event().contains("'seq':1"));
+      assertEquals("", first.rest());
+      assertTrue(port.gateway.report().refusals().get("evicted") > 0);
+    }
+  }
+
+  @Test
+  void theUserWithMostSocketsIsRefusedFirst() throws Exception {
+    try (var port = new Port(limits(36, 1 << 20), Transport.best())) {
+      var grant = new Grant(List.of("lisbon/board"), List.of(), false, Long.MAX_VALUE);
+      for (String user : List.of("greedy", "colleague")) port.grants.put(user, grant);
+      for (int i = 0; i < 32; i++) port.viewer("Authorization: Bearer greedy");
+
+      port.webSocket("Authorization: Bearer greedy").expectClose(1013);
+      port.viewer("Authorization: Bearer colleague");
+      assertEquals(
+          "lisbon/board", port.meters.refusals.recent(System.nanoTime()).getFirst().project());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theUserOrProjectWithMostSubscriptionsIsRefusedFirst(boolean byUser) throws Exception {
+    try (var port = new Port(limits(100, 1 << 20), Transport.best())) {
+      if (byUser)
+        for (String user : List.of("greedy", "other")) port.grants.put(user, Grant.EVERYTHING);
+      Caller greedy = port.webSocket("Authorization: Bearer greedy");
+      String ask = "{'type':'subscribe','topic':'lisbon/%s/t'}";
+      for (int i = 0; i < 160; i++) greedy.say(ask.formatted(byUser ? i : "greedy/" + i));
+      int taken = 0;
+      for (int i = 0; i < 160; i++) if (!greedy.event().contains("'overloaded'")) taken++;
+
+      assertTrue(taken > 140 && taken < 160, "taken: " + taken);
+      port.viewer("Authorization: Bearer other");
+      greedy.close();
+      Port.await(() -> usage(port, "subscriptions") == 1);
+    }
+  }
+
+  private static long usage(Port port, String limit) {
+    return port.meters.snapshot(System.nanoTime()).limits().stream()
+        .filter(it -> it.limit().equals(limit))
+        .findAny()
+        .orElseThrow()
+        .used();
   }
 
   @Test
@@ -186,10 +247,11 @@ class AdmissionTest {
 
   private static Limits limits(int sockets, int requestBytes) {
     return new Limits(
-        2, sockets, requestBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 20, Port.ROOMY.eachShard());
+        2, sockets, 160, requestBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 20, Port.ROOMY.tailsBytes());
   }
 
   private static Limits withInputBytes(int bytes) {
-    return new Limits(1, 1000, 1 << 20, 1 << 20, bytes, 1 << 20, 1 << 20, Port.ROOMY.eachShard());
+    return new Limits(
+        1, 1000, 1000, 1 << 20, 1 << 20, bytes, 1 << 20, 1 << 20, Port.ROOMY.tailsBytes());
   }
 }

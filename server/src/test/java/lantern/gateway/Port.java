@@ -36,6 +36,7 @@ import lantern.cluster.Topology;
 import lantern.config.Config.KeyFile;
 import lantern.delivery.StoredTopics;
 import lantern.gateway.wire.Transport;
+import lantern.meter.Meters;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.publish.Publisher;
@@ -45,7 +46,7 @@ import lantern.topic.Topic;
 /** A gateway on loopback, in front of topics in memory. */
 final class Port implements AutoCloseable {
   static final Topic BOARD = Topic.parse("lisbon/board").orElseThrow();
-  static final Limits ROOMY = Limits.of(2, 256 << 20, 20_000);
+  static final Limits ROOMY = Limits.of(2, 256 << 20, 20_000, false);
   static final String FAULTY_TOKEN = "faulty";
   static final Topology TOPOLOGY = topology();
 
@@ -55,6 +56,7 @@ final class Port implements AutoCloseable {
   final Map<String, Grant> grants = new ConcurrentHashMap<>();
 
   final AtomicInteger tokensChecked = new AtomicInteger();
+  final Meters meters = new Meters();
   final Gateway.Parts parts;
   final Gateway gateway;
   volatile boolean ready = true;
@@ -101,7 +103,8 @@ final class Port implements AutoCloseable {
             new Origins(List.of("https://boards.example"), List.of("lantern")),
             () -> Instant.now().plus(clockJump),
             folder.resolve("spill"),
-            () -> diskHasRoom);
+            () -> diskHasRoom,
+            meters);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     gateway = Gateway.start(anyPort, parts, limits, transport);
   }

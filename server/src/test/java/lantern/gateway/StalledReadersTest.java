@@ -29,7 +29,8 @@ class StalledReadersTest {
   private static final int EVENTS = 20;
   private static final int STASH_BYTES = 600_000;
   private static final Limits TIGHT =
-      new Limits(1, 1000, 1 << 20, 1 << 20, 1 << 20, 50_000, STASH_BYTES, Port.ROOMY.eachShard());
+      new Limits(
+          1, 1000, 1000, 1 << 20, 1 << 20, 1 << 20, 50_000, STASH_BYTES, Port.ROOMY.tailsBytes());
 
   static Stream<Arguments> ports() {
     return Stream.of(Transport.best(), Transport.NIO)
@@ -73,7 +74,8 @@ class StalledReadersTest {
   @Test
   void readersStalledInTheSameEventsShareThem() throws Exception {
     var limits =
-        new Limits(1, 1000, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 700_000, Port.ROOMY.eachShard());
+        new Limits(
+            1, 1000, 1000, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 700_000, Port.ROOMY.tailsBytes());
     try (var port = new Port(limits, Transport.best())) {
       port.diskHasRoom = false;
       var readers = new ArrayList<Caller>();

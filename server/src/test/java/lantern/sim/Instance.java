@@ -85,9 +85,7 @@ final class Instance {
   /** Started with its first client, since most replicas of a run never have one. */
   Delivery delivery() {
     if (delivery == null) {
-      delivery =
-          new Delivery(
-              topics, this::standing, new Delivery.Limits(1000, 2000), this::wake, nowNanos());
+      delivery = new Delivery(topics, this::standing, 2000, this::wake, nowNanos());
     }
     return delivery;
   }
