@@ -40,6 +40,7 @@ spec:
   selector: {app: lantern, region: lisbon}
   ports:
     - {name: peer, port: 7400}
+    - {name: peer-udp, port: 7400, protocol: UDP}
     - {name: admin, port: 9400}
 ---
 # Any replica serves any client, so this needs no stickiness.
@@ -101,6 +102,7 @@ spec:
           ports:
             - {name: client, containerPort: 8080}
             - {name: peer, containerPort: 7400}
+            - {name: peer-udp, containerPort: 7400, protocol: UDP}
             - {name: admin, containerPort: 9400}
           resources:
             # No CPU limit: throttling would pause the lanes that this replica leads.

@@ -15,6 +15,7 @@ import lantern.disk.DiskReport;
 import lantern.gateway.GatewayReport;
 import lantern.index.IndexReport;
 import lantern.meter.Meters;
+import lantern.net.NetworkReport;
 import lantern.replica.Controls;
 import lantern.topic.Freshness;
 
@@ -39,6 +40,7 @@ public final class Admin implements AutoCloseable {
       Supplier<GatewayReport> gateway,
       Supplier<DiskReport> disk,
       Supplier<IndexReport> index,
+      Supplier<NetworkReport> network,
       Meters meters) {}
 
   private final HttpServer server;

@@ -21,6 +21,7 @@ import lantern.admin.ClusterView.Answer;
 import lantern.admin.ClusterView.Problem;
 import lantern.admin.ClusterView.RegionView;
 import lantern.admin.ReplicaState.Lane;
+import lantern.net.NetworkReport;
 
 /** Says what is wrong and what to do. A region's replicas that say the same share one line. */
 final class Diagnosis {
@@ -41,6 +42,7 @@ final class Diagnosis {
     everyone.forEach(diagnosis::checkLanes);
     regions.forEach(diagnosis::checkAnswers);
     everyone.forEach(diagnosis::checkHealth);
+    everyone.forEach(diagnosis::checkFormats);
     everyone.forEach(diagnosis::checkDisk);
     everyone.forEach(diagnosis::checkLimits);
     Set<String> stalledHomes =
@@ -48,6 +50,7 @@ final class Diagnosis {
     everyone.forEach(state -> diagnosis.checkHomes(state, stalledHomes));
     regions.forEach(diagnosis::checkNeighbours);
     regions.forEach(diagnosis::checkVoters);
+    everyone.forEach(diagnosis::checkUdp);
     everyone.forEach(state -> diagnosis.checkKeys(state, now));
     diagnosis.checkRollout(everyone, ReplicaState::configId, "config file");
     diagnosis.checkRollout(everyone, ReplicaState::version, "version of Lantern");
@@ -125,6 +128,26 @@ final class Diagnosis {
       if (usage.runsShort())
         note(state, "has used 80%% or more of its limit on %s".formatted(usage.limit()));
     }
+  }
+
+  private void checkFormats(ReplicaState state) {
+    if (!(state.peers() instanceof ReplicaState.Peers peers)) return;
+    peers
+        .otherFormats()
+        .forEach(
+            (region, format) ->
+                note(
+                    state,
+                    "refuses a replica of " + region + ": " + NetworkReport.otherFormat(format)));
+  }
+
+  private void checkUdp(ReplicaState state) {
+    if (!(state.peers() instanceof ReplicaState.Peers peers) || peers.udpBlockedTo().isEmpty())
+      return;
+    note(
+        state,
+        "reaches %s by TCP alone, which is slower when packets are lost; let UDP through to their peer ports"
+            .formatted(String.join(", ", peers.udpBlockedTo())));
   }
 
   private void checkDisk(ReplicaState state) {

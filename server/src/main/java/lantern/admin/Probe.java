@@ -67,6 +67,7 @@ final class Probe {
         parts.disk().get(),
         parts.index().get(),
         parts.meters().snapshot(nowNanos),
+        parts.network().get(),
         parts.security().troubles(),
         parts.security().certificateExpiries());
   }

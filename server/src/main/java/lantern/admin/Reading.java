@@ -17,6 +17,7 @@ import lantern.gateway.GatewayReport;
 import lantern.health.Stall;
 import lantern.index.IndexReport;
 import lantern.meter.Meters;
+import lantern.net.NetworkReport;
 import lantern.relay.RelayReport;
 import lantern.replica.ReplicaReport;
 import lantern.topic.Freshness.Standing;
@@ -33,6 +34,7 @@ record Reading(
     DiskReport disk,
     IndexReport index,
     Meters.Snapshot meters,
+    NetworkReport network,
     List<String> keyTroubles,
     Map<String, Instant> certificateExpiries) {
 
@@ -88,6 +90,7 @@ record Reading(
         replica.groups().stream().map(Reading::lane).toList(),
         lags.stream().map(this::home).toList(),
         names(replica.relay().silentNeighbours()),
+        peers(),
         clients(),
         new ReplicaState.Disk(
             replica.room().name().toLowerCase(Locale.ROOT), disk.usedBytes(), disk.freeBytes()),
@@ -96,6 +99,17 @@ record Reading(
         replica.sickness() == Stall.NONE ? null : replica.sickness().advice(),
         meters.limits(),
         meters.refused());
+  }
+
+  private ReplicaState.Peers peers() {
+    var formats = new TreeMap<String, Long>();
+    network.otherFormats().forEach((id, format) -> formats.put(regionOf(id), format));
+    return new ReplicaState.Peers(
+        network.onTcp().stream().map(this::regionOf).distinct().sorted().toList(), formats);
+  }
+
+  private String regionOf(ReplicaId id) {
+    return config.replica(id).region().name();
   }
 
   private ReplicaState.Clients clients() {

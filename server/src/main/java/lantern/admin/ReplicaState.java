@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param feeds the lanes that it pulls into its region
  * @param configId the same on replicas whose files agree in all but addresses and paths
  * @param notReady why it takes no clients; null when it is ready
+ * @param peers null from a release that is too old to say
  * @param certificateExpiries in seconds since 1970, by setting
  * @param sick why it leaves its duties to its neighbours; null when it is well
  * @param refused the projects refused most in the last minute
@@ -30,6 +31,7 @@ public record ReplicaState(
     List<Lane> lanes,
     List<Home> homes,
     List<String> silentNeighbours,
+    @Nullable Peers peers,
     Clients clients,
     Disk disk,
     List<String> keyTroubles,
@@ -70,6 +72,12 @@ public record ReplicaState(
       long eventsReceived,
       long bytesReceived,
       long routeChanges) {}
+
+  /**
+   * @param udpBlockedTo the regions that it reaches by TCP alone
+   * @param otherFormats the regions with replicas that it refuses for their peer format, and which
+   */
+  public record Peers(List<String> udpBlockedTo, Map<String, Long> otherFormats) {}
 
   public record Clients(
       long connections, long subscriptions, long publishes, long deliveries, long resets) {}

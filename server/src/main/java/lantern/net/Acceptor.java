@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import lantern.access.PeerTls;
@@ -41,7 +42,7 @@ final class Acceptor {
   private final Channels channels;
   private final Sink sink;
   private final Queue<Acceptor> forGateways = new ArrayDeque<>();
-  private final Map<ReplicaId, Refusal> refusals = new HashMap<>();
+  private final Map<ReplicaId, Refusal> refusals = new ConcurrentHashMap<>();
   private int ungreeted;
 
   Acceptor(EventLoop loop, Topology topology, ReplicaId self, Channels channels, Sink sink) {

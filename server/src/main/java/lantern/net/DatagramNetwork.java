@@ -23,6 +23,7 @@ final class DatagramNetwork implements Datagrams {
   private final Sessions sessions;
   private final Map<ReplicaId, InetSocketAddress> addresses = new HashMap<>();
   private volatile @Nullable UdpSocket socket;
+  private volatile List<ReplicaId> onTcp = List.of();
 
   DatagramNetwork(
       EventLoop loop, ReplicaId self, Dialler dialler, Channels channels, PeerNetwork.Inbox inbox) {
@@ -53,7 +54,7 @@ final class DatagramNetwork implements Datagrams {
   }
 
   List<ReplicaId> onTcp() {
-    return sessions.onTcp(System.nanoTime());
+    return onTcp;
   }
 
   /** A new connection may be from a new machine, so the name is looked up again. */
@@ -81,6 +82,7 @@ final class DatagramNetwork implements Datagrams {
   /** Packets go first, since the reports on TCP speak of them. */
   private void tick() {
     sessions.tick(System.nanoTime());
+    onTcp = sessions.onTcp(System.nanoTime());
     flush();
     channels.flush();
   }

@@ -55,7 +55,7 @@ final class Opener {
    * When it heals either may come first, so UDP is given until the next report. Empty while in
    * doubt.
    */
-  Optional<Carriage> judge(Signal.Sent sent, long nowNanos) {
+  Optional<Carriage> judge(Signal.Report sent, long nowNanos) {
     if (newestSmall < sent.since(Size.SMALL) || newestFull < sent.since(Size.FULL)) {
       if (missingSinceNanos == NEVER) missingSinceNanos = nowNanos;
       boolean lasts = nowNanos - missingSinceNanos >= Session.TICK_NANOS * 3 / 4;

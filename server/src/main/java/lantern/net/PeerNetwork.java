@@ -77,6 +77,7 @@ public final class PeerNetwork implements Network, Datagrams {
     datagrams.flush();
   }
 
+  /** Safe on any thread. */
   public NetworkReport report() {
     return new NetworkReport(datagrams.onTcp(), acceptor.otherFormats());
   }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Pipe;
@@ -21,18 +22,22 @@ import org.jspecify.annotations.Nullable;
 final class Session {
   static final long TICK_NANOS = MILLISECONDS.toNanos(200);
 
-  private static final long IDLE_NANOS = SECONDS.toNanos(30);
-  private static final int PROBE_FULL_EVERY_TICKS = 5;
-  private static final int PROBE_JUMBO_EVERY_TICKS = 100;
+  /** A session that sends less often than this is quiet: most are, and they must cost little. */
+  private static final long QUIET_NANOS = SECONDS.toNanos(1);
+
+  private static final long QUIET_REPORT_NANOS = SECONDS.toNanos(15);
+
+  /** So many reports follow a change at once, sending or not, to learn what the path carries. */
+  private static final int TRIAL_REPORTS = 5;
+
+  private static final int PROBE_FULL_EVERY_REPORTS = 5;
+  private static final int PROBE_JUMBO_EVERY_REPORTS = 100;
 
   /** Each connection brings a key, and the peer uses the last that reached it. */
   private static final int KEYS_MAX = 4;
 
   private static final int TCP_QUEUE_MAX_BYTES = 4 << 20;
   private static final int TCP_UNSENT_BYTES = 32 << 10;
-  private static final byte[] NOTHING = {};
-
-  private record Verdict(Pipe pipe, Carriage carriage) {}
 
   private final ReplicaId peer;
   private final Sessions.Edge edge;
@@ -42,14 +47,14 @@ final class Session {
   private final List<Opener> openers = new ArrayList<>();
   private @Nullable Sealer sealer;
   private Carriage carriage = Carriage.UDP;
-  private @Nullable Verdict told;
   private long keyGivenAtNanos;
-
-  /** Since the last new key or carriage, after which larger sizes are tried at once. */
-  private long ticks;
-
-  private long idleAtNanos;
   private long tcpDrainedAtNanos;
+  private long sentAtNanos;
+  private long reportedAtNanos;
+  private boolean reportIsDue;
+
+  /** Since the last new key or carriage. */
+  private long reports = TRIAL_REPORTS;
 
   /**
    * @param openersById shared by all sessions
@@ -65,8 +70,9 @@ final class Session {
     this.edge = edge;
     this.openersById = openersById;
     this.random = random;
-    this.pipes = new Pipes(() -> edge.dial(peer), self.compareTo(peer) < 0);
-    this.idleAtNanos = nowNanos;
+    this.pipes = new Pipes(() -> edge.dial(peer), self.compareTo(peer) < 0, nowNanos);
+    this.sentAtNanos = nowNanos;
+    this.reportedAtNanos = nowNanos;
   }
 
   int maxBytes() {
@@ -78,9 +84,12 @@ final class Session {
   }
 
   void send(byte[] datagram, long nowNanos) {
-    if (!isInUse(nowNanos)) pipes.tend(nowNanos);
-    idleAtNanos = nowNanos + IDLE_NANOS;
-    var pipe = sealer == null || carriage == Carriage.TCP ? pipes.working(nowNanos) : null;
+    reportIsDue |=
+        nowNanos - sentAtNanos < QUIET_NANOS || nowNanos - reportedAtNanos > QUIET_REPORT_NANOS;
+    sentAtNanos = nowNanos;
+    boolean needsTcp = sealer == null || carriage == Carriage.TCP;
+    pipes.tend(needsTcp, nowNanos);
+    var pipe = needsTcp ? pipes.working(nowNanos) : null;
     if (pipe != null) carry(pipe, datagram, nowNanos);
     else if (sealer != null) edge.sendPacket(peer, sealer.seal(datagram));
   }
@@ -89,11 +98,11 @@ final class Session {
   private void carry(Pipe pipe, byte[] datagram, long nowNanos) {
     if (pipe.queuedBytes() == 0) tcpDrainedAtNanos = nowNanos;
     if (nowNanos - tcpDrainedAtNanos < TICK_NANOS && pipe.queuedBytes() < TCP_QUEUE_MAX_BYTES)
-      signal(pipe, new Signal.Carried(datagram));
+      new Signal.Carried(datagram).sendOn(pipe);
   }
 
   void opened(Pipe pipe, long nowNanos) {
-    pipes.opened(pipe);
+    pipes.opened(pipe, nowNanos);
     pipe.limitUnsent(TCP_UNSENT_BYTES);
     giveKey(pipe, nowNanos);
   }
@@ -106,68 +115,54 @@ final class Session {
     var opener = new Opener(peer, DatagramKey.generate(random));
     openers.add(opener);
     openersById.put(opener.key.id(), opener);
-    signal(pipe, new Signal.Key(opener.key.id(), opener.key.secret()));
+    new Signal.Key(opener.key.id(), opener.key.secret()).sendOn(pipe);
     keyGivenAtNanos = nowNanos;
   }
 
   void receive(Pipe pipe, Signal signal, long nowNanos) {
-    pipes.heard(pipe);
     switch (signal) {
       case Signal.Carried(var datagram) -> edge.deliver(peer, datagram);
       case Signal.Key(long id, var secret) -> {
         sealer = new Sealer(new DatagramKey(id, secret));
-        ticks = 0;
+        reports = 0;
       }
-      case Signal.Sent sent -> answer(pipe, sent, nowNanos);
-      case Signal.Use use -> {
-        carriage = use.carriage();
-        ticks = 0;
+      case Signal.Report report ->
+          new Signal.Verdict(report.sentAtNanos(), judge(pipe, report, nowNanos)).sendOn(pipe);
+      case Signal.Verdict verdict -> {
+        pipes.answered(pipe, nowNanos - verdict.sentAtNanos());
+        var found = verdict.carriage().orElse(carriage);
+        if (found != carriage) reports = 0;
+        carriage = found;
       }
-      case Signal.Idle _ -> {}
     }
   }
 
-  private void answer(Pipe pipe, Signal.Sent sent, long nowNanos) {
-    if (!isInUse(nowNanos)) signal(pipe, new Signal.Idle());
-    var opener = openersById.get(sent.keyId());
-    if (opener == null || !opener.peer.equals(peer)) {
-      // A key from before a restart. The one given since may still be on its way.
-      if (nowNanos - keyGivenAtNanos > Pipes.ANSWER_NANOS) giveKey(pipe, nowNanos);
-      return;
-    }
-    opener.judge(sent, nowNanos).ifPresent(found -> tell(new Verdict(pipe, found)));
-  }
-
-  private void tell(Verdict verdict) {
-    if (!verdict.equals(told)) signal(verdict.pipe, new Signal.Use(verdict.carriage));
-    told = verdict;
+  private Optional<Carriage> judge(Pipe pipe, Signal.Report report, long nowNanos) {
+    var opener = openersById.get(report.keyId());
+    if (opener != null && opener.peer.equals(peer)) return opener.judge(report, nowNanos);
+    // A key from before a restart. The one given since may still be on its way.
+    if (nowNanos - keyGivenAtNanos > Pipes.ANSWER_NANOS) giveKey(pipe, nowNanos);
+    return Optional.empty();
   }
 
   void tick(long nowNanos) {
-    if (!isInUse(nowNanos)) return;
-    var open = pipes.tend(nowNanos);
-    if (sealer != null) probe(sealer);
-    Signal report = sealer == null ? new Signal.Idle() : sealer.report();
-    open.forEach(pipe -> signal(pipe, report));
+    if (sealer == null || !(reportIsDue || reports < TRIAL_REPORTS)) return;
+    probe(sealer);
+    pipes.ask(sealer.report(nowNanos), nowNanos);
+    reports++;
+    reportedAtNanos = nowNanos;
+    reportIsDue = false;
   }
 
   private void probe(Sealer sealer) {
     if (carriage == Carriage.TCP) {
-      if (ticks % PROBE_FULL_EVERY_TICKS == 0)
+      if (reports % PROBE_FULL_EVERY_REPORTS == 0)
         edge.sendPacket(peer, sealer.probe(Carriage.UDP.maxBytes));
-    } else if (!sealer.hasSentThisTick()) {
+    } else if (!sealer.hasSentThisPeriod()) {
       edge.sendPacket(peer, sealer.probe(0));
     }
-    if (carriage == Carriage.UDP && ticks % PROBE_JUMBO_EVERY_TICKS == 0 && edge.neverFragments())
-      edge.sendPacket(peer, sealer.probe(Carriage.JUMBO_UDP.maxBytes));
-    ticks++;
-  }
-
-  private boolean isInUse(long nowNanos) {
-    return nowNanos - idleAtNanos < 0;
-  }
-
-  private static void signal(Pipe pipe, Signal signal) {
-    pipe.send(NOTHING, signal.encode());
+    if (carriage == Carriage.UDP
+        && reports % PROBE_JUMBO_EVERY_REPORTS == 0
+        && edge.neverFragments()) edge.sendPacket(peer, sealer.probe(Carriage.JUMBO_UDP.maxBytes));
   }
 }

@@ -2,6 +2,8 @@ package lantern.net;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Optional;
+import lantern.peer.Pipe;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
 
@@ -15,34 +17,41 @@ sealed interface Signal {
   record Key(long id, byte[] secret) implements Signal {}
 
   /**
-   * Sent each tick while the session is in use.
+   * Says what UDP should have brought.
    *
    * @param since for each size, a packet number: if UDP carries that size, then that packet or a
    *     later one has arrived
    */
-  record Sent(long keyId, Map<Size, Long> since) implements Signal {
+  record Report(long sentAtNanos, long keyId, Map<Size, Long> since) implements Signal {
     long since(Size size) {
       return since.getOrDefault(size, 0L);
     }
   }
 
-  /** The answer to {@link Sent}, when it changes. */
-  record Use(Carriage carriage) implements Signal {}
+  /**
+   * Answers the report that was sent at that time.
+   *
+   * @param carriage empty while the receiver is in doubt
+   */
+  record Verdict(long sentAtNanos, Optional<Carriage> carriage) implements Signal {}
 
-  /** Stands in for {@link Sent} from an end that has nothing to send, to show that it is there. */
-  record Idle() implements Signal {}
+  default void sendOn(Pipe pipe) {
+    pipe.send(new byte[0], encode());
+  }
 
   default byte[] encode() {
     var out = new WireWriter();
     switch (this) {
       case Carried(var datagram) -> out.number(0).bytes(datagram);
       case Key(long id, var secret) -> out.number(1).int64(id).bytes(secret);
-      case Sent sent -> {
-        out.number(2).int64(sent.keyId());
-        for (var size : Size.values()) out.number(sent.since(size));
+      case Report report -> {
+        out.number(2).int64(report.sentAtNanos()).int64(report.keyId());
+        for (var size : Size.values()) out.number(report.since(size));
       }
-      case Use(var carriage) -> out.number(3).choice(carriage);
-      case Idle _ -> out.number(4);
+      case Verdict(long sentAtNanos, var carriage) -> {
+        out.number(3).int64(sentAtNanos);
+        carriage.ifPresent(out::choice);
+      }
     }
     return out.toBytes();
   }
@@ -53,17 +62,20 @@ sealed interface Signal {
 
   static Signal decode(byte[] frame) {
     var in = new WireReader(frame);
-    return switch (in.below(5)) {
+    return switch (in.below(4)) {
       case 0 -> new Carried(bytes(in, 1, Carriage.JUMBO_UDP.maxBytes));
       case 1 -> new Key(in.int64(), bytes(in, DatagramKey.SECRET_BYTES, DatagramKey.SECRET_BYTES));
       case 2 -> {
+        long sentAtNanos = in.int64();
         long keyId = in.int64();
         var since = new EnumMap<Size, Long>(Size.class);
         for (var size : Size.values()) since.put(size, in.count());
-        yield new Sent(keyId, since);
+        yield new Report(sentAtNanos, keyId, since);
       }
-      case 3 -> new Use(in.choice(Carriage.values()));
-      default -> new Idle();
+      default ->
+          new Verdict(
+              in.int64(),
+              in.hasMore() ? Optional.of(in.choice(Carriage.values())) : Optional.empty());
     };
   }
 

@@ -24,6 +24,7 @@ import lantern.consensus.Retention;
 import lantern.disk.Disk;
 import lantern.index.Indexes;
 import lantern.log.Lane;
+import lantern.net.NetworkReport;
 import lantern.net.PeerNetwork;
 import lantern.peer.Link;
 import lantern.peer.Service;
@@ -144,6 +145,10 @@ final class RunningReplica implements Publisher, Freshness, Controls {
   @Override
   public CompletableFuture<Optional<String>> change(Change change) {
     return core.ask(nowNanos -> replica.change(change, nowNanos));
+  }
+
+  NetworkReport network() {
+    return network.report();
   }
 
   void startDraining() {

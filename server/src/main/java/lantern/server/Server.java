@@ -69,6 +69,7 @@ public final class Server {
             gateway::report,
             disk::report,
             indexes::report,
+            replica::network,
             meters));
   }
 

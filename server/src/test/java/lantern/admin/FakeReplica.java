@@ -24,6 +24,7 @@ import lantern.log.Room;
 import lantern.meter.Histogram;
 import lantern.meter.Meters;
 import lantern.meter.Usage;
+import lantern.net.NetworkReport;
 import lantern.relay.RelayReport;
 import lantern.replica.Controls;
 import lantern.replica.ReplicaReport;
@@ -64,6 +65,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 () -> clients,
                 () -> new DiskReport(1, 2, new Histogram().snapshot(), 0, 0, 0),
                 () -> new IndexReport(1, 2, 3, 4, 5),
+                () -> new NetworkReport(List.of(), Map.of()),
                 meters));
   }
 

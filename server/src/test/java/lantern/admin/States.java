@@ -21,6 +21,7 @@ public final class States {
   public String configId = "same";
   public List<Home> homes = List.of();
   public List<ReplicaState.Feed> feeds = List.of();
+  public ReplicaState.Peers peers = new ReplicaState.Peers(List.of(), Map.of());
   public Map<String, Long> certificateExpiries = Map.of();
 
   private final String region;
@@ -50,6 +51,7 @@ public final class States {
         lanes,
         homes,
         List.of(),
+        peers,
         new ReplicaState.Clients(10_000, 0, 0, 0, 0),
         new ReplicaState.Disk("plenty", 0, 50_000_000_000L),
         List.of(),

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import lantern.admin.ClusterView;
+import lantern.admin.ReplicaState;
 import lantern.admin.ReplicaState.Feed;
 import lantern.admin.ReplicaState.Home;
 import lantern.admin.States;
@@ -90,6 +91,17 @@ class StatusScreenTest {
             "! lisbon-1, lisbon-2: refuses the project lisbon/acme, at the limit on keys",
             "! lisbon-1, lisbon-2: has used 80% or more of its limit on keys"),
         screen.lines().filter(line -> line.startsWith("!")).toList());
+  }
+
+  @Test
+  void saysWhereUdpIsBlockedAndWhoIsOnAnotherFormat() {
+    var lisbon = new States("lisbon", 1);
+    lisbon.peers = new ReplicaState.Peers(List.of("mumbai", "sydney"), Map.of("oregon", 1L));
+
+    String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
+
+    assertTrue(screen.contains("lisbon-1: reaches mumbai, sydney by TCP alone"), screen);
+    assertTrue(screen.contains("of oregon: it speaks peer format 1, not 2"), screen);
   }
 
   private static Home home(String name, String state, long lagMillis) {

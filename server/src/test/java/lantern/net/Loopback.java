@@ -58,10 +58,6 @@ final class Loopback implements AutoCloseable {
         Files.writeString(folder.resolve("lantern.yaml"), text.formatted(portOfA, portOfB)));
   }
 
-  NetworkReport report() {
-    return loop.submit(network::report).syncUninterruptibly().getNow();
-  }
-
   @Override
   public void close() {
     loop.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();

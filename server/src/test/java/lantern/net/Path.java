@@ -46,7 +46,9 @@ final class Path {
     due.computeIfAbsent(nowMs + delayMs, _ -> new ArrayList<>()).add(action);
   }
 
-  /** Sends a datagram that holds the time, every 10 ms, while {@link #datagramBytes} is not 0. */
+  /**
+   * Sends a datagram that holds the time, every so often, while {@link #datagramBytes} is not 0.
+   */
   final class Host implements Sessions.Edge {
     final ReplicaId id;
     final List<End> ends = new ArrayList<>();
@@ -59,7 +61,9 @@ final class Path {
     int datagramBytes = 1350;
     int packetMaxBytes = 1472;
     double packetLoss;
+    int everyMs = 10;
     int dials;
+    int frames;
 
     Host(String name) {
       this.id = new ReplicaId(name);
@@ -88,7 +92,7 @@ final class Path {
     }
 
     private void step() {
-      if (datagramBytes > 0 && nowMs % 10 == 0) {
+      if (datagramBytes > 0 && nowMs % everyMs == 0) {
         byte[] datagram = ByteBuffer.allocate(datagramBytes).putInt(nowMs).array();
         sessions.send(other().id, datagram, nowNanos());
       }
@@ -152,6 +156,7 @@ final class Path {
 
     @Override
     public void send(byte[] head, byte[] body) {
+      host.frames++;
       if (!closed) transmit(() -> far.host.sessions.receiveFrame(far, body, nowNanos()));
     }
 

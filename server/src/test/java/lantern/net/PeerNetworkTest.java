@@ -73,7 +73,7 @@ class PeerNetworkTest {
         while (arrived.length == 1);
         assertArrayEquals(sent, arrived);
       }
-      assertEquals(List.of(), a.report().onTcp());
+      assertEquals(List.of(), a.network.report().onTcp());
     }
   }
 
@@ -89,10 +89,10 @@ class PeerNetworkTest {
         out.write(greeting);
         assertEquals(-1, old.getInputStream().read());
       }
-      assertEquals(Map.of(A, 1L), b.report().otherFormats());
+      assertEquals(Map.of(A, 1L), b.network.report().otherFormats());
       try (var a = new Loopback(config, A, _ -> {})) {
         knockUntilHeard(a);
-        assertEquals(Map.of(), b.report().otherFormats());
+        assertEquals(Map.of(), b.network.report().otherFormats());
       }
     }
   }

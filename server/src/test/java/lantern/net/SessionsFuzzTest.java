@@ -21,9 +21,8 @@ class SessionsFuzzTest {
         Stream.<Signal>of(
                 new Signal.Carried(new byte[40]),
                 new Signal.Key(7, new byte[DatagramKey.SECRET_BYTES]),
-                new Signal.Sent(7, Map.of(Size.FULL, 4L)),
-                new Signal.Use(Carriage.TCP),
-                new Signal.Idle())
+                new Signal.Report(5, 7, Map.of(Size.FULL, 4L)),
+                new Signal.Verdict(5, Optional.of(Carriage.TCP)))
             .map(Signal::encode));
   }
 

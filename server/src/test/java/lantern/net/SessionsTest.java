@@ -66,6 +66,18 @@ class SessionsTest {
   }
 
   @Test
+  void aQuietSessionAddsLittleToItsOwnDatagrams() {
+    var path = settled(200);
+    path.a.everyMs = 5000;
+    path.b.everyMs = 5000;
+    path.run(5000);
+    int before = path.a.frames + path.a.packetsSent.size();
+    path.run(600_000);
+    int added = path.a.frames + path.a.packetsSent.size() - before - 120;
+    assertTrue(added <= 62, "added " + added);
+  }
+
+  @Test
   void findsARestartedPeerThatSaysNothing() {
     var path = settled(200);
     for (int restarts = 0; restarts < 6; restarts++) {
