@@ -9,6 +9,8 @@ import lantern.consensus.Message.Answer;
 import lantern.consensus.Message.Ask;
 import lantern.consensus.Roster.Seat;
 import lantern.log.Entry;
+import lantern.log.Mark;
+import lantern.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A majority of confirmed seats elects. Failing that, a recovery does: every replica, with the
  * same boot in both rounds, accepts this log as at least as new as its own. All those boots were
- * then alive at once, so the newest surviving copy is among them.
+ * then alive at once, so the newest surviving copy is among them. If even that may lack a committed
+ * entry, the recovery starts a new epoch.
  */
 final class Candidate implements Role {
   static final long POLL_NANOS = MILLISECONDS.toNanos(100);
@@ -108,6 +111,8 @@ final class Candidate implements Role {
     if (!majority && !isRecovery()) {
       long reached = group.everyone().stream().filter(group.host::reaches).count();
       if (granted.size() + refusals >= reached) group.stepDown(nowNanos);
+    } else if (!majority && !areMostSuspect() && !group.host.witnesses.ask(nowNanos)) {
+      group.stepDown(nowNanos);
     } else if (stage instanceof Stage.Poll) {
       group.enter(highestTerm + 1);
       group.become(new Candidate(group, new Stage.Vote(granted), nowNanos));
@@ -121,8 +126,38 @@ final class Candidate implements Role {
       group.refresh(nowNanos);
     } else {
       if (stage instanceof Stage.Vote) group.countElection();
-      Leader.start(group, majority ? roster : recovered(roster), nowNanos);
+      if (majority) Leader.start(group, nowNanos);
+      else Leader.recover(group, recovered(roster), recoveredEpoch(), nowNanos);
     }
+  }
+
+  /** Numbers may be given twice from here on, unless this log is sure to hold every one. */
+  private Epoch recoveredEpoch() {
+    if (last.position() > 0) {
+      var witnessed = group.host.witnesses.marks(group.lane.id().number());
+      if (!areMostSuspect() && witnessed.stream().noneMatch(this::lacks)) return last.epoch();
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "lane {0} starts a new epoch: {1}",
+          group.lane.id(),
+          areMostSuspect()
+              ? "most of its disks are copies, empty or gone"
+              : "another region holds entries that it lacks");
+    }
+    return new Epoch(group.host.drawName());
+  }
+
+  /** Whether an entry could have been committed by voters that have all lost it, or are gone. */
+  private boolean areMostSuspect() {
+    var roster = group.roster();
+    long suspects =
+        roster.ids().stream().map(granted::get).filter(it -> it == null || it.isSuspect()).count();
+    return suspects >= roster.majority();
+  }
+
+  private boolean lacks(Mark mark) {
+    return mark.position() > last.position()
+        || group.log.recent(mark.position()).filter(it -> it.chain() != mark.chain()).isPresent();
   }
 
   private boolean counts(ReplicaId id) {

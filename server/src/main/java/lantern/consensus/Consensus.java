@@ -46,12 +46,13 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       List<Lane> homeLanes,
       Retention.Policy policy,
       Health health,
+      Witnesses witnesses,
       Supplier<Room> room,
       RandomGenerator random,
       long nowNanos) {
     this.home = topology.regionOf(self);
     var retention = new Retention(policy, topology, home, nowNanos);
-    var host = new Host(self, topology, health, retention, room, random);
+    var host = new Host(self, topology, health, retention, witnesses, room, random);
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
     this.startedAtNanos = nowNanos;
@@ -81,6 +82,9 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
 
       if (nowNanos >= vouchedUntilNanos) host.gone = List.of();
+      if (groups.stream().anyMatch(group -> group.mayNeedRecovery(nowNanos))) {
+        host.witnesses.ask(nowNanos);
+      }
       long[] applied =
           groups.stream().mapToLong(group -> group.lane.index().appliedThrough()).toArray();
       host.retention.heard(home, applied, RegionRoom.PLENTY, nowNanos);
@@ -145,7 +149,8 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       if (led && !(keepsUp && seated && group.lane.asOfNanos().isPresent())) {
         return Optional.of("catching up with the leader of lane " + group.lane.id());
       }
-      if (!led && !(waitedEnough && group.log.committedThrough() > 0)) {
+      boolean mayBeRolledBack = group.voter().isSuspect() && group.roster().has(host.self);
+      if (!led && (!waitedEnough || group.log.committedThrough() == 0 || mayBeRolledBack)) {
         return Optional.of(trouble(group));
       }
     }

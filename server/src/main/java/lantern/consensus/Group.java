@@ -95,7 +95,8 @@ final class Group {
   /** Notices what happened to the log, here or in a catch-up from a neighbour. */
   void refresh(long nowNanos) {
     if (log.ballot().boot() == 0) {
-      log.store(new Ballot(term(), host.drawName(), 0));
+      var found = log.last().position() == 0 ? log.ballot().suspect() : log.ballot();
+      log.store(new Ballot(term(), host.drawName(), found.ticket()));
       role = new Follower(this, nowNanos);
     }
     if (log.last().chain() != last.chain()) {
@@ -178,6 +179,13 @@ final class Group {
 
   boolean isConfirmed() {
     return roster.counts(host.self, voter());
+  }
+
+  /** If so, the other regions are asked now, while the last replicas are still starting. */
+  boolean mayNeedRecovery(long nowNanos) {
+    return role.leader(nowNanos) == null
+        && last.position() > 0
+        && !(isConfirmed() && Candidate.mayStand(this));
   }
 
   /** When the log last changed. Its newest entry was written no later. */

@@ -17,6 +17,7 @@ final class Host {
   final Channel mesh;
   final Health health;
   final Retention retention;
+  final Witnesses witnesses;
   final Supplier<Room> room;
   final RandomGenerator random;
 
@@ -33,6 +34,7 @@ final class Host {
       Topology topology,
       Health health,
       Retention retention,
+      Witnesses witnesses,
       Supplier<Room> room,
       RandomGenerator random) {
     this.self = self;
@@ -41,6 +43,7 @@ final class Host {
     this.mesh = health.consensus();
     this.health = health;
     this.retention = retention;
+    this.witnesses = witnesses;
     this.room = room;
     this.random = random;
   }

@@ -63,15 +63,18 @@ final class Leader implements Role, Pen {
   }
 
   /** A first entry of its own term is what lets a leader commit those before it. */
-  static void start(Group group, Roster roster, long nowNanos) {
+  static void start(Group group, long nowNanos) {
     var leader = new Leader(group, nowNanos);
     group.become(leader);
-    if (roster.equals(group.roster())) {
-      leader.pulse(leader.written.epoch(), nowNanos);
-    } else {
-      LOG.log(System.Logger.Level.INFO, "lane {0} formed with all its replicas", group.lane.id());
-      leader.seat(roster, nowNanos);
-    }
+    leader.pulse(leader.written.epoch(), nowNanos);
+  }
+
+  /** One entry seats the voters and sets the epoch, so nothing commits under the wrong one. */
+  static void recover(Group group, Roster roster, Epoch epoch, long nowNanos) {
+    LOG.log(System.Logger.Level.INFO, "lane {0} formed with all its replicas", group.lane.id());
+    var leader = new Leader(group, nowNanos);
+    group.become(leader);
+    leader.seat(roster, epoch, nowNanos);
   }
 
   @Override
@@ -112,7 +115,7 @@ final class Leader implements Role, Pen {
       seating
           .nextRoster(nowNanos)
           .or(() -> withNewAbsences(nowNanos))
-          .ifPresent(roster -> seat(roster, nowNanos));
+          .ifPresent(roster -> seat(roster, written.epoch(), nowNanos));
     }
   }
 
@@ -219,8 +222,7 @@ final class Leader implements Role, Pen {
     append(Entry.Kind.PULSE, epoch, 0, new byte[0], nowNanos);
   }
 
-  private void seat(Roster roster, long nowNanos) {
-    var epoch = written.position() == 0 ? new Epoch(host.drawName()) : written.epoch();
+  private void seat(Roster roster, Epoch epoch, long nowNanos) {
     append(Entry.Kind.ROSTER, epoch, 0, roster.encode(), nowNanos);
   }
 

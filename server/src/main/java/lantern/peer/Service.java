@@ -9,6 +9,9 @@ public enum Service {
   PUBLISH,
   RELAY,
 
+  /** What a home that recovers asks of the other regions. */
+  RECOVERY,
+
   /** The only one that a gateway may use, and served apart from the others. */
   GATEWAY
 }

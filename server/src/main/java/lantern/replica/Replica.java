@@ -16,6 +16,7 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.consensus.Consensus;
 import lantern.consensus.Retention;
+import lantern.consensus.Witnesses;
 import lantern.health.Health;
 import lantern.health.Stall;
 import lantern.log.Lane;
@@ -55,6 +56,7 @@ public final class Replica {
   private final List<Lane> lanes;
   private final Health health;
   private final Wan wan;
+  private final Witnesses witnesses;
   private final Consensus consensus;
   private final Publishing publishing;
   private final Relay relay;
@@ -82,7 +84,10 @@ public final class Replica {
     var homeLanes = topology.lanes(region).stream().map(byId::get).toList();
     health = new Health(self, topology, lanes, network, nowNanos);
     wan = new Wan(self, topology, datagrams, random, nowNanos);
-    consensus = new Consensus(self, topology, homeLanes, retention, health, room, random, nowNanos);
+    witnesses = new Witnesses(region, topology, lanes, network, random);
+    consensus =
+        new Consensus(
+            self, topology, homeLanes, retention, health, witnesses, room, random, nowNanos);
     publishing =
         new Publishing(
             self, topology, homeLanes, consensus, network, health, room, random, nowNanos);
@@ -98,6 +103,7 @@ public final class Replica {
       case BULK -> health.bulk();
       case PUBLISH -> publishing;
       case RELAY -> relay;
+      case RECOVERY -> witnesses;
       case GATEWAY -> throw new IllegalArgumentException("gateways have threads of their own");
     };
   }
@@ -125,6 +131,7 @@ public final class Replica {
     for (var lane : lanes) moreToApply |= lane.apply();
     next = Math.min(next, publishing.turn(nowNanos));
     next = Math.min(next, consensus.turn(nowNanos));
+    next = Math.min(next, witnesses.turn(nowNanos));
     next = Math.min(next, relay.turn(nowNanos));
     next = Math.min(next, wan.flush(nowNanos));
     return moreToApply ? nowNanos : next;

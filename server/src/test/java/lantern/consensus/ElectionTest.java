@@ -1,6 +1,5 @@
 package lantern.consensus;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -69,7 +68,7 @@ class ElectionTest {
     a.lane.clear();
     a.advance(NOW);
     assertNotEquals(before.boot(), a.voter().boot());
-    assertEquals(0, a.voter().ticket());
+    assertTrue(a.voter().isSuspect());
     assertFalse(a.asLeader().isPresent());
   }
 
@@ -100,8 +99,16 @@ class ElectionTest {
     var retention =
         new Retention(
             new Retention.Policy(Duration.ofMinutes(1), Duration.ofMinutes(1)), topology, home, 0);
+    var witnesses = new Witnesses(home, topology, List.of(), null, new SplittableRandom(1));
     var host =
-        new Host(self, topology, health, retention, () -> Room.PLENTY, new SplittableRandom(1));
+        new Host(
+            self,
+            topology,
+            health,
+            retention,
+            witnesses,
+            () -> Room.PLENTY,
+            new SplittableRandom(1));
     var emptyIndex =
         (LaneIndex)
             Proxy.newProxyInstance(

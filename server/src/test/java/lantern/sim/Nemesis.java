@@ -176,7 +176,7 @@ final class Nemesis implements Watcher {
   private boolean holdsItsSeats(Machine machine) {
     return world.topology.lanes(machine.region).stream()
         .map(machine.logs::get)
-        .allMatch(log -> log.ballot().ticket() != 0 && log.isBallotSynced());
+        .allMatch(log -> log.ballot().ticket() > 0 && log.isBallotSynced());
   }
 
   private long termsOf(Machine machine) {

@@ -1,0 +1,105 @@
+package lantern.consensus;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import lantern.cluster.Region;
+import lantern.cluster.Topology;
+import lantern.log.Lane;
+import lantern.log.Mark;
+import lantern.peer.Endpoint;
+import lantern.peer.Link;
+import lantern.peer.Network;
+import lantern.peer.WireReader;
+import lantern.peer.WireWriter;
+
+/**
+ * What the other regions hold of this home's lanes. If all its disks went back unnoticed, only they
+ * can tell, so a recovery asks them first. This also answers when another home asks.
+ */
+public final class Witnesses implements Endpoint {
+  /** Answers are dropped once no lane has wanted them for this long. */
+  private static final long WANTED_NANOS = SECONDS.toNanos(2);
+
+  private final Region home;
+  private final Topology topology;
+  private final List<Lane> lanes;
+  private final Network network;
+  private final RandomGenerator random;
+  private final List<Inquiry> inquiries = new ArrayList<>();
+  private final List<Link> askers = new ArrayList<>();
+  private long wantedAtNanos;
+
+  /**
+   * @param lanes every lane of the topology, in its order
+   */
+  public Witnesses(
+      Region home, Topology topology, List<Lane> lanes, Network network, RandomGenerator random) {
+    this.home = home;
+    this.topology = topology;
+    this.lanes = lanes;
+    this.network = network;
+    this.random = random;
+  }
+
+  /** Starts asking, or goes on. Returns whether all the regions in reach have answered. */
+  boolean ask(long nowNanos) {
+    wantedAtNanos = nowNanos;
+    if (inquiries.isEmpty()) {
+      for (var region : topology.regions()) {
+        if (region.equals(home)) continue;
+        inquiries.add(new Inquiry(topology.replicas(region), network, random, nowNanos));
+      }
+    }
+    return inquiries.stream().allMatch(inquiry -> inquiry.isDone(nowNanos));
+  }
+
+  /** The newest committed entry of a lane, on each replica that has answered. */
+  List<Mark> marks(int lane) {
+    return inquiries.stream()
+        .flatMap(inquiry -> inquiry.answers().stream())
+        .map(marks -> marks.get(lane))
+        .toList();
+  }
+
+  @Override
+  public void receive(Link link, WireReader in, long nowNanos) {
+    boolean isQuestion = in.flag();
+    if (isQuestion) {
+      answer(link, nowNanos);
+      return;
+    }
+    var marks = in.list(in::mark);
+    if (marks.size() != topology.lanesPerHome()) {
+      throw new WireReader.Malformed("an answer does not fit the lanes");
+    }
+    inquiries.forEach(inquiry -> inquiry.receive(link, marks));
+  }
+
+  private void answer(Link link, long nowNanos) {
+    if (!topology.has(link.peer()) || askers.contains(link)) {
+      link.close();
+      return;
+    }
+    var theirHome = topology.regionOf(link.peer());
+    var theirs = lanes.stream().filter(lane -> lane.id().home().equals(theirHome)).toList();
+    var out = new WireWriter().flag(false);
+    link.send(out.list(theirs, lane -> out.mark(lane.committed().mark())).toBytes(), nowNanos);
+    askers.add(link);
+  }
+
+  /** It sets no time of its own: the turns that consensus takes are frequent enough. */
+  @Override
+  public long turn(long nowNanos) {
+    if (nowNanos - wantedAtNanos > WANTED_NANOS) {
+      inquiries.forEach(Inquiry::close);
+      inquiries.clear();
+    }
+    for (var inquiry : inquiries) inquiry.tend(nowNanos);
+    for (var link : askers) if (link.silenceNanos(nowNanos) > Inquiry.PATIENCE_NANOS) link.close();
+    askers.removeIf(Link::isClosed);
+    return Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,113 @@
+package lantern.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import lantern.publish.Outcome;
+import lantern.replica.Controls.Change;
+import lantern.topic.Cursor;
+import lantern.topic.Topic;
+import org.junit.jupiter.api.Test;
+
+/** When a recovery changes the epoch, and when it must not. */
+class RestoreTest {
+  private World world;
+  private List<Machine> home;
+  private Topic topic;
+
+  private void begin(Integer... replicas) {
+    world = World.running(Settings.of(replicas).withLanes(1), 1).runFor(ofSeconds(3));
+    home = world.in(0);
+    topic = world.topics.getFirst();
+  }
+
+  private Cursor store() {
+    return assertInstanceOf(Outcome.Stored.class, world.publish(home.getFirst(), topic)).cursor();
+  }
+
+  /** Starts the home under a stream of publishes, and gives the first that it acknowledges. */
+  private Cursor firstAcknowledged() {
+    var cursors = new ArrayList<Cursor>();
+    home.forEach(Machine::start);
+    world.runUntil(
+        "a publish is stored",
+        () -> {
+          world.author.publish(
+              home.getFirst(),
+              List.of(world.author.draft(topic)),
+              outcomes -> {
+                if (outcomes.getFirst() instanceof Outcome.Stored it) cursors.add(it.cursor());
+              });
+          return !cursors.isEmpty();
+        });
+    return cursors.getFirst();
+  }
+
+  @Test
+  void rebootsKeepTheEpochWhetherOrNotOtherRegionsAnswer() {
+    begin(3, 3, 1);
+    var before = store();
+    home.forEach(Machine::cutPower);
+    assertEquals(before.epoch(), firstAcknowledged().epoch());
+    world.isolate(home);
+    home.forEach(Machine::cutPower);
+    assertEquals(before.epoch(), firstAcknowledged().epoch());
+  }
+
+  @Test
+  void soDoesAnEmptyMinority() {
+    begin(5);
+    var before = store();
+    home.forEach(Machine::cutPower);
+    home.subList(0, 2).forEach(Machine::wipe);
+    assertEquals(before.epoch(), firstAcknowledged().epoch());
+  }
+
+  @Test
+  void anEmptyMajorityChangesItAndKeepsTheEventsThatAreLeft() {
+    begin(3);
+    var kept = store();
+    home.getFirst().kill();
+    world.runFor(ofSeconds(2)).publish(home.getLast(), topic);
+    world.judge.historyIsLost = true;
+    home.subList(1, 3).forEach(Machine::wipe);
+    var first = firstAcknowledged();
+    assertNotEquals(kept.epoch(), first.epoch());
+    assertEquals(kept.seq() + 1, first.seq());
+  }
+
+  @Test
+  void soDoesAMajorityThatIsEmptyOrVouchedGone() {
+    begin(3);
+    var before = store();
+    world.judge.historyIsLost = true;
+    home.forEach(Machine::cutPower);
+    home.getFirst().start();
+    home.get(1).wipe().start();
+    world.runFor(ofSeconds(5));
+    assertTrue(home.get(1).process.report().notReady().contains("lisbon-3"));
+    var vouch = new Change.Vouch(List.of(home.getLast().id));
+    home.subList(0, 2).forEach(it -> assertEquals(Optional.empty(), it.process.change(vouch)));
+    world.runFor(ofSeconds(1));
+    assertNotEquals(before.epoch(), store().epoch());
+  }
+
+  @Test
+  void anotherRegionIsAskedBeforeAnythingIsAcknowledged() {
+    begin(3, 3, 3);
+    var snapshots = home.stream().map(Machine::snapshot).toList();
+    var lost = store();
+    world.runFor(ofSeconds(1)).judge.historyIsLost = true;
+    world.isolate(world.in(1));
+    world.in(2).getFirst().cutPower();
+    world.in(2).get(1).wipe().start();
+    for (int i = 0; i < home.size(); i++) home.get(i).restore(snapshots.get(i));
+    assertNotEquals(lost.epoch(), firstAcknowledged().epoch());
+  }
+}
