@@ -78,12 +78,12 @@ class FilesFuzzTest {
   private static void edit(FaultyVolume volume, ByteBuffer in) {
     List<String> names = List.copyOf(FOLDER.keySet());
     String name = names.get(Byte.toUnsignedInt(in.get()) % names.size());
-    byte[] bytes = volume.read(name, 0, Integer.MAX_VALUE).array();
+    byte[] bytes = volume.paths().contains(name) ? volume.bytesOf(name) : new byte[0];
     int kind = in.get() & 7;
     int at = Short.toUnsignedInt(in.getShort()) % (bytes.length + 1);
     int value = in.getInt();
     switch (kind) {
-      case 0 -> volume.delete(name);
+      case 0 -> volume.unlink(name);
       case 1 -> volume.replace(name, Arrays.copyOf(bytes, at));
       case 2 -> volume.replace(name, Arrays.copyOfRange(bytes, at, bytes.length));
       default -> {

@@ -52,7 +52,7 @@ final class Machine {
           }
         };
     var wakes = new Store.Wakes(() -> {}, () -> {}, () -> {}, () -> {});
-    volume.openFiles().clear();
+    volume.closeFiles();
     try {
       store = new Store(volume, marker, new Health(), LIMITS, wakes, random, HOME, LANES);
     } catch (IOException failure) {

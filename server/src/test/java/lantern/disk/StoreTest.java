@@ -83,7 +83,7 @@ class StoreTest {
   void theCommittedEntriesOutliveBothJournalFiles() {
     log(FIRST).store(CONFIRMED);
     List<Entry> entries = fill(FIRST, 40);
-    Journal.FILES.forEach(volume::delete);
+    Journal.FILES.forEach(volume::unlink);
     machine.start();
     assertEquals(0, log(FIRST).ballot().boot());
     assertEquals(Entries.chains(entries), Entries.chains(readAll(FIRST)));
@@ -113,7 +113,7 @@ class StoreTest {
   void damageThatStartsAmongTrimmedEntriesIsRepairedWithoutThem() {
     List<Entry> entries = fill(REMOTE, 60);
     volume.replace("sydney.0.1.1.log", Arrays.copyOf(volume.copy().get("sydney.0.1.1.log"), 300));
-    volume.delete("sydney.0.1.1.map");
+    volume.unlink("sydney.0.1.1.map");
     machine.start();
     log(REMOTE).trimBefore(5);
     assertInstanceOf(Read.Pending.class, log(REMOTE).readWaiting(5, 0));
@@ -152,7 +152,7 @@ class StoreTest {
 
     volume.list().stream()
         .filter(file -> !file.startsWith("lisbon.0.1.9."))
-        .forEach(volume::delete);
+        .forEach(volume::unlink);
     machine.start();
 
     assertEquals(0, log(FIRST).last().position());
@@ -288,7 +288,7 @@ class StoreTest {
     byte[] bytes = volume.copy().get(segment + ".log");
     bytes[Segment.ROSTER_OFFSET + 99] ^= 1;
     volume.replace(segment + ".log", bytes);
-    volume.delete(segment + ".map");
+    volume.unlink(segment + ".map");
   }
 
   private void repair(LaneId lane, List<Entry> entries) {

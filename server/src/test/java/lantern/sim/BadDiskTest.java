@@ -197,12 +197,11 @@ class BadDiskTest {
     var old = assertInstanceOf(Outcome.Stored.class, world.publish(home.getFirst(), topic));
 
     var copy = home.getLast().wipe().start();
-    home.getFirst().logs.get(lane).readSlowly(world.random::nextBoolean);
-    home.get(1).logs.get(lane).readSlowly(world.random::nextBoolean);
     var index = copy.process.lane(lane).index();
     assertTrue(world.time.run(ofSeconds(5).toNanos(), () -> !index.isWhole()));
     world.judge.historyIsLost = true;
-    home.subList(0, 2).forEach(Machine::wipe);
+    home.subList(0, 2).forEach(donor -> donor.cutPower().wipe());
+    copy.kill();
 
     var fresh = assertInstanceOf(Outcome.Stored.class, world.settle().publish(copy, topic));
     assertNotEquals(old.cursor().epoch(), fresh.cursor().epoch());

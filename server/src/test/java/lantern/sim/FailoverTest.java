@@ -162,10 +162,11 @@ class FailoverTest {
     order(world, new Change.Remove(learner.id), 1);
     var lane = world.runFor(ofSeconds(1)).topology.lanes().getFirst();
     var behind = voter.snapshot();
+    long behindThrough = voter.logs.get(lane).last().position();
     voter.syncNanos = ofSeconds(10).toNanos();
     world.runFor(ofMillis(200));
     voter.restore(behind).syncNanos = learner.syncNanos;
-    assertTrue(learner.logs.get(lane).last().position() > voter.logs.get(lane).last().position());
+    assertTrue(learner.logs.get(lane).last().position() > behindThrough);
     assertEquals(List.of(voter), world.settle().runFor(ofSeconds(1)).leaders(lane));
   }
 

@@ -1,11 +1,11 @@
 package lantern.sim;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import lantern.cluster.Region;
 import lantern.publish.Draft;
@@ -26,7 +26,9 @@ final class Feeds {
 
   final World world;
   final Region home;
-  private long published;
+
+  /** Data that does not compress, and never repeats. */
+  private final SplittableRandom noise = new SplittableRandom(1);
 
   Feeds(Settings settings) {
     world = new World(settings, 1);
@@ -40,12 +42,13 @@ final class Feeds {
   /** From now on, spreads this many bytes a second over the home's lanes. */
   Feeds load(int bytesPerSecond) {
     var lanes = world.topology.lanes(home);
-    String padding = " ".repeat(bytesPerSecond / BATCHES_PER_SECOND / lanes.size());
+    int bytes = Long.BYTES + bytesPerSecond / BATCHES_PER_SECOND / lanes.size();
     var topics = lanes.stream().map(lane -> world.topicsOf(lane).getFirst()).toList();
     repeat(
         () -> {
           for (var topic : topics) {
-            byte[] data = ("load " + published++ + padding).getBytes(UTF_8);
+            byte[] data = new byte[bytes];
+            noise.nextBytes(data);
             var draft = new Draft(topic, data, null, OptionalLong.empty());
             world.author.publish(world.in(LISBON).getLast(), List.of(draft), _ -> {});
           }

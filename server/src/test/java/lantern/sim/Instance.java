@@ -2,6 +2,7 @@ package lantern.sim;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,11 +11,14 @@ import java.util.Set;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.delivery.Delivery;
+import lantern.disk.Disk;
+import lantern.index.Indexes;
 import lantern.log.Lane;
 import lantern.replica.Controls.Change;
 import lantern.replica.Replica;
 import lantern.replica.ReplicaReport;
 import lantern.topic.Freshness;
+import lantern.topic.Topics;
 
 /** One run of the production cores on a machine, driven as the server drives them. */
 final class Instance {
@@ -24,7 +28,9 @@ final class Instance {
   final Machine machine;
   final Replica replica;
   final DatagramSocket socket;
-  final ModelTopics topics;
+  final Disk disk;
+  final Indexes indexes;
+  final Topics topics;
   final List<Lane> lanes = new ArrayList<>();
   final Set<Wires.End> ends = new LinkedHashSet<>();
 
@@ -32,22 +38,33 @@ final class Instance {
   private final List<Runnable> unread = new ArrayList<>();
   private Delivery delivery;
   private long turnAtNanos = NEVER;
-  private boolean syncing;
   private boolean ended;
   private int pauses;
 
   /** When it was last frozen, or its clock last jumped. */
   long disturbedAtNanos = -1;
 
-  Instance(Machine machine) {
+  Instance(Machine machine) throws IOException {
     this.machine = machine;
     this.world = machine.world;
     this.socket = new DatagramSocket(world, this);
-    this.topics = new ModelTopics(world.topology);
-    machine.logs.forEach(
-        (id, log) -> lanes.add(new Lane(id, log, topics.add(id, new ModelIndex(id, log, this)))));
-    if (world.slowReads && world.random.nextInt(4) == 0)
-      machine.logs.values().forEach(log -> log.readSlowly(world.random::nextBoolean));
+    var workers = new SteppedWorkers(this);
+    machine.disk.volume.device = workers;
+    machine.logs.clear();
+    try {
+      this.disk = machine.disk.open(workers, machine.id, world.topology, this::noteDisk);
+      var retention = world.settings.retention().retention();
+      this.indexes = Indexes.open(disk, machine.region, world.topology, retention);
+    } catch (IOException refusal) {
+      ended = true;
+      machine.disk.volume.closeFiles();
+      throw refusal;
+    }
+    this.topics = indexes.topics();
+    for (var id : world.topology.lanes()) {
+      machine.logs.put(id, new WatchedLog(machine, id, disk.log(id)));
+      lanes.add(new Lane(id, machine.logs.get(id), indexes.of(id)));
+    }
     this.replica =
         new Replica(
             machine.id,
@@ -56,10 +73,11 @@ final class Instance {
             lanes,
             (peer, service) -> world.wires.dial(this, peer, service),
             socket,
-            () -> machine.room,
+            disk::room,
             world.random.split(),
             nowNanos());
-    wake();
+    noteDisk();
+    workers.isOpen = true;
   }
 
   long nowNanos() {
@@ -101,6 +119,13 @@ final class Instance {
     }
   }
 
+  /** Runs a worker's step, now or when the process thaws. */
+  void whenAwake(Runnable step) {
+    if (ended) return;
+    if (pauses > 0) unread.add(() -> world.time.after(0, () -> whenAwake(step)));
+    else step.run();
+  }
+
   void pause() {
     pauses++;
     disturbedAtNanos = world.time.nowNanos();
@@ -128,7 +153,8 @@ final class Instance {
 
   void end() {
     ended = true;
-    machine.logs.values().forEach(log -> log.readSlowly(null));
+    indexes.close();
+    machine.disk.volume.closeFiles();
   }
 
   private void wake() {
@@ -149,37 +175,17 @@ final class Instance {
     turnAtNanos = NEVER;
     long nowNanos = nowNanos();
     long waitNanos = replica.turn(nowNanos) - nowNanos;
-    topics.flush();
+    disk.flush();
+    indexes.flush();
     if (delivery != null && delivery.work(nowNanos)) waitNanos = 0;
     planTurn(world.time.nowNanos() + Math.max(waitNanos, 0) + TURN_NANOS);
-    if (!syncing && hasUnsynced()) {
-      syncing = true;
-      world.time.after(
-          machine.syncNanos / 2 + world.random.nextLong(machine.syncNanos),
-          () -> input(this::sync));
-    }
     for (var watcher : world.watchers) {
       if (!ended) watcher.turned(this);
     }
   }
 
-  private boolean hasUnsynced() {
-    for (var lane : lanes) {
-      if (lane.id().home().equals(machine.region) && machine.logs.get(lane.id()).hasUnsynced())
-        return true;
-    }
-    return false;
-  }
-
-  /** Other homes' lanes reach the disk only now and then, as the kernel sees fit. */
-  private void sync() {
-    syncing = false;
-    boolean writeBack = world.random.nextInt(50) == 0;
-    machine.logs.forEach(
-        (lane, log) -> {
-          boolean home = lane.home().equals(machine.region);
-          if (home) world.judge.synced(machine, log, log.syncedThrough());
-          if (home || writeBack) log.sync();
-        });
+  private void noteDisk() {
+    machine.logs.values().forEach(WatchedLog::showSynced);
+    wake();
   }
 }

@@ -14,8 +14,6 @@ import java.util.Set;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.log.Entry;
-import lantern.log.LaneIndex.Numbered;
-import lantern.log.LaneLog;
 import lantern.peer.WireReader;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
@@ -23,12 +21,14 @@ import lantern.topic.Cursor;
 import lantern.topic.Topic;
 
 /** Keeps the one true history of each lane, and holds every step against the promises. */
-final class Judge implements Watcher {
+final class Judge implements Watcher, AutoCloseable {
   /** Simulated clocks drift, so their measure of a long time may be off by this much. */
   private static final long SLACK_NANOS = MILLISECONDS.toNanos(20);
 
   /** A committed event. Each attempt has its own data, so the data names it. */
   record Stored(String data, String key, long position, long atNanos) {}
+
+  private record Attempt(String key, long askedAtNanos) {}
 
   private static final class Truth {
     final List<Entry> entries = new ArrayList<>();
@@ -42,12 +42,12 @@ final class Judge implements Watcher {
   }
 
   private final World world;
-  private final Map<Long, Entry> byChain = new HashMap<>();
+  private final Batches batches = new Batches();
   private final Map<Long, BitSet> syncedBy = new HashMap<>();
   private final Map<LaneId, Truth> truths = new HashMap<>();
   private final Map<Topic, List<Stored>> topics = new HashMap<>();
   private final Map<String, Stored> byKey = new HashMap<>();
-  private final Map<String, Long> askedAtNanos = new HashMap<>();
+  private final Map<String, Attempt> attempts = new HashMap<>();
   private final Set<String> stored = new HashSet<>();
   private final Set<String> refused = new HashSet<>();
 
@@ -62,24 +62,17 @@ final class Judge implements Watcher {
     if (!holds) throw new AssertionError("broken: " + promise);
   }
 
-  /** The log's entries after a position are on the disk. */
-  void synced(Machine machine, LaneLog log, long afterPosition) {
-    for (long position = afterPosition + 1; position <= log.last().position(); position++) {
-      log.recent(position)
-          .ifPresent(
-              entry ->
-                  syncedBy.computeIfAbsent(entry.chain(), _ -> new BitSet()).set(machine.number));
-    }
+  void synced(Machine machine, Entry entry) {
+    syncedBy.computeIfAbsent(entry.chain(), _ -> new BitSet()).set(machine.number);
   }
 
-  void applied(Machine machine, LaneId lane, Entry entry) {
-    byChain.put(entry.chain(), entry);
+  void committed(Machine machine, LaneId lane, Entry entry) {
     if (historyIsLost) return;
     var truth = truth(lane);
     if (entry.position() > truth.entries.size()) commit(lane, truth, entry);
     require(
         truth.entries.get((int) entry.position() - 1).chain() == entry.chain(),
-        "every replica applies the same entry at the same position");
+        "every replica commits the same entry at the same position");
     var reached = truth.reachedAtNanos.computeIfAbsent(machine.region, _ -> new ArrayList<>());
     while (reached.size() < entry.position()) reached.add(world.time.nowNanos());
   }
@@ -101,14 +94,11 @@ final class Judge implements Watcher {
     truth.committedAtNanos.add(world.time.nowNanos());
     if (entry.expiredThrough() > previous.expiredThrough())
       checkExpiry(lane, truth, entry.expiredThrough());
-    for (var event : ModelIndex.decode(entry)) {
-      String key =
-          event.key() == null ? null : event.topic() + " " + new String(event.key(), UTF_8);
-      store(
-          event.topic(),
-          event.seq(),
-          new Stored(
-              new String(event.data(), UTF_8), key, entry.position(), world.time.nowNanos()));
+    for (var event : batches.eventsOf(entry)) {
+      String data = Batches.name(event.data());
+      var stored =
+          new Stored(data, attempts.get(data).key, entry.position(), world.time.nowNanos());
+      store(event.topic(), event.seq(), stored);
     }
     boolean newTerm = entry.term() != previous.term();
     if (entry.kind() != Entry.Kind.ROSTER) {
@@ -149,20 +139,25 @@ final class Judge implements Watcher {
   }
 
   void asked(Draft draft) {
-    askedAtNanos.put(new String(draft.data(), UTF_8), world.time.nowNanos());
+    batches.learn(draft.topic());
+    String key = draft.key() == null ? null : draft.topic() + " " + new String(draft.key(), UTF_8);
+    attempts.put(Batches.name(draft.data()), new Attempt(key, world.time.nowNanos()));
   }
 
-  /** A leader is putting this event in its log. */
-  void writing(Numbered event) {
-    long waitedNanos = world.time.nowNanos() - askedAtNanos.get(new String(event.data(), UTF_8));
-    require(
-        !world.settings.steadyClocks() || waitedNanos < SECONDS.toNanos(3) + SLACK_NANOS,
-        "a publish is not written long after it was sent");
+  /** A replica is putting this entry in its log. The first to do so is its leader. */
+  void written(Entry entry) {
+    if (!batches.add(entry) || !world.settings.steadyClocks()) return;
+    for (var event : batches.eventsOf(entry)) {
+      long askedAtNanos = attempts.get(Batches.name(event.data())).askedAtNanos;
+      require(
+          world.time.nowNanos() - askedAtNanos < SECONDS.toNanos(3) + SLACK_NANOS,
+          "a publish is not written long after it was sent");
+    }
   }
 
   void answered(Draft draft, Outcome outcome) {
     if (historyIsLost) return;
-    String data = new String(draft.data(), UTF_8);
+    String data = Batches.name(draft.data());
     switch (outcome) {
       case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
         require(cursor.seq() <= head(draft.topic()), "an acknowledged event has committed");
@@ -170,9 +165,7 @@ final class Judge implements Watcher {
             cursor.epoch().equals(truth(draft.topic()).last().epoch()),
             "a cursor has its lane's epoch");
         var event = event(draft.topic(), cursor.seq());
-        boolean sameKey =
-            draft.key() != null
-                && (draft.topic() + " " + new String(draft.key(), UTF_8)).equals(event.key);
+        boolean sameKey = event.key != null && event.key.equals(attempts.get(data).key);
         require(
             duplicate ? sameKey : event.data.equals(data),
             "an acknowledgement names its own event");
@@ -201,9 +194,12 @@ final class Judge implements Watcher {
 
   @Override
   public void turned(Instance process) {
-    if (historyIsLost || !world.settings.steadyClocks()) return;
+    if (historyIsLost) return;
     for (var lane : process.lanes) {
-      if (lane.asOfNanos().isEmpty()) continue;
+      require(
+          !((WatchedLog) lane.log()).wasDropped || process.machine.wasHarmed,
+          "a lane is dropped only if its history or its files were lost");
+      if (lane.asOfNanos().isEmpty() || !world.settings.steadyClocks()) continue;
       var committedAt = truth(lane.id()).committedAtNanos;
       int applied = (int) lane.index().appliedThrough();
       require(
@@ -226,12 +222,9 @@ final class Judge implements Watcher {
     return seq <= head(topic) && event(topic, seq).position <= truth(topic).last().expiredThrough();
   }
 
-  /** The entries that lead up to one, newest first. */
-  List<Entry> before(Entry entry) {
-    var entries = new ArrayList<Entry>();
-    for (var next = entry; next.position() > 1; next = entries.getLast())
-      entries.add(byChain.get(next.previousChain()));
-    return entries;
+  @Override
+  public void close() {
+    batches.close();
   }
 
   private Truth truth(Topic topic) {

@@ -2,38 +2,51 @@ package lantern.sim;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
-import lantern.log.MemoryLog;
+import lantern.disk.SimulatedDisk;
 import lantern.log.Room;
 
 /** A replica's host: a disk, a clock, and the process when one runs. */
 final class Machine {
   /** A copy of a disk. */
-  record Snapshot(Map<LaneId, MemoryLog> logs) {}
+  record Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {}
 
   final int number;
   final ReplicaId id;
   final Region region;
   final World world;
-  final Map<LaneId, MemoryLog> logs = new LinkedHashMap<>();
+  final SimulatedDisk disk;
+
+  /** Those of the process that runs, or that ran last. */
+  final Map<LaneId, WatchedLog> logs = new LinkedHashMap<>();
 
   /** Null while down. */
   Instance process;
 
   long syncNanos = MICROSECONDS.toNanos(800);
+
+  /** What each read or write takes. */
+  long accessNanos;
+
+  /** What the disk says of its free space. Writes fail only if the volume is really full. */
   Room room = Room.PLENTY;
-  boolean hasRoomForTopics = true;
+
+  /** Something has changed its files behind its back, or power has failed, in this world. */
+  boolean wasHarmed;
 
   /** It has lost data, and has not yet been confirmed again in every lane. */
   boolean diskIsBad;
 
   private final long driftPerMillion;
+  private final List<Runnable> waitingForDisk = new ArrayList<>();
+  private int diskHangs;
   private long clockOffsetNanos;
   private boolean off;
 
@@ -44,7 +57,8 @@ final class Machine {
     this.region = world.topology.regionOf(id);
     this.driftPerMillion = world.random.nextLong(-200, 200);
     resetClock();
-    world.topology.lanes().forEach(lane -> logs.put(lane, emptyLog()));
+    this.disk = new SimulatedDisk(world.random.split(), world.settings.tinyDisks());
+    disk.volume.claimedFree = free -> Math.min(free, claimedFreeBytes());
   }
 
   long nowNanos() {
@@ -69,9 +83,15 @@ final class Machine {
     return process != null;
   }
 
+  /** It stays down if it refuses its folder. */
   Machine start() {
     off = false;
-    if (process == null) process = new Instance(this);
+    try {
+      if (process == null) process = new Instance(this);
+    } catch (IOException refusal) {
+      world.trace(this + " refuses its folder: " + refusal.getMessage());
+      world.count("starts refused");
+    }
     return this;
   }
 
@@ -81,7 +101,6 @@ final class Machine {
     List.copyOf(process.ends).forEach(Wires.End::close);
     process.end();
     process = null;
-    logs.values().forEach(this::crash);
     return this;
   }
 
@@ -91,44 +110,73 @@ final class Machine {
     kill();
     off = true;
     resetClock();
-    logs.values().forEach(MemoryLog::forgetBoot);
+    wasHarmed = true;
+    disk.losePower();
     return this;
   }
 
   Machine wipe() {
-    return replaceDisk(_ -> emptyLog());
+    return replaceDisk(() -> disk.volume.restore(Map.of()));
   }
 
   Snapshot snapshot() {
-    var copies = new LinkedHashMap<LaneId, MemoryLog>();
-    logs.forEach((lane, log) -> copies.put(lane, log.copy()));
-    return new Snapshot(copies);
+    return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.markedToken);
   }
 
+  /** The device goes back to a snapshot. Nothing on it shows that. */
+  Machine restoreBlocks(Snapshot snapshot) {
+    return replaceDisk(() -> disk.volume.revert(snapshot.files, snapshot.births));
+  }
+
+  /** The files are copied back from a backup, and so is the marker. */
   Machine restore(Snapshot snapshot) {
-    return replaceDisk(lane -> unproven(snapshot.logs.get(lane).copy()));
-  }
-
-  private Machine replaceDisk(Function<LaneId, MemoryLog> replacement) {
-    kill();
-    diskIsBad = true;
-    logs.replaceAll((lane, _) -> replacement.apply(lane));
+    replaceDisk(() -> disk.volume.restore(snapshot.files));
+    disk.markedToken = snapshot.markedToken;
     return this;
   }
 
-  private void crash(MemoryLog log) {
-    log.crash(world.random);
-    world.judge.synced(this, log, log.committedThrough());
+  /** The whole machine goes back to a snapshot, memory and all, and only its clock shows that. */
+  Machine revert(Snapshot snapshot) {
+    restoreBlocks(snapshot);
+    disk.markedToken = snapshot.markedToken;
+    disk.hasClockLeapt = true;
+    return this;
   }
 
-  private MemoryLog unproven(MemoryLog log) {
-    crash(log);
-    log.forgetBoot();
-    return log;
+  /** No sync returns until the result is run, and a thread that reads or writes stops too. */
+  Runnable hangDisk() {
+    diskHangs++;
+    return () -> {
+      if (--diskHangs > 0) return;
+      var waiting = List.copyOf(waitingForDisk);
+      waitingForDisk.clear();
+      waiting.forEach(step -> world.time.after(0, step));
+    };
   }
 
-  private MemoryLog emptyLog() {
-    return new MemoryLog().keepRecent(world.settings.recentEntries());
+  boolean isDiskHung() {
+    return diskHangs > 0;
+  }
+
+  void whenDiskAnswers(Runnable step) {
+    if (isDiskHung()) waitingForDisk.add(step);
+    else step.run();
+  }
+
+  private Machine replaceDisk(Runnable replacement) {
+    kill();
+    diskIsBad = true;
+    wasHarmed = true;
+    replacement.run();
+    return this;
+  }
+
+  private long claimedFreeBytes() {
+    return switch (room) {
+      case PLENTY -> Long.MAX_VALUE;
+      case SHORT -> 2L << 30;
+      case FULL -> 1 << 20;
+    };
   }
 
   private void resetClock() {

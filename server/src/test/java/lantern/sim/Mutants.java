@@ -75,6 +75,8 @@ public final class Mutants {
         new ProcessBuilder(
                 java,
                 "-XX:+UseParallelGC",
+                "--enable-native-access=ALL-UNNAMED",
+                "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
                 "-Dfailures=" + SEEDS,
                 "-cp",
                 path,

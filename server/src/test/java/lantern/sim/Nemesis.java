@@ -8,9 +8,12 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lantern.cluster.Region;
+import lantern.log.LaneLog;
 import lantern.log.Room;
 import lantern.replica.Controls.Change;
 
@@ -161,12 +164,7 @@ final class Nemesis implements Watcher {
     var machine = process.machine;
     if (machine.diskIsBad && holdsItsSeats(machine)) machine.diskIsBad = false;
     Long term = active ? doomedAfterTerm.get(machine) : null;
-    if (term != null
-        && termsOf(machine) > term
-        && machine.logs.entrySet().stream()
-            .noneMatch(
-                log ->
-                    log.getKey().home().equals(machine.region) && log.getValue().hasUnsynced())) {
+    if (term != null && termsOf(machine) > term && homeLogs(machine).allMatch(Nemesis::isSynced)) {
       doomedAfterTerm.remove(machine);
       world.trace("rolling back " + machine + " after its vote");
       rollBack(machine);
@@ -174,15 +172,21 @@ final class Nemesis implements Watcher {
   }
 
   private boolean holdsItsSeats(Machine machine) {
-    return world.topology.lanes(machine.region).stream()
-        .map(machine.logs::get)
-        .allMatch(log -> log.ballot().ticket() > 0 && log.isBallotSynced());
+    return homeLogs(machine).allMatch(log -> log.ballot().ticket() > 0 && log.isBallotSynced());
   }
 
   private long termsOf(Machine machine) {
+    return homeLogs(machine).mapToLong(log -> log.ballot().term()).sum();
+  }
+
+  private static boolean isSynced(LaneLog log) {
+    return log.isBallotSynced() && log.syncedThrough() == log.last().position();
+  }
+
+  private Stream<WatchedLog> homeLogs(Machine machine) {
     return world.topology.lanes(machine.region).stream()
-        .mapToLong(lane -> machine.logs.get(lane).ballot().term())
-        .sum();
+        .map(machine.logs::get)
+        .filter(Objects::nonNull);
   }
 
   /** The promises cover a minority of disks at a time, of the fewest voters that there may be. */

@@ -107,15 +107,6 @@ class PublishTest {
   }
 
   @Test
-  void aHomeWithNoRoomForTopicsRefusesOnlyNewOnes() {
-    assertInstanceOf(Stored.class, publish(draft(topic, "first")).getFirst());
-    lisbon.forEach(machine -> machine.hasRoomForTopics = false);
-    var outcomes = publish(draft(topic, "second"), draft(neighbour, "first"));
-    assertInstanceOf(Stored.class, outcomes.getFirst());
-    assertEquals(Refused.TOO_MANY_TOPICS, outcomes.getLast());
-  }
-
-  @Test
   void aFullMajorityOfTheHomeRefusesPublishesUntilThereIsRoom() {
     lisbon.getFirst().room = Room.FULL;
     assertInstanceOf(Stored.class, world.runFor(ofSeconds(2)).publish(lisbon.getFirst(), topic));

@@ -25,7 +25,6 @@ public final class Seeds {
     var random = new SplittableRandom(seed);
     var settings = large ? Settings.draw(List.of(40, 3), random) : Settings.draw(random);
     var world = new World(settings, random.nextLong());
-    world.slowReads = true;
     try {
       world.machines.forEach(Machine::start);
       for (int i = 0; i < 3; i++) {
@@ -45,6 +44,8 @@ public final class Seeds {
       long millis = world.time.nowNanos() / 1_000_000;
       throw new AssertionError(
           "seed " + seed + " at " + millis + " ms: " + e.getMessage() + "; " + settings, e);
+    } finally {
+      world.close();
     }
   }
 

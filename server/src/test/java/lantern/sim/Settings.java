@@ -10,14 +10,14 @@ import lantern.consensus.Retention;
  * The shape of a world.
  *
  * @param replicas how many each region has
- * @param recentEntries how far back a leader can stream from memory
+ * @param tinyDisks segments, caches and backlogs hold only a few entries
  * @param steadyClocks no monotonic clock jumps, so promises about time can be checked too
  */
 record Settings(
     List<Integer> replicas,
     int lanesPerHome,
     Retention.Policy retention,
-    int recentEntries,
+    boolean tinyDisks,
     boolean steadyClocks,
     boolean changesVoters) {
   static final List<String> REGIONS = List.of("lisbon", "virginia", "oregon", "mumbai", "sydney");
@@ -27,7 +27,12 @@ record Settings(
   /** Default settings, with regions of these sizes. */
   static Settings of(Integer... replicas) {
     return new Settings(
-        List.of(replicas), 2, new Retention.Policy(Duration.ofMinutes(10), LONG), 64, true, false);
+        List.of(replicas),
+        2,
+        new Retention.Policy(Duration.ofMinutes(10), LONG),
+        false,
+        true,
+        false);
   }
 
   /** One to five regions of 1, 2, 3 or 5 replicas. */
@@ -46,7 +51,7 @@ record Settings(
         replicas,
         random.nextInt(4) == 0 ? 2 : 1,
         new Retention.Policy(retention, maxHold),
-        random.nextBoolean() ? 64 : random.nextInt(2, 8),
+        random.nextInt(3) != 0,
         random.nextInt(10) != 0,
         random.nextInt(5) == 0);
   }
@@ -56,17 +61,17 @@ record Settings(
         replicas,
         lanesPerHome,
         new Retention.Policy(retention, maxHold),
-        recentEntries,
+        tinyDisks,
         steadyClocks,
         changesVoters);
   }
 
   Settings withLanes(int lanes) {
-    return new Settings(replicas, lanes, retention, recentEntries, steadyClocks, changesVoters);
+    return new Settings(replicas, lanes, retention, tinyDisks, steadyClocks, changesVoters);
   }
 
   Settings changingVoters() {
-    return new Settings(replicas, lanesPerHome, retention, recentEntries, steadyClocks, true);
+    return new Settings(replicas, lanesPerHome, retention, tinyDisks, steadyClocks, true);
   }
 
   /** No region of a run is ever away for long enough to stop counting. */

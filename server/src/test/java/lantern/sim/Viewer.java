@@ -1,6 +1,5 @@
 package lantern.sim;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -113,7 +112,7 @@ final class Viewer implements Outlet {
             "a subscriber sees no gap and no repeat");
         Judge.require(
             judge.historyIsLost
-                || judge.event(topic, event.seq()).data().equals(new String(event.data(), UTF_8)),
+                || judge.event(topic, event.seq()).data().equals(Batches.name(event.data())),
             "a subscriber gets the event that has that number");
         cursors.put(topic, new Cursor(cursors.get(topic).epoch(), event.seq()));
         world.count("events delivered");

@@ -22,7 +22,7 @@ import lantern.publish.Outcome;
 import lantern.topic.Topic;
 
 /** A whole cluster and its clients, run in simulated time from one seed. */
-final class World {
+final class World implements AutoCloseable {
   static final boolean TRACING = Boolean.getBoolean("trace");
 
   private static final int TOPICS_PER_LANE = 2;
@@ -43,9 +43,6 @@ final class World {
 
   /** How often each kind of thing happened. */
   final Map<String, Long> counts = new TreeMap<>();
-
-  /** Some processes read their logs as slowly as the contract allows. */
-  boolean slowReads;
 
   private final Map<ReplicaId, Machine> byId = new LinkedHashMap<>();
 
@@ -213,7 +210,15 @@ final class World {
     return this;
   }
 
+  /** Frees what the processes hold outside the heap. */
+  @Override
+  public void close() {
+    machines.forEach(Machine::kill);
+    judge.close();
+  }
+
   boolean isWell(Machine machine) {
+    if (!machine.isUp()) return false;
     var report = machine.process.report();
     return report.notReady() == null
         && report.groups().stream()

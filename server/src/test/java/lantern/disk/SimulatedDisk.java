@@ -1,0 +1,64 @@
+package lantern.disk;
+
+import java.io.IOException;
+import java.util.random.RandomGenerator;
+import lantern.cluster.ReplicaId;
+import lantern.cluster.Topology;
+
+/** A machine's data folder and its marker, on which the simulator opens a real {@link Disk}. */
+public final class SimulatedDisk {
+  private static final int KIB = 1 << 10;
+
+  /** A few entries fill a segment, and a few dozen the backlog. */
+  private static final Limits TINY = new Limits(2_000, 6_000, 30_000, 4_000, 4_000, KIB);
+
+  private static final Limits ROOMY =
+      new Limits(64 * KIB, 128 * KIB, 8_192 * KIB, 8_192 * KIB, 4_096 * KIB, KIB);
+
+  public final FaultyVolume volume;
+
+  /** What the marker holds. */
+  public long markedToken = Marker.NO_TOKEN;
+
+  /** As it does when a machine is reverted. The marker notices it once. */
+  public boolean hasClockLeapt;
+
+  private final RandomGenerator random;
+  private final Limits limits;
+
+  public SimulatedDisk(RandomGenerator random, boolean isTiny) {
+    this.random = random;
+    this.volume = new FaultyVolume(random);
+    this.limits = isTiny ? TINY : ROOMY;
+  }
+
+  public Disk open(Workers workers, ReplicaId self, Topology topology, Runnable wakeCore)
+      throws IOException {
+    var marker =
+        new Marker() {
+          @Override
+          public long token() {
+            return markedToken;
+          }
+
+          @Override
+          public boolean noticesRevert() {
+            boolean noticed = hasClockLeapt;
+            hasClockLeapt = false;
+            return noticed;
+          }
+
+          @Override
+          public void set(long token) {
+            markedToken = token;
+          }
+        };
+    var host = new Disk.Host(volume, marker, workers, new Health(), limits, random);
+    return new Disk(host, volume::closeFiles, "", self, topology, wakeCore);
+  }
+
+  public void losePower() {
+    volume.losePower();
+    markedToken = Marker.NO_TOKEN;
+  }
+}

@@ -1,0 +1,74 @@
+package lantern.sim;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.batch.Batch;
+import lantern.batch.Dictionary;
+import lantern.batch.TopicDigest;
+import lantern.batch.Unpacker;
+import lantern.log.Entry;
+import lantern.topic.Event;
+import lantern.topic.Topic;
+
+/** Every entry that a world has written, and the events in it. */
+final class Batches implements AutoCloseable {
+  private record Written(Entry entry, List<Event> events) {}
+
+  private final Map<TopicDigest, Topic> topics = new HashMap<>();
+  private final Map<Long, Written> byChain = new HashMap<>();
+  private final Map<Long, Dictionary> dictionaries = new HashMap<>();
+  private final Unpacker unpacker = new Unpacker();
+
+  /** Each attempt has its own data, so the data names it. */
+  static String name(byte[] data) {
+    return new String(data, ISO_8859_1);
+  }
+
+  /** Batches hold only digests. */
+  void learn(Topic topic) {
+    topics.put(TopicDigest.of(topic), topic);
+  }
+
+  /** Whether it is new. */
+  boolean add(Entry entry) {
+    if (byChain.containsKey(entry.chain())) return false;
+    byChain.put(entry.chain(), new Written(entry, decode(entry)));
+    return true;
+  }
+
+  List<Event> eventsOf(Entry entry) {
+    return byChain.get(entry.chain()).events;
+  }
+
+  @Override
+  public void close() {
+    dictionaries.values().forEach(Dictionary::close);
+    unpacker.close();
+  }
+
+  private List<Event> decode(Entry entry) {
+    if (entry.kind() != Entry.Kind.BATCH) return List.of();
+    var batch = Batch.ofCommitted(entry);
+    var dictionary = batch.dictionaryPosition() == 0 ? null : dictionaryOf(entry, batch);
+    var events = new ArrayList<Event>();
+    for (var group : batch.groups()) {
+      var topic = topics.get(group.topic());
+      if (topic == null) continue; // A reset's second group.
+      unpacker.unpack(batch.bytesOf(group), group, dictionary, topic, 0, events::add);
+    }
+    return events;
+  }
+
+  private Dictionary dictionaryOf(Entry entry, Batch batch) {
+    var next = entry;
+    while (next.position() > batch.dictionaryPosition()) {
+      next = byChain.get(next.previousChain()).entry;
+    }
+    var carrier = next;
+    return dictionaries.computeIfAbsent(carrier.chain(), _ -> unpacker.dictionaryIn(carrier));
+  }
+}

@@ -1,0 +1,114 @@
+package lantern.sim;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import lantern.disk.FaultyVolume;
+import lantern.disk.SerialExecutor;
+import lantern.disk.Workers;
+
+/**
+ * A process's worker threads, as steps in simulated time. A task stops inside each sync for as long
+ * as the disk takes, so the core, the other workers and faults all come between its steps. The time
+ * of its reads and writes is taken before its thread's next task.
+ */
+final class SteppedWorkers implements Workers, FaultyVolume.Device {
+  private static final long WAKE_MAX_NANOS = MICROSECONDS.toNanos(60);
+
+  private final Instance process;
+  private final Machine machine;
+  private final World world;
+  private final RandomGenerator random;
+  private Stepped running;
+
+  /** Until then the disk takes no time, and the main thread may use it. */
+  boolean isOpen;
+
+  SteppedWorkers(Instance process) {
+    this.process = process;
+    this.machine = process.machine;
+    this.world = machine.world;
+    this.random = world.random.split();
+  }
+
+  @Override
+  public SerialExecutor executor(String name) {
+    return new Stepped();
+  }
+
+  @Override
+  public long nanoTime() {
+    return machine.nowNanos();
+  }
+
+  @Override
+  public void access() throws IOException {
+    if (process.hasEnded()) throw new IOException("the process has ended");
+    Judge.require(running != null || !isOpen, "only workers wait for the disk");
+    if (running != null) running.accesses++;
+  }
+
+  @Override
+  public void flush() {
+    Stepped thread = running;
+    if (thread == null) return;
+    long nanos = machine.syncNanos / 2 + random.nextLong(machine.syncNanos);
+    thread.afterTheDisk(nanos, thread::resume);
+    Coroutine.suspend();
+  }
+
+  private final class Stepped implements SerialExecutor {
+    private final Queue<Runnable> due = new ArrayDeque<>();
+    private Coroutine task;
+    private int accesses;
+
+    @Override
+    public void schedule(Runnable next, Duration delay) {
+      if (process.hasEnded()) {
+        if (delay.isZero()) next.run(); // It is being closed, and frees its native memory.
+        return;
+      }
+      Runnable arrive =
+          () -> {
+            due.add(next);
+            if (task == null) startNext();
+          };
+      // Tasks that are due at once keep their order.
+      if (delay.isZero()) arrive.run();
+      else world.time.after(delay.toNanos(), () -> process.whenAwake(arrive));
+    }
+
+    @Override
+    public void close() {
+      due.clear();
+    }
+
+    private void startNext() {
+      Runnable next = due.poll();
+      task = next == null ? null : new Coroutine(() -> run(next));
+      if (task == null) return;
+      world.time.after(random.nextLong(WAKE_MAX_NANOS), () -> process.whenAwake(this::resume));
+    }
+
+    private void run(Runnable next) {
+      accesses = 0;
+      next.run();
+      if (accesses == 0 || (machine.accessNanos == 0 && !machine.isDiskHung())) startNext();
+      else afterTheDisk(accesses * machine.accessNanos, this::startNext);
+    }
+
+    private void resume() {
+      running = this;
+      task.resume();
+      running = null;
+    }
+
+    private void afterTheDisk(long nanos, Runnable step) {
+      world.time.after(nanos, () -> machine.whenDiskAnswers(() -> process.whenAwake(step)));
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package lantern.sim;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import lantern.cluster.LaneId;
+import lantern.log.Ballot;
+import lantern.log.Entry;
+import lantern.log.LaneLog;
+
+/** A real log that shows the judge what is written to it, synced and committed. */
+final class WatchedLog implements LaneLog {
+  private final Machine machine;
+  private final Judge judge;
+  private final LaneId lane;
+  private final LaneLog log;
+  private long shownSyncedThrough;
+
+  /** It held entries, and has been emptied with nothing to take their place. */
+  boolean wasDropped;
+
+  WatchedLog(Machine machine, LaneId lane, LaneLog log) {
+    this.machine = machine;
+    this.judge = machine.world.judge;
+    this.lane = lane;
+    this.log = log;
+    shownSyncedThrough = log.committedThrough();
+  }
+
+  void showSynced() {
+    while (shownSyncedThrough < log.syncedThrough()) {
+      log.recent(++shownSyncedThrough).ifPresent(entry -> judge.synced(machine, entry));
+    }
+  }
+
+  @Override
+  public void append(Entry entry) {
+    judge.written(entry);
+    log.append(entry);
+  }
+
+  @Override
+  public void truncateAfter(long position) {
+    shownSyncedThrough = Math.min(shownSyncedThrough, position);
+    log.truncateAfter(position);
+  }
+
+  @Override
+  public void commit(long throughPosition) {
+    for (long position = log.committedThrough() + 1; position <= throughPosition; position++) {
+      judge.committed(machine, lane, log.recent(position).orElseThrow());
+    }
+    log.commit(throughPosition);
+  }
+
+  @Override
+  public void clear() {
+    wasDropped |= log.last().position() > 0;
+    shownSyncedThrough = 0;
+    log.clear();
+  }
+
+  @Override
+  public void startAt(Entry first, Entry roster) {
+    machine.world.count("lanes copied whole, past trimmed entries");
+    wasDropped = false;
+    shownSyncedThrough = first.position();
+    judge.committed(machine, lane, first);
+    log.startAt(first, roster);
+  }
+
+  @Override
+  public void repair(List<Entry> entries) {
+    machine.world.count("stretches of a log repaired");
+    log.repair(entries);
+  }
+
+  @Override
+  public long firstPosition() {
+    return log.firstPosition();
+  }
+
+  @Override
+  public Entry last() {
+    return log.last();
+  }
+
+  @Override
+  public long committedThrough() {
+    return log.committedThrough();
+  }
+
+  @Override
+  public long syncedThrough() {
+    return log.syncedThrough();
+  }
+
+  @Override
+  public Optional<Entry> recent(long position) {
+    return log.recent(position);
+  }
+
+  @Override
+  public Read read(long fromPosition, int maxBytes) {
+    return log.read(fromPosition, maxBytes);
+  }
+
+  @Override
+  public Optional<Entry> rosterAt(long position) {
+    return log.rosterAt(position);
+  }
+
+  @Override
+  public long reachedAsOf(long clockMillis) {
+    return log.reachedAsOf(clockMillis);
+  }
+
+  @Override
+  public boolean canAppend() {
+    return log.canAppend();
+  }
+
+  @Override
+  public void trimBefore(long position) {
+    log.trimBefore(position);
+  }
+
+  @Override
+  public Ballot ballot() {
+    return log.ballot();
+  }
+
+  @Override
+  public void store(Ballot ballot) {
+    log.store(ballot);
+  }
+
+  @Override
+  public boolean isBallotSynced() {
+    return log.isBallotSynced();
+  }
+
+  @Override
+  public OptionalLong damagedPosition() {
+    return log.damagedPosition();
+  }
+}
