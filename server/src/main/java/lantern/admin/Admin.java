@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -16,10 +17,11 @@ import lantern.gateway.GatewayReport;
 import lantern.index.IndexReport;
 import lantern.meter.Meters;
 import lantern.net.NetworkReport;
+import lantern.remote.GatewayService;
 import lantern.replica.Controls;
 import lantern.topic.Freshness;
 
-/** A replica's admin port. It shares no thread with clients, so it answers during a storm. */
+/** An admin port. It shares no thread with clients, so it answers during a storm. */
 public final class Admin implements AutoCloseable {
   static {
     // The JDK's server takes its limits only this way.
@@ -41,25 +43,29 @@ public final class Admin implements AutoCloseable {
       Supplier<DiskReport> disk,
       Supplier<IndexReport> index,
       Supplier<NetworkReport> network,
+      Supplier<List<GatewayService.Attached>> gateways,
       Meters meters) {}
 
   private final HttpServer server;
-  private final Routes routes;
+  private final Guard guard;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("admin").factory());
 
-  private Admin(HttpServer server, Routes routes) {
+  private Admin(HttpServer server, Guard guard) {
     this.server = server;
-    this.routes = routes;
-    server.createContext("/", routes);
+    this.guard = guard;
+    server.createContext("/", guard);
     server.setExecutor(threads);
     server.start();
   }
 
   public static Admin start(InetSocketAddress bind, Parts parts) throws IOException {
-    var routes = new Routes(parts);
+    return start(bind, new Guard(parts.security.access(), new Routes(parts)));
+  }
+
+  static Admin start(InetSocketAddress bind, Guard guard) throws IOException {
     try {
-      return new Admin(HttpServer.create(bind, 0), routes);
+      return new Admin(HttpServer.create(bind, 0), guard);
     } catch (IOException e) {
       throw new BindException(
           "cannot listen on the admin address %s: %s"
@@ -75,6 +81,6 @@ public final class Admin implements AutoCloseable {
   public void close() {
     server.stop(0);
     threads.shutdownNow();
-    routes.close();
+    guard.router().close();
   }
 }

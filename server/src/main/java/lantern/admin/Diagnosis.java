@@ -54,6 +54,7 @@ final class Diagnosis {
     everyone.forEach(state -> diagnosis.checkKeys(state, now));
     diagnosis.checkRollout(everyone, ReplicaState::configId, "config file");
     diagnosis.checkRollout(everyone, ReplicaState::version, "version of Lantern");
+    everyone.forEach(diagnosis::checkGateways);
     return diagnosis.replicasByFinding.entrySet().stream()
         .map(
             found ->
@@ -204,6 +205,17 @@ final class Diagnosis {
                   "the %s certificate is good only until %s; replace its files"
                       .formatted(setting, expiry));
             });
+  }
+
+  private void checkGateways(ReplicaState state) {
+    for (var gateway : state.gateways()) {
+      if (gateway.configId().equals(state.configId()) && gateway.version().equals(state.version()))
+        continue;
+      note(
+          state.region(),
+          gateway.gateway(),
+          "this gateway has another config file or version than its replica; restart it with theirs");
+    }
   }
 
   private void checkRollout(

@@ -60,10 +60,9 @@ final class Probe {
         Duration.ofNanos(nowNanos - startedNanos),
         notReady(report),
         report,
-        config.topology().regions().stream()
-            .map(home -> Reading.Lag.of(home, parts.freshness().of(home), nowNanos))
-            .toList(),
+        Reading.Lag.all(config, parts.freshness()),
         parts.gateway().get(),
+        parts.gateways().get(),
         parts.disk().get(),
         parts.index().get(),
         parts.meters().snapshot(nowNanos),

@@ -19,8 +19,11 @@ import lantern.index.IndexReport;
 import lantern.meter.Meters;
 import lantern.net.NetworkReport;
 import lantern.relay.RelayReport;
+import lantern.remote.GatewayService;
 import lantern.replica.ReplicaReport;
+import lantern.topic.Freshness;
 import lantern.topic.Freshness.Standing;
+import org.jspecify.annotations.Nullable;
 
 /** All that is known of one replica at one moment: the source of its state and of its metrics. */
 record Reading(
@@ -31,6 +34,7 @@ record Reading(
     ReplicaReport replica,
     List<Lag> lags,
     GatewayReport gateway,
+    List<GatewayService.Attached> gateways,
     DiskReport disk,
     IndexReport index,
     Meters.Snapshot meters,
@@ -46,12 +50,22 @@ record Reading(
    * @param behind empty if the home was never heard
    */
   record Lag(Region home, Optional<Duration> behind, boolean cutOff) {
+    static List<Lag> all(Config config, Freshness freshness) {
+      return config.topology().regions().stream()
+          .map(home -> of(home, freshness.of(home), System.nanoTime()))
+          .toList();
+    }
+
     static Lag of(Region home, Standing standing, long nowNanos) {
       var behind =
           standing.asOfNanos().stream()
               .mapToObj(asOf -> Duration.ofNanos(Math.max(0, nowNanos - asOf)))
               .findAny();
       return new Lag(home, behind, standing.cutOff());
+    }
+
+    @Nullable Long millis() {
+      return behind.map(Duration::toMillis).orElse(null);
     }
 
     String state() {
@@ -91,14 +105,15 @@ record Reading(
         lags.stream().map(this::home).toList(),
         names(replica.relay().silentNeighbours()),
         peers(),
-        clients(),
+        clients(gateway),
         new ReplicaState.Disk(
             replica.room().name().toLowerCase(Locale.ROOT), disk.usedBytes(), disk.freeBytes()),
         keyTroubles,
         expiries,
         replica.sickness() == Stall.NONE ? null : replica.sickness().advice(),
         meters.limits(),
-        meters.refused());
+        meters.refused(),
+        gateways.stream().map(Reading::gateway).toList());
   }
 
   private ReplicaState.Peers peers() {
@@ -112,7 +127,23 @@ record Reading(
     return config.replica(id).region().name();
   }
 
-  private ReplicaState.Clients clients() {
+  private static ReplicaState.Gateway gateway(GatewayService.Attached gateway) {
+    var its = gateway.census();
+    return new ReplicaState.Gateway(
+        gateway.name(),
+        its.version(),
+        its.configId(),
+        its.uptimeMillis(),
+        gateway.topics(),
+        new ReplicaState.Clients(
+            its.connections(),
+            its.subscriptions(),
+            its.publishes(),
+            its.deliveries(),
+            its.resets()));
+  }
+
+  static ReplicaState.Clients clients(GatewayReport gateway) {
     return new ReplicaState.Clients(
         gateway.connections(),
         gateway.subscriptions(),
@@ -130,7 +161,7 @@ record Reading(
     return new ReplicaState.Home(
         lag.home().name(),
         lag.state(),
-        lag.behind().map(Duration::toMillis).orElse(null),
+        lag.millis(),
         eventsApplied(lag.home()),
         totals.eventsReceived(),
         totals.bytesReceived(),

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param certificateExpiries in seconds since 1970, by setting
  * @param sick why it leaves its duties to its neighbours; null when it is well
  * @param refused the projects refused most in the last minute
+ * @param gateways those that use this replica
  */
 public record ReplicaState(
     String replica,
@@ -38,13 +39,29 @@ public record ReplicaState(
     Map<String, Long> certificateExpiries,
     @Nullable String sick,
     List<Usage> limits,
-    List<Refusals.Refused> refused) {
+    List<Refusals.Refused> refused,
+    List<Gateway> gateways) {
 
-  /** Version 0.1 reports neither list. */
+  /** Version 0.1 reports none of these lists. */
   public ReplicaState {
     limits = Objects.requireNonNullElse(limits, List.of());
+    gateways = Objects.requireNonNullElse(gateways, List.of());
     refused = Objects.requireNonNullElse(refused, List.of());
   }
+
+  /**
+   * A gateway, by its own account of half a second ago.
+   *
+   * @param gateway its admin address
+   * @param topics those that it follows
+   */
+  public record Gateway(
+      String gateway,
+      String version,
+      String configId,
+      long uptimeMs,
+      long topics,
+      Clients clients) {}
 
   public record Feed(String home, int lane, String parent) {}
 

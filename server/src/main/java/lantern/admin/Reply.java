@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.util.Optional;
 
 /** An answer on the admin port. */
 public record Reply(int status, String contentType, byte[] body) {
@@ -17,6 +18,10 @@ public record Reply(int status, String contentType, byte[] body) {
 
   public static Reply text(int status, String line) {
     return new Reply(status, "text/plain; charset=utf-8", (line + "\n").getBytes(UTF_8));
+  }
+
+  static Reply readiness(Optional<String> notReady) {
+    return notReady.map(why -> text(503, why)).orElse(text(200, "ready"));
   }
 
   public static Reply json(int status, Object value) {

@@ -2,6 +2,7 @@ package lantern.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import picocli.CommandLine.TypeConversionException;
       BenchCommand.class,
       InitCommand.class,
       ServeCommand.class,
+      GatewayCommand.class,
       PublishCommand.class,
       TailCommand.class,
       OutboxCommand.class,
@@ -55,6 +57,7 @@ public final class Main {
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .registerConverter(Duration.class, text -> convert(Notation::duration, text))
+        .registerConverter(InetSocketAddress.class, text -> convert(Notation::address, text))
         .registerConverter(ReplicaId.class, text -> new ReplicaId(convert(Notation::name, text)))
         .setExecutionStrategy(Main::run)
         .setExecutionExceptionHandler(Main::explain);

@@ -27,7 +27,8 @@ final class StatusScreen {
   }
 
   private static String regions(ClusterView view) {
-    var header = List.of("REGION", "READY", "LANES LED", "CONNECTIONS", "LEAST DISK FREE");
+    var header =
+        List.of("REGION", "READY", "LANES LED", "GATEWAYS", "CONNECTIONS", "LEAST DISK FREE");
     return table(header, view.regions().stream().map(StatusScreen::regionRow));
   }
 
@@ -40,8 +41,15 @@ final class StatusScreen {
         region.region(),
         ready + "/" + region.replicas().size(),
         led + "/" + Topology.LANES_PER_HOME,
-        String.format(Locale.ROOT, "%,d", sum(states, state -> state.clients().connections())),
+        String.valueOf(sum(states, state -> state.gateways().size())),
+        String.format(Locale.ROOT, "%,d", sum(states, StatusScreen::connections)),
         free.isEmpty() ? "-" : String.format(Locale.ROOT, "%.1f GB", free.getAsLong() / 1e9));
+  }
+
+  /** With those of its gateways. */
+  private static long connections(ReplicaState state) {
+    return state.clients().connections()
+        + state.gateways().stream().mapToLong(gateway -> gateway.clients().connections()).sum();
   }
 
   /** One row for each region, one column for each home. */

@@ -112,6 +112,14 @@ public record Config(
     return replicas.stream().filter(replica -> replica.region().equals(region)).toList();
   }
 
+  /** Throws {@link ConfigException} if the file has no such region. */
+  public Region region(String name) {
+    var names = topology().regions().stream().map(Region::name).toList();
+    if (names.contains(name)) return new Region(name);
+    throw new ConfigException(
+        "the config has no region " + name + "; " + Spelling.hint(name, names));
+  }
+
   /** Throws {@link ConfigException} if the file has no such replica. */
   public Replica replica(ReplicaId id) {
     for (Replica replica : replicas) {

@@ -11,9 +11,9 @@ import lantern.topic.Event;
 
 /** The events of one publish request. An array of one is answered as an array, so that is kept. */
 record PublishBody(List<Draft> drafts, boolean isArray) {
-  static final int MAX_BYTES = 4 << 20;
-  static final int MAX_EVENTS = 1000;
-  static final int MAX_KEY_BYTES = 128;
+  static final int MAX_BYTES = Draft.MAX_REQUEST_BYTES;
+  static final int MAX_EVENTS = Draft.MAX_PER_REQUEST;
+  static final int MAX_KEY_BYTES = Draft.MAX_KEY_BYTES;
 
   static PublishBody parse(byte[] text, int length, TopicNames names) throws Refusal {
     var json = new JsonReader(text, length);

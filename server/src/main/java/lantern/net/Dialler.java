@@ -66,7 +66,7 @@ final class Dialler {
     client.handler(
         Channels.initializer(
             channel -> {
-              if (greeting.isFromGateway()) channel.pipeline().addLast(Preface.writer());
+              if (greeting.isFromGateway()) Preface.queue(channel);
               channels.tls.ifPresent(
                   peerTls -> channel.pipeline().addLast(peerTls.dialling(channel.alloc())));
               channel.pipeline().addLast(channels.receiver(channel, _ -> {}));

@@ -2,6 +2,7 @@ package lantern.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -17,15 +18,9 @@ final class Preface {
 
   private Preface() {}
 
-  /** Goes first in the pipeline of a gateway that dials. */
-  static ChannelHandler writer() {
-    return new ChannelInboundHandlerAdapter() {
-      @Override
-      public void channelActive(ChannelHandlerContext context) {
-        context.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {GATEWAY}));
-        context.fireChannelActive().pipeline().remove(this);
-      }
-    };
+  /** Call it before any handler is added. The byte leaves with whatever is flushed first. */
+  static void queue(Channel channel) {
+    channel.write(Unpooled.wrappedBuffer(new byte[] {GATEWAY}));
   }
 
   /** Gives the first bytes of a connection, less any preface, to one of the two, and leaves. */

@@ -1,6 +1,8 @@
 package lantern.publish;
 
+import java.util.List;
 import java.util.OptionalLong;
+import lantern.topic.Event;
 import lantern.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +14,31 @@ import org.jspecify.annotations.Nullable;
  * @param seq store the event only as this number
  */
 public record Draft(Topic topic, byte[] data, byte @Nullable [] key, OptionalLong seq) {
+  public static final int MAX_KEY_BYTES = 128;
+  public static final int MAX_PER_REQUEST = 1000;
+  public static final int MAX_REQUEST_BYTES = 4 << 20;
+
   /** The highest number that a reset may name. */
   public static final long MAX_RESET_SEQ = 1L << 48;
 
   /** Tells the topic's viewers to reload. {@code seq} may be any number above the topic's last. */
   public static Draft reset(Topic topic, byte @Nullable [] key, OptionalLong seq) {
     return new Draft(topic, new byte[0], key, seq);
+  }
+
+  /** Whether a client port could have made these of one request. */
+  public static boolean areWithinLimits(List<Draft> drafts) {
+    return !drafts.isEmpty()
+        && drafts.size() <= MAX_PER_REQUEST
+        && drafts.stream().mapToLong(draft -> draft.data.length).sum() <= MAX_REQUEST_BYTES
+        && drafts.stream().allMatch(Draft::isWithinLimits);
+  }
+
+  private boolean isWithinLimits() {
+    return data.length <= Event.MAX_DATA_BYTES
+        && (key == null || (key.length > 0 && key.length <= MAX_KEY_BYTES))
+        && seq.orElse(1) > 0
+        && !(isReset() && seq.orElse(1) > MAX_RESET_SEQ);
   }
 
   public boolean isReset() {

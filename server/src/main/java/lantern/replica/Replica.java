@@ -146,6 +146,10 @@ public final class Replica {
     };
   }
 
+  public boolean isSick(long nowNanos) {
+    return health.isSick(nowNanos);
+  }
+
   private Optional<String> diskTrouble(long nowNanos) {
     if (room.get() != Room.FULL) return unless(!health.isDiskHung(), Stall.HUNG_DISK.advice());
     return unless(

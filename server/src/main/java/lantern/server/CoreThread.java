@@ -14,20 +14,22 @@ import java.util.function.LongUnaryOperator;
 import lantern.net.Sockets;
 import org.jspecify.annotations.Nullable;
 
-/** The thread that owns the cores. It takes all waiting input, and then runs one turn. */
+/** A thread that owns cores. It takes all waiting input, and then runs one turn. */
 final class CoreThread {
   private static final System.Logger LOG = System.getLogger(CoreThread.class.getName());
   private static final int BROKEN_EXIT_CODE = 70;
 
-  private final EventLoop loop =
-      new MultiThreadIoEventLoopGroup(
-              1, new DefaultThreadFactory("core", true), Sockets.ioHandler())
-          .next();
+  private final EventLoop loop;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
   private final Runnable runTurn = () -> guarded(this::turn);
   private @Nullable LongUnaryOperator turn;
   private @Nullable ScheduledFuture<?> timer;
   private long timerAtNanos;
+
+  CoreThread(String name) {
+    var threads = new DefaultThreadFactory(name, true);
+    this.loop = new MultiThreadIoEventLoopGroup(1, threads, Sockets.ioHandler()).next();
+  }
 
   EventLoop loop() {
     return loop;
@@ -89,7 +91,7 @@ final class CoreThread {
     try {
       work.accept(System.nanoTime());
     } catch (RuntimeException | Error e) {
-      LOG.log(System.Logger.Level.ERROR, "the replica is stopping, to be safe", e);
+      LOG.log(System.Logger.Level.ERROR, "the process is stopping, to be safe", e);
       Runtime.getRuntime().halt(BROKEN_EXIT_CODE);
     }
   }

@@ -31,6 +31,7 @@ import lantern.peer.Service;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.publish.Publisher;
+import lantern.remote.Fitness;
 import lantern.replica.Controls;
 import lantern.replica.Replica;
 import lantern.replica.ReplicaReport;
@@ -51,6 +52,7 @@ final class RunningReplica implements Publisher, Freshness, Controls {
 
   private volatile Map<Region, Standing> standings = Map.of();
   private volatile boolean ready;
+  private volatile boolean sick;
   private long showAtNanos = System.nanoTime();
 
   RunningReplica(
@@ -82,7 +84,8 @@ final class RunningReplica implements Publisher, Freshness, Controls {
             System.nanoTime());
   }
 
-  void start(InetSocketAddress peerAddress) throws IOException {
+  void start(InetSocketAddress peerAddress, List<PeerNetwork> forGateways) throws IOException {
+    network.passGatewaysTo(forGateways);
     network.listen(peerAddress);
     core.start(this::turn);
   }
@@ -119,6 +122,7 @@ final class RunningReplica implements Publisher, Freshness, Controls {
       LOG.log(System.Logger.Level.INFO, notReady.map(why -> "not ready: " + why).orElse("ready"));
     }
     ready = notReady.isEmpty();
+    sick = replica.isSick(nowNanos);
   }
 
   @Override
@@ -135,6 +139,10 @@ final class RunningReplica implements Publisher, Freshness, Controls {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  Fitness fitness() {
+    return Fitness.of(ready, sick);
   }
 
   @Override

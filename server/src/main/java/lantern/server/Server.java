@@ -25,12 +25,13 @@ public final class Server {
   private static final Duration HANDOVER_MAX = Duration.ofSeconds(5);
 
   private final Config config;
-  private final CoreThread core = new CoreThread();
+  private final CoreThread core = new CoreThread("core");
   private final Meters meters = new Meters();
   private final Disk disk;
   private final Indexes indexes;
   private final RunningReplica replica;
   private final Gateway gateway;
+  private final GatewayThreads gateways;
 
   private Server(Config config, ReplicaId self, Path data, Optional<String> bindHost)
       throws IOException {
@@ -57,7 +58,8 @@ public final class Server {
                 data.resolve("spill"),
                 () -> disk.room() != Room.FULL,
                 meters));
-    replica.start(bound(listed.peer(), bindHost));
+    gateways = new GatewayThreads(config, self, security.peerTls(), indexes.topics(), replica);
+    replica.start(bound(listed.peer(), bindHost), gateways.networks());
     Admin.start(
         bound(listed.admin(), bindHost),
         new Admin.Parts(
@@ -70,20 +72,25 @@ public final class Server {
             disk::report,
             indexes::report,
             replica::network,
+            gateways::attached,
             meters));
   }
 
   /** Never returns. SIGTERM drains the replica and ends the process with code 0. */
   public static void run(Config config, ReplicaId self, Path data, Optional<String> bindHost)
       throws IOException, InterruptedException {
-    // The JVM would otherwise remember a replaced machine's old address for half a minute.
-    java.security.Security.setProperty("networkaddress.cache.ttl", "1");
-    java.security.Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    Thread.setDefaultUncaughtExceptionHandler(Server::crash);
+    prepareProcess();
     var server = new Server(config, self, data, bindHost);
     Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
     LOG.log(System.Logger.Level.INFO, "{0} started on {1}", self, data);
     Thread.currentThread().join();
+  }
+
+  static void prepareProcess() {
+    // The JVM would otherwise remember a replaced machine's old address for half a minute.
+    java.security.Security.setProperty("networkaddress.cache.ttl", "1");
+    java.security.Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Thread.setDefaultUncaughtExceptionHandler(Server::crash);
   }
 
   /** A replica that has lost a thread may give wrong answers, and a restart costs only time. */
@@ -97,6 +104,7 @@ public final class Server {
     gateway.drain(config.drain());
     replica.awaitDrained(HANDOVER_MAX);
     core.stop();
+    gateways.stop();
     indexes.close();
     disk.close();
     LOG.log(System.Logger.Level.INFO, "stopped");
@@ -104,14 +112,14 @@ public final class Server {
     Runtime.getRuntime().halt(0);
   }
 
-  private static InetSocketAddress bound(InetSocketAddress listed, Optional<String> bindHost)
+  static InetSocketAddress bound(InetSocketAddress listed, Optional<String> bindHost)
       throws IOException {
     var address = new InetSocketAddress(bindHost.orElse(listed.getHostString()), listed.getPort());
     if (address.isUnresolved()) {
       throw new IOException(
           "cannot find the address of "
               + address.getHostString()
-              + "; check the name, or use --bind");
+              + "; check the name, or listen on 0.0.0.0 (for a replica, with --bind)");
     }
     return address;
   }

@@ -18,6 +18,7 @@ public final class States {
   public String secondIsSick;
   public List<Usage> limits = List.of();
   public List<Refusals.Refused> refused = List.of();
+  public List<ReplicaState.Gateway> gateways = List.of();
   public String configId = "same";
   public List<Home> homes = List.of();
   public List<ReplicaState.Feed> feeds = List.of();
@@ -58,7 +59,8 @@ public final class States {
         certificateExpiries,
         number == 2 ? secondIsSick : null,
         limits,
-        refused);
+        refused,
+        number == 1 ? gateways : List.of());
   }
 
   /** The last {@code down} replicas do not answer. */

@@ -31,9 +31,9 @@ class StatusScreenTest {
 
     assertEquals(
         """
-        REGION   READY   LANES LED   CONNECTIONS   LEAST DISK FREE
-        lisbon   39/40   8/8         390,000       50.0 GB
-        sydney   19/40   0/8         190,000       50.0 GB
+        REGION   READY   LANES LED   GATEWAYS   CONNECTIONS   LEAST DISK FREE
+        lisbon   39/40   8/8         0          390,000       50.0 GB
+        sydney   19/40   0/8         0          190,000       50.0 GB
 
         WORST LAG FROM   lisbon               sydney
         in lisbon        12 ms                cut off

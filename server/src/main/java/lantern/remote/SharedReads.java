@@ -1,0 +1,241 @@
+package lantern.remote;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import lantern.topic.Cursor;
+import lantern.topic.Event;
+import lantern.topic.Topic;
+import lantern.topic.Topics.Page;
+import lantern.topic.Topics.Read;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's reads. Clients that replay the same stretch of a topic share one page of it. */
+final class SharedReads {
+  /** How long a page is kept, and how long it shows that a cursor has not expired. */
+  private static final long FRESH_NANOS = SECONDS.toNanos(2);
+
+  /** A read waits for a page that starts at most this far before its cursor. */
+  private static final int NEAR_EVENTS = 64;
+
+  private static final int SHARED_PAGE_BYTES = 128 << 10;
+  private static final int MAX_PAGES_PER_TOPIC = 64;
+  private static final int MAX_KEPT_BYTES = 16 << 20;
+
+  private record Reader(Read read, Consumer<Page> answer, long askedAtNanos) {}
+
+  /** The pages of one topic that are on their way, or kept. */
+  private static final class Stretches {
+    /** Those that a new reader may use, the oldest first. */
+    final ArrayDeque<Stretch> open = new ArrayDeque<>(2);
+
+    int alive;
+
+    /** Most topics have one reader, and keeping their pages would be waste. */
+    boolean isShared;
+  }
+
+  private static final class Stretch {
+    final Stretches of;
+    final Read read;
+    final long askedAtNanos;
+    final List<Reader> readers = new ArrayList<>(1);
+    Page.@Nullable Events page;
+    long keptAtNanos;
+
+    Stretch(Stretches of, Read read, long askedAtNanos) {
+      this.of = of;
+      this.read = read;
+      this.askedAtNanos = askedAtNanos;
+    }
+
+    /** Whether it has the reader's next event or, until it has come, is likely to. */
+    boolean suits(Reader reader) {
+      long offset = reader.read.after().seq() - read.after().seq();
+      boolean isVetted = !read.underWay() && reader.askedAtNanos - askedAtNanos < FRESH_NANOS;
+      return offset >= 0
+          && offset < (page == null ? NEAR_EVENTS : page.events().size())
+          && reader.read.after().epoch().equals(read.after().epoch())
+          && (reader.read.underWay() || isVetted);
+    }
+  }
+
+  private final Mirror mirror;
+  private final Map<Topic, Stretches> topics = new HashMap<>();
+  private final ArrayDeque<Stretch> unsent = new ArrayDeque<>();
+  private final Map<Long, Stretch> sent = new LinkedHashMap<>();
+  private final ArrayDeque<Stretch> kept = new ArrayDeque<>();
+  private long keptBytes;
+  private long lastId;
+
+  SharedReads(Mirror mirror) {
+    this.mirror = mirror;
+  }
+
+  void read(Read read, Consumer<Page> answer, long nowNanos) {
+    serve(new Reader(read, answer, nowNanos));
+  }
+
+  void send(Outbox<Request> outbox, long nowNanos) {
+    for (Stretch stretch; (stretch = unsent.poll()) != null; ) {
+      sent.put(++lastId, stretch);
+      outbox.add(new Request.Read(lastId, stretch.read), nowNanos);
+    }
+  }
+
+  void take(Reply.Paged reply, long nowNanos) {
+    var stretch = sent.remove(reply.readId());
+    if (stretch == null) return;
+    var read = stretch.read;
+    // The replica may be behind the one before it, in its heads or even in its epoch.
+    var head = mirror.head(read.topic()).orElse(null);
+    if (head == null || !head.epoch().equals(reply.head().epoch())) {
+      fail(stretch);
+      return;
+    }
+    var latest = reply.head().seq() > head.seq() ? reply.head() : head;
+    var page = reply.toPage(read.topic(), read.after(), latest);
+    if (!(page instanceof Page.Events events)) {
+      end(stretch);
+      for (var reader : stretch.readers) {
+        boolean askedTheSame =
+            reader.read.after().equals(read.after()) && reader.read.underWay() == read.underWay();
+        if (askedTheSame) reader.answer.accept(page);
+        else serve(reader);
+      }
+    } else if (events.events().isEmpty()) {
+      fail(stretch);
+    } else {
+      share(stretch, events, nowNanos);
+    }
+  }
+
+  void take(Reply.NoPage reply) {
+    if (sent.remove(reply.readId()) instanceof Stretch stretch) fail(stretch);
+  }
+
+  /** The topic may have been reset, so earlier pages no longer answer new readers. */
+  void jumped(Topic topic) {
+    if (topics.get(topic) instanceof Stretches stretches) stretches.open.clear();
+  }
+
+  /** Another replica is the active one. */
+  void startOver() {
+    unsent.addAll(sent.values());
+    sent.clear();
+  }
+
+  /** There is no replica to ask. */
+  void giveUp() {
+    startOver();
+    while (!unsent.isEmpty()) fail(unsent.removeFirst());
+  }
+
+  boolean isReading(Topic topic) {
+    return topics.containsKey(topic);
+  }
+
+  int waiting() {
+    return unsent.size() + sent.size();
+  }
+
+  void dropOldPages(long nowNanos) {
+    while (!kept.isEmpty()
+        && (keptBytes > MAX_KEPT_BYTES || nowNanos - kept.getFirst().keptAtNanos > FRESH_NANOS)) {
+      var oldest = kept.removeFirst();
+      if (oldest.page != null) keptBytes -= oldest.page.heapBytes();
+      end(oldest);
+    }
+  }
+
+  private void serve(Reader reader) {
+    var read = reader.read;
+    var head = mirror.head(read.topic()).orElse(null);
+    if (head == null) reader.answer.accept(new Page.Unavailable());
+    else if (!head.epoch().equals(read.after().epoch()))
+      reader.answer.accept(new Page.OtherEpoch(head));
+    else if (read.after().seq() >= head.seq())
+      reader.answer.accept(new Page.Events(List.of(), head));
+    else {
+      var stretch = stretchFor(reader);
+      if (stretch.page == null) stretch.readers.add(reader);
+      else reader.answer.accept(slice(stretch.page, read, head));
+    }
+  }
+
+  private Stretch stretchFor(Reader reader) {
+    var read = reader.read;
+    var stretches = topics.computeIfAbsent(read.topic(), _ -> new Stretches());
+    stretches.isShared |= stretches.alive > 0;
+    Stretch coming = null;
+    for (var stretch : stretches.open) {
+      if (!stretch.suits(reader)) continue;
+      if (stretch.page != null) return stretch;
+      coming = stretch;
+    }
+    if (coming != null) return coming;
+    if (stretches.isShared) {
+      int bytes = Math.max(read.maxBytes(), SHARED_PAGE_BYTES);
+      read =
+          new Read(
+              read.topic(),
+              read.after(),
+              Message.PAGE_MAX_EVENTS,
+              bytes,
+              read.underWay(),
+              read.asker());
+    }
+    var stretch = new Stretch(stretches, read, reader.askedAtNanos);
+    if (stretches.open.size() == MAX_PAGES_PER_TOPIC) stretches.open.removeFirst();
+    stretches.open.add(stretch);
+    stretches.alive++;
+    unsent.add(stretch);
+    return stretch;
+  }
+
+  private void share(Stretch stretch, Page.Events page, long nowNanos) {
+    stretch.page = page;
+    stretch.keptAtNanos = nowNanos;
+    if (stretch.of.isShared) {
+      kept.add(stretch);
+      keptBytes += page.heapBytes();
+    } else {
+      end(stretch);
+    }
+    for (var reader : stretch.readers) {
+      if (stretch.suits(reader)) reader.answer.accept(slice(page, reader.read, page.head()));
+      else serve(reader);
+    }
+    stretch.readers.clear();
+    dropOldPages(nowNanos);
+  }
+
+  /** As much as the read allows, and at least one event. */
+  private static Page slice(Page.Events page, Read read, Cursor head) {
+    var events = page.events();
+    int from = (int) (read.after().seq() + 1 - events.getFirst().seq());
+    int to = from;
+    for (long bytes = 0; to < events.size() && to - from < read.maxEvents(); to++) {
+      bytes += events.get(to).data().length;
+      if (bytes > read.maxBytes() && to > from) break;
+    }
+    List<Event> part = to - from == events.size() ? events : List.copyOf(events.subList(from, to));
+    return new Page.Events(part, head.seq() > page.head().seq() ? head : page.head());
+  }
+
+  private void fail(Stretch stretch) {
+    end(stretch);
+    stretch.readers.forEach(reader -> reader.answer.accept(new Page.Unavailable()));
+  }
+
+  private void end(Stretch stretch) {
+    stretch.of.open.remove(stretch);
+    if (--stretch.of.alive == 0) topics.remove(stretch.read.topic());
+  }
+}

@@ -1,0 +1,123 @@
+package lantern.server;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import lantern.access.Origins;
+import lantern.access.Security;
+import lantern.admin.GatewayAdmin;
+import lantern.cluster.Region;
+import lantern.cluster.ReplicaId;
+import lantern.config.Config;
+import lantern.config.Notation;
+import lantern.gateway.Gateway;
+import lantern.meter.Meters;
+import lantern.remote.Census;
+import lantern.remote.Upstream;
+
+/** Builds a gateway: a replica's client port, over links to replicas in place of a log. */
+public final class GatewayServer {
+  private static final System.Logger LOG = System.getLogger(GatewayServer.class.getName());
+  private static final int HEAP_BYTES_PER_TOPIC = 1536;
+
+  private final Config config;
+  private final Meters meters = new Meters();
+  private final Security security;
+  private final LinkThread<Upstream> links;
+  private final Gateway port;
+  private final GatewayAdmin admin;
+  private volatile boolean stopping;
+
+  private GatewayServer(
+      Config config, Region region, InetSocketAddress client, InetSocketAddress adminAddress)
+      throws IOException {
+    this.config = config;
+    this.security = Security.open(config);
+    var topology = config.topology();
+    String name = Notation.hostAndPort(adminAddress);
+    long maxTopics = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC;
+    links =
+        new LinkThread<>(
+            "upstream",
+            config,
+            new ReplicaId(name),
+            security.peerTls(),
+            (network, wake) ->
+                new Upstream(
+                    topology,
+                    region,
+                    network,
+                    this::census,
+                    maxTopics,
+                    wake,
+                    new SplittableRandom(),
+                    System.nanoTime()));
+    var upstream = links.core;
+    port =
+        Gateway.start(
+            Server.bound(client, Optional.empty()),
+            new Gateway.Parts(
+                topology,
+                upstream,
+                upstream,
+                (drafts, answer) -> upstream.publish(drafts, System.nanoTime(), answer),
+                () -> notReady().isEmpty(),
+                security.access(),
+                security.clientTls(),
+                Origins.of(config, client),
+                InstantSource.system(),
+                Path.of(System.getProperty("java.io.tmpdir"), "lantern-" + UUID.randomUUID()),
+                () -> true,
+                meters));
+    admin =
+        new GatewayAdmin(
+            new GatewayAdmin.Parts(
+                config,
+                region,
+                name,
+                security,
+                upstream,
+                meters,
+                this::notReady,
+                port::report,
+                () -> links.ask(upstream::report)));
+    links.start();
+    admin.listen(Server.bound(adminAddress, Optional.empty()));
+  }
+
+  /** Never returns. SIGTERM drains the gateway and ends the process with code 0. */
+  public static void run(
+      Config config, Region region, InetSocketAddress client, InetSocketAddress admin)
+      throws IOException, InterruptedException {
+    Server.prepareProcess();
+    var server = new GatewayServer(config, region, client, admin);
+    Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
+    LOG.log(System.Logger.Level.INFO, "a gateway of {0} started", region);
+    Thread.currentThread().join();
+  }
+
+  private Census census() {
+    return admin.census();
+  }
+
+  private Optional<String> notReady() {
+    if (stopping) return Optional.of("stopping");
+    if (!links.core.isReady()) {
+      return Optional.of("it reaches no ready replica; check their peer ports, and peer_tls");
+    }
+    if (!security.hasKeys()) return Optional.of("it has no token keys; check auth.jwks_url");
+    return Optional.empty();
+  }
+
+  private void stop() {
+    stopping = true;
+    port.drain(config.drain());
+    LOG.log(System.Logger.Level.INFO, "stopped");
+    // A signal would otherwise set the exit code.
+    Runtime.getRuntime().halt(0);
+  }
+}

@@ -1,0 +1,65 @@
+package lantern.server;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
+import lantern.access.PeerTls;
+import lantern.cluster.ReplicaId;
+import lantern.config.Config;
+import lantern.net.PeerNetwork;
+import lantern.peer.Endpoint;
+import lantern.peer.Link;
+import lantern.peer.Network;
+import lantern.peer.Service;
+
+/** Runs one end of the links between gateways and replicas, on a thread and network of its own. */
+final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
+  final PeerNetwork network;
+  final E core;
+  private final CoreThread thread;
+
+  /**
+   * @param newCore is given the network, and a way to ask for a turn
+   */
+  LinkThread(
+      String name,
+      Config config,
+      ReplicaId self,
+      Optional<PeerTls> tls,
+      BiFunction<Network, Runnable, E> newCore) {
+    this.thread = new CoreThread(name);
+    this.network = new PeerNetwork(thread.loop(), config, self, tls, this);
+    this.core = newCore.apply(network, thread::wake);
+  }
+
+  void start() {
+    thread.start(this::turn);
+  }
+
+  /** After one last turn. */
+  void stop() {
+    thread.ask(this::turn).join();
+    thread.stop();
+  }
+
+  <T> CompletableFuture<T> ask(LongFunction<T> question) {
+    return thread.ask(question);
+  }
+
+  @Override
+  public void receive(Service service, Link link, byte[] frame) {
+    thread.run(nowNanos -> link.deliver(frame, core, nowNanos));
+  }
+
+  @Override
+  public void receive(ReplicaId from, byte[] datagram) {
+    throw new IllegalStateException("no datagram passes between a gateway and a replica");
+  }
+
+  private long turn(long nowNanos) {
+    long nextNanos = core.turn(nowNanos);
+    network.flush();
+    return nextNanos;
+  }
+}
