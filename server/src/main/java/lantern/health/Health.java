@@ -3,6 +3,7 @@ package lantern.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,15 +38,18 @@ public final class Health implements Endpoint {
   private static final long SILENT_NANOS = MILLISECONDS.toNanos(400);
   private static final long BUSY_GRACE_NANOS = SECONDS.toNanos(1);
 
-  private record Heartbeat(Stall stall, boolean isSick) {
-    static final Heartbeat WELL = new Heartbeat(Stall.NONE, false);
+  /**
+   * @param lostNanos to stalls, lately; 0 if its disk hangs, which sets no standard for the others
+   */
+  private record Heartbeat(boolean isBusy, long lostNanos) {
+    static final Heartbeat WELL = new Heartbeat(false, 0);
 
     static Heartbeat read(WireReader in) {
-      return new Heartbeat(in.choice(Stall.values()), in.flag());
+      return new Heartbeat(in.flag(), in.count());
     }
 
     byte[] encode() {
-      return new WireWriter().choice(stall).flag(isSick).toBytes();
+      return new WireWriter().flag(isBusy).number(lostNanos).toBytes();
     }
   }
 
@@ -116,6 +120,11 @@ public final class Health implements Endpoint {
     isStarting = false;
   }
 
+  /** The core thread has run for this long since the last turn began. Busy is not sick. */
+  public void worked(long cpuNanos) {
+    vitals.worked(cpuNanos);
+  }
+
   /** Why this replica should hold no duty that a neighbour can take. */
   public Stall sickness() {
     return vitals.sickness();
@@ -152,7 +161,7 @@ public final class Health implements Endpoint {
    * while this replica is too busy to listen, or most of the region too busy to speak.
    */
   public long graceNanos(long nowNanos) {
-    boolean isBusy = mostAreBusy || vitals.stall() == Stall.PROCESSOR;
+    boolean isBusy = mostAreBusy || vitals.isBusy();
     return vitals.pauseNanos(nowNanos) + (isBusy ? BUSY_GRACE_NANOS : 0);
   }
 
@@ -182,7 +191,7 @@ public final class Health implements Endpoint {
     int prompt = 0;
     int overdue = 0;
     int nowHeard = 0;
-    int unwell = 0;
+    long[] lostNanos = new long[neighbours.size() + 1];
     int busy = 0;
     for (var entry : neighbours.entrySet()) {
       long silenceNanos = silenceNanos(entry.getKey(), nowNanos);
@@ -191,16 +200,19 @@ public final class Health implements Endpoint {
       else prompt++;
       if (silenceNanos > SILENT_NANOS + graceNanos) continue;
       var said = entry.getValue().said;
-      nowHeard++;
-      if (!said.equals(Heartbeat.WELL)) unwell++;
-      if (said.stall == Stall.PROCESSOR) busy++;
+      lostNanos[nowHeard++] = said.lostNanos;
+      if (said.isBusy) busy++;
     }
     boolean isOutnumbered = overdue > prompt + 1;
     if (nowHeard != heard || isOutnumbered != mayBeSplit) version++;
     heard = nowHeard;
     mayBeSplit = isOutnumbered;
     mostAreBusy = 2 * busy > heard;
-    vitals.review(isStarting || 2 * unwell > heard, nowNanos);
+    Arrays.sort(lostNanos, 0, heard);
+    var sickness = vitals.sickness();
+    vitals.timeDisk(nowNanos);
+    vitals.judge(isStarting ? Long.MAX_VALUE : lostNanos[heard / 2], nowNanos);
+    if (vitals.sickness() != sickness) version++;
   }
 
   /** The largest number if there is no connection. */
@@ -213,9 +225,9 @@ public final class Health implements Endpoint {
   }
 
   private void speak(long nowNanos) {
-    var own = new Heartbeat(vitals.stall(), vitals.sickness() != Stall.NONE);
+    var own = new Heartbeat(vitals.isBusy(), isDiskHung() ? 0 : vitals.roundedLostNanos());
     boolean isNews = !own.equals(told);
-    if (isNews) version++;
+
     told = own;
     for (var entry : neighbours.entrySet()) {
       var link = heartbeats.link(entry.getKey());

@@ -3,17 +3,17 @@ package lantern.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** A leaky bucket of lost time. One long delay fills it, and so do many short ones in a row. */
+/** Sums the time lost lately. One long delay makes a stall, and so do many short ones in a row. */
 final class StallMeter {
-  private static final long CAPACITY_NANOS = MILLISECONDS.toNanos(200);
+  static final long STALL_NANOS = MILLISECONDS.toNanos(200);
 
-  /** Losing up to one part in this many of all time is normal. */
-  private static final int LEAK = 20;
+  /** A loss fades at this pace, so losing 5% of all time just reaches a stall. */
+  private static final double FADE_NANOS = SECONDS.toNanos(4);
 
-  /** Long enough to span the gaps in a stutter, and for neighbours to compare notes. */
+  /** Long enough to span the gaps in a stutter. */
   private static final long REMEMBER_NANOS = SECONDS.toNanos(2);
 
-  private long levelNanos;
+  private double lostNanos;
   private long notedAtNanos;
   private long stalledUntilNanos;
 
@@ -23,12 +23,17 @@ final class StallMeter {
   }
 
   /** Notes how much of the time since the last call was lost. */
-  void note(long lostNanos, long nowNanos) {
-    levelNanos = Math.max(0, levelNanos + lostNanos - (nowNanos - notedAtNanos) / LEAK);
+  void note(long nanos, long nowNanos) {
+    lostNanos =
+        Math.min(
+            FADE_NANOS,
+            nanos + lostNanos * Math.max(0, 1 - (nowNanos - notedAtNanos) / FADE_NANOS));
     notedAtNanos = nowNanos;
-    if (levelNanos <= CAPACITY_NANOS) return;
-    levelNanos = CAPACITY_NANOS;
-    stalledUntilNanos = nowNanos + REMEMBER_NANOS;
+    if (nanos > 0 && lostNanos > STALL_NANOS) stalledUntilNanos = nowNanos + REMEMBER_NANOS;
+  }
+
+  long lostNanos() {
+    return (long) lostNanos;
   }
 
   boolean isStalled() {

@@ -4,13 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * This replica's own health. It is sick from a stall that its neighbours do not share until it has
- * gone without one for a probation, which doubles with each relapse. A stall that most of them
- * share is the load's doing, and moving duties would only add to it.
+ * This replica's own health. It is sick from a stall that is far worse than most neighbours' until
+ * it has gone without one for a probation, which doubles with each relapse. A stall that they share
+ * is the load's doing, and moving duties would only add to it.
  */
 final class Vitals {
   /** Timers alone bring a turn every 20 ms, and an ordinary collection may add 30. */
   private static final long USUAL_GAP_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A thread that gets one part in this many of a processor is busy, and not starved. */
+  private static final int FAIR_SHARE = 4;
 
   private static final long USUAL_DISK_WAIT_NANOS = MILLISECONDS.toNanos(250);
   private static final long HUNG_NANOS = MILLISECONDS.toNanos(1500);
@@ -21,11 +24,13 @@ final class Vitals {
   private static final long SETTLE_NANOS = MILLISECONDS.toNanos(100);
 
   private final DiskWatch diskWatch;
+  private final StallMeter busy;
   private final StallMeter processor;
   private final StallMeter slowDisk;
   private final StallMeter hungDisk;
   private long turnedAtNanos;
-  private long reviewedAtNanos;
+  private long timedAtNanos;
+  private long workedNanos;
   private long pauseNanos;
   private long pauseEndedAtNanos;
 
@@ -36,48 +41,68 @@ final class Vitals {
 
   Vitals(DiskWatch diskWatch, long nowNanos) {
     this.diskWatch = diskWatch;
+    this.busy = new StallMeter(nowNanos);
     this.processor = new StallMeter(nowNanos);
     this.slowDisk = new StallMeter(nowNanos);
     this.hungDisk = new StallMeter(nowNanos);
     this.turnedAtNanos = nowNanos;
-    this.reviewedAtNanos = nowNanos;
+    this.timedAtNanos = nowNanos;
     this.pauseEndedAtNanos = nowNanos;
     this.wellAtNanos = nowNanos - PROBATION_MAX_NANOS;
   }
 
+  /** The core thread has run for this long since the last turn began. */
+  void worked(long cpuNanos) {
+    workedNanos = cpuNanos;
+  }
+
   /** Call it first in every turn. */
   void turned(long nowNanos) {
-    long lostNanos = Math.max(0, nowNanos - turnedAtNanos - USUAL_GAP_NANOS);
-    if (lostNanos > 0) {
+    long lateNanos = Math.max(0, nowNanos - turnedAtNanos - USUAL_GAP_NANOS);
+    if (lateNanos > 0) {
       pauseNanos = nowNanos - turnedAtNanos;
       pauseEndedAtNanos = nowNanos;
     }
-    processor.note(lostNanos, nowNanos);
+    busy.note(lateNanos, nowNanos);
+    processor.note(Math.max(0, lateNanos - FAIR_SHARE * workedNanos), nowNanos);
+    workedNanos = 0;
     turnedAtNanos = nowNanos;
   }
 
-  /**
-   * @param isExcused a stall is no sign of sickness just now
-   */
-  void review(boolean isExcused, long nowNanos) {
+  void timeDisk(long nowNanos) {
     // While the process stood still, the disk's threads did too.
-    long elapsedNanos = Math.min(nowNanos - reviewedAtNanos, USUAL_GAP_NANOS);
-    reviewedAtNanos = nowNanos;
+    long elapsedNanos = Math.min(nowNanos - timedAtNanos, USUAL_GAP_NANOS);
+    timedAtNanos = nowNanos;
     long waitNanos = diskWatch.waitNanos(elapsedNanos);
     slowDisk.note(waitNanos > USUAL_DISK_WAIT_NANOS ? elapsedNanos : 0, nowNanos);
     hungDisk.note(waitNanos > HUNG_NANOS ? waitNanos : 0, nowNanos);
+  }
 
+  /**
+   * @param usualNanos the median of the neighbours' {@link #roundedLostNanos}
+   */
+  void judge(long usualNanos, long nowNanos) {
     var stall = stall();
-    if (isExcused && stall != Stall.HUNG_DISK) {
-      sickness = Stall.NONE;
-      wellAtNanos = nowNanos - PROBATION_MAX_NANOS;
-    } else if (stall != Stall.NONE) {
+    if (stall == Stall.HUNG_DISK || (stall != Stall.NONE && lostNanos() / 4 > usualNanos)) {
       if (sickness == Stall.NONE) fallSick(nowNanos);
       sickness = stall;
       wellAtNanos = nowNanos + probationNanos;
+    } else if (usualNanos >= Math.max(lostNanos(), StallMeter.STALL_NANOS) / 2) {
+      sickness = Stall.NONE;
+      wellAtNanos = nowNanos - PROBATION_MAX_NANOS;
     } else if (nowNanos >= wellAtNanos) {
       sickness = Stall.NONE;
     }
+  }
+
+  /** Its turns come late, even if only because they have much to do. */
+  boolean isBusy() {
+    return busy.isStalled();
+  }
+
+  /** The time lost lately, rounded down to a power of two so that it is seldom news. */
+  long roundedLostNanos() {
+    return lostNanos() < StallMeter.STALL_NANOS / 4 ? 0 : Long.highestOneBit(lostNanos());
   }
 
   /** What has held it up in the last two seconds. */
@@ -103,6 +128,10 @@ final class Vitals {
     return Math.max(
         gapNanos > USUAL_GAP_NANOS ? gapNanos : 0,
         nowNanos - pauseEndedAtNanos < SETTLE_NANOS ? pauseNanos : 0);
+  }
+
+  private long lostNanos() {
+    return processor.lostNanos() + slowDisk.lostNanos();
   }
 
   private void fallSick(long nowNanos) {

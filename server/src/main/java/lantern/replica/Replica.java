@@ -118,6 +118,11 @@ public final class Replica {
     publishing.publish(drafts, askedAtNanos, answer, nowNanos);
   }
 
+  /** Says, before a turn, how much processor time this thread has used since the last began. */
+  public void worked(long cpuNanos) {
+    health.worked(cpuNanos);
+  }
+
   /** Acts on all input since the last turn, and returns the latest time for the next. */
   public long turn(long nowNanos) {
     long next = health.turn(nowNanos);

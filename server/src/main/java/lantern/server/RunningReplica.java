@@ -3,6 +3,8 @@ package lantern.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -41,6 +43,8 @@ import lantern.topic.Freshness;
 final class RunningReplica implements Publisher, Freshness, Controls {
   private static final System.Logger LOG = System.getLogger(RunningReplica.class.getName());
   private static final long SHOW_EVERY_NANOS = MILLISECONDS.toNanos(15);
+  private static final long METER_EVERY_NANOS = MILLISECONDS.toNanos(5);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Standing NEVER_HEARD = new Standing(OptionalLong.empty(), false);
 
   private final CoreThread core;
@@ -53,6 +57,8 @@ final class RunningReplica implements Publisher, Freshness, Controls {
   private volatile Map<Region, Standing> standings = Map.of();
   private volatile boolean ready;
   private volatile boolean sick;
+  private long meterAtNanos = System.nanoTime();
+  private long cpuNanos;
   private long showAtNanos = System.nanoTime();
 
   RunningReplica(
@@ -103,12 +109,21 @@ final class RunningReplica implements Publisher, Freshness, Controls {
   }
 
   private long turn(long nowNanos) {
+    if (nowNanos >= meterAtNanos) meter(nowNanos);
     long nextNanos = replica.turn(nowNanos);
     disk.flush();
     network.flush();
     indexes.flush();
     if (nowNanos >= showAtNanos) show(nowNanos);
     return nextNanos;
+  }
+
+  /** A system call, so it is skipped while turns follow each other closely. */
+  private void meter(long nowNanos) {
+    meterAtNanos = nowNanos + METER_EVERY_NANOS;
+    long before = cpuNanos;
+    cpuNanos = THREADS.getCurrentThreadCpuTime();
+    replica.worked(cpuNanos - before);
   }
 
   /** After the flush, so that subscribers are handed an event before any standing covers it. */
