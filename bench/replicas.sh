@@ -36,10 +36,6 @@ await_ready() {
   done
 }
 
-await_file() {
-  until [[ -e $1 ]]; do sleep 0.1; done
-}
-
 # cores SKIP COUNT: some of the cores that this process may use, as a list for taskset.
 cores() {
   local range
