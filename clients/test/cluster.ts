@@ -2,6 +2,7 @@ import { type ChildProcess, spawn } from 'node:child_process';
 import { createHmac } from 'node:crypto';
 import { once } from 'node:events';
 import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
+import { type AddressInfo, createServer } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
@@ -9,6 +10,8 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 
 export const ROOT = fileURLToPath(new URL('../..', import.meta.url));
+
+export const LAUNCHER = join(ROOT, 'lantern');
 
 export interface Replica {
   id: string;
@@ -28,13 +31,9 @@ export class Cluster {
 
   static async start(...flags: string[]): Promise<Cluster> {
     const folder = mkdtempSync(join(tmpdir(), 'lantern-clients-'));
-    const dev = spawn(
-      join(ROOT, 'lantern'),
-      ['dev', '--port', '0', '--data', join(folder, 'dev'), ...flags],
-      {
-        stdio: ['ignore', 'pipe', 'inherit'],
-      },
-    );
+    const dev = spawn(LAUNCHER, ['dev', '--port', '0', '--data', join(folder, 'dev'), ...flags], {
+      stdio: ['ignore', 'pipe', 'inherit'],
+    });
     for await (const line of createInterface(dev.stdout)) {
       const url = /^Ready: (\S+)/.exec(line)?.[1];
       if (!url) continue;
@@ -90,8 +89,16 @@ export class Cluster {
   }
 }
 
-export async function end(child: ChildProcess): Promise<void> {
-  if (child.kill()) await once(child, 'exit');
+export async function end(child: ChildProcess, signal?: NodeJS.Signals): Promise<void> {
+  if (child.kill(signal)) await once(child, 'exit');
+}
+
+export async function freePort(): Promise<number> {
+  const server = createServer();
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), 'close');
+  return port;
 }
 
 export const answers = (url: string) =>

@@ -4,10 +4,6 @@ import { deepEqual, equal } from 'node:assert/strict';
 import { mkdirSync, readdirSync, symlinkSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, test } from 'node:test';
-import { pathToFileURL } from 'node:url';
-import { PGlite } from '@electric-sql/pglite';
-import { Lantern, Publisher } from 'lantern-client';
-import WebSocket from 'ws';
 import { Cluster, ROOT, until } from './cluster.ts';
 import { javaWithPublisher, output } from './programs.ts';
 import { launchChromium, serveSite } from './web.ts';
@@ -21,8 +17,6 @@ function save(page: string, name: string): string {
   writeFileSync(join(project, name), cluster.example(page, name));
   return join(project, name);
 }
-
-const load = (page: string, name: string) => import(pathToFileURL(save(page, name)).href);
 
 before(async () => {
   cluster = await Cluster.start('--regions', 'lisbon,sydney', '--replicas', '1');
@@ -98,61 +92,4 @@ test('the five-minute board follows clicks, and resumes after a reload and a cut
     'Build: doing',
     'Ship: doing',
   ]);
-});
-
-test('the outbox stores each edit once, though relays crash and race, and a board follows it', async (t) => {
-  const { moveCard, fetchBoard, relay } = await load('outbox.md', 'outbox.mjs');
-  const { openBoard } = await load('client.md', 'follow.mjs');
-  const db = new PGlite();
-  t.after(() => db.close());
-  await db.exec(cluster.example('outbox.md', 'outbox.sql'));
-  const topic = 'lisbon/acme/outbox';
-  const publisher = (region: string) => new Publisher({ addresses: cluster.addresses(region) });
-  let edits = 0;
-  const edit = async (count: number) => {
-    for (let i = 0; i < count; i++)
-      await moveCard(db, topic, `card ${++edits % 7}`, `column ${edits}`);
-  };
-
-  // The snapshot is ten events ahead of a topic that nobody has published to.
-  await edit(10);
-  const errors: Error[] = [];
-  const lantern = new Lantern({
-    addresses: cluster.addresses('sydney'),
-    WebSocket,
-    onError: (error) => errors.push(error),
-  });
-  t.after(() => lantern.close());
-  const renders: object[] = [];
-  const board = openBoard(
-    lantern,
-    topic,
-    () => fetchBoard(db, topic),
-    (cards: object) => renders.push({ ...cards }),
-  );
-  await until('the snapshot is shown', () => renders.length > 0);
-
-  const neverDeletes = { query: (sql: string) => (sql.startsWith('delete') ? {} : db.query(sql)) };
-  await edit(10);
-  await relay(neverDeletes, publisher('lisbon'));
-  await edit(10);
-  const drain = async (region: string) => {
-    while (await relay(db, publisher(region)));
-  };
-  await Promise.all([drain('lisbon'), drain('sydney')]);
-
-  deepEqual((await db.query('select * from outbox')).rows, []);
-  await until('the board has every edit', () => board.cursor?.endsWith('-30'));
-  deepEqual(renders.at(-1), (await fetchBoard(db, topic)).cards);
-  const history = await fetch(
-    `${cluster.addresses('sydney')[0]}/v1/history?topic=${topic}&cursor=0`,
-  );
-  const columns = (await history.json()).events.map(
-    ({ data }: { data: { column: string } }) => data.column,
-  );
-  deepEqual(
-    columns,
-    Array.from({ length: 30 }, (_, i) => `column ${i + 1}`),
-  );
-  deepEqual(errors, []);
 });

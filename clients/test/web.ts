@@ -6,7 +6,7 @@ import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import type { TestContext } from 'node:test';
 import { chromium } from 'playwright-core';
-import { answers, type Cluster, end, until } from './cluster.ts';
+import { answers, type Cluster, end, freePort, until } from './cluster.ts';
 
 /** The Chromium named by `CHROMIUM`, or else the one on the PATH. */
 export async function launchChromium(t: TestContext) {
@@ -55,12 +55,4 @@ export async function startNginx(t: TestContext, cluster: Cluster, region: strin
   t.after(() => end(nginx));
   await until('nginx answers', () => answers(`http://${host}/v1/client.js`));
   return `http://${host}`;
-}
-
-async function freePort(): Promise<number> {
-  const server = createServer();
-  await once(server.listen(0, '127.0.0.1'), 'listening');
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), 'close');
-  return port;
 }

@@ -64,7 +64,7 @@ final class OutboxCommand implements Callable<Void> {
       read(file); // A missing file is reported now, and by name.
       builder.token(() -> read(file));
     }
-    new Relay(new Database(database), builder.build(), data).run();
+    new Relay(new Database(database), builder, data).run();
     return null;
   }
 

@@ -25,13 +25,18 @@ public final class Relay {
 
   private final Database database;
   private final Publisher publisher;
+
+  /** A probe is meant to be refused, and would abort the rows that were queued behind it. */
+  private final Publisher prober;
+
   private final NewBoards newBoards;
   private final Map<String, Home> homes = new HashMap<>();
   private String scannedThrough = "";
 
-  public Relay(Database database, Publisher publisher, Path folder) throws IOException {
+  public Relay(Database database, Publisher.Builder publishers, Path folder) throws IOException {
     this.database = database;
-    this.publisher = publisher;
+    this.publisher = publishers.build();
+    this.prober = publishers.build();
     this.newBoards = new NewBoards(folder);
   }
 
@@ -48,7 +53,7 @@ public final class Relay {
         throw new ConfigException("the database is not as docs/outbox.md says: " + e.getMessage());
       }
     }
-    var restores = new Restores(database, publisher, newBoards);
+    var restores = new Restores(database, prober, newBoards);
     Loop.start(restores::watch);
     Loop.start(restores::findLost);
     Loop.start(restores::scrub);
