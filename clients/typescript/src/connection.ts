@@ -1,8 +1,11 @@
 import { Addresses } from './addresses.ts';
 import { reconnectMs, STABLE_MS } from './backoff.ts';
+import { steadyMs } from './clock.ts';
+import { diagnose } from './diagnosis.ts';
 import { LanternError } from './error.ts';
 import type { Frame, Request } from './frames.ts';
 import { type Token, Tokens } from './tokens.ts';
+import { HIDDEN_HEARTBEAT_S, VISIBLE_HEARTBEAT_S, Watchdog } from './watchdog.ts';
 
 export type ConnectionState = 'connecting' | 'connected' | 'closed';
 
@@ -12,9 +15,13 @@ export type SocketClass = new (url: string) => Socket;
 interface Socket {
   send(text: string): void;
   close(): void;
-  addEventListener(type: 'open' | 'error', listener: () => void): void;
+  addEventListener(type: 'open', listener: () => void): void;
+  addEventListener(type: 'error', listener: (event: object) => void): void;
   addEventListener(type: 'message', listener: (event: { data: unknown }) => void): void;
-  addEventListener(type: 'close', listener: (event: { code: number }) => void): void;
+  addEventListener(
+    type: 'close',
+    listener: (event: { code: number; reason?: string }) => void,
+  ): void;
 }
 
 export interface ConnectionOptions {
@@ -32,27 +39,27 @@ interface Listener {
   error(error: LanternError): void;
 }
 
-const OPEN_TIMEOUT_MS = 10_000;
-const SILENCE_TIMEOUT_MS = 35_000;
-const CHECK_EVERY_MS = 1_000;
+const CLOSE_BUSY = 1013;
 const CLOSE_UNAUTHORIZED = 4401;
 
 /**
- * Keeps one authenticated socket open to some replica, and knows nothing of topics.
- *
- * Deadlines are wall-clock times that get checked, not timers that get trusted: a background tab's
- * timers run late, and a sleeping machine's not at all.
+ * Keeps one authenticated socket open to some replica, and knows nothing of topics. A hidden tab's
+ * timers may hardly run, but its frames arrive, so it is they that keep the token fresh.
  */
 export class Connection {
   readonly #addresses: Addresses;
   readonly #tokens: Tokens;
   readonly #Socket: SocketClass;
   readonly #listener: Listener;
-  readonly #checkTimer: ReturnType<typeof setInterval>;
+  readonly #watchdog = new Watchdog(() => this.#failed('no answer'));
+  readonly #page = new AbortController();
+  /** The addresses whose failure the application has been told of, in this outage. */
+  readonly #explained = new Set<string>();
   #state: ConnectionState = 'connecting';
   #socket: Socket | undefined;
+  #sentToken: string | undefined;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
-  #deadlineMs = 0;
+  #heartbeatS = VISIBLE_HEARTBEAT_S;
   #connectedAtMs = 0;
   #failures = 0;
 
@@ -64,9 +71,16 @@ export class Connection {
       throw new TypeError('this runtime has no WebSocket: pass one, such as the "ws" package\'s');
     }
     this.#listener = listener;
-    this.#checkTimer = setInterval(() => this.#check(), CHECK_EVERY_MS);
-    globalThis.addEventListener?.('online', this.#online);
-    globalThis.document?.addEventListener('visibilitychange', this.#wake);
+    const { signal } = this.#page;
+    globalThis.addEventListener?.('online', () => this.#networkChanged(), { signal });
+    globalThis.addEventListener?.(
+      'offline',
+      () => this.#networkChanged(new LanternError('unreachable', 'this device is offline')),
+      { signal },
+    );
+    globalThis.document?.addEventListener('visibilitychange', () => this.#shownOrHidden(), {
+      signal,
+    });
     void this.#open();
   }
 
@@ -83,8 +97,10 @@ export class Connection {
   drop(error?: LanternError): void {
     if (this.#state === 'closed') return;
     // A full replica accepts a socket only to close it, so connecting alone is not a success.
-    const stable = this.#state === 'connected' && Date.now() - this.#connectedAtMs >= STABLE_MS;
-    if (stable) this.#failures = 0;
+    if (this.#state === 'connected' && steadyMs() - this.#connectedAtMs >= STABLE_MS) {
+      this.#failures = 0;
+      this.#explained.clear();
+    }
     this.#abandonSocket();
     this.#addresses.failed(this.#addresses.current);
     this.#openLater();
@@ -95,10 +111,7 @@ export class Connection {
   close(): void {
     this.#abandonSocket();
     clearTimeout(this.#retryTimer);
-    this.#retryTimer = undefined;
-    clearInterval(this.#checkTimer);
-    globalThis.removeEventListener?.('online', this.#online);
-    globalThis.document?.removeEventListener('visibilitychange', this.#wake);
+    this.#page.abort();
     this.#enter('closed');
   }
 
@@ -111,7 +124,10 @@ export class Connection {
     this.#retryTimer = undefined;
     try {
       const token = await this.#tokens.get();
-      if (this.#state !== 'closed') this.#attach(new this.#Socket(this.#addresses.current), token);
+      if (this.#state === 'closed') return;
+      this.#heartbeatS = this.#wantedHeartbeatS();
+      const url = `${this.#addresses.current}?heartbeat=${this.#heartbeatS}`;
+      this.#attach(new this.#Socket(url), token);
     } catch (error) {
       this.drop(
         error instanceof LanternError ? error : new LanternError('unreachable', `${error}`),
@@ -121,7 +137,8 @@ export class Connection {
 
   #attach(socket: Socket, token: string | undefined): void {
     this.#socket = socket;
-    this.#deadlineMs = Date.now() + OPEN_TIMEOUT_MS;
+    this.#sentToken = token;
+    this.#watchdog.start();
     socket.addEventListener('open', () => {
       if (socket !== this.#socket) return;
       if (token === undefined) this.#connected();
@@ -130,21 +147,38 @@ export class Connection {
     socket.addEventListener('message', ({ data }) => {
       if (socket === this.#socket) this.#receive(String(data));
     });
-    socket.addEventListener('error', () => {
-      if (socket === this.#socket) this.drop();
+    socket.addEventListener('error', (event) => {
+      if (socket === this.#socket) this.#failed((event as { message?: string }).message);
     });
-    socket.addEventListener('close', ({ code }) => {
+    socket.addEventListener('close', ({ code, reason }) => {
       if (socket !== this.#socket) return;
-      if (code !== CLOSE_UNAUTHORIZED) return this.drop();
-      this.#tokens.refused();
-      this.drop(new LanternError('unauthorized', 'the token is missing, bad or expired'));
+      if (code === CLOSE_UNAUTHORIZED) {
+        this.#tokens.refused();
+        this.drop(new LanternError('unauthorized', reason || 'the token was refused'));
+      } else if (code === CLOSE_BUSY) {
+        this.#failed(reason, async () => 'the replica is full or not ready');
+      } else this.#failed(reason);
+    });
+  }
+
+  /** One failure is routine. From the second in a row, each address's is explained once. */
+  #failed(detail?: string, explain = this.#state === 'connected' ? null : diagnose): void {
+    const url = this.#addresses.current;
+    this.drop();
+    if (!explain || this.#failures < 2 || this.#explained.has(url)) return;
+    this.#explained.add(url);
+    void explain(url).then((cause) => {
+      if (this.#state !== 'connecting') return void this.#explained.delete(url);
+      const message = `cannot connect to ${url}${detail ? ` (${detail})` : ''}: ${cause}`;
+      this.#listener.error(new LanternError('unreachable', message));
     });
   }
 
   #connected(): void {
-    this.#connectedAtMs = Date.now();
-    this.#deadlineMs = this.#connectedAtMs + SILENCE_TIMEOUT_MS;
+    this.#connectedAtMs = steadyMs();
+    this.#watchdog.expect(this.#heartbeatS);
     this.#enter('connected');
+    this.#adjustHeartbeat();
   }
 
   #receive(text: string): void {
@@ -154,40 +188,64 @@ export class Connection {
       return;
     }
     if (this.#state === 'connected') {
-      this.#deadlineMs = Date.now() + SILENCE_TIMEOUT_MS;
-      // Frames are never throttled, so pings keep a background tab's token fresh.
-      if (frame.type === 'ping') this.#check();
-    } else if (frame.type === 'authed') this.#connected();
+      this.#watchdog.expect(this.#heartbeatS, frame.type === 'ping' ? frame.next_bytes : 0);
+      if (this.#tokens.due) this.#renew();
+    }
+    if (frame.type === 'authed') {
+      if (this.#sentToken && frame.expires_in_ms !== undefined) {
+        this.#tokens.accepted(this.#sentToken, frame.expires_in_ms);
+      }
+      if (this.#state === 'connected') this.#adjustHeartbeat();
+      else this.#connected();
+    }
     this.#listener.frame(frame, text);
   }
 
-  #check(): void {
-    if (this.#socket && Date.now() >= this.#deadlineMs) this.drop();
-    else if (this.#state === 'connected' && this.#tokens.due) {
-      this.#tokens.get().then(
-        (token) => token && this.send({ type: 'auth', token }),
-        (error) => this.#listener.error(error),
-      );
-    }
+  #renew(): void {
+    this.#tokens.get().then(
+      (token) => {
+        if (!token || this.#state !== 'connected') return;
+        this.#sentToken = token;
+        this.send({ type: 'auth', token });
+      },
+      (error) => this.#listener.error(error),
+    );
   }
 
-  /** Someone is looking again, and should not sit out a long wait. */
-  readonly #wake = (): void => {
-    if (globalThis.document?.hidden) return;
-    this.#failures = 0;
-    if (this.#retryTimer) this.#openLater();
-    else this.#check();
-  };
+  /** Even a hidden tab needs frames often enough to renew its token. */
+  #wantedHeartbeatS(): number {
+    const longestS = globalThis.document?.hidden ? HIDDEN_HEARTBEAT_S : VISIBLE_HEARTBEAT_S;
+    return Math.max(1, Math.min(longestS, Math.floor(this.#tokens.checkEveryMs / 1000)));
+  }
 
-  /** A socket from before the network came back is most likely dead, and would not say so. */
-  readonly #online = (): void => {
+  #adjustHeartbeat(): void {
+    const seconds = this.#wantedHeartbeatS();
+    if (this.#state !== 'connected' || seconds === this.#heartbeatS) return;
+    this.#heartbeatS = seconds;
+    this.send({ type: 'heartbeat', seconds });
+    this.#watchdog.expect(seconds);
+  }
+
+  /** Someone who is looking again should neither sit out a long wait, nor trust a dead socket. */
+  #shownOrHidden(): void {
+    if (!globalThis.document.hidden) {
+      this.#failures = 0;
+      if (this.#retryTimer) this.#openLater();
+      else if (this.#socket && this.#watchdog.overdue) this.drop();
+    }
+    this.#adjustHeartbeat();
+  }
+
+  /** The socket is most likely dead, and would not say so. */
+  #networkChanged(error?: LanternError): void {
     this.#failures = 0;
-    if (this.#socket || this.#retryTimer) this.drop();
-  };
+    if (this.#socket || this.#retryTimer) this.drop(error);
+  }
 
   #abandonSocket(): void {
     const socket = this.#socket;
     this.#socket = undefined;
+    this.#watchdog.stop();
     socket?.close();
   }
 

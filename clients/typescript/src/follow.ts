@@ -1,9 +1,16 @@
 import { reconnectMs, STABLE_MS } from './backoff.ts';
-import { LanternError } from './error.ts';
-import type { Position, SubscribeOptions, Subscription } from './subscription.ts';
+import { steadyMs } from './clock.ts';
+import { LanternError, notify } from './error.ts';
+import type {
+  Position,
+  Reset,
+  SubscribeOptions,
+  Subscription,
+  TopicState,
+} from './subscription.ts';
 
 export interface FollowOptions<T = unknown>
-  extends Pick<SubscribeOptions<T>, 'onEvent' | 'onCaughtUp' | 'onError'> {
+  extends Pick<SubscribeOptions<T>, 'onEvent' | 'onCaughtUp' | 'onState' | 'onError'> {
   /**
    * Fetches and shows a snapshot: at the start, after each reset, and again if it throws. Return
    * the `seq` of the last event that the snapshot holds, and events go on from exactly there.
@@ -11,32 +18,35 @@ export interface FollowOptions<T = unknown>
    * already holds may follow.
    */
   load(latest: Position): Loaded | Promise<Loaded>;
+  /** Events were missed for good, and `load` is about to be called again. */
+  onReset?(reset: Reset): void;
 }
 
 // biome-ignore lint/suspicious/noConfusingVoidType: a function with no `return` is a valid loader.
 type Loaded = number | void;
 
-type Subscribe<T> = (options: SubscribeOptions<T>) => Subscription;
+type Subscribe = (options: SubscribeOptions) => Subscription;
 
 /**
  * The snapshot-then-subscribe recipe. It is unsubscribed while a snapshot loads, so that events wait
  * in the replica's log and not in a buffer here.
  */
-export class Follower<T> implements Subscription {
-  readonly #options: FollowOptions<T>;
-  readonly #subscribe: Subscribe<T>;
+export class Follower {
+  readonly #options: FollowOptions;
+  readonly #subscribe: Subscribe;
   readonly #report: (error: LanternError) => void;
   readonly #ended: () => void;
   #subscription: Subscription | undefined;
   #cursor: string | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
+  #state: TopicState = 'connecting';
   #failures = 0;
   #closed = false;
 
   constructor(
     readonly topic: string,
-    options: FollowOptions<T>,
-    subscribe: Subscribe<T>,
+    options: FollowOptions,
+    subscribe: Subscribe,
     report: (error: LanternError) => void,
     ended: () => void,
   ) {
@@ -59,12 +69,20 @@ export class Follower<T> implements Subscription {
     this.#ended();
   }
 
+  /** Closes it for a reason that the application did not give. */
+  end(): void {
+    this.close();
+    this.#enter('closed');
+  }
+
   #findLatest(): void {
     const load = (latest: Position) => this.#load(latest);
     this.#subscription = this.#subscribe({
       onEvent: () => {},
       onReset: load,
       onCaughtUp: load,
+      onState: (state) =>
+        this.#enter(state === 'connecting' || state === 'closed' ? state : 'catching_up'),
       onError: this.#refused,
     });
   }
@@ -85,7 +103,7 @@ export class Follower<T> implements Subscription {
 
   #readAfter(snapshotSeq: number, latest: Position): void {
     const cursorAt = (seq: number) => latest.cursor.replace(/\d+$/, `${seq}`);
-    const loadedAtMs = Date.now();
+    const loadedAtMs = steadyMs();
     this.#cursor = cursorAt(snapshotSeq);
     this.#subscription = this.#subscribe({
       // A snapshot may hold events that are still in an outbox. A cursor for those would be reset,
@@ -97,9 +115,12 @@ export class Follower<T> implements Subscription {
         this.#options.onEvent(event);
       },
       onCaughtUp: this.#options.onCaughtUp,
-      onReset: () => {
-        if (Date.now() - loadedAtMs >= STABLE_MS) this.#failures = 0;
+      onState: (state) => this.#enter(state),
+      onReset: (reset) => {
+        if (steadyMs() - loadedAtMs >= STABLE_MS) this.#failures = 0;
         this.#startOver();
+        this.#enter('catching_up');
+        if (!this.#closed) this.#options.onReset?.(reset);
       },
       onError: this.#refused,
     });
@@ -111,8 +132,14 @@ export class Follower<T> implements Subscription {
     this.#timer = setTimeout(() => this.#findLatest(), reconnectMs(this.#failures++));
   }
 
+  #enter(state: TopicState): void {
+    if (state === this.#state) return;
+    this.#state = state;
+    notify(this.#options.onState, state);
+  }
+
   readonly #refused = (error: LanternError): void => {
-    this.close();
+    this.end();
     (this.#options.onError ?? this.#report)(error);
   };
 }

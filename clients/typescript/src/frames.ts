@@ -1,13 +1,16 @@
 /** What a client may send. */
 export type Request =
   | { type: 'auth'; token: string }
+  | { type: 'heartbeat'; seconds: number }
   | { type: 'subscribe'; topic: string; cursor?: string }
   | { type: 'unsubscribe'; topic: string };
+
+export type EventFrame = { type: 'event'; topic: string; seq: number; data: unknown };
 
 /** What a replica says about one subscription. */
 export type TopicFrame =
   | { type: 'subscribed'; topic: string; epoch: string; seq: number; head: number }
-  | { type: 'event'; topic: string; seq: number; data: unknown }
+  | EventFrame
   | { type: 'reset'; topic: string; epoch: string; seq: number; reason: ResetReason }
   | { type: 'error'; topic?: string; error: string; message: string };
 
@@ -16,8 +19,8 @@ export type Frame =
   | TopicFrame
   | { type: 'unsubscribed'; topic: string }
   | { type: 'status'; home: string; state: HomeState; lag_ms: number | null }
-  | { type: 'authed' }
-  | { type: 'ping' };
+  | { type: 'authed'; expires_in_ms?: number }
+  | { type: 'ping'; next_bytes?: number };
 
 export type ResetReason = 'expired' | 'unknown_cursor' | 'requested';
 export type HomeState = 'live' | 'lagging' | 'cut_off';

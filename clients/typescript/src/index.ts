@@ -10,5 +10,6 @@ export type {
   Reset,
   SubscribeOptions,
   Subscription,
+  TopicState,
 } from './subscription.ts';
 export type { Token } from './tokens.ts';

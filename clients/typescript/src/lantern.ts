@@ -1,14 +1,16 @@
+import { bind } from './bind.ts';
+import { Channel, type Host } from './channel.ts';
 import { Connection, type ConnectionOptions, type ConnectionState } from './connection.ts';
 import { LanternError, notify } from './error.ts';
 import { Follower, type FollowOptions } from './follow.ts';
 import type { Frame, HomeState } from './frames.ts';
-import { type SubscribeOptions, type Subscription, TopicReader } from './subscription.ts';
+import { type SubscribeOptions, Subscriber, type Subscription } from './subscription.ts';
 
-/** How fresh one home region's topics are. It holds for as long as the connection does. */
+/** How fresh one home region's topics are. Losing the connection makes it `cut_off`. */
 export interface Status {
   readonly home: string;
   readonly state: HomeState;
-  /** An upper bound, or `null` if the replica has never heard from that home. */
+  /** An upper bound, or `null` if none is known. */
   readonly lagMs: number | null;
 }
 
@@ -21,29 +23,38 @@ export interface LanternOptions extends ConnectionOptions {
 
 /** One connection, for up to 1,000 topics. It opens at once, and mends itself until closed. */
 export class Lantern {
+  readonly state: ConnectionState = 'connecting';
   readonly #options: LanternOptions;
-  readonly #connection: Connection;
-  readonly #readers = new Map<string, TopicReader<unknown>>();
-  readonly #followers = new Map<string, Subscription>();
-  /** Unanswered unsubscribes. Until then, a topic's frames belong to its earlier subscription. */
+  readonly #host: Host;
+  readonly #channels = new Map<string, Channel>();
+  readonly #followers = new Set<Follower>();
+  readonly #homes = new Map<string, HomeState>();
+  /** Unanswered unsubscribes. Until then, a topic's frames belong to its earlier stream. */
   readonly #leaving = new Map<string, number>();
 
   constructor(options: LanternOptions) {
     this.#options = options;
-    this.#connection = new Connection(options, {
+    const connection = new Connection(options, {
       state: (state) => this.#entered(state),
       frame: (frame, text) => this.#receive(frame, text),
       error: this.#report,
     });
-  }
-
-  get state(): ConnectionState {
-    return this.#connection.state;
+    this.#host = {
+      connection,
+      homeState: (topic) => this.#homes.get(homeOf(topic)),
+      unsubscribe: (topic) => {
+        this.#leaving.set(topic, (this.#leaving.get(topic) ?? 0) + 1);
+        connection.send({ type: 'unsubscribe', topic });
+      },
+      forget: (topic) => this.#channels.delete(topic),
+      report: this.#report,
+    };
+    bind(this, 'subscribe', 'follow', 'close');
   }
 
   /** Delivers a topic's events in order, with no gap and no repeat, or says that it cannot. */
   subscribe<T = unknown>(topic: string, options: SubscribeOptions<T>): Subscription {
-    this.#checkFree(topic);
+    this.#check(topic);
     if (!options.onEvent || !options.onReset) {
       throw new TypeError('subscribe needs onEvent, and onReset to hear of missed events');
     }
@@ -52,62 +63,49 @@ export class Lantern {
 
   /** Loads a snapshot, delivers the events after it, and does both again after a reset. */
   follow<T = unknown>(topic: string, options: FollowOptions<T>): Subscription {
-    this.#checkFree(topic);
+    this.#check(topic);
     if (!options.onEvent || !options.load) throw new TypeError('follow needs load and onEvent');
-    const read = (inner: SubscribeOptions<T>) => this.#read(topic, inner);
-    const ended = () => this.#followers.delete(topic);
-    const follower = new Follower(topic, options, read, this.#report, ended);
-    this.#followers.set(topic, follower);
-    return follower;
+    const read = (inner: SubscribeOptions) => this.#read(topic, inner);
+    const ended = () => this.#followers.delete(follower);
+    const follower: Follower = new Follower(topic, options, read, this.#report, ended);
+    this.#followers.add(follower);
+    return handle(topic, follower, () => follower.close());
   }
 
   /** Ends the connection and every subscription. Their cursors stay readable. */
   close(): void {
-    this.#connection.close();
-    for (const follower of this.#followers.values()) follower.close();
-    this.#readers.clear();
+    this.#host.connection.close();
+    for (const follower of this.#followers) follower.end();
+    this.#channels.clear();
   }
 
-  #checkFree(topic: string): void {
+  #check(topic: string): void {
     if (this.state === 'closed') throw new LanternError('closed', 'this client has been closed');
     // The replica judges topics, but could not name one like this in its answer.
     if (typeof topic !== 'string' || !/^\P{Cs}{1,255}$/u.test(topic)) {
       throw new LanternError('bad_topic', 'a topic is valid Unicode, of 1 to 255 bytes');
     }
-    if (this.#readers.has(topic) || this.#followers.has(topic)) {
-      throw new LanternError('already_subscribed', `${topic}: close its subscription first`);
-    }
   }
 
-  #read<T>(topic: string, options: SubscribeOptions<T>): Subscription {
-    const reader = new TopicReader(topic, options, this.#connection, (error) => {
-      this.#readers.delete(topic);
-      notify(options.onError ?? this.#report, error);
-    });
-    this.#readers.set(topic, reader);
-    reader.start();
-    return {
-      topic,
-      get cursor() {
-        return reader.cursor;
-      },
-      close: () => {
-        if (this.#readers.get(topic) !== reader) return;
-        this.#readers.delete(topic);
-        reader.stop();
-        this.#leaving.set(topic, (this.#leaving.get(topic) ?? 0) + 1);
-        this.#connection.send({ type: 'unsubscribe', topic });
-      },
-    };
+  #read(topic: string, options: SubscribeOptions): Subscription {
+    const channel = this.#channels.get(topic) ?? new Channel(topic, this.#host);
+    const subscriber = new Subscriber(options);
+    this.#channels.set(topic, channel);
+    channel.add(subscriber);
+    return handle(topic, subscriber, () => channel.remove(subscriber));
   }
 
   #entered(state: ConnectionState): void {
+    Object.assign(this, { state });
+    const lost = state === 'connecting' ? [...this.#homes.keys()] : [];
+    this.#homes.clear();
     this.#leaving.clear();
-    for (const reader of this.#readers.values()) {
-      if (state === 'connected') reader.start();
-      else reader.stop();
-    }
-    notify(this.#options.onState, state);
+    // Every channel is up to date before the application hears anything.
+    for (const channel of this.#channels.values()) channel.restart();
+    for (const channel of this.#channels.values()) channel.settle();
+    for (const home of lost)
+      notify(this.#options.onStatus, { home, state: 'cut_off', lagMs: null });
+    if (state === this.state) notify(this.#options.onState, state);
   }
 
   #receive(frame: Frame, text: string): void {
@@ -117,7 +115,8 @@ export class Lantern {
       case 'reset':
       case 'error':
         if (frame.topic !== undefined) {
-          if (!this.#leaving.has(frame.topic)) this.#readers.get(frame.topic)?.receive(frame, text);
+          if (!this.#leaving.has(frame.topic))
+            this.#channels.get(frame.topic)?.receive(frame, text);
         } else if (frame.type === 'error') {
           this.#report(new LanternError(frame.error, frame.message));
         }
@@ -129,6 +128,12 @@ export class Lantern {
         break;
       }
       case 'status':
+        if (this.#homes.get(frame.home) !== frame.state) {
+          this.#homes.set(frame.home, frame.state);
+          for (const [topic, channel] of this.#channels) {
+            if (homeOf(topic) === frame.home) channel.settle();
+          }
+        }
         notify(this.#options.onStatus, {
           home: frame.home,
           state: frame.state,
@@ -140,5 +145,17 @@ export class Lantern {
 
   readonly #report = (error: LanternError): void => {
     notify(this.#options.onError ?? console.warn, error);
+  };
+}
+
+const homeOf = (topic: string) => topic.split('/', 1)[0] as string;
+
+function handle(topic: string, source: { cursor?: string }, close: () => void): Subscription {
+  return {
+    topic,
+    get cursor() {
+      return source.cursor;
+    },
+    close,
   };
 }

@@ -1,4 +1,5 @@
 import { reconnectMs } from './backoff.ts';
+import { steadyMs } from './clock.ts';
 import { LanternError } from './error.ts';
 
 /** A JWT, or a function that fetches a fresh one. It is called again before each one expires. */
@@ -14,7 +15,7 @@ export class Tokens {
   #token: Promise<string> | undefined;
   #renewAtMs = 0;
   /** The last token fetched, which serves on while its renewal keeps failing. */
-  #last: { token: string; expiresAtMs: number } | undefined;
+  #last: { token: string; lifeMs: number; expiresAtMs: number } | undefined;
   #failures = 0;
 
   constructor(source: Token | undefined) {
@@ -26,7 +27,19 @@ export class Tokens {
   }
 
   get due(): boolean {
-    return this.renewable && Date.now() >= this.#renewAtMs;
+    return this.renewable && steadyMs() >= this.#renewAtMs;
+  }
+
+  /** How often `due` must be looked at, for the next token to come in time. */
+  get checkEveryMs(): number {
+    return (this.#last?.lifeMs ?? Number.POSITIVE_INFINITY) / 4;
+  }
+
+  /** The replica has said how long the token has left, which no clock here can get wrong. */
+  accepted(token: string, leftMs: number): void {
+    if (token === this.#last?.token && this.#renewAtMs < Infinity && this.#failures === 0) {
+      this.#use(token, leftMs);
+    }
   }
 
   /** Rejects with `no_token` if the application's function fails or hangs, and no token is left. */
@@ -42,6 +55,12 @@ export class Tokens {
     this.#last = undefined;
   }
 
+  #use(token: string, leftMs: number): void {
+    const lifeMs = Math.max(2 * SHORTEST_USE_MS, leftMs);
+    this.#renewAtMs = steadyMs() + lifeMs * (0.5 + Math.random() / 6);
+    this.#last = { token, lifeMs, expiresAtMs: steadyMs() + lifeMs };
+  }
+
   async #fetch(source: () => string | Promise<string>): Promise<string> {
     this.#renewAtMs = Number.POSITIVE_INFINITY;
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -50,14 +69,12 @@ export class Tokens {
     });
     try {
       const token = await Promise.race([source(), timeout]);
-      const leftMs = lifeMs(token);
-      this.#renewAtMs = Date.now() + Math.max(SHORTEST_USE_MS, leftMs * (0.5 + Math.random() / 4));
-      this.#last = { token, expiresAtMs: Date.now() + leftMs };
+      this.#use(token, likelyLifeMs(token));
       this.#failures = 0;
       return token;
     } catch (cause) {
-      this.#renewAtMs = Date.now() + SHORTEST_USE_MS + reconnectMs(this.#failures++);
-      if (this.#last && Date.now() < this.#last.expiresAtMs) return this.#last.token;
+      this.#renewAtMs = steadyMs() + SHORTEST_USE_MS + reconnectMs(this.#failures++);
+      if (this.#last && steadyMs() < this.#last.expiresAtMs) return this.#last.token;
       throw new LanternError('no_token', `the token function failed: ${cause}`);
     } finally {
       clearTimeout(timer);
@@ -65,11 +82,13 @@ export class Tokens {
   }
 }
 
-/** A fresh token that looks expired means that our clock is wrong, so its `exp` tells nothing. */
-function lifeMs(token: string): number {
+/** This device's clock is believed only where it falls within the token's life. */
+function likelyLifeMs(token: string): number {
   const payload = token.split('.')[1];
   if (!payload) throw new TypeError('it did not return a JWT');
-  const { exp } = JSON.parse(atob(payload.replaceAll('-', '+').replaceAll('_', '/')));
+  const { exp, iat } = JSON.parse(atob(payload.replaceAll('-', '+').replaceAll('_', '/')));
   const leftMs = exp * 1000 - Date.now();
-  return leftMs > 0 ? leftMs : UNKNOWN_LIFE_MS;
+  const wholeMs = (exp - iat) * 1000;
+  if (leftMs > 0 && !(leftMs > wholeMs)) return leftMs;
+  return wholeMs > 0 ? wholeMs : UNKNOWN_LIFE_MS;
 }

@@ -1,9 +1,8 @@
-import { deepEqual, equal, notEqual, ok, throws } from 'node:assert/strict';
+import { deepEqual, equal, match, notEqual, ok, throws } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
-import { Lantern } from '../src/index.ts';
-import { FakeSocket, jwt, scene, subscribe, TOPIC } from './fakes.ts';
+import { Lantern, type Status } from '../src/index.ts';
+import { FakeSocket, jwt, PING, scene, subscribe, TOPIC } from './fakes.ts';
 
-const PING = { type: 'ping' };
 const AUTHED = { type: 'authed' };
 
 test('takes the addresses in turn, with random waits that grow to 10 s', async (t) => {
@@ -11,7 +10,7 @@ test('takes the addresses in turn, with random waits that grow to 10 s', async (
   for (let i = 0; i < 20; i++) (await accepted()).hangUp(1013);
   deepEqual(
     new Set(sockets.map(({ url }) => url)),
-    new Set(['ws://a/v1/ws', 'wss://b/lantern/v1/ws']),
+    new Set(['ws://a/v1/ws?heartbeat=2', 'wss://b/lantern/v1/ws?heartbeat=2']),
   );
   const waits = sockets.slice(1).map((socket, i) => {
     notEqual(socket.url, sockets[i]?.url);
@@ -25,41 +24,107 @@ test('takes the addresses in turn, with random waits that grow to 10 s', async (
 });
 
 test('a connection that lasted is followed by a short wait again', async (t) => {
-  const { accepted, dialled, pass } = scene(t);
+  const { accepted, dialled, idle } = scene(t);
   for (let i = 0; i < 10; i++) (await dialled()).hangUp();
   const socket = await accepted();
-  await pass(10_000);
+  await idle(socket, 10);
   socket.hangUp();
   const lostAtMs = Date.now();
   ok((await dialled()).openedAtMs - lostAtMs <= 500);
 });
 
-test('leaves a socket that never opens after 10 s, and a silent one after 35 s', async (t) => {
-  const states: string[] = [];
-  const { accepted, dialled, pass } = scene(t, { onState: (state) => states.push(state) });
+test('leaves a socket that never opens after 10 s', async (t) => {
+  const { dialled, pass } = scene(t);
   const stuck = await dialled();
-  await pass(10_000);
+  await pass(9_900);
+  ok(!stuck.closed);
+  await pass(200);
   ok(stuck.closed);
+});
+
+test('is on another replica within 5 s of each freeze, and stops saying live', async (t) => {
+  const statuses: Status[] = [];
+  const { accepted, idle } = scene(t, { onStatus: (status) => statuses.push(status) });
+  let socket = await accepted();
+  for (let i = 0; i < 4; i++) {
+    socket.say({ type: 'status', home: 'lisbon', state: 'live', lag_ms: 5 });
+    await idle(socket, 12);
+    const [frozen, frozeAtMs] = [socket, Date.now()];
+    socket = await accepted();
+    ok(frozen.closed && socket.url !== frozen.url);
+    ok(socket.openedAtMs - frozeAtMs > 4_000 && socket.openedAtMs - frozeAtMs < 5_000);
+    deepEqual(statuses.at(-1), { home: 'lisbon', state: 'cut_off', lagMs: null });
+  }
+});
+
+test('waits for a large frame that was announced, and is as quick as before after it', async (t) => {
+  const { accepted, pass } = scene(t);
   const socket = await accepted();
-  await pass(25_000);
-  socket.say(PING);
-  await pass(34_000);
+  socket.say({ ...PING, next_bytes: 256_000 });
+  await pass(60_000);
   ok(!socket.closed);
-  await pass(2_000);
+  socket.say(PING);
+  await pass(4_100);
   ok(socket.closed);
-  deepEqual(states, ['connected', 'connecting']);
+});
+
+test('grows patient with a link on which every frame takes 20 s', async (t) => {
+  const { accepted, pass, sockets } = scene(t);
+  let socket: FakeSocket;
+  do {
+    ok(sockets.length < 6);
+    socket = await accepted();
+    while (!socket.closed && Date.now() - socket.openedAtMs < 20_000) await pass(500);
+  } while (socket.closed);
+  for (let i = 0; i < 3; i++, await pass(20_000)) socket.say(PING);
+  ok(!socket.closed);
+});
+
+test('takes no step of the wall clock for silence', async (t) => {
+  const { accepted, idle } = scene(t);
+  const socket = await accepted();
+  t.mock.method(Date, 'now', () => 1e13);
+  await idle(socket, 5);
+  ok(!socket.closed);
+});
+
+for (const [answer, cause] of [
+  [404, /an address stops before "\/v1"/],
+  [400, /drop the Upgrade header/],
+  [502, /answers 502/],
+  [undefined, /certificate/],
+] as const) {
+  test(`says why it cannot connect, once for each address, when HTTP gets ${answer}`, async (t) => {
+    const { dialled, pass, errors, fetch } = scene(t);
+    fetch.mock.mockImplementation(async () =>
+      answer ? new Response('', { status: answer }) : Promise.reject(new TypeError()),
+    );
+    (await dialled()).hangUp();
+    await pass();
+    equal(errors.length, 0);
+    for (let i = 0; i < 6; i++) (await dialled()).hangUp();
+    equal(errors.length, 2);
+    match(errors.join(), cause);
+  });
+}
+
+test('passes on what is wrong with a token', async (t) => {
+  const told: string[] = [];
+  const { accepted } = scene(t, { token: jwt(60), onError: ({ message }) => told.push(message) });
+  (await accepted()).hangUp(4401, 'its aud is wrong');
+  deepEqual(told, ['its aud is wrong']);
 });
 
 test('authenticates before it subscribes, and renews before the token expires', async (t) => {
-  const { lantern, accepted, pass, handlers } = scene(t, { token: async () => jwt(20) });
+  const { lantern, accepted, idle, handlers } = scene(t, { token: async () => jwt(20) });
   lantern.subscribe(TOPIC, handlers);
   const socket = await accepted();
   deepEqual(socket.requests(), [{ type: 'auth', token: jwt(20) }]);
   socket.say(AUTHED);
   deepEqual(socket.requests(), [subscribe()]);
-  await pass(9_000);
+  await idle(socket, 9);
   deepEqual(socket.requests(), []);
-  await pass(7_000);
+  await idle(socket, 7);
   deepEqual(
     socket.requests().map(({ type }) => type),
     ['auth'],
@@ -92,37 +157,88 @@ test('outlasts a token function that throws, hangs or returns nonsense', async (
 
 test('keeps using a good token while its renewal fails', async (t) => {
   const tokens = [() => jwt(40)];
-  const { accepted, pass } = scene(t, { token: () => (tokens.shift() as () => string)() });
+  const { accepted, idle } = scene(t, { token: () => (tokens.shift() as () => string)() });
   const first = await accepted();
   const [auth] = first.requests();
   first.say(AUTHED);
-  await pass(32_000);
+  await idle(first, 32);
   first.hangUp();
   deepEqual((await accepted()).requests(), [auth]);
 });
 
 test('a clock that is hours ahead does not hammer the token function', async (t) => {
   const token = t.mock.fn(() => jwt(-7_200));
-  const { accepted, pass } = scene(t, { token });
-  (await accepted()).say(AUTHED);
-  await pass(25_000);
+  const { accepted, idle } = scene(t, { token });
+  const socket = await accepted();
+  socket.say(AUTHED);
+  await idle(socket, 25);
   equal(token.mock.callCount(), 1);
 });
 
-test('in a background tab, whose timers stall, a ping is enough to renew the token', async (t) => {
-  const { accepted, pass } = scene(t, { token: () => jwt(30) });
+for (const skewSeconds of [-120, 120]) {
+  for (const source of ['the token', 'the replica']) {
+    test(`with a clock ${skewSeconds} s off, learns a token's life from ${source}`, async (t) => {
+      const issuedAt = () => Date.now() / 1000 - skewSeconds;
+      const hasIat = source === 'the token';
+      const token = t.mock.fn(() => (hasIat ? jwt(30, issuedAt()) : jwt(30 - skewSeconds)));
+      const { accepted, idle } = scene(t, { token });
+      const socket = await accepted();
+      socket.say(hasIat ? AUTHED : { ...AUTHED, expires_in_ms: 30_000 });
+      await idle(socket, 28);
+      equal(token.mock.callCount(), 2);
+    });
+  }
+}
+
+for (const lifeSeconds of [20, 40, 3_600]) {
+  test(`a hidden tab whose timers never run renews tokens of ${lifeSeconds} s in time`, async (t) => {
+    fakePage(t).hidden = true;
+    const { accepted, pass } = scene(t, { token: () => jwt(lifeSeconds) });
+    const socket = await accepted();
+    socket.say(AUTHED);
+    socket.requests();
+    const heartbeat = Number(new URL(socket.url).searchParams.get('heartbeat'));
+    equal(heartbeat, Math.min(25, lifeSeconds / 4));
+    let [nowMs, renewedAtMs] = [performance.now(), performance.now()];
+    t.mock.method(performance, 'now', () => nowMs);
+    for (let i = 0; i < 300; i++) {
+      nowMs += heartbeat * 1000;
+      ok(nowMs - renewedAtMs < lifeSeconds * 1000);
+      socket.say({ type: 'status', home: 'lisbon', state: 'live', lag_ms: 1 });
+      await pass();
+      if (socket.requests().length > 0) renewedAtMs = nowMs;
+    }
+  });
+}
+
+test('slows its heartbeat while hidden, and checks the socket when shown', async (t) => {
+  const page = fakePage(t);
+  const { accepted, pass } = scene(t);
   const socket = await accepted();
-  socket.say(AUTHED);
-  socket.requests();
-  const laterMs = Date.now() + 25_000;
-  t.mock.method(Date, 'now', () => laterMs);
-  socket.say(PING);
-  await pass();
-  deepEqual(socket.requests(), [{ type: 'auth', token: jwt(30) }]);
+  for (const [hidden, seconds, silentMs] of [
+    [true, 25, 30_000],
+    [false, 2, 3_900],
+  ] as const) {
+    page.hidden = hidden;
+    page.dispatchEvent(new Event('visibilitychange'));
+    deepEqual(socket.requests(), [{ type: 'heartbeat', seconds }]);
+    await pass(silentMs);
+    ok(!socket.closed);
+  }
+  await pass(200);
+  ok(socket.closed);
+});
+
+test('acts on "offline" at once', async (t) => {
+  const page = fakePage(t);
+  const { lantern, accepted, errors } = scene(t);
+  await accepted();
+  page.dispatchEvent(new Event('offline'));
+  deepEqual([lantern.state, errors], ['connecting', ['this device is offline']]);
 });
 
 function fakePage(t: TestContext) {
-  const page = new EventTarget();
+  const page = Object.assign(new EventTarget(), { hidden: false });
   const globals = { document: page, addEventListener: page.addEventListener.bind(page) };
   Object.assign(globalThis, globals);
   t.after(() => {
@@ -132,7 +248,7 @@ function fakePage(t: TestContext) {
 }
 
 for (const signal of ['visibilitychange', 'online']) {
-  test(`"${signal}" cuts a long wait short, and finds a socket that died during sleep`, async (t) => {
+  test(`"${signal}" cuts a long wait short, and finds a socket that died while no timer ran`, async (t) => {
     const page = fakePage(t);
     const { accepted, dialled } = scene(t);
     for (let i = 0; i < 10; i++) (await dialled()).hangUp();
@@ -140,7 +256,7 @@ for (const signal of ['visibilitychange', 'online']) {
     page.dispatchEvent(new Event(signal));
     const socket = await accepted();
     ok(socket.openedAtMs - wokeAtMs <= 500);
-    t.mock.method(Date, 'now', () => wokeAtMs + 3_600_000);
+    t.mock.method(performance, 'now', () => wokeAtMs + 3_600_000);
     page.dispatchEvent(new Event(signal));
     ok(socket.closed);
   });

@@ -30,8 +30,8 @@ export function fakeTime(t: TestContext, seed = 1) {
   };
 }
 
-export function jwt(lifeSeconds: number): string {
-  const claims = { exp: Date.now() / 1000 + lifeSeconds };
+export function jwt(lifeSeconds: number, iat?: number): string {
+  const claims = { iat, exp: (iat ?? Date.now() / 1000) + lifeSeconds };
   return `h.${Buffer.from(JSON.stringify(claims)).toString('base64url')}.s`;
 }
 
@@ -84,11 +84,12 @@ export class FakeSocket {
     }
   }
 
-  hangUp(code = 1006) {
-    this.#listeners.get('close')?.({ code } as never);
+  hangUp(code = 1006, reason = '') {
+    this.#listeners.get('close')?.({ code, reason } as never);
   }
 }
 
+export const PING = { type: 'ping' };
 export const TOPIC = 'lisbon/board';
 export const subscribed = (seq: number, head = seq) => ({
   type: 'subscribed',
@@ -117,6 +118,8 @@ export const UNSUBSCRIBED = { type: 'unsubscribed', topic: TOPIC };
 /** A client on fake sockets, with all that it tells the application gathered in `seen`. */
 export function scene(t: TestContext, options: Partial<LanternOptions> = {}) {
   const pass = fakeTime(t);
+  const fetch = t.mock.method(globalThis, 'fetch', async () => new Response('', { status: 502 }));
+  const errors: string[] = [];
   const sockets: FakeSocket[] = [];
   const seen: (string | number)[] = [];
   const lantern = new Lantern({
@@ -127,7 +130,8 @@ export function scene(t: TestContext, options: Partial<LanternOptions> = {}) {
         sockets.push(this);
       }
     },
-    onError: ({ code }) => seen.push(code),
+    onError: ({ code, message }) =>
+      code === 'unreachable' ? errors.push(message) : seen.push(code),
     ...options,
   });
   t.after(() => lantern.close());
@@ -150,5 +154,12 @@ export function scene(t: TestContext, options: Partial<LanternOptions> = {}) {
     socket.accept();
     return socket;
   };
-  return { lantern, pass, sockets, seen, handlers, dialled, accepted };
+  /** Lets time pass on a healthy link. */
+  const idle = async (socket: FakeSocket, seconds: number) => {
+    for (const _ of range(seconds)) {
+      await pass(1_000);
+      socket.say(PING);
+    }
+  };
+  return { lantern, idle, pass, sockets, seen, errors, fetch, handlers, dialled, accepted };
 }

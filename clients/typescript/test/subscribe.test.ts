@@ -161,8 +161,6 @@ test('passes on lag, and ignores frames that it does not know', async (t) => {
 
 test('refuses misuse at once', (t) => {
   const { lantern, handlers } = scene(t);
-  lantern.subscribe(TOPIC, handlers);
-  throws(() => lantern.subscribe(TOPIC, handlers), { code: 'already_subscribed' });
   throws(() => lantern.subscribe('lisbon/\ud800', handlers), { code: 'bad_topic' });
   throws(() => lantern.subscribe('lisbon/a', { onEvent() {} } as never), /onReset/);
   lantern.close();

@@ -1,3 +1,4 @@
+import { bind } from '../bind.ts';
 import { now, plus } from '../clock.ts';
 import { LanternError } from '../error.ts';
 import type { Token } from '../tokens.ts';
@@ -63,6 +64,7 @@ export class Publisher {
     this.#sender = new Sender(addresses, token);
     this.#timeoutMs = timeoutMs;
     this.#maxPendingBytes = maxPendingBytes;
+    bind(this, 'publish', 'publishJson', 'reset', 'flush');
   }
 
   /**

@@ -1,0 +1,197 @@
+import { reconnectMs } from './backoff.ts';
+import type { Connection } from './connection.ts';
+import { LanternError, notify } from './error.ts';
+import type { EventFrame, HomeState, TopicFrame } from './frames.ts';
+import { Received, type Subscriber } from './subscription.ts';
+
+/** `unauthorized` concerns the connection, which mends it with a new token. */
+const PASSING_ERRORS = new Set(['overloaded', 'not_ready', 'unauthorized']);
+
+/** What a channel needs of its client. */
+export interface Host {
+  readonly connection: Connection;
+  homeState(topic: string): HomeState | undefined;
+  unsubscribe(topic: string): void;
+  /** The topic has no subscriber left. */
+  forget(topic: string): void;
+  report(error: LanternError): void;
+}
+
+/**
+ * One topic's subscribers, over the one stream that a connection can have of it. A frame goes to
+ * those whose cursor is the stream's. Those ahead wait for the stream to reach them, and for one
+ * that is behind, the stream starts again from its cursor.
+ */
+export class Channel {
+  readonly #topic: string;
+  readonly #host: Host;
+  readonly #subscribers = new Set<Subscriber>();
+  #phase: 'idle' | 'asked' | 'streaming' | 'backing_off' = 'idle';
+  /** What was asked for, and then what was last received. */
+  #cursor: string | undefined;
+  #stream = { epoch: '', seq: 0, head: 0 };
+  #retryTimer: ReturnType<typeof setTimeout> | undefined;
+  #failures = 0;
+
+  constructor(topic: string, host: Host) {
+    this.#topic = topic;
+    this.#host = host;
+  }
+
+  add(subscriber: Subscriber): void {
+    this.#subscribers.add(subscriber);
+    if (this.#phase === 'streaming') this.#place(subscriber);
+    if (this.#phase === 'idle') this.#ask();
+    // No callback may come before `subscribe` has returned.
+    else queueMicrotask(() => this.settle());
+  }
+
+  remove(subscriber: Subscriber): void {
+    if (!this.#subscribers.delete(subscriber) || this.#subscribers.size > 0) return;
+    this.#leave();
+    this.#host.forget(this.#topic);
+  }
+
+  /** The connection is new, lost or closed, so the replica knows nothing of this topic. */
+  restart(): void {
+    clearTimeout(this.#retryTimer);
+    this.#phase = 'idle';
+    this.#ask();
+  }
+
+  receive(frame: TopicFrame, text: string): void {
+    switch (frame.type) {
+      case 'event':
+        this.#deliver(frame, text);
+        break;
+      case 'subscribed': {
+        const { epoch, seq, head } = frame;
+        const asked = this.#cursor === '0' ? `${epoch}-0` : this.#cursor;
+        if (asked !== undefined && asked !== `${epoch}-${seq}`) {
+          this.#distrust(`resumed from ${epoch}-${seq}`);
+          return;
+        }
+        this.#begin(epoch, seq, Math.max(seq, head));
+        this.settle();
+        break;
+      }
+      case 'reset': {
+        const missed = this.#atCursor();
+        const { epoch, seq, reason } = frame;
+        const cursor = this.#begin(epoch, seq, seq);
+        for (const subscriber of missed) {
+          if (!this.#subscribers.has(subscriber)) continue;
+          subscriber.cursor = cursor;
+          notify(subscriber.options.onReset, { topic: this.#topic, seq, cursor, reason });
+        }
+        this.settle();
+        break;
+      }
+      case 'error':
+        this.#refused(new LanternError(frame.error, `${this.#topic}: ${frame.message}`));
+    }
+  }
+
+  /** Goes back for whoever is behind the stream, and tells everyone how things stand. */
+  settle(): void {
+    const { epoch, seq, head } = this.#stream;
+    const behind = [...this.#subscribers].filter((one) => !one.isAhead(epoch, seq));
+    if (this.#phase === 'streaming' && behind.length > 0) {
+      this.#leave();
+      this.#ask(behind);
+    }
+    // A callback may close any subscription, or the client.
+    for (const subscriber of this.#subscribers) {
+      const caughtUp = this.#phase === 'streaming' && seq >= head && subscriber.isAhead(epoch, seq);
+      const justNow = caughtUp && !subscriber.caughtUp;
+      subscriber.caughtUp = caughtUp;
+      const { state } = this.#host.connection;
+      const home = caughtUp ? this.#host.homeState(this.#topic) : undefined;
+      subscriber.enter(state === 'connected' ? (home ?? 'catching_up') : state);
+      if (justNow && this.#subscribers.has(subscriber) && this.#phase === 'streaming') {
+        const cursor = subscriber.cursor as string;
+        notify(subscriber.options.onCaughtUp, { topic: this.#topic, seq: subscriber.seq, cursor });
+      }
+    }
+  }
+
+  #deliver(frame: EventFrame, text: string): void {
+    const stream = this.#stream;
+    if (this.#phase !== 'streaming' || frame.seq !== stream.seq + 1) {
+      this.#distrust(`sent event ${frame.seq}`);
+      return;
+    }
+    const previous = this.#cursor;
+    const event = new Received(`${stream.epoch}-${frame.seq}`, frame, text);
+    stream.seq = frame.seq;
+    this.#cursor = event.cursor;
+    for (const subscriber of this.#subscribers) {
+      if (subscriber.cursor !== previous || this.#phase !== 'streaming') continue;
+      subscriber.cursor = event.cursor;
+      notify(subscriber.options.onEvent, event);
+    }
+    if (stream.seq === stream.head) this.settle();
+  }
+
+  #ask(candidates = [...this.#subscribers]): void {
+    if (this.#host.connection.state !== 'connected' || candidates.length === 0) return;
+    const placed = candidates.filter(({ cursor }) => cursor !== undefined);
+    this.#cursor = placed.sort((a, b) => a.seq - b.seq)[0]?.cursor;
+    this.#phase = 'asked';
+    this.#host.connection.send({ type: 'subscribe', topic: this.#topic, cursor: this.#cursor });
+  }
+
+  #begin(epoch: string, seq: number, head: number): string {
+    this.#phase = 'streaming';
+    this.#failures = 0;
+    this.#stream = { epoch, seq, head };
+    this.#cursor = `${epoch}-${seq}`;
+    for (const subscriber of this.#subscribers) {
+      subscriber.caughtUp = false;
+      this.#place(subscriber);
+    }
+    return this.#cursor;
+  }
+
+  /** Gives "from now on" and "from the beginning" their cursors in this stream. */
+  #place(subscriber: Subscriber): void {
+    const { epoch, seq, head } = this.#stream;
+    subscriber.cursor ??= `${epoch}-${Math.max(seq, head)}`;
+    if (subscriber.cursor === '0' && seq === 0) subscriber.cursor = `${epoch}-0`;
+  }
+
+  #leave(): void {
+    clearTimeout(this.#retryTimer);
+    if (this.#phase === 'asked' || this.#phase === 'streaming') this.#host.unsubscribe(this.#topic);
+    this.#phase = 'idle';
+  }
+
+  /** The refusal may be of the cursor, so the others ask for themselves. */
+  #refused(error: LanternError): void {
+    clearTimeout(this.#retryTimer);
+    if (PASSING_ERRORS.has(error.code)) {
+      this.#phase = 'backing_off';
+      this.#retryTimer = setTimeout(() => this.restart(), reconnectMs(this.#failures++));
+      this.settle();
+      return;
+    }
+    const ended = this.#atCursor();
+    this.#phase = 'idle';
+    for (const subscriber of ended) this.remove(subscriber);
+    this.#ask();
+    for (const subscriber of ended) {
+      subscriber.enter('closed');
+      notify(subscriber.options.onError ?? this.#host.report, error);
+    }
+  }
+
+  #atCursor(): Subscriber[] {
+    return [...this.#subscribers].filter(({ cursor }) => cursor === this.#cursor);
+  }
+
+  /** No cursor has moved, so another replica can carry on with nothing lost or repeated. */
+  #distrust(what: string): void {
+    const message = `${this.#topic}: the replica ${what} when the cursor was ${this.#cursor}`;
+    this.#host.connection.drop(new LanternError('protocol', message));
+  }
+}

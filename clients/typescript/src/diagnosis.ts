@@ -1,0 +1,26 @@
+const TIMEOUT_MS = 5_000;
+
+/**
+ * The likely reason why a socket did not open. Browsers keep that from scripts, so this asks the
+ * same address over plain HTTP, and reads the answer. It never rejects.
+ */
+export async function diagnose(socketUrl: string): Promise<string> {
+  if (globalThis.navigator?.onLine === false) return 'this device is offline';
+  try {
+    const response = await fetch(socketUrl.replace(/^ws/, 'http'), {
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+    });
+    const { status } = response;
+    const { message } = await response.json().catch(() => ({}));
+    if (status === 404) return 'it has no such path; an address stops before "/v1"';
+    if (status === 400 || status === 426) {
+      return 'it answers HTTP but not WebSocket; does a proxy drop the Upgrade header?';
+    }
+    return `it answers ${status}, ${message ?? 'and not as a replica does; is a proxy in the way?'}`;
+  } catch {
+    return (
+      'it may be down, want the other of http and https, have a certificate that is not trusted, ' +
+      "or lack this page's origin in allowed_origins"
+    );
+  }
+}
