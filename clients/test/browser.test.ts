@@ -4,7 +4,8 @@ import { after, before, type TestContext, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Page } from 'playwright-core';
 import { Cluster, until } from './cluster.ts';
-import { launchChromium, serveSite, startNginx } from './web.ts';
+import { startProxy } from './proxies.ts';
+import { launchChromium, serveSite } from './web.ts';
 
 const TOKEN_LIFE_SECONDS = 6;
 const REGIONS = ['lisbon', 'sydney'];
@@ -22,21 +23,21 @@ const shown = (page: Page, transport: string) =>
     transport,
   );
 
-/** Waits until every view shows edits made, in both regions, after this call. */
+/** Waits until every view shows edits made, on every page, after this call. */
 async function editsFlow(when: string, pages: Page[], transports = TRANSPORTS) {
   const views = pages.flatMap((page) =>
     transports.map((transport) => () => shown(page, transport)),
   );
   const counts = await Promise.all(views.map(async (view) => (await view()).length));
   for (const [index, view] of views.entries()) {
-    await until(`view ${index} shows new edits from both pages ${when}`, async () => {
+    await until(`view ${index} shows new edits from every page ${when}`, async () => {
       const fresh = (await view()).slice(Math.max(...counts) + 10);
-      return new Set(fresh.map((text) => text?.split(' ')[1])).size >= REGIONS.length;
+      return new Set(fresh.map((text) => text?.split(' ')[1])).size >= pages.length;
     });
   }
 }
 
-/** Two pages edit one topic and watch it, each through both transports, while things fail. */
+/** Pages edit one topic and watch it, each through both transports, while things fail. */
 async function editThroughFaults(t: TestContext, topic: string, addresses: string[][]) {
   const browser = await launchChromium(t);
   const site = await serveSite(t, {
@@ -104,16 +105,15 @@ async function editThroughFaults(t: TestContext, topic: string, addresses: strin
   t.diagnostic(`${expected.length} edits, ${sockets} sockets`);
 }
 
-test('pages in two regions show the same edits through renewals, cuts and kills', (t) =>
-  editThroughFaults(
-    t,
-    'lisbon/direct',
-    REGIONS.map((region) => cluster.addresses(region)),
-  ));
-
-test('and so they do behind nginx', async (t) => {
-  const proxies = await Promise.all(
-    REGIONS.map(async (region) => [await startNginx(t, cluster, region)]),
-  );
-  await editThroughFaults(t, 'lisbon/proxied', proxies);
+test('pages show the same edits through renewals, cuts and kills, also behind proxies', async (t) => {
+  const behind = async (program: 'nginx' | 'haproxy', region: string) => {
+    const replicas = cluster.replicas.filter((replica) => replica.region === region);
+    return [await startProxy(t, program, cluster.folder, replicas)];
+  };
+  await editThroughFaults(t, 'lisbon/board', [
+    ...REGIONS.map((region) => cluster.addresses(region)),
+    await behind('nginx', 'lisbon'),
+    await behind('nginx', 'sydney'),
+    await behind('haproxy', 'sydney'),
+  ]);
 });

@@ -26,7 +26,8 @@ before(async () => {
   await output(ROOT, 'npm', ['pack', '-w', 'clients/typescript', '--pack-destination', project]);
   const tarball = readdirSync(project).find((name) => name.endsWith('.tgz'));
   await run('npm', ['install', '--offline', '--no-audit', `./${tarball}`]);
-  symlinkSync(join(ROOT, 'node_modules/ws'), join(project, 'node_modules/ws'));
+  for (const name of ['node_modules/ws', 'node_modules/react'])
+    symlinkSync(join(ROOT, name), join(project, name));
 });
 after(() => cluster.stop());
 
@@ -55,6 +56,11 @@ test('curl and both publishers write a topic, and the client reads it back exact
   ]);
 });
 
+test('the package and its hooks load with require', async () => {
+  const code = `console.log(typeof require('lantern-client').Lantern, typeof require('lantern-client/react').useBoard)`;
+  equal(await run('node', ['--input-type=commonjs', '--eval', code]), 'function function');
+});
+
 test('the packed types accept right code and refuse wrong code', async () => {
   const code = `import { Lantern } from 'lantern-client';
     new Lantern({ addresses: [], WebSocket }).subscribe<{ card: number }>('a/b', {
@@ -63,7 +69,8 @@ test('the packed types accept right code and refuse wrong code', async () => {
       onReset: ({ data }) => data,
     });`;
   writeFileSync(join(project, 'typed.ts'), code);
-  const options = ['--strict', '--noEmit', '--module', 'nodenext', 'typed.ts'];
+  writeFileSync(join(project, 'typed.cts'), code);
+  const options = ['--strict', '--noEmit', '--module', 'node16', 'typed.ts', 'typed.cts'];
   equal(await run(join(ROOT, 'node_modules/.bin/tsc'), options), '');
 });
 

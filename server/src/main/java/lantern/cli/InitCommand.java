@@ -37,6 +37,10 @@ import picocli.CommandLine.Parameters;
     })
 final class InitCommand implements Callable<Void> {
   private static final String CONFIG = "lantern.yaml";
+
+  /** In every client certificate, since nginx checks all of an upstream's against one name. */
+  private static final String CLIENT_NAME = "client.lantern.invalid";
+
   private static final String SETTINGS =
       """
       cluster: lantern-%08x
@@ -168,7 +172,7 @@ final class InitCommand implements Callable<Void> {
       write(issued, folder.resolve("peer-cert.pem"), folder.resolve("peer-key.pem"));
     }
     if (Files.notExists(folder.resolve("client-cert.pem"))) {
-      var issued = authority.issue(List.of(replica.client().getHostString()));
+      var issued = authority.issue(List.of(replica.client().getHostString(), CLIENT_NAME));
       write(issued, folder.resolve("client-cert.pem"), folder.resolve("client-key.pem"));
     }
   }

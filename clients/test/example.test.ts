@@ -1,0 +1,85 @@
+// The example app in Chromium, with React's development build, which StrictMode needs.
+
+import { deepEqual, equal } from 'node:assert/strict';
+import { spawn } from 'node:child_process';
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { test } from 'node:test';
+import type { Page } from 'playwright-core';
+import { answers, Cluster, end, freePort, LAUNCHER, ROOT, until } from './cluster.ts';
+import { Postgres } from './postgres.ts';
+import { launchChromium } from './web.ts';
+
+test('two pages of the example follow moves, a freeze, a lost network and a restore', async (t) => {
+  const [cluster, postgres, browser, port] = await Promise.all([
+    Cluster.start('--regions', 'lisbon', '--replicas', '3'),
+    Postgres.create(),
+    launchChromium(t),
+    freePort(),
+  ]);
+  await postgres.pool.query(readFileSync(join(ROOT, 'examples/board/schema.sql'), 'utf8'));
+  const env = {
+    ...process.env,
+    DATABASE_URL: postgres.url,
+    LANTERN_URL: cluster.addresses('lisbon').join(),
+    PORT: `${port}`,
+  };
+  const programs = [
+    spawn(LAUNCHER, ['outbox'], { env, cwd: cluster.folder, stdio: 'ignore' }),
+    spawn('node', ['--import=tsx', 'examples/board/server.ts'], {
+      env,
+      cwd: ROOT,
+      stdio: 'ignore',
+    }),
+  ];
+  t.after(async () => {
+    await Promise.all(programs.map((program) => end(program)));
+    await Promise.all([cluster.stop(), postgres.remove()]);
+  });
+  await until('the app answers', () => answers(`http://127.0.0.1:${port}/board`));
+
+  const [one, two] = [await browser.newPage(), await browser.newPage()];
+  const sockets = new Set<{ url(): string }>();
+  const errors: Error[] = [];
+  two.on('websocket', (socket) => sockets.add(socket.on('close', () => sockets.delete(socket))));
+  for (const page of [one, two]) {
+    page.on('pageerror', (error) => errors.push(error));
+    await page.goto(`http://127.0.0.1:${port}`);
+  }
+  const card = (page: Page, column: string, name: string) =>
+    page.getByRole('group', { name: column }).getByRole('button', { name });
+  const status = (state: string) => two.getByRole('status').getByText(state).waitFor();
+
+  await card(one, 'todo', 'Design').click();
+  await card(two, 'doing', 'Design').click();
+  for (const page of [one, two]) await page.getByText('1 of 3 done').waitFor();
+  await status('live');
+  equal(sockets.size, 1, 'three hooks, each mounted twice, share one socket');
+
+  const { host } = new URL([...sockets][0]?.url() ?? '');
+  const own = cluster.replicas.find(({ client }) => client.endsWith(host))?.id ?? '';
+  // Without a heartbeat, the page would stay for longer than this wait lasts.
+  const moved = two.waitForEvent('websocket', { timeout: 20_000 });
+  await cluster.control('pause', own);
+  await moved;
+  await cluster.control('resume', own);
+  await status('live');
+
+  await two.context().setOffline(true);
+  await status('connecting');
+  await card(one, 'todo', 'Build').click();
+  await two.context().setOffline(false);
+  await card(two, 'doing', 'Build').waitFor();
+
+  postgres.run('pg_dump', '--format=custom', '--file=dump', postgres.url);
+  await card(two, 'doing', 'Build').click();
+  await one.getByText('2 of 3 done').waitFor();
+  postgres.run('pg_restore', '--clean', '--exit-on-error', '-d', postgres.url, 'dump');
+  for (const page of [one, two]) {
+    await card(page, 'doing', 'Build').waitFor();
+    await page.getByText('1 of 3 done').waitFor();
+    await page.getByText('The board was reloaded.').waitFor();
+  }
+  await status('live');
+  deepEqual(errors, []);
+});

@@ -1,0 +1,57 @@
+// nginx and HAProxy, with the files in deploy/proxies and other ports.
+
+import { spawn } from 'node:child_process';
+import { chmodSync, mkdtempSync, readFileSync, writeFileSync } from 'node:fs';
+import { connect } from 'node:net';
+import { join } from 'node:path';
+import type { TestContext } from 'node:test';
+import { end, freePort, type Replica, ROOT, until } from './cluster.ts';
+
+export const PROXIES = ['nginx', 'haproxy'] as const;
+
+/** With `pems`, the files that the config names, it speaks TLS on both sides. Returns its URL. */
+export async function startProxy(
+  t: TestContext,
+  program: (typeof PROXIES)[number],
+  parent: string,
+  replicas: Pick<Replica, 'client' | 'admin'>[],
+  pems?: Record<string, string>,
+): Promise<string> {
+  const folder = mkdtempSync(join(parent, `${program}-`));
+  // Started by root, nginx buffers large requests here as another user.
+  for (const path of [parent, folder]) chmodSync(path, 0o711);
+  for (const [name, text] of Object.entries(pems ?? {})) writeFileSync(join(folder, name), text);
+  const port = await freePort();
+  const name = program === 'nginx' ? 'nginx.conf' : 'haproxy.cfg';
+  let config = readFileSync(join(ROOT, 'deploy/proxies', name), 'utf8')
+    .replace(/\b(808|940)(\d)\b/g, (_, kind, index) => {
+      return new URL(replicas[index]?.[kind === '808' ? 'client' : 'admin'] ?? '').port;
+    })
+    .replace(/:?8443/, `127.0.0.1:${port}`);
+  if (!pems) {
+    config = config
+      .replace(/^ *(ssl_|proxy_ssl_|default-server).*$| ssl (http2|crt.*)/gm, '')
+      .replace('https:', 'http:');
+  }
+  if (program === 'nginx') {
+    const paths = ['client_body', 'proxy', 'fastcgi', 'uwsgi', 'scgi'].map(
+      (use) => `${use}_temp_path ${use};`,
+    );
+    config = `daemon off; pid nginx.pid; events {} http { ${paths.join(' ')}\n${config} }`;
+  }
+  writeFileSync(join(folder, name), config);
+  const options =
+    program === 'nginx'
+      ? ['-p', folder, '-e', 'error.log', '-c']
+      : ['-q', '-db', '-n', '1000', '-f'];
+  const proxy = spawn(program, [...options, join(folder, name)], { stdio: 'inherit' });
+  t.after(() => end(proxy));
+  await until(`${program} listens`, () => listens(port));
+  return `${pems ? 'https' : 'http'}://127.0.0.1:${port}`;
+}
+
+const listens = (port: number) =>
+  new Promise((resolve) => {
+    const socket = connect(port, '127.0.0.1', () => resolve(socket.destroy()));
+    socket.on('error', () => resolve(false));
+  });

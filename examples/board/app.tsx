@@ -1,0 +1,70 @@
+import type { Lantern } from 'lantern-client';
+import { useBoard, useLantern, useStatus } from 'lantern-client/react';
+import { StrictMode, useState } from 'react';
+import { createRoot } from 'react-dom/client';
+
+declare const SETTINGS: { addresses: string[]; topic: string };
+
+type Cards = Record<string, string>;
+type Props = { lantern?: Lantern };
+
+const COLUMNS = ['todo', 'doing', 'done'];
+
+const useCards = (lantern?: Lantern) =>
+  useBoard<Cards, { card: string; column: string }>(lantern, SETTINGS.topic, {
+    load: async () => (await fetch('/board')).json(),
+    apply: (cards, { data }) => ({ ...cards, [data.card]: data.column }),
+  });
+
+function Board({ lantern }: Props) {
+  const { board = {}, resets } = useCards(lantern);
+  const [failed, setFailed] = useState(false);
+  const move = async (card: string, column = 'todo') => {
+    const query = new URLSearchParams({ card, column });
+    const response = await fetch(`/move?${query}`, { method: 'POST' }).catch(() => undefined);
+    setFailed(!response?.ok);
+  };
+  return (
+    <>
+      {COLUMNS.map((column, index) => (
+        <fieldset key={column}>
+          <legend>{column}</legend>
+          {Object.keys(board)
+            .filter((card) => board[card] === column)
+            .map((card) => (
+              <button type="button" key={card} onClick={() => move(card, COLUMNS[index + 1])}>
+                {card}
+              </button>
+            ))}
+        </fieldset>
+      ))}
+      {resets > 0 && <p>The board was reloaded.</p>}
+      {failed && <p role="alert">That move may not have been saved.</p>}
+    </>
+  );
+}
+
+/** A second reader of the same topic, with a snapshot and a cursor of its own. */
+function Progress({ lantern }: Props) {
+  const columns = Object.values(useCards(lantern).board ?? {});
+  return (
+    <p>{`${columns.filter((column) => column === 'done').length} of ${columns.length} done`}</p>
+  );
+}
+
+function App() {
+  const lantern = useLantern({ addresses: SETTINGS.addresses });
+  return (
+    <>
+      <p role="status">{useStatus(lantern, SETTINGS.topic)}</p>
+      <Board lantern={lantern} />
+      <Progress lantern={lantern} />
+    </>
+  );
+}
+
+createRoot(document.querySelector('main') as Element).render(
+  <StrictMode>
+    <App />
+  </StrictMode>,
+);

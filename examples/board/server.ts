@@ -1,0 +1,49 @@
+import { createServer } from 'node:http';
+import { fileURLToPath } from 'node:url';
+import { buildSync } from 'esbuild';
+import pg from 'pg';
+
+const { DATABASE_URL, LANTERN_URL = 'http://127.0.0.1:8501', PORT = '3000' } = process.env;
+const TOPIC = 'lisbon/example/board';
+const PAGE = '<!doctype html><title>Board</title><main></main><script src="/app.js"></script>';
+
+const db = new pg.Pool({ connectionString: DATABASE_URL }).on('error', console.warn);
+const app = buildSync({
+  entryPoints: [fileURLToPath(new URL('app.tsx', import.meta.url))],
+  define: { SETTINGS: JSON.stringify({ addresses: LANTERN_URL.split(','), topic: TOPIC }) },
+  bundle: true,
+  write: false,
+}).outputFiles[0]?.text;
+
+async function snapshot() {
+  const { rows } = await db.query('select seq, cards from boards where topic = $1', [TOPIC]);
+  return JSON.stringify({ seq: Number(rows[0].seq), board: rows[0].cards });
+}
+
+/** One statement changes the board and records the event. */
+async function move(card: string | null, column: string | null) {
+  await db.query(
+    `with board as (
+       update boards set seq = seq + 1, cards = cards || jsonb_build_object($2::text, $3::text)
+       where topic = $1 and cards ? $2 and $3 in ('todo', 'doing', 'done') returning seq)
+     insert into outbox select $1, seq, json_build_object('card', $2, 'column', $3) from board`,
+    [TOPIC, card, column],
+  );
+}
+
+createServer(async ({ method, url = '' }, response) => {
+  const send = (type: string, body?: string) =>
+    response.writeHead(200, { 'content-type': type, 'cache-control': 'no-store' }).end(body);
+  try {
+    const { pathname, searchParams } = new URL(url, 'http://app');
+    if (method === 'POST') {
+      await move(searchParams.get('card'), searchParams.get('column'));
+      response.writeHead(204).end();
+    } else if (pathname === '/board') send('application/json', await snapshot());
+    else if (pathname === '/app.js') send('text/javascript', app);
+    else send('text/html', PAGE);
+  } catch (error) {
+    console.warn(error);
+    response.writeHead(503).end();
+  }
+}).listen(Number(PORT), '127.0.0.1');
