@@ -22,7 +22,7 @@ public sealed interface Frame {
 
   record Failure(ErrorCode code, String message, @Nullable String topic) implements Frame {}
 
-  record Authed() implements Frame {}
+  record Authed(OptionalLong expiresInMillis) implements Frame {}
 
   record Ping() implements Frame {}
 

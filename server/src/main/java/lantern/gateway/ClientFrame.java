@@ -1,5 +1,7 @@
 package lantern.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import lantern.delivery.Start;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +13,15 @@ sealed interface ClientFrame {
 
   record Unsubscribe(String topic) implements ClientFrame {}
 
+  record Heartbeat(int seconds) implements ClientFrame {}
+
   static ClientFrame parse(byte[] text) throws Refusal {
     var json = new JsonReader(text, text.length);
     if (!json.enter('{')) throw Refusal.badRequest("each frame is one JSON object");
     String type = null;
     String topic = null;
     String token = null;
+    String seconds = "";
     Start start = new Start.Latest();
     for (String name; (name = json.nextMember()) != null; ) {
       switch (name) {
@@ -24,6 +29,7 @@ sealed interface ClientFrame {
         case "topic" -> topic = json.string("topic");
         case "token" -> token = json.string("token");
         case "cursor" -> start = cursor(json);
+        case "seconds" -> seconds = new String(json.value(), UTF_8);
         default -> json.skipValue();
       }
     }
@@ -32,7 +38,8 @@ sealed interface ClientFrame {
       case "auth" -> new Auth(required(token, "token"));
       case "subscribe" -> new Subscribe(required(topic, "topic"), start);
       case "unsubscribe" -> new Unsubscribe(required(topic, "topic"));
-      default -> throw Refusal.badRequest("type must be auth, subscribe or unsubscribe");
+      case "heartbeat" -> new Heartbeat(Query.heartbeatSeconds(seconds));
+      default -> throw Refusal.badRequest("type must be auth, subscribe, unsubscribe or heartbeat");
     };
   }
 

@@ -36,7 +36,10 @@ record FrameJson(byte[] opening, byte[] data) {
         var json = typed("error").member("error", code).member("message", message);
         yield withoutData(topic == null ? json : json.member("topic", topic));
       }
-      case Frame.Authed() -> withoutData(typed("authed"));
+      case Frame.Authed(OptionalLong millis) -> {
+        var json = typed("authed");
+        yield withoutData(millis.isEmpty() ? json : json.member("expires_in_ms", millis));
+      }
       case Frame.Ping() -> withoutData(typed("ping"));
     };
   }

@@ -33,14 +33,12 @@ record Query(Map<String, List<String>> parameters) {
     return values.isEmpty() ? Optional.empty() : Optional.of(values.getFirst());
   }
 
-  Optional<Integer> heartbeatSeconds() throws Refusal {
-    Optional<String> text = single("heartbeat");
-    if (text.isEmpty()) return Optional.empty();
-    int seconds = text.get().matches("[0-9]{1,2}") ? Integer.parseInt(text.get()) : 0;
+  static int heartbeatSeconds(String text) throws Refusal {
+    int seconds = text.matches("[0-9]{1,2}") ? Integer.parseInt(text) : 0;
     if (seconds < 1 || seconds > Session.MAX_HEARTBEAT_SECONDS) {
       throw Refusal.badRequest("heartbeat is a whole number of seconds, from 1 to 25");
     }
-    return Optional.of(seconds);
+    return seconds;
   }
 
   /** At least one. */

@@ -2,6 +2,7 @@ package lantern.gateway;
 
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Optional;
+import java.util.OptionalLong;
 import lantern.access.Grant;
 import lantern.access.Verdict;
 import lantern.delivery.ErrorCode;
@@ -55,13 +56,8 @@ abstract class Subscriber extends Client implements Outlet {
     wire.onDrained(this::drained);
     try {
       Query query = Query.of(request.uri());
-      query
-          .heartbeatSeconds()
-          .ifPresent(
-              seconds -> {
-                watchesSilence = true;
-                opened.setHeartbeat(seconds);
-              });
+      Optional<String> heartbeat = query.single("heartbeat");
+      if (heartbeat.isPresent()) setHeartbeat(Query.heartbeatSeconds(heartbeat.get()), opened);
       begin(request, query, opened);
     } catch (Refusal refusal) {
       refuse(refusal);
@@ -75,6 +71,17 @@ abstract class Subscriber extends Client implements Outlet {
    */
   final void announceIfLarge(FrameJson json) {
     if (watchesSilence && json.length() > LARGE_EVENT_BYTES) put(FrameJson.announcing(json));
+  }
+
+  final void setHeartbeat(int seconds, Session session) {
+    watchesSilence = true;
+    session.setHeartbeat(seconds);
+  }
+
+  /** Empty if it never does. */
+  final OptionalLong millisUntilExpiry() {
+    if (expiresAtEpochMillis == Long.MAX_VALUE) return OptionalLong.empty();
+    return OptionalLong.of(Math.max(0, expiresAtEpochMillis - shard.parts.wallClock().millis()));
   }
 
   /** False if it has been sent away instead. */

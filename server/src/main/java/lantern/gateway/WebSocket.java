@@ -192,9 +192,13 @@ final class WebSocket extends Subscriber {
       ClientFrame frame = ClientFrame.parse(text);
       switch (frame) {
         case ClientFrame.Auth(String token) -> {
-          if (authenticate(token, session)) session.say(new Frame.Authed());
+          if (authenticate(token, session)) session.say(new Frame.Authed(millisUntilExpiry()));
         }
         case ClientFrame _ when !authenticated -> refuse(noToken());
+        case ClientFrame.Heartbeat(int seconds) -> {
+          setHeartbeat(seconds, session);
+          session.say(new Frame.Ping());
+        }
         case ClientFrame.Subscribe(String name, Start start) -> subscribe(name, start, session);
         case ClientFrame.Unsubscribe(String name) ->
             Topic.parse(name)

@@ -83,6 +83,7 @@ class ParsersFuzzTest {
     try {
       String decoded =
           switch (ClientFrame.parse(text)) {
+            case ClientFrame.Heartbeat _ -> "heartbeat";
             case ClientFrame.Auth auth -> auth.token();
             case ClientFrame.Subscribe subscribe -> subscribe.topic();
             case ClientFrame.Unsubscribe unsubscribe -> unsubscribe.topic();

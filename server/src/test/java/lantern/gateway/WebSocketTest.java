@@ -213,4 +213,14 @@ class WebSocketTest {
     Caller socket = port.webSocket().say("{'type':'auth','token':'bad'}");
     assertEquals("the token is a stranger's", socket.expectClose(4401));
   }
+
+  @Test
+  void theHeartbeatCanChangeAndTheTokensLifeIsToldWithoutAClock() throws IOException {
+    long inAnHour = System.currentTimeMillis() + 3_600_000;
+    port.grants.put("hour", new Grant(List.of("*"), List.of(), false, inAnHour));
+    Caller socket = port.webSocket().say("{'type':'auth','token':'hour'}");
+    assertTrue(socket.event().matches("\\{'type':'authed','expires_in_ms':3[56]\\d{5}}"));
+    socket.say("{'type':'heartbeat','seconds':26}").expectFrame("'bad_request'");
+    socket.say("{'type':'heartbeat','seconds':1}").expectFrame("'ping'").expectFrame("'ping'");
+  }
 }
