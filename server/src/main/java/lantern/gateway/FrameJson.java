@@ -1,5 +1,7 @@
 package lantern.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.OptionalLong;
 import lantern.cluster.Region;
 import lantern.delivery.ErrorCode;
@@ -58,12 +60,11 @@ record FrameJson(byte[] opening, byte[] data) {
     wire.put('}');
   }
 
+  /** One concatenation, since this is done for every event. */
   private static byte[] opening(Event event) {
-    return typed("event")
-        .member("topic", event.topic().name())
-        .member("seq", event.seq())
-        .name("data")
-        .toBytes();
+    String topic = JsonWriter.escape(event.topic().name());
+    return ("{\"type\":\"event\",\"topic\":\"" + topic + "\",\"seq\":" + event.seq() + ",\"data\":")
+        .getBytes(UTF_8);
   }
 
   private static FrameJson withoutData(JsonWriter json) {

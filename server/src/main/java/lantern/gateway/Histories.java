@@ -137,7 +137,11 @@ record Histories(
   }
 
   private static Reply page(List<Event> events, Cursor after, Cursor head, Standing standing) {
-    var json = new JsonWriter().open('{').name("events").open('[');
+    var json =
+        new JsonWriter(new Page.Events(events, head).heapBytes() + 128)
+            .open('{')
+            .name("events")
+            .open('[');
     for (Event event : events) {
       json.open('{').member("seq", event.seq()).rawMember("data", event.data()).close('}');
     }

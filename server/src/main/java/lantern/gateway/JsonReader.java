@@ -2,6 +2,9 @@ package lantern.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import lantern.delivery.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,10 @@ final class JsonReader {
 
   private static final String ESCAPES = "\"\\/bfnrt";
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
+
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   /** The bytes that stand for themselves in a string. */
   private static final boolean[] PLAIN = new boolean[256];
@@ -156,6 +163,7 @@ final class JsonReader {
     at++;
     while (true) {
       int i = at;
+      while (i <= end - Long.BYTES && arePlain((long) WORDS.get(text, i))) i += Long.BYTES;
       while (i < end && PLAIN[text[i] & 0xff]) i++;
       at = i;
       int b = current();
@@ -169,6 +177,16 @@ final class JsonReader {
         skipContinuation(b);
       }
     }
+  }
+
+  /**
+   * Whether eight bytes are all {@link #PLAIN}. Subtracting from too small a byte sets its top bit.
+   */
+  private static boolean arePlain(long word) {
+    long control = word - EACH_BYTE * ' ';
+    long quote = (word ^ (EACH_BYTE * '"')) - EACH_BYTE;
+    long backslash = (word ^ (EACH_BYTE * '\\')) - EACH_BYTE;
+    return ((word | control | quote | backslash) & (EACH_BYTE << 7)) == 0;
   }
 
   private void skipEscape() throws Refusal {

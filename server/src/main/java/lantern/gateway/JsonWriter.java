@@ -8,8 +8,16 @@ import java.util.OptionalLong;
 
 /** Builds one line of JSON, and puts in the commas. */
 final class JsonWriter {
-  private byte[] bytes = new byte[128];
+  private byte[] bytes;
   private int length;
+
+  JsonWriter() {
+    this(128);
+  }
+
+  JsonWriter(long expectedBytes) {
+    bytes = new byte[(int) expectedBytes];
+  }
 
   /** How a constant is spelt on the wire. */
   static String wireName(Enum<?> constant) {
@@ -55,6 +63,11 @@ final class JsonWriter {
     return name(name).put(json);
   }
 
+  /** An array's element that is JSON already. */
+  JsonWriter rawElement(String json) {
+    return separate().put(json.getBytes(UTF_8));
+  }
+
   byte[] toBytes() {
     return Arrays.copyOf(bytes, length);
   }
@@ -65,7 +78,7 @@ final class JsonWriter {
   }
 
   /** Surrogates that are not in pairs are escaped too, so a refused name is echoed as it came. */
-  private static String escape(String text) {
+  static String escape(String text) {
     int plain = 0;
     while (plain < text.length() && !needsEscape(text.charAt(plain))) plain++;
     if (plain == text.length()) return text;

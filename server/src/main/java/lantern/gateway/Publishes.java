@@ -10,11 +10,15 @@ import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.publish.Publisher;
 import lantern.topic.Cursor;
+import lantern.topic.Topic;
 
 /** Answers {@code POST /v1/publish}. */
 record Publishes(
     Publisher publisher, TopicNames names, Admission admission, Counters results, Executor loop) {
   private static final int FAILED_DEPENDENCY = 424;
+
+  /** Of a usual event's result. */
+  private static final long RESULT_BYTES = 128;
 
   static Counters newResults() {
     return new Counters(
@@ -53,60 +57,78 @@ record Publishes(
   }
 
   private Reply reply(PublishBody body, List<Outcome> outcomes) {
-    var json = new JsonWriter();
-    if (!body.isArray()) {
-      return Reply.json(write(json, body.drafts().getFirst(), outcomes.getFirst()), json);
-    }
-    boolean allStored = true;
-    json.open('[');
+    var json = new JsonWriter(RESULT_BYTES * outcomes.size());
+    if (body.isArray()) json.open('[');
+    int status = 200;
+    int stored = 0;
     for (int i = 0; i < outcomes.size(); i++) {
-      allStored &= write(json, body.drafts().get(i), outcomes.get(i)) == 200;
+      Outcome outcome = outcomes.get(i);
+      int own = write(json, body.drafts().get(i), outcome);
+      if (own != 200) status = body.isArray() ? FAILED_DEPENDENCY : own;
+      if (outcome instanceof Outcome.Stored done && !done.duplicate()) stored++;
     }
-    return Reply.json(allStored ? 200 : FAILED_DEPENDENCY, json.close(']'));
+    results.add("stored", stored);
+    return Reply.json(status, body.isArray() ? json.close(']') : json);
+  }
+
+  /** One concatenation, since this is done for every event. */
+  private static String stored(Topic topic, Cursor cursor, boolean duplicate) {
+    return "{\"topic\":\""
+        + JsonWriter.escape(topic.name())
+        + "\",\"seq\":"
+        + cursor.seq()
+        + ",\"cursor\":\""
+        + cursor
+        + "\",\"duplicate\":"
+        + duplicate
+        + "}";
   }
 
   /** Returns the status that this outcome has when it stands alone. */
   private int write(JsonWriter json, Draft draft, Outcome outcome) {
-    json.open('{').member("topic", draft.topic().name());
-    int status =
-        switch (outcome) {
-          case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
-            json.member("seq", cursor.seq()).member("cursor", cursor.toString());
-            json.member("duplicate", duplicate);
-            results.add(duplicate ? "duplicate" : "stored", 1);
-            yield 200;
-          }
-          case Outcome.WrongSeq(long head) ->
-              failed(
-                  json.member("head", head),
-                  ErrorCode.WRONG_SEQ,
-                  "a seq given for this topic was not the next number, so nothing was stored on it");
-          case Outcome.Refused.OVERLOADED ->
-              failed(json, ErrorCode.OVERLOADED, "not stored: too much is waiting; retry later");
-          case Outcome.Refused.NO_DISK_SPACE ->
-              failed(json, ErrorCode.OVERLOADED, "not stored: disks are full; retry later");
-          case Outcome.Refused.TOO_MANY_TOPICS ->
-              failed(
-                  json,
-                  ErrorCode.OVERLOADED,
-                  "not stored: no room for a new topic; give the replicas more memory");
-          case Outcome.Refused.HOME_UNREACHABLE ->
-              failed(
-                  json,
-                  ErrorCode.HOME_UNREACHABLE,
-                  "not stored: the home cannot be reached, or has no majority; retry later");
-          case Outcome.Unknown() ->
-              failed(
-                  json,
-                  ErrorCode.OUTCOME_UNKNOWN,
-                  "perhaps stored: retry with the same key or seq before this topic's next event");
-        };
-    json.close('}');
-    return status;
+    return switch (outcome) {
+      case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
+        json.rawElement(stored(draft.topic(), cursor, duplicate));
+        if (duplicate) results.add("duplicate", 1);
+        yield 200;
+      }
+      case Outcome.WrongSeq(long head) ->
+          failed(
+              about(draft, json).member("head", head),
+              ErrorCode.WRONG_SEQ,
+              "a seq given for this topic was not the next number, so nothing was stored on it");
+      case Outcome.Refused.OVERLOADED ->
+          failed(
+              about(draft, json),
+              ErrorCode.OVERLOADED,
+              "not stored: too much is waiting; retry later");
+      case Outcome.Refused.NO_DISK_SPACE ->
+          failed(
+              about(draft, json), ErrorCode.OVERLOADED, "not stored: disks are full; retry later");
+      case Outcome.Refused.TOO_MANY_TOPICS ->
+          failed(
+              about(draft, json),
+              ErrorCode.OVERLOADED,
+              "not stored: no room for a new topic; give the replicas more memory");
+      case Outcome.Refused.HOME_UNREACHABLE ->
+          failed(
+              about(draft, json),
+              ErrorCode.HOME_UNREACHABLE,
+              "not stored: the home cannot be reached, or has no majority; retry later");
+      case Outcome.Unknown() ->
+          failed(
+              about(draft, json),
+              ErrorCode.OUTCOME_UNKNOWN,
+              "perhaps stored: retry with the same key or seq before this topic's next event");
+    };
+  }
+
+  private static JsonWriter about(Draft draft, JsonWriter json) {
+    return json.open('{').member("topic", draft.topic().name());
   }
 
   private int failed(JsonWriter json, ErrorCode code, String advice) {
-    Reply.error(json, code, advice);
+    Reply.error(json, code, advice).close('}');
     results.add(JsonWriter.wireName(code), 1);
     return code.httpStatus();
   }

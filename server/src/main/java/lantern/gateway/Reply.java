@@ -53,7 +53,7 @@ record Reply(int status, String headers, byte[] body) {
   void writeTo(Wire wire, Exchange exchange) {
     String head =
         "HTTP/1.1 "
-            + HttpResponseStatus.valueOf(status).codeAsText()
+            + status
             + " "
             + HttpResponseStatus.valueOf(status).reasonPhrase()
             + "\r\n"

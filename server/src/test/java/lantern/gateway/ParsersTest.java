@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import lantern.delivery.ErrorCode;
 import lantern.delivery.Start;
 import lantern.publish.Draft;
+import lantern.topic.Epoch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +132,26 @@ class ParsersTest {
     assertAdvice("no data", event("null", ",\"reset\":true").getBytes(UTF_8));
     assertAdvice("true or false", event("1", ",\"reset\":1").getBytes(UTF_8));
     assertEquals(1, draft("1", ",\"reset\":false").data().length);
+  }
+
+  @Test
+  void everyByteIsJudgedAtEveryPlaceInALongString() throws Refusal {
+    for (int place = 0; place < 17; place++) {
+      for (char c = 0; c < 256; c++) {
+        String data = '"' + "x".repeat(place) + c + "x".repeat(17 - place) + '"';
+        byte[] body = event(data, "").getBytes(ISO_8859_1);
+        if (c < ' ' || c >= 0x80 || c == '"' || c == '\\')
+          assertEquals(ErrorCode.BAD_REQUEST, refusal(body));
+        else assertEquals(data, new String(parse(body).drafts().getFirst().data(), ISO_8859_1));
+      }
+    }
+  }
+
+  @Test
+  void anEpochIsSpeltAsAnUnsignedNumber() {
+    for (long value : new long[] {0, 35, Long.MAX_VALUE, Long.MIN_VALUE, -36, -1}) {
+      assertEquals(Long.toUnsignedString(value, 36), new Epoch(value).toString());
+    }
   }
 
   @Test
