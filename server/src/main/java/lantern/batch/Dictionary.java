@@ -13,6 +13,9 @@ public final class Dictionary implements AutoCloseable {
    */
   public static final long LIFE_MILLIS = 20_000;
 
+  /** A batch that has waited longer since it was packed is past its publishers' deadlines. */
+  private static final long WRITE_WITHIN_MILLIS = 3_000;
+
   private final long position;
   private final long clockMillis;
   private final byte[] bytes;
@@ -29,7 +32,7 @@ public final class Dictionary implements AutoCloseable {
   }
 
   boolean isAliveAfter(Entry applied) {
-    return applied.clockMillis() - clockMillis < LIFE_MILLIS
+    return applied.clockMillis() + WRITE_WITHIN_MILLIS - clockMillis < LIFE_MILLIS
         && applied.position() - position < Batch.MAX_DICTIONARY_DISTANCE / 2;
   }
 

@@ -5,9 +5,7 @@ import static lantern.cluster.Invariants.check;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 import lantern.log.Entry;
@@ -44,16 +42,16 @@ public final class Packer implements AutoCloseable {
   }
 
   /**
+   * The batch has the events in the order given.
+   *
    * @param committed the newest dictionary among the lane's applied entries
    * @param applied the last of those entries
    */
   public byte[] pack(List<Numbered> events, @Nullable Dictionary committed, Entry applied) {
     long clockMillis = applied.clockMillis();
-    var byTopic = LinkedHashMap.<Topic, List<Numbered>>newLinkedHashMap(events.size());
     byte[] trained = trainer.dictionaryAt(clockMillis).orElse(NONE);
     int maxBytes = MAX_FRAMING_BYTES + trained.length;
     for (var event : events) {
-      byTopic.computeIfAbsent(event.topic(), _ -> new ArrayList<>(1)).add(event);
       trainer.see(event.data(), clockMillis);
       maxBytes += MAX_FRAMING_BYTES + event.data().length;
     }
@@ -70,7 +68,11 @@ public final class Packer implements AutoCloseable {
       Batch.putNumber(out, Batch.NO_DICTIONARY);
       load(NONE);
     }
-    byTopic.forEach((topic, group) -> putGroup(out, topic, group));
+    for (int start = 0, end = 1; start < events.size(); end++) {
+      if (end < events.size() && continues(events.get(end - 1), events.get(end))) continue;
+      putSeries(out, events.subList(start, end));
+      start = end;
+    }
     return Arrays.copyOf(out.array(), out.position());
   }
 
@@ -84,17 +86,12 @@ public final class Packer implements AutoCloseable {
     loaded = dictionary;
   }
 
-  private void putGroup(ByteBuffer out, Topic topic, List<Numbered> events) {
-    int start = 0;
-    for (int end = 1; end <= events.size(); end++) {
-      if (end < events.size() && !events.get(end).isReset() && !events.get(start).isReset())
-        continue;
-      putSeries(out, topic, events.subList(start, end));
-      start = end;
-    }
+  private static boolean continues(Numbered event, Numbered next) {
+    return event.topic().equals(next.topic()) && !event.isReset() && !next.isReset();
   }
 
-  private void putSeries(ByteBuffer out, Topic topic, List<Numbered> events) {
+  private void putSeries(ByteBuffer out, List<Numbered> events) {
+    Topic topic = events.getFirst().topic();
     long seq = events.getFirst().seq();
     out.putLong(topic.digestHigh()).putLong(topic.digestLow());
     Batch.putNumber(out, seq);

@@ -98,6 +98,7 @@ final class Feeds {
         }
       }
     }
+    tap.taken(changes);
   }
 
   private void append(Epoch epoch, Event event, long nowNanos) {

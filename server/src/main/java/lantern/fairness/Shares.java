@@ -25,7 +25,12 @@ public final class Shares<P> {
 
   /** Whether the party is below its share, so that it may take more. */
   public synchronized boolean admits(P party) {
-    return heldBy(party) / TIMES_WHAT_IS_LEFT < capacity - used;
+    return admits(heldBy(party), capacity - used);
+  }
+
+  /** The rule itself, for those that do their own counting. */
+  public static boolean admits(long held, long left) {
+    return held / TIMES_WHAT_IS_LEFT < left;
   }
 
   /** Takes the whole amount if the party is below its share, even if that passes the capacity. */

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import lantern.delivery.ErrorCode;
+import lantern.fairness.Shares;
 import lantern.meter.Meters;
 import lantern.meter.Usage;
 
@@ -27,6 +28,9 @@ final class Admission {
     }
   }
 
+  /** A second of a busy replica's publishes. More would only wait, and lengthen collections. */
+  private static final long MAX_PUBLISH_BYTES = 32 << 20;
+
   final OpenSockets sockets;
 
   /** Sockets that have shown no token. */
@@ -39,6 +43,10 @@ final class Admission {
   final Meters meters;
   final AtomicLong subscribers = new AtomicLong();
   final Quota requestBytes;
+
+  /** Of publishes that await their answer, by project. They run short before requestBytes. */
+  final Shares<String> publishBytes;
+
   final Quota historyBytes;
   final Counters refusals = new Counters(Stream.of(Reason.values()).map(JsonWriter::wireName));
 
@@ -52,12 +60,14 @@ final class Admission {
     this.subscriptions = new Allowance(limits.subscriptions());
     this.meters = meters;
     this.requestBytes = new Quota(limits.requestBytes());
+    this.publishBytes = new Shares<>(Math.min(limits.requestBytes() / 2, MAX_PUBLISH_BYTES));
     this.historyBytes = new Quota(limits.historyBytes());
     this.ready = ready;
     meters.watch(sockets::usage);
     meters.watch(() -> new Usage("sockets_without_token", strangers.sum(), limits.sockets()));
     meters.watch(() -> subscriptions.total().usage("subscriptions"));
     meters.watch(() -> requestBytes.usage("request_bytes"));
+    meters.watch(() -> new Usage("publish_bytes", publishBytes.used(), publishBytes.capacity()));
     meters.watch(() -> historyBytes.usage("history_bytes"));
   }
 

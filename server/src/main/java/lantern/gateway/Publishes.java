@@ -6,15 +6,15 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lantern.access.Grant;
 import lantern.delivery.ErrorCode;
+import lantern.publish.Door;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
-import lantern.publish.Publisher;
 import lantern.topic.Cursor;
 import lantern.topic.Topic;
 
 /** Answers {@code POST /v1/publish}. */
 record Publishes(
-    Publisher publisher, TopicNames names, Admission admission, Counters results, Executor loop) {
+    Door door, TopicNames names, Admission admission, Counters results, Executor loop) {
   private static final int FAILED_DEPENDENCY = 424;
 
   /** Of a usual event's result. */
@@ -33,6 +33,7 @@ record Publishes(
 
   void publish(Upload upload, Grant grant, Consumer<Reply> answer) throws Refusal {
     if (!admission.takesPublishes()) throw admission.refuse(Admission.Reason.STOPPING);
+    if (door.isCrowded()) refuseIfOverItsShare(upload);
     PublishBody body = upload.parse(names);
     for (Draft draft : body.drafts()) {
       if (!grant.mayPublish(draft.topic())) {
@@ -41,7 +42,7 @@ record Publishes(
       }
     }
     long askedNanos = System.nanoTime();
-    publisher.publish(
+    door.publish(
         body.drafts(),
         outcomes ->
             loop.execute(
@@ -54,6 +55,14 @@ record Publishes(
 
   void countRefused(Refusal refusal) {
     results.add(JsonWriter.wireName(refusal.code()), 1);
+  }
+
+  private void refuseIfOverItsShare(Upload upload) throws Refusal {
+    String project = upload.soleProject().orElse(null);
+    if (project == null || door.admits(project)) return;
+    admission.meters.refusals.add(project, "publish_bytes", 1, System.nanoTime());
+    throw new Refusal(
+        ErrorCode.OVERLOADED, "not stored: this project has too much waiting; retry later");
   }
 
   private Reply reply(PublishBody body, List<Outcome> outcomes) {
@@ -97,19 +106,12 @@ record Publishes(
               about(draft, json).member("head", head),
               ErrorCode.WRONG_SEQ,
               "a seq given for this topic was not the next number, so nothing was stored on it");
-      case Outcome.Refused.OVERLOADED ->
-          failed(
-              about(draft, json),
-              ErrorCode.OVERLOADED,
-              "not stored: too much is waiting; retry later");
-      case Outcome.Refused.NO_DISK_SPACE ->
-          failed(
-              about(draft, json), ErrorCode.OVERLOADED, "not stored: disks are full; retry later");
+      case Outcome.Refused.OVERLOADED -> shed(json, draft, "publish_bytes", "too much is waiting");
+      case Outcome.Refused.NO_DISK_SPACE -> shed(json, draft, "disk", "disks are full");
       case Outcome.Refused.TOO_MANY_TOPICS ->
-          failed(
-              about(draft, json),
-              ErrorCode.OVERLOADED,
-              "not stored: no room for a new topic; give the replicas more memory");
+          shed(json, draft, "topics_in_memory", "new topics come faster than disks take them");
+      case Outcome.Refused.TOO_MANY_KEYS ->
+          shed(json, draft, "keys", "this project has used its share of the memory for keys");
       case Outcome.Refused.HOME_UNREACHABLE ->
           failed(
               about(draft, json),
@@ -125,6 +127,11 @@ record Publishes(
 
   private static JsonWriter about(Draft draft, JsonWriter json) {
     return json.open('{').member("topic", draft.topic().name());
+  }
+
+  private int shed(JsonWriter json, Draft draft, String limit, String why) {
+    admission.meters.refusals.add(draft.topic().project(), limit, 1, System.nanoTime());
+    return failed(about(draft, json), ErrorCode.OVERLOADED, "not stored: " + why + "; retry later");
   }
 
   private int failed(JsonWriter json, ErrorCode code, String advice) {

@@ -15,6 +15,7 @@ import lantern.gateway.wire.SpillFile;
 import lantern.gateway.wire.Stage;
 import lantern.gateway.wire.Tls;
 import lantern.gateway.wire.Wire;
+import lantern.publish.Door;
 import lantern.publish.Publisher;
 
 /** One event loop, with its connections and its delivery core. */
@@ -61,7 +62,8 @@ final class Shard {
     this.evictions = new Evictions(admission);
     this.stage = new Stage(limits.unsentBytes(), limits.stashBytes(), spill, this::execute);
     this.names = new TopicNames(parts.topology());
-    this.publishes = new Publishes(publisher, names, admission, results, loop);
+    this.publishes =
+        new Publishes(new Door(publisher, admission.publishBytes), names, admission, results, loop);
     this.histories = new Histories(parts.topics(), parts.freshness(), names, admission, loop);
     this.delivery =
         new Delivery(

@@ -2,6 +2,7 @@ package lantern.gateway;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Optional;
 import lantern.delivery.ErrorCode;
 
 /** A publish's body. While it arrives it is {@link HeldInput}; once whole, it draws on a quota. */
@@ -38,6 +39,10 @@ final class Upload {
 
   int heldBytes() {
     return text.length;
+  }
+
+  Optional<String> soleProject() {
+    return SoleProject.of(text, length);
   }
 
   /** The drafts take the text's place in memory, and are counted by its length. */

@@ -3,13 +3,21 @@ package lantern.index;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import lantern.disk.Volume;
 
 /**
- * A lane's heads on disk: the last two copies, each a series of pieces with their lengths. The
- * older one serves when a power loss leaves the log shorter than the newer.
+ * The last two copies of the heads that a lane has in memory. The older one serves when a power
+ * loss leaves the log shorter than the newer.
+ *
+ * <pre>
+ * file     = length:4 manifest (length:4 piece)* 0:4
+ * manifest = checksum:4 2:1 (number:8 topics:8 checksum:8)*
+ * </pre>
+ *
+ * The manifest names the files that hold the other heads. Disk format 1 had neither.
  */
 final class Checkpoints {
   private static final System.Logger LOG = System.getLogger(Checkpoints.class.getName());
@@ -20,36 +28,42 @@ final class Checkpoints {
 
   static final List<String> NEWEST_FIRST = List.of(NEWER, OLDER);
 
-  private final Volume folder;
+  /** Where a piece has its version. */
+  private static final byte MANIFEST = 2;
 
-  Checkpoints(Volume folder) {
+  private final Volume folder;
+  private final HeadsStore store;
+
+  Checkpoints(Volume folder, HeadsStore store) {
     this.folder = folder;
+    this.store = store;
   }
 
-  /** Empty if the file is missing or damaged. */
+  /** Empty if the file, or one that it names, is missing or damaged. */
   Optional<HeadsReader.Copy> read(String file) {
-    var reader = new HeadsReader();
+    var reader = new HeadsReader(Long.MAX_VALUE);
     try {
+      if (!folder.list().contains(file)) return Optional.empty();
       for (long at = 0, endOfPieces = folder.size(file) - Integer.BYTES; at < endOfPieces; ) {
         int length = ByteBuffer.wrap(readFully(file, at, Integer.BYTES)).getInt();
         at += Integer.BYTES;
         var piece = readFully(file, at, Math.clamp(length, 0, HeadsWriter.MAX_PIECE_BYTES));
-        if (!reader.add(piece)) throw new IOException("a piece is damaged");
+        if (isManifest(piece)) store.open(reader.heads, idsIn(piece));
+        else if (!reader.add(piece)) throw new IOException("a piece is damaged");
         at += length;
       }
-    } catch (NoSuchFileException absent) {
-      // A young lane has none.
     } catch (IOException e) {
       LOG.log(System.Logger.Level.WARNING, "Cannot read {0}/{1}: {2}", folder, file, e);
+      reader.heads.close();
     }
     return reader.finish();
   }
 
-  /** Writes a copy durably. False if its table was discarded meanwhile. */
-  boolean write(HeadsWriter heads) throws IOException {
+  /** Writes a copy durably. False if its heads were discarded meanwhile. */
+  boolean write(List<HeadsFile.Id> files, HeadsWriter heads) throws IOException {
     try {
       folder.delete(UNFINISHED);
-      long at = 0;
+      long at = write(0, manifestOf(files));
       for (var piece = heads.next(); piece.isPresent(); piece = heads.next()) {
         if (piece.get().length == 0) return false;
         at += write(at, piece.get());
@@ -63,6 +77,26 @@ final class Checkpoints {
     }
     folder.syncNames();
     return true;
+  }
+
+  private static byte[] manifestOf(List<HeadsFile.Id> files) {
+    var out = ByteBuffer.allocate(Integer.BYTES + 1 + files.size() * HeadsFile.Id.BYTES);
+    out.putInt(0).put(MANIFEST);
+    for (var id : files) out.putLong(id.number()).putLong(id.topics()).putLong(id.checksum());
+    return out.putInt(0, HeadsWriter.checksum(out.array())).array();
+  }
+
+  private static boolean isManifest(byte[] piece) {
+    return piece.length > Integer.BYTES
+        && piece[Integer.BYTES] == MANIFEST
+        && ByteBuffer.wrap(piece).getInt() == HeadsWriter.checksum(piece);
+  }
+
+  private static List<HeadsFile.Id> idsIn(byte[] manifest) {
+    var in = ByteBuffer.wrap(manifest).position(Integer.BYTES + 1);
+    var ids = new ArrayList<HeadsFile.Id>();
+    while (in.hasRemaining()) ids.add(new HeadsFile.Id(in.getLong(), in.getLong(), in.getLong()));
+    return ids;
   }
 
   private int write(long at, byte[] piece) throws IOException {

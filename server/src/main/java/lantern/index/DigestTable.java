@@ -5,11 +5,13 @@ import static lantern.index.NativeMemory.store;
 
 import java.lang.ref.Cleaner;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 
 /**
- * Maps digests to positive numbers, outside the heap, in 27 to 34 bytes each. It is many small hash
+ * Maps digests to positive numbers, outside the heap, in 31 to 44 bytes each. It is many small hash
  * tables that grow one at a time, so that no call takes long. Safe on any thread.
  *
  * <p>A digest is two words. The bits of the low word outside {@code lowMask} are not compared, and
@@ -18,12 +20,14 @@ import java.util.function.LongPredicate;
 final class DigestTable implements AutoCloseable {
   static final int SHARDS = 256;
   static final int SLOT_WORDS = 3;
+  static final int MAX_ENTRY_BYTES = 44;
 
   private static final long SLOT_BYTES = SLOT_WORDS * Long.BYTES;
   private static final int LOW = Long.BYTES;
   private static final int VALUE = 2 * Long.BYTES;
-  private static final double FRESH_LOAD = 0.72;
-  private static final double MAX_LOAD = 0.88;
+  private static final double FRESH_LOAD = 0.55;
+  private static final double MAX_LOAD = 0.78;
+  private static final long MARK = Long.MIN_VALUE;
   private static final int SPARE_SLOTS = 4;
   private static final int MAX_EXPECTED_PER_SHARD = 1 << 16;
   private static final Cleaner CLEANER = Cleaner.create();
@@ -42,8 +46,8 @@ final class DigestTable implements AutoCloseable {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads in touch().
   private long touched;
 
-  private long size;
-  private long sizeBytes;
+  private volatile long size;
+  private volatile long sizeBytes;
 
   /** {@code isLive} says, by its low word, whether an entry survives its shard's rebuilding. */
   DigestTable(long lowMask, LongPredicate isLive) {
@@ -63,13 +67,13 @@ final class DigestTable implements AutoCloseable {
     expectedPerShard = Math.clamp(entries / SHARDS, 0, MAX_EXPECTED_PER_SHARD);
   }
 
-  /**
-   * Starts fetching a digest's slot. Touching a batch's digests before raising them lets the cache
-   * misses overlap. It takes no lock, so it is only for the thread that changes the table.
-   */
-  void touch(long high) {
-    int shard = shardOf(high);
-    if (counts[shard] > 0) touched += load(firstSlotOf(shard, high) + VALUE);
+  /** Starts fetching these digests' slots, so that the cache misses overlap. */
+  synchronized <T> void touch(List<T> items, ToLongFunction<T> highOf) {
+    for (var item : items) {
+      long high = highOf.applyAsLong(item);
+      int shard = shardOf(high);
+      if (counts[shard] > 0) touched += load(firstSlotOf(shard, high) + VALUE);
+    }
   }
 
   /** A live entry's number, or 0. */
@@ -77,7 +81,7 @@ final class DigestTable implements AutoCloseable {
     int shard = shardOf(high);
     if (counts[shard] == 0) return 0;
     long slot = slotOf(shard, high, low);
-    return holdsLive(slot) ? load(slot + VALUE) : 0;
+    return holdsLive(slot) ? numberIn(slot) : 0;
   }
 
   /** Stores a number, with its note, unless a higher one is there. Returns the old one, or 0. */
@@ -85,7 +89,7 @@ final class DigestTable implements AutoCloseable {
     int shard = shardOf(high);
     if (counts[shard] + 1 > capacities[shard] * MAX_LOAD) rebuild(shard, 1);
     long slot = slotOf(shard, high, low);
-    long old = load(slot + VALUE);
+    long old = numberIn(slot);
     if (value > old) write(slot, high, low, value);
     if (old == 0) {
       counts[shard]++;
@@ -107,16 +111,33 @@ final class DigestTable implements AutoCloseable {
       if (!holdsLive(slot)) continue;
       words[length++] = load(slot);
       words[length++] = load(slot + LOW);
-      words[length++] = load(slot + VALUE);
+      words[length++] = numberIn(slot);
     }
     return length == words.length ? words : Arrays.copyOf(words, length);
   }
 
-  synchronized long size() {
+  /** Copies a shard and marks its entries. Raising one takes its mark off. */
+  synchronized long[] copyAndMark(int shard) {
+    for (long slot = addresses[shard], end = endOf(shard); slot < end; slot += SLOT_BYTES) {
+      if (holdsLive(slot)) store(slot + VALUE, load(slot + VALUE) | MARK);
+    }
+    return copy(shard);
+  }
+
+  /** Drops a shard's marked entries, and gives back their memory. */
+  synchronized void dropMarked(int shard) {
+    for (long slot = addresses[shard], end = endOf(shard); slot < end; slot += SLOT_BYTES) {
+      if ((load(slot + VALUE) & MARK) != 0) store(slot + VALUE, 0);
+    }
+    expectedPerShard = 0;
+    sweep(shard);
+  }
+
+  long size() {
     return size;
   }
 
-  synchronized long sizeBytes() {
+  long sizeBytes() {
     return sizeBytes;
   }
 
@@ -130,7 +151,7 @@ final class DigestTable implements AutoCloseable {
     sizeBytes = 0;
   }
 
-  private void rebuild(int shard, int extra) {
+  private synchronized void rebuild(int shard, int extra) {
     long oldStart = addresses[shard];
     long oldEnd = endOf(shard);
     int live = 0;
@@ -175,6 +196,10 @@ final class DigestTable implements AutoCloseable {
 
   private boolean holdsLive(long slot) {
     return load(slot + VALUE) != 0 && isLive.test(load(slot + LOW));
+  }
+
+  private static long numberIn(long slot) {
+    return load(slot + VALUE) & ~MARK;
   }
 
   private static void write(long slot, long high, long low, long value) {

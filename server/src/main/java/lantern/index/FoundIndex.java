@@ -30,7 +30,8 @@ record FoundIndex(History history, long checkpointedThrough) {
         runs.restore(
             Math.max(log.firstPosition(), Math.min(checkpoint.fromPosition(), expiredThrough) + 1),
             checkpoint.fromPosition(),
-            group -> heads.raise(group.topic().high(), group.topic().low(), group.lastSeq()));
+            group ->
+                heads.recent.raise(group.topic().high(), group.topic().low(), group.lastSeq()));
 
     // Entries are applied again from early enough to check each mark, and to find every key.
     long runsThrough = runsEnd.map(Mark::position).orElse(0L);
@@ -83,7 +84,7 @@ record FoundIndex(History history, long checkpointedThrough) {
   private static Optional<HeadsReader.Copy> bestCheckpoint(Shelf shelf) {
     var log = shelf.log();
     Optional<HeadsReader.Copy> ahead = Optional.empty();
-    var checkpoints = new Checkpoints(shelf.folder());
+    var checkpoints = new Checkpoints(shelf.folder(), shelf.store());
     for (var file : Checkpoints.NEWEST_FIRST) {
       var copy = checkpoints.read(file).orElse(null);
       if (copy == null) continue;

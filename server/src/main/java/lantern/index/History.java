@@ -2,10 +2,12 @@ package lantern.index;
 
 import static lantern.cluster.Invariants.check;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import lantern.batch.Batch;
 import lantern.batch.TopicDigest;
 import lantern.log.Entry;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * they are exact, and the history whole, once the entries have caught up.
  */
 final class History implements AutoCloseable {
-  final DigestTable heads;
+  final Heads heads;
   final Runs runs;
   final @Nullable Keys keys;
 
@@ -31,19 +33,24 @@ final class History implements AutoCloseable {
   private final List<Mark> expected = new ArrayList<>();
 
   private final long headsThrough;
-  private long wholeAtPosition;
-  private long appliedThrough;
-  private Entry last = Entry.NONE;
-  private long postingsApplied;
+
+  // Changed under the lock, which the core thread must not wait for.
+  private volatile long wholeAtPosition;
+  private volatile long appliedThrough;
+  private volatile Entry last = Entry.NONE;
+  private volatile long postingsApplied;
+
+  /** The last applied entry that the taps have heard of. */
+  volatile long shownThrough;
 
   /** The heads already have every event through {@code headsThrough}. */
-  History(
-      DigestTable heads, long headsThrough, Runs runs, @Nullable Keys keys, long appliedThrough) {
+  History(Heads heads, long headsThrough, Runs runs, @Nullable Keys keys, long appliedThrough) {
     this.headsThrough = headsThrough;
     this.heads = heads;
     this.runs = runs;
     this.keys = keys;
     this.appliedThrough = appliedThrough;
+    this.shownThrough = appliedThrough;
   }
 
   /** Says that the heads may reflect entries up to a mark that is yet to be applied. */
@@ -58,8 +65,9 @@ final class History implements AutoCloseable {
     wholeAtPosition = Math.max(wholeAtPosition, position);
   }
 
-  /** False, with nothing changed, if the entry shows that the log has another history. */
+  /** False, with nothing changed, if it is closed or the entry is of another history. */
   synchronized boolean apply(Entry entry, @Nullable Batch batch) {
+    if (runs.isRetired()) return false;
     check(entry.position() == appliedThrough + 1, "entries are applied in order");
     while (!expected.isEmpty() && expected.getFirst().position() == entry.position()) {
       if (!expected.getFirst().equals(entry.mark())) return false;
@@ -74,45 +82,76 @@ final class History implements AutoCloseable {
     return true;
   }
 
-  synchronized long appliedThrough() {
+  long appliedThrough() {
     return appliedThrough;
   }
 
   /** The newest entry that this process has applied, or {@link Entry#NONE}. */
-  synchronized Entry last() {
+  Entry last() {
     return last;
   }
 
-  synchronized long postingsApplied() {
+  long postingsApplied() {
     return postingsApplied;
   }
 
-  synchronized long wholeAtPosition() {
+  long wholeAtPosition() {
     return wholeAtPosition;
   }
 
-  synchronized boolean isWhole() {
+  boolean isWhole() {
     return appliedThrough >= wholeAtPosition;
   }
 
   /** Whether subscribers can be answered, which takes an epoch as well as exact heads. */
-  synchronized boolean isServing() {
+  boolean isServing() {
     return isWhole() && last.position() > 0;
   }
 
-  long lastSeq(TopicDigest topic) {
-    return heads.get(topic.high(), topic.low());
+  /** Whether {@link #view} needs no read. */
+  boolean isFetched(TopicDigest topic) {
+    return heads.peek(topic).isPresent() && heads.peek(topic.resets()).isPresent();
   }
 
-  synchronized Optional<View> view(TopicDigest topic) {
-    if (!isServing() || runs.isRetired()) return Optional.empty();
-    var head = new Cursor(last.epoch(), lastSeq(topic));
-    return Optional.of(
-        new View(head, lastSeq(topic.resets()), last.expiredThrough(), last.clockMillis(), runs));
+  /** May wait for the disk. False if it cannot be read. */
+  boolean fetch(TopicDigest topic) {
+    try {
+      heads.fetch(topic);
+      heads.fetch(topic.resets());
+      return true;
+    } catch (UncheckedIOException unreadable) {
+      return false;
+    }
   }
 
-  synchronized HeadsWriter copyHeads() {
-    return new HeadsWriter(heads, appliedThrough, this::newestMark);
+  /** Waits for the disk, with no lock held, if the topic is idle and was not fetched just now. */
+  Optional<View> view(TopicDigest topic) {
+    return view(topic, _ -> {});
+  }
+
+  /** {@code action} runs before any further entry is applied. */
+  Optional<View> view(TopicDigest topic, Consumer<View> action) {
+    do {
+      synchronized (this) {
+        if (!isServing() || runs.isRetired()) break;
+        var head = heads.peek(topic);
+        var reset = heads.peek(topic.resets());
+        if (head.isEmpty() || reset.isEmpty()) continue;
+        var at = new Cursor(last.epoch(), head.getAsLong());
+        var view = new View(at, reset.getAsLong(), last.expiredThrough(), last.clockMillis(), runs);
+        action.accept(view);
+        return Optional.of(view);
+      }
+    } while (fetch(topic));
+    return Optional.empty();
+  }
+
+  HeadsWriter copyAllHeads() {
+    return HeadsWriter.ofAll(heads, appliedThrough, this::newestMark);
+  }
+
+  HeadsWriter copyRecentHeads() {
+    return HeadsWriter.ofRecent(heads, appliedThrough, this::newestMark);
   }
 
   /** Frees the tables, and leaves the files. */
@@ -126,14 +165,15 @@ final class History implements AutoCloseable {
   private void raiseHeads(Batch batch) {
     var groups = batch.groups();
     boolean areExact = isWhole();
-    for (var group : groups) heads.touch(group.topic().high());
+    heads.recent.touch(groups, group -> group.topic().high());
     for (var group : groups) {
-      long old = heads.raise(group.topic().high(), group.topic().low(), group.lastSeq());
+      long old = heads.recent.raise(group.topic().high(), group.topic().low(), group.lastSeq());
       boolean follows =
           old == group.firstSeq() - 1 || (batch.isReset(group) && old < group.firstSeq());
-      check(!areExact || follows, "a topic's numbers have no gap or repeat");
+      boolean mayBeOnDisk = old == 0 && !heads.files().isEmpty();
+      check(!areExact || follows || mayBeOnDisk, "a topic's numbers have no gap or repeat");
     }
-    postingsApplied += groups.size();
+    postingsApplied = postingsApplied() + groups.size();
   }
 
   private synchronized Optional<Mark> newestMark() {

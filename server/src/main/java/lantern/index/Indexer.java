@@ -3,14 +3,16 @@ package lantern.index;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import lantern.batch.Batch;
-import lantern.batch.Dictionary;
 import lantern.batch.KeyDigest;
 import lantern.batch.Packer;
 import lantern.batch.TopicDigest;
@@ -20,6 +22,7 @@ import lantern.index.Watches.Watch;
 import lantern.log.Entry;
 import lantern.log.LaneIndex;
 import lantern.log.LaneLog;
+import lantern.meter.Usage;
 import lantern.replay.View;
 import lantern.topic.Cursor;
 import lantern.topic.Topic;
@@ -27,8 +30,8 @@ import lantern.topic.Topics.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane's index. Its lock puts each new watcher either before an entry or after it, so that the
- * head it is given and the changes that follow neither overlap nor leave a gap.
+ * One lane's index. The core thread hands it entries, the lane's apply thread adds them to the
+ * history, and its append thread prepares batches from that.
  */
 final class Indexer implements LaneIndex, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Indexer.class.getName());
@@ -40,36 +43,54 @@ final class Indexer implements LaneIndex, AutoCloseable {
   /** The hold outlasts the wait, since the last to be served must then read what they lack. */
   private static final Duration HOLD_AFTER_BACKLOG = Duration.ofSeconds(30);
 
+  /** An apply stops after the entry that passes this, so that other lanes get their turn. */
+  private static final long TOLD_BYTES_AT_A_TIME = 4 << 20;
+
   /** What the lanes of a replica have in common. */
   record Shared(
-      Unpacker unpacker,
       Executor background,
-      BooleanSupplier hasRoomForKeys,
-      BooleanSupplier hasRoomForTopics,
+      Supplier<Usage> keys,
+      Supplier<Usage> topics,
       Predicate<LaneId> isReplayBacklogged) {}
 
-  private record Watched(List<Watch> watches, Batch.Group group) {}
+  /**
+   * @param unpacker the apply thread's
+   */
+  record Threads(LaneThread apply, Unpacker unpacker, LaneThread append) {}
+
+  private record Packed(byte[] body, List<Numbered> events) {}
 
   private final Shelf shelf;
   private final Shared shared;
+  private final Threads threads;
+  private final Transfers transfers;
   private final Keeper keeper;
   private final Watches watches = new Watches();
+  private final LiveFeed feed;
   private volatile History history;
-  private @Nullable Dictionary dictionary;
+  private volatile boolean isApplying;
+  private volatile @Nullable Packed packed;
   private @Nullable Packer packer;
-  private long holdUntilMillis;
+  private volatile long holdUntilMillis;
 
-  /** The log ends before the heads do, so it cannot yet tell how far the lane has expired. */
-  private boolean checksStartOnceWhole;
+  /** The history that the feed's dictionary is from. */
+  private History fed;
+
+  /** Its log ends before its heads do, so it cannot yet tell how far the lane has expired. */
+  private @Nullable History checksStartOnceWhole;
 
   /** As found on opening. See {@link FoundIndex#unreadableThrough}. */
   private long unreadableThrough;
 
-  Indexer(Shelf shelf, Shared shared) {
+  Indexer(Shelf shelf, Shared shared, Threads threads, Transfers transfers) {
     this.shelf = shelf;
     this.shared = shared;
+    this.threads = threads;
+    this.transfers = transfers;
     this.keeper = new Keeper(shelf);
-    this.history = shelf.newHistory(DigestTable.permanent(), 0);
+    this.feed = new LiveFeed(threads.unpacker);
+    this.history = shelf.newHistory(new Heads(), 0);
+    this.fed = history;
   }
 
   /** Reads the lane's files and then its log, as far as that is committed and sound. */
@@ -80,50 +101,71 @@ final class Indexer implements LaneIndex, AutoCloseable {
       keeper.adopt(found.get());
     }
     long dictionaryPosition = 0;
-    while (shelf.log().read(appliedThrough() + 1, RESTORE_READ_BYTES)
+    while (shelf.log().read(history.appliedThrough() + 1, RESTORE_READ_BYTES)
             instanceof LaneLog.Read.Entries(var entries)
         && !entries.isEmpty()) {
       for (var entry : entries) {
         var batch = batchIn(entry);
-        if (!advance(entry, batch)) break;
+        if (!history.apply(entry, batch)) {
+          startOver(history, "The index of {0} is of another history");
+          break;
+        }
         if (batch != null) dictionaryPosition = batch.dictionaryPosition();
       }
+      // With no checkpoint to start from, the log may name more topics than fit in memory.
+      if (history.heads.recent.size() > shared.topics.get().max() / 2) keeper.spill(history.heads);
     }
+    history.shownThrough = history.appliedThrough();
     if (history.keys != null) history.keys.settle();
     long committed = shelf.log().committedThrough();
     unreadableThrough = FoundIndex.unreadableThrough(shelf);
-    if (wholeAtPosition() > committed) checksStartOnceWhole = true;
-    else FoundIndex.entryAt(shelf, committed).ifPresent(this::clearIfStartIsLost);
+    if (wholeAtPosition() > committed) checksStartOnceWhole = history;
+    else FoundIndex.entryAt(shelf, committed).ifPresent(last -> clearIfStartIsLost(history, last));
+    fed = history;
     if (dictionaryPosition > 0 && appliedThrough() > 0) {
-      FoundIndex.entryAt(shelf, dictionaryPosition).ifPresent(this::takeDictionary);
+      FoundIndex.entryAt(shelf, dictionaryPosition).ifPresent(feed::takeDictionary);
     }
   }
 
   @Override
   public long appliedThrough() {
-    return history.appliedThrough();
+    return history.shownThrough;
   }
 
   @Override
-  public void apply(Entry entry) {
-    // After starting over, ignore the rest of the entries that the lane had in hand.
-    if (appliedThrough() == 0 && entry.position() > 1) return;
-    if (checksStartOnceWhole
-        && entry.position() >= wholeAtPosition()
-        && clearIfStartIsLost(entry)) {
-      return;
-    }
-    var batch = batchIn(entry);
-    var watched = new ArrayList<Watched>();
-    synchronized (this) {
-      boolean flows = history.isServing() && history.last().epoch().equals(entry.epoch());
-      if (!advance(entry, batch)) return;
-      if (flows && batch != null) findWatched(batch, watched);
-      if (!flows && history.isServing()) watches.forEach(this::tellJumped);
-    }
-    if (batch == null) return;
-    if (batch.carriesDictionary()) takeDictionary(entry);
-    for (var next : watched) tellPublished(entry, batch, next);
+  public void apply(List<Entry> entries) {
+    var target = history;
+    // A worker may have made the lane start over since these were read.
+    if (entries.getFirst().position() != target.shownThrough + 1) return;
+    isApplying = true;
+    threads.apply.add(
+        new LaneThread.Job() {
+          @Override
+          public void run() {
+            long untilBytes = feed.toldBytes() + TOLD_BYTES_AT_A_TIME;
+            for (var entry : entries) {
+              if (!apply(target, entry) || feed.toldBytes() > untilBytes) return;
+            }
+          }
+
+          @Override
+          public void finish() {
+            target.shownThrough = target.appliedThrough();
+            isApplying = false;
+          }
+        });
+  }
+
+  @Override
+  public boolean isApplying() {
+    return isApplying;
+  }
+
+  @Override
+  public <T> Prepared<T> prepare(Supplier<T> work) {
+    var preparation = new Preparation<>(work, this::history);
+    threads.append.add(preparation);
+    return preparation;
   }
 
   @Override
@@ -143,6 +185,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
           history.runs.since(last.clockMillis() - shelf.retention().plus(BACKLOG_HOLD).toMillis());
       needed = Math.min(needed, Math.min(held.firstPosition(), held.oldestDictionary()));
     }
+    needed = Math.min(needed, transfers.oldestNeededPosition());
     // What is needed may be gone already, or may never have been copied here.
     long unneededThrough = Math.max(needed, shelf.log().firstPosition()) - 1;
     return Math.min(keeper.checkpointedThrough(history), unneededThrough);
@@ -150,7 +193,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   @Override
   public long lastSeq(Topic topic) {
-    return history.lastSeq(TopicDigest.of(topic));
+    return history.heads.get(TopicDigest.of(topic));
   }
 
   @Override
@@ -160,103 +203,147 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   @Override
-  public boolean hasRoomForKeys() {
-    return shared.hasRoomForKeys.getAsBoolean();
+  public Usage keys() {
+    return shared.keys.get();
   }
 
   @Override
-  public boolean hasRoomForTopics() {
-    return shared.hasRoomForTopics.getAsBoolean();
+  public Usage topics() {
+    return shared.topics.get();
   }
 
   @Override
   public byte[] encode(List<Numbered> events) {
     if (packer == null) packer = new Packer(shared.background);
-    return packer.pack(events, dictionary, history.last());
+    byte[] body = packer.pack(events, feed.dictionary(), history.last());
+    packed = new Packed(body, events);
+    return body;
   }
 
   @Override
   public Export export() {
-    return history.copyHeads();
+    return transfers.export(history.copyAllHeads());
   }
 
   @Override
   public Import startImport() {
-    var reader = new HeadsReader();
-    return new Import() {
-      @Override
-      public boolean add(byte[] piece) {
-        return reader.add(piece);
-      }
-
-      @Override
-      public void finish(long firstPosition, long wholeAtPosition) {
-        // Heads that began before a trimmed entry may lack its events.
-        reader
-            .finish()
-            .filter(copy -> copy.fromPosition() >= firstPosition - 1)
-            .ifPresentOrElse(
-                copy -> install(copy, firstPosition, wholeAtPosition), Indexer.this::clear);
-      }
-    };
+    return transfers.startImport(this::install);
   }
 
   @Override
   public void clear() {
-    replace(shelf.newHistory(DigestTable.permanent(), 0));
+    replace(shelf.newHistory(new Heads(), 0));
   }
 
-  Optional<View> view(Topic topic) {
-    return history.view(TopicDigest.of(topic));
+  /** The head that a new watcher is given, and the changes that follow, leave no gap. */
+  Optional<Cursor> watch(Topic topic, TapQueue tap) {
+    return history
+        .view(TopicDigest.of(topic), _ -> watches.add(new Watch(topic, tap)))
+        .map(View::head);
   }
 
-  synchronized Optional<Cursor> watch(Topic topic, Outbox outbox) {
-    var head = view(topic).map(View::head);
-    if (head.isPresent()) watches.add(new Watch(topic, outbox));
-    return head;
-  }
-
-  synchronized void unwatch(Topic topic, Outbox outbox) {
-    watches.remove(new Watch(topic, outbox));
+  void unwatch(Topic topic, TapQueue tap) {
+    watches.remove(new Watch(topic, tap));
   }
 
   History history() {
     return history;
   }
 
+  long topicsInMemory() {
+    return history.heads.recent.size() + transfers.topicsInMemory();
+  }
+
   /** Looks after the lane's files. Call it on the background thread. */
   void tend() {
+    var current = history;
+    if (current.heads.isDamaged()) startOver(current, "Some heads of {0} cannot be read");
     keeper.tend(history);
+    transfers.forgetAbandoned();
+    keeper.sweep(allHeads());
+  }
+
+  /** Moves its largest table of heads to disk, on the background thread. False if it cannot. */
+  boolean spill() {
+    return keeper.spill(
+        Collections.max(allHeads(), Comparator.comparingLong(it -> it.recent.size())));
   }
 
   @Override
   public void close() {
     history.close();
-
-    dropDictionary();
+    transfers.close();
+    feed.close();
     if (packer != null) packer.close();
   }
 
-  /** Readers here, and the replicas that copy this one, would be told that it had expired. */
-  private boolean clearIfStartIsLost(Entry newest) {
-    checksStartOnceWhole = false;
-    if (unreadableThrough <= newest.expiredThrough()) return false;
-    LOG.log(System.Logger.Level.WARNING, "The start of {0} is lost; starting over", shelf.lane());
-    clear();
+  private List<Heads> allHeads() {
+    var all = new ArrayList<>(transfers.beingImported());
+    // Read second, so that an import which is installed meanwhile is not missed.
+    all.add(history.heads);
+    return all;
+  }
+
+  /** On the apply thread. False if the history has been replaced. */
+  private boolean apply(History target, Entry entry) {
+    if (!fed.equals(target)) feed.close();
+    fed = target;
+    if (target.equals(checksStartOnceWhole) && entry.position() >= target.wholeAtPosition()) {
+      clearIfStartIsLost(target, entry);
+    }
+    var batch = batchIn(entry);
+    boolean flows = target.isServing() && target.last().epoch().equals(entry.epoch());
+    List<LiveFeed.Watched> watched = List.of();
+    boolean fits;
+    synchronized (target) {
+      fits = target.apply(entry, batch);
+      if (fits && flows && batch != null) watched = watches.in(batch);
+    }
+    if (!fits) {
+      startOver(target, "The index of {0} is of another history");
+      return false;
+    }
+    if (!flows && target.isServing()) watches.all().forEach(watch -> tellHead(target, watch));
+    if (batch == null) return true;
+    if (batch.carriesDictionary()) feed.takeDictionary(entry);
+    var events = takePacked(entry);
+    for (var next : watched) feed.tell(entry, batch, next, events);
     return true;
   }
 
-  private boolean advance(Entry entry, @Nullable Batch batch) {
-    if (history.apply(entry, batch)) return true;
-    LOG.log(
-        System.Logger.Level.WARNING,
-        "The index of {0} is of another history; starting over",
-        shelf.lane());
-    clear();
-    return false;
+  /** The entry's events if they were encoded here, and otherwise none. */
+  private List<Numbered> takePacked(Entry entry) {
+    var last = packed;
+    packed = null;
+    if (last == null) return List.of();
+    boolean isSame =
+        Arrays.equals(
+            entry.bytes(), Entry.HEADER_BYTES, entry.sizeBytes(), last.body, 0, last.body.length);
+    return isSame ? last.events : List.of();
   }
 
-  private void install(HeadsReader.Copy copy, long firstPosition, long wholeAtPosition) {
+  private void tellHead(History target, Watch watch) {
+    target
+        .view(TopicDigest.of(watch.topic()))
+        .ifPresentOrElse(
+            view -> watch.tap().add(new Change.Jumped(watch.topic(), view.head())),
+            () -> startOver(target, "Some heads of {0} cannot be read"));
+  }
+
+  /** Readers here, and the replicas that copy this one, would be told that it had expired. */
+  private void clearIfStartIsLost(History target, Entry newest) {
+    checksStartOnceWhole = null;
+    if (unreadableThrough > newest.expiredThrough()) startOver(target, "The start of {0} is lost");
+  }
+
+  private void install(Optional<HeadsReader.Copy> found, long firstPosition, long wholeAtPosition) {
+    // Heads that began before a trimmed entry may lack its events.
+    var copy = found.filter(it -> it.fromPosition() >= firstPosition - 1).orElse(null);
+    if (copy == null) {
+      found.ifPresent(unfit -> unfit.heads().close());
+      clear();
+      return;
+    }
     var imported = shelf.newHistory(copy.heads(), firstPosition - 1);
     imported.expect(copy.mark());
     imported.notWholeBefore(wholeAtPosition);
@@ -264,59 +351,17 @@ final class Indexer implements LaneIndex, AutoCloseable {
     shared.background.execute(this::tend);
   }
 
+  /** Does nothing if the core has replaced that history already. */
+  private synchronized void startOver(History unfit, String why) {
+    if (!history.equals(unfit)) return;
+    LOG.log(System.Logger.Level.WARNING, why + "; starting over", shelf.lane());
+    clear();
+  }
+
   private synchronized void replace(History next) {
     history.close();
     history = next;
     holdUntilMillis = 0;
-    checksStartOnceWhole = false;
-    dropDictionary();
-  }
-
-  private void takeDictionary(Entry carrier) {
-    dropDictionary();
-    // Lanes are restored side by side, and share the unpacker.
-    synchronized (shared.unpacker) {
-      dictionary = shared.unpacker.dictionaryIn(carrier);
-    }
-  }
-
-  private void dropDictionary() {
-    if (dictionary != null) dictionary.close();
-    dictionary = null;
-  }
-
-  private void findWatched(Batch batch, List<Watched> found) {
-    for (var group : batch.groups()) {
-      var watching = watches.of(group.topic());
-      if (!watching.isEmpty()) found.add(new Watched(watching, group));
-    }
-  }
-
-  private void tellPublished(Entry entry, Batch batch, Watched watched) {
-    var needed = batch.dictionaryPosition() == 0 ? null : dictionary;
-    // Replay can fetch a missing dictionary; the live feed may not wait for it.
-    if (batch.isReset(watched.group)
-        || batch.dictionaryPosition() != (needed == null ? 0 : needed.position())) {
-      var head = new Cursor(entry.epoch(), watched.group.lastSeq());
-      for (var watch : watched.watches) watch.outbox().add(new Change.Jumped(watch.topic(), head));
-      return;
-    }
-    shared.unpacker.unpack(
-        batch.bytesOf(watched.group),
-        watched.group,
-        needed,
-        watched.watches.getFirst().topic(),
-        watched.group.firstSeq(),
-        event -> {
-          var change = new Change.Published(entry.epoch(), event);
-          for (var watch : watched.watches) watch.outbox().add(change);
-          return true;
-        });
-  }
-
-  private void tellJumped(Watch watch) {
-    view(watch.topic())
-        .ifPresent(view -> watch.outbox().add(new Change.Jumped(watch.topic(), view.head())));
   }
 
   private static @Nullable Batch batchIn(Entry entry) {

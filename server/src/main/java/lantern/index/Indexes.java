@@ -3,13 +3,16 @@ package lantern.index;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import lantern.batch.Unpacker;
@@ -22,31 +25,26 @@ import lantern.disk.SerialExecutor;
 import lantern.disk.Volume;
 import lantern.disk.Workers;
 import lantern.log.LaneIndex;
+import lantern.meter.Usage;
 import lantern.replay.Replayer;
-import lantern.replay.View;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
 import lantern.topic.Topics;
+import lantern.topic.Topics.Change;
 
 /** The index of every lane, and the {@link Topics} that they add up to. */
 public final class Indexes implements AutoCloseable {
   private static final Duration TEND_EVERY = Duration.ofMillis(500);
 
-  /** 15 million keys and those not yet swept out, or more where the heap shows a larger machine. */
-  private static final long MAX_KEYS = Math.max(18_000_000, Runtime.getRuntime().maxMemory() / 64);
+  /** That read idle topics' heads. They mostly wait for the disk. */
+  private static final int READ_THREADS = 4;
 
-  /** Every replica keeps every topic's last number for ever, in about 30 bytes. */
-  private static final long MAX_TOPICS =
-      Math.max(25_000_000, Runtime.getRuntime().maxMemory() / 64);
-
-  private final Topology topology;
+  private final IndexLimits limits;
   private final Map<LaneId, Indexer> lanes = new LinkedHashMap<>();
-  private final List<Outbox> outboxes = new CopyOnWriteArrayList<>();
-  private final Unpacker unpacker = new Unpacker();
+  private final List<TapQueue> taps = new CopyOnWriteArrayList<>();
+  private final List<Indexer.Threads> threads = new ArrayList<>();
+  private final List<SerialExecutor> readers = new ArrayList<>();
   private final SerialExecutor background;
   private final Replayer replayer;
-  private volatile boolean hasRoomForKeys = true;
-  private volatile boolean hasRoomForTopics = true;
+  private final AllTopics topics;
 
   /** Restores the lanes, but leaves their files alone until {@link #tend} is called. */
   Indexes(
@@ -55,23 +53,34 @@ public final class Indexes implements AutoCloseable {
       Function<LaneId, LaneReader> logs,
       Region ownRegion,
       Topology topology,
-      Duration retention)
+      Duration retention,
+      IndexLimits limits,
+      Runnable wakeCore)
       throws IOException {
-    this.topology = topology;
+    this.limits = limits;
     this.background = workers.executor("index");
-    this.replayer = new Replayer(workers, topology, this::view);
+    for (int i = 0; i < READ_THREADS; i++) readers.add(workers.executor("heads-read"));
+    for (int i = 0; i < limits.threads(); i++) {
+      var apply = new LaneThread(workers.executor("apply"), this::flushTaps, wakeCore);
+      var append = new LaneThread(workers.executor("append"), () -> {}, wakeCore);
+      threads.add(new Indexer.Threads(apply, new Unpacker(), append));
+    }
+    this.replayer =
+        new Replayer(
+            workers, topology, topic -> AllTopics.view(lanes.get(topic.lane(topology)), topic));
+    this.topics = new AllTopics(topology, lanes, replayer, readers, this::newTap);
     var shared =
-        new Indexer.Shared(
-            unpacker,
-            background,
-            () -> hasRoomForKeys,
-            () -> hasRoomForTopics,
-            replayer::isBacklogged);
+        new Indexer.Shared(background, this::keys, this::topicsInMemory, replayer::isBacklogged);
+    var filterBytesLeft = new AtomicLong(limits.filterBytes());
     for (var lane : topology.lanes()) {
-      var laneFolder = folder.folder(lane.home() + "." + lane.number());
+      var files = folder.folder(lane.home() + "." + lane.number());
+      var store = new HeadsStore(files, filterBytesLeft);
       var shelf =
-          new Shelf(lane, laneFolder, logs.apply(lane), lane.home().equals(ownRegion), retention);
-      lanes.put(lane, new Indexer(shelf, shared));
+          new Shelf(lane, files, store, logs.apply(lane), lane.home().equals(ownRegion), retention);
+      var transfers =
+          new Transfers(readers.get(lanes.size() % READ_THREADS), wakeCore, this::topicsInMemory);
+      lanes.put(
+          lane, new Indexer(shelf, shared, threads.get(lanes.size() % threads.size()), transfers));
     }
     try {
       workers.forEachInParallel(List.copyOf(lanes.values()), Indexes::restore);
@@ -80,12 +89,29 @@ public final class Indexes implements AutoCloseable {
     }
   }
 
-  /** Restores each lane up to its log's committed position. Call it before the core starts. */
-  public static Indexes open(Disk disk, Region ownRegion, Topology topology, Duration retention)
+  /**
+   * Restores each lane up to its log's committed position. Call it before the core starts.
+   *
+   * @param wakeCore called from any thread when the core should have a turn
+   */
+  public static Indexes open(
+      Disk disk,
+      Region ownRegion,
+      Topology topology,
+      Duration retention,
+      IndexLimits limits,
+      Runnable wakeCore)
       throws IOException {
     var indexes =
         new Indexes(
-            disk.folder("index"), disk.workers(), disk::reader, ownRegion, topology, retention);
+            disk.folder("index"),
+            disk.workers(),
+            disk::reader,
+            ownRegion,
+            topology,
+            retention,
+            limits,
+            wakeCore);
     indexes.background.execute(indexes::tendForEver);
     return indexes;
   }
@@ -95,37 +121,60 @@ public final class Indexes implements AutoCloseable {
   }
 
   public Topics topics() {
-    return new AllTopics();
+    return topics;
   }
 
-  /** Hands this turn's changes to the taps. The core calls it at the end of each turn. */
+  /** Starts the work that was asked for in this turn. The core calls it at the end of each. */
   public void flush() {
-    outboxes.forEach(Outbox::flush);
+    for (var pair : threads) {
+      pair.append().flush();
+      pair.apply().flush();
+    }
+  }
+
+  /** Includes those that have lapsed and are not yet swept out. Safe on any thread. */
+  public Usage keys() {
+    long count = 0;
+    for (var lane : lanes.values())
+      if (lane.history().keys instanceof Keys keys) count += keys.size();
+    return new Usage("keys", count, limits.keys());
+  }
+
+  /** Safe on any thread. */
+  public Usage topicsInMemory() {
+    long count = 0;
+    for (var lane : lanes.values()) count += lane.topicsInMemory();
+    return new Usage("topics_in_memory", count, limits.topicsInMemory());
   }
 
   /** Safe on any thread. */
   public IndexReport report() {
-    long topics = 0;
+    long heads = 0;
     long keys = 0;
     long bytes = 0;
     for (var lane : lanes.values()) {
       var history = lane.history();
-      topics += history.heads.size();
-      bytes += history.heads.sizeBytes();
+      heads += history.heads.size();
+      bytes += history.heads.recent.sizeBytes();
       if (history.keys == null) continue;
       keys += history.keys.size();
       bytes += history.keys.sizeBytes();
     }
-    return new IndexReport(topics, keys, bytes, replayer.waitingReads(), replayer.bytesRead());
+    return new IndexReport(heads, keys, bytes, replayer.waitingReads(), replayer.bytesRead());
   }
 
   /** Call it once the core has stopped, and before the disk is closed. */
   @Override
   public void close() {
     replayer.close();
+    for (var pair : threads) {
+      pair.append().close();
+      pair.apply().close();
+      pair.unpacker().close();
+    }
+    readers.forEach(SerialExecutor::close);
     background.close();
     lanes.values().forEach(Indexer::close);
-    unpacker.close();
   }
 
   /** Waits for a round of the background work. */
@@ -134,10 +183,29 @@ public final class Indexes implements AutoCloseable {
   }
 
   private void tendAll() {
-    lanes.values().forEach(Indexer::tend);
-    var held = report();
-    hasRoomForKeys = held.keys() < MAX_KEYS;
-    hasRoomForTopics = held.topics() < MAX_TOPICS;
+    boolean maySpill = true;
+    for (var lane : lanes.values()) {
+      // A round may be long, and the tables fill meanwhile.
+      while (maySpill && topicsInMemory().used() > limits.topicsInMemory() * 2 / 3) {
+        maySpill = spillLargest();
+      }
+      lane.tend();
+    }
+  }
+
+  private boolean spillLargest() {
+    var lane = Collections.max(lanes.values(), Comparator.comparingLong(Indexer::topicsInMemory));
+    return lane.spill();
+  }
+
+  private TapQueue newTap(Consumer<List<Change>> sink) {
+    var tap = new TapQueue(sink, limits.tapBytes());
+    taps.add(tap);
+    return tap;
+  }
+
+  private void flushTaps() {
+    taps.forEach(TapQueue::flush);
   }
 
   private void tendForEver() {
@@ -150,43 +218,6 @@ public final class Indexes implements AutoCloseable {
       lane.restore();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private Optional<Indexer> laneOf(Topic topic) {
-    return Optional.ofNullable(lanes.get(topic.lane(topology)));
-  }
-
-  private Optional<View> view(Topic topic) {
-    return laneOf(topic).flatMap(lane -> lane.view(topic));
-  }
-
-  private final class AllTopics implements Topics {
-    @Override
-    public Optional<Cursor> head(Topic topic) {
-      return view(topic).map(View::head);
-    }
-
-    @Override
-    public void read(Read read, Consumer<Page> answer) {
-      replayer.read(read, answer);
-    }
-
-    @Override
-    public Tap tap(Consumer<List<Change>> sink) {
-      var outbox = new Outbox(sink);
-      outboxes.add(outbox);
-      return new Tap() {
-        @Override
-        public Optional<Cursor> watch(Topic topic) {
-          return laneOf(topic).flatMap(lane -> lane.watch(topic, outbox));
-        }
-
-        @Override
-        public void unwatch(Topic topic) {
-          laneOf(topic).ifPresent(lane -> lane.unwatch(topic, outbox));
-        }
-      };
     }
   }
 }

@@ -1,6 +1,9 @@
 package lantern.index;
 
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one lane's files in step with its history. One background thread drives all of them. */
@@ -15,7 +18,12 @@ final class Keeper {
   /** However short the retention, a lane's checkpoints cost about 240 KB a second at most. */
   private static final long TOPICS_PER_MILLI_BETWEEN = 10;
 
-  private record Saved(History history, long throughPosition, long postings, long clockMillis) {}
+  private record Saved(
+      History history,
+      long throughPosition,
+      long postings,
+      long clockMillis,
+      List<HeadsFile.Id> files) {}
 
   private final Shelf shelf;
   private final Checkpoints checkpoints;
@@ -24,16 +32,22 @@ final class Keeper {
   private @Nullable History kept;
 
   private volatile @Nullable Saved saved;
+
+  /** The files of heads that were needed at the last sweep. Null if there may be others. */
+  private @Nullable Set<HeadsFile.Id> swept;
+
   private boolean isFailing;
 
   Keeper(Shelf shelf) {
     this.shelf = shelf;
-    this.checkpoints = new Checkpoints(shelf.folder());
+    this.checkpoints = new Checkpoints(shelf.folder(), shelf.store());
   }
 
   void adopt(FoundIndex found) {
     kept = found.history();
-    saved = new Saved(found.history(), found.checkpointedThrough(), 0, 0);
+    saved =
+        new Saved(
+            found.history(), found.checkpointedThrough(), 0, 0, found.history().heads.fileIds());
   }
 
   /** A restart can rebuild this history's heads without the entries through this position. */
@@ -44,37 +58,71 @@ final class Keeper {
 
   /** Does what is due. On a disk that is full or failing, the next call tries again. */
   void tend(History history) {
+    boolean isDone =
+        attempt(
+            () -> {
+              if (!history.equals(kept)) startOver(history);
+              // Each of these frees disk space, so one's failure must not stop the other.
+              try {
+                if (isCheckpointDue(history)) checkpoint(history);
+              } finally {
+                history.runs.tend();
+              }
+              shelf.store().merge(history.heads);
+            });
+    if (isDone) isFailing = false;
+  }
+
+  /** Moves heads from memory to disk. False if the disk would not take them. */
+  boolean spill(Heads heads) {
+    return attempt(() -> shelf.store().spill(heads));
+  }
+
+  /** Deletes the files of heads that neither these nor the newest checkpoint need. */
+  void sweep(List<Heads> inUse) {
+    var needed = new HashSet<HeadsFile.Id>();
+    inUse.forEach(heads -> needed.addAll(heads.fileIds()));
+    if (saved instanceof Saved newest) needed.addAll(newest.files);
+    if (!needed.equals(swept) && attempt(() -> shelf.store().keepOnly(needed))) swept = needed;
+  }
+
+  private interface FileWork {
+    void run() throws IOException;
+  }
+
+  private boolean attempt(FileWork work) {
     try {
-      if (!history.equals(kept)) startOver(history);
-      // Each of these frees disk space, so one's failure must not stop the other.
-      try {
-        if (isCheckpointDue(history)) checkpoint(history);
-      } finally {
-        history.runs.tend();
-      }
-      isFailing = false;
+      work.run();
+      return true;
     } catch (IOException e) {
       if (!isFailing) {
         LOG.log(System.Logger.Level.WARNING, "Cannot write the index of {0}: {1}", shelf.lane(), e);
       }
       isFailing = true;
+      swept = null;
+      return false;
     }
   }
 
   private void startOver(History history) throws IOException {
-    for (var file : shelf.folder().list()) shelf.folder().delete(file);
+    for (var file : shelf.folder().list()) {
+      if (!file.endsWith(HeadsFile.SUFFIX)) shelf.folder().delete(file);
+    }
     kept = history;
+    saved = null;
+    swept = null;
   }
 
   private boolean isCheckpointDue(History history) {
     var newest = saved;
     if (newest == null || !newest.history.equals(history)) {
       if (shelf.log().firstPosition() > 1) return history.appliedThrough() > 0;
-      newest = new Saved(history, 0, 0, 0);
+      newest = new Saved(history, 0, 0, 0, List.of());
     }
+    if (!history.heads.fileIds().equals(newest.files)) return true;
     if (!history.isServing()) return false;
     var last = history.last();
-    long topics = history.heads.size();
+    long topics = history.heads.recent.size();
     boolean holdsBackTrimming = last.expiredThrough() > newest.throughPosition;
     boolean slowsRestart =
         history.postingsApplied() - newest.postings > Math.max(MIN_POSTINGS_BETWEEN, topics);
@@ -89,7 +137,8 @@ final class Keeper {
             history,
             history.appliedThrough(),
             history.postingsApplied(),
-            history.last().clockMillis());
-    if (checkpoints.write(history.copyHeads())) saved = next;
+            history.last().clockMillis(),
+            history.heads.fileIds());
+    if (checkpoints.write(next.files, history.copyRecentHeads())) saved = next;
   }
 }

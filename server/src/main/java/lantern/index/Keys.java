@@ -55,7 +55,7 @@ final class Keys implements AutoCloseable {
   }
 
   void rememberAll(List<Batch.Key> keys) {
-    for (var key : keys) table.touch(key.digest().high());
+    table.touch(keys, key -> key.digest().high());
     for (var key : keys) table.raise(key.digest().high(), lowWord(key.digest()), key.seq());
   }
 

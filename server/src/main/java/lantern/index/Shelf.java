@@ -8,7 +8,13 @@ import lantern.replay.Runs;
 import org.jspecify.annotations.Nullable;
 
 /** Where a lane's log and index files are, and what is kept for it. */
-record Shelf(LaneId lane, Volume folder, LaneReader log, boolean isHome, Duration retention) {
+record Shelf(
+    LaneId lane,
+    Volume folder,
+    HeadsStore store,
+    LaneReader log,
+    boolean isHome,
+    Duration retention) {
   Runs newRuns() {
     return new Runs(folder, log, retention);
   }
@@ -17,7 +23,7 @@ record Shelf(LaneId lane, Volume folder, LaneReader log, boolean isHome, Duratio
     return isHome ? new Keys(retention) : null;
   }
 
-  History newHistory(DigestTable heads, long appliedThrough) {
+  History newHistory(Heads heads, long appliedThrough) {
     return new History(heads, appliedThrough, newRuns(), newKeys(), appliedThrough);
   }
 }

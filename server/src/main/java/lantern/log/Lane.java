@@ -2,12 +2,13 @@ package lantern.log;
 
 import static lantern.cluster.Invariants.check;
 
+import java.util.List;
 import java.util.OptionalLong;
 import lantern.cluster.LaneId;
 
 /** This replica's copy of a lane: it applies what commits, and lets go of what has expired. */
 public final class Lane {
-  private static final int APPLY_BYTES_PER_TURN = 256 << 10;
+  private static final int APPLY_BYTES_AT_A_TIME = 256 << 10;
 
   /** Expired entries stay at least this long, so that a replay under way can finish. */
   private static final long GRACE_MILLIS = 15_000;
@@ -19,6 +20,7 @@ public final class Lane {
   private long vouchedThrough;
   private OptionalLong vouchedAsOfNanos = OptionalLong.empty();
   private Entry nextTrim = Entry.NONE;
+  private List<Entry> applying = List.of();
   private long eventsApplied;
 
   public Lane(LaneId id, LaneLog log, LaneIndex index) {
@@ -96,19 +98,19 @@ public final class Lane {
     return eventsApplied;
   }
 
-  /** Applies some committed entries. Returns whether more are ready to be applied at once. */
+  /** Has the index apply some committed entries. Returns whether more can be applied at once. */
   public boolean apply() {
     clearIfHeadsAreLost();
+    noteApplied();
     long from = index.appliedThrough() + 1;
     boolean applied = false;
-    if (from <= log.committedThrough()
-        && log.read(from, APPLY_BYTES_PER_TURN) instanceof LaneLog.Read.Entries(var entries)) {
-      for (var entry : entries) {
-        index.apply(entry);
-        eventsApplied += entry.eventCount();
-      }
-      trim(entries.getLast());
-      applied = true;
+    if (applying.isEmpty()
+        && !index.isApplying()
+        && from <= log.committedThrough()
+        && log.read(from, APPLY_BYTES_AT_A_TIME) instanceof LaneLog.Read.Entries(var entries)) {
+      applying = entries;
+      index.apply(entries);
+      applied = noteApplied();
     }
     if (vouchedAsOfNanos.isPresent()
         && index.appliedThrough() >= vouchedThrough
@@ -118,6 +120,17 @@ public final class Lane {
       vouchedAsOfNanos = OptionalLong.empty();
     }
     return applied && index.appliedThrough() < log.committedThrough();
+  }
+
+  private boolean noteApplied() {
+    if (applying.isEmpty() || index.isApplying()) return false;
+    for (var entry : applying) {
+      if (entry.position() > index.appliedThrough()) break;
+      eventsApplied += entry.eventCount();
+      trim(entry);
+    }
+    applying = List.of();
+    return true;
   }
 
   private void clearIfHeadsAreLost() {
@@ -134,6 +147,7 @@ public final class Lane {
   private void dropLog() {
     if (!log.ballot().equals(Ballot.NONE)) log.store(log.ballot().suspect());
     log.clear();
+    applying = List.of();
     nextTrim = Entry.NONE;
     asOfNanos = OptionalLong.empty();
     vouchedAsOfNanos = OptionalLong.empty();

@@ -3,19 +3,25 @@ package lantern.log;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
+import lantern.meter.Usage;
 import lantern.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one lane's committed entries add up to: each topic's last number and, in the home, the
- * recent keys. Only the core thread calls it, and no call waits for a disk.
+ * recent keys. The core thread calls it, and never waits for a disk or for bulk work: that is done
+ * by workers, which wake the core afterwards.
  */
 public interface LaneIndex {
-  /** The last position given to {@link #apply}; never past the log's committed position. */
+  /** The last position that subscribers can see; never past the log's committed position. */
   long appliedThrough();
 
-  /** Takes the next committed entry, and shows its events to subscribers. */
-  void apply(Entry entry);
+  /** Starts applying the committed entries that come next. It may stop short of the last. */
+  void apply(List<Entry> entries);
+
+  /** While true, {@link #apply} takes no more. */
+  boolean isApplying();
 
   /** False while the heads are ahead of the applied entries, or lack those that were trimmed. */
   default boolean isWhole() {
@@ -30,17 +36,34 @@ public interface LaneIndex {
   /** A restart needs no entry through this position to rebuild the heads. */
   long durableThrough();
 
-  /** A topic's last number, or 0. */
+  /**
+   * Has a worker number and encode a batch. Call it with nothing else being prepared or applied.
+   */
+  <T> Prepared<T> prepare(Supplier<T> work);
+
+  /** Work that was done from the heads and keys as they stood. */
+  interface Prepared<T> {
+    boolean isDone();
+
+    /** Once it is done. Empty if the heads, the keys or the epoch have changed since. */
+    Optional<T> result();
+  }
+
+  /**
+   * A topic's last number, or 0. For work being prepared, since it may wait for the disk.
+   *
+   * @throws java.io.UncheckedIOException if the disk cannot say
+   */
   long lastSeq(Topic topic);
 
   /** The number stored under this key, if it is still remembered. Only in the lane's home. */
   OptionalLong seqOfKey(Topic topic, byte[] key);
 
-  /** False while no more keys can be remembered, so that publishes must be refused. */
-  boolean hasRoomForKeys();
+  /** The keys that the replica remembers, in all lanes. */
+  Usage keys();
 
-  /** False once no more last numbers can be kept, so that new topics must be refused. */
-  boolean hasRoomForTopics();
+  /** The heads that the replica has in memory, in all lanes. */
+  Usage topics();
 
   /** An event that has been given its number. With no data it is a reset, which may skip some. */
   record Numbered(Topic topic, long seq, byte @Nullable [] key, byte[] data) {
@@ -49,7 +72,7 @@ public interface LaneIndex {
     }
   }
 
-  /** The body of the batch that will directly follow {@link #appliedThrough}. */
+  /** A batch's body, for work being prepared. It is smallest with each topic's events together. */
   byte[] encode(List<Numbered> events);
 
   /**
@@ -60,6 +83,9 @@ public interface LaneIndex {
 
   /** A copy of the heads, in pieces. */
   interface Export {
+    /** False while the next piece is being read, so that {@link #next} would wait for it. */
+    boolean isReady();
+
     /** The next piece, of at most 256 KiB, or empty at the end. */
     Optional<byte[]> next();
   }
@@ -69,7 +95,10 @@ public interface LaneIndex {
 
   /** The receiving end of an export. */
   interface Import {
-    /** False if the piece is malformed. */
+    /** False while earlier pieces wait for the disk, so that the sender should pause. */
+    boolean hasRoom();
+
+    /** False if the piece is malformed, or came long after there was room. */
     boolean add(byte[] piece);
 
     /**

@@ -41,6 +41,13 @@ public record Draft(Topic topic, byte[] data, byte @Nullable [] key, OptionalLon
         && !(isReset() && seq.orElse(1) > MAX_RESET_SEQ);
   }
 
+  /** The project that all of them belong to, or an empty name if there are several. */
+  public static String projectOf(List<Draft> drafts) {
+    String project = drafts.getFirst().topic.project();
+    for (var draft : drafts) if (!draft.topic.project().equals(project)) return "";
+    return project;
+  }
+
   public boolean isReset() {
     return data.length == 0;
   }

@@ -15,7 +15,8 @@ public sealed interface Outcome {
     OVERLOADED,
     NO_DISK_SPACE,
     HOME_UNREACHABLE,
-    TOO_MANY_TOPICS
+    TOO_MANY_TOPICS,
+    TOO_MANY_KEYS
   }
 
   /** Perhaps stored. */

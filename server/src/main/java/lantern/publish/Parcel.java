@@ -17,6 +17,9 @@ final class Parcel {
   final List<Draft> drafts;
   final long sizeBytes;
 
+  /** Whose share it counts against. See {@link Draft#projectOf}. */
+  final String project;
+
   /** No leader writes it after this, so it cannot land long after its caller gave up. */
   final long deadlineNanos;
 
@@ -40,6 +43,7 @@ final class Parcel {
     long size = 0;
     for (var draft : drafts) size += sizeBytes(draft);
     this.sizeBytes = size;
+    this.project = Draft.projectOf(drafts);
   }
 
   static int sizeBytes(Draft draft) {

@@ -16,6 +16,7 @@ import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.consensus.Leaders;
+import lantern.fairness.Shares;
 import lantern.health.Health;
 import lantern.log.Lane;
 import lantern.log.Room;
@@ -55,10 +56,10 @@ public final class Publishing implements Endpoint {
   private final Sequencers sequencers;
 
   private final Set<Parcel> inHand = new LinkedHashSet<>();
+  private final Shares<String> inHandBytes = new Shares<>(IN_HAND_MAX_BYTES);
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private final List<Due> replies = new ArrayList<>();
   private List<Parcel> held = new ArrayList<>();
-  private long inHandBytes;
   private long nextId;
   private long tickAtNanos;
   private long retryAtNanos;
@@ -154,14 +155,15 @@ public final class Publishing implements Endpoint {
             deadlineNanos,
             hopsLeft,
             (done, outcomes) -> {
-              inHand.remove(done);
-              inHandBytes -= done.sizeBytes;
+              if (inHand.remove(done)) inHandBytes.giveBack(done.project, done.sizeBytes);
               caller.accept(outcomes);
             });
-    inHand.add(parcel);
-    inHandBytes += parcel.sizeBytes;
-    if (inHandBytes > IN_HAND_MAX_BYTES) parcel.answerAll(Refused.OVERLOADED);
-    else dispatch(parcel, nowNanos);
+    if (inHandBytes.tryTake(parcel.project, parcel.sizeBytes)) {
+      inHand.add(parcel);
+      dispatch(parcel, nowNanos);
+    } else {
+      parcel.answerAll(Refused.OVERLOADED);
+    }
   }
 
   private void dispatch(Parcel parcel, long nowNanos) {

@@ -1,41 +1,67 @@
 package lantern.publish;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import lantern.consensus.Pen;
+import lantern.fairness.FairQueue;
+import lantern.fairness.FairQueue.Place;
 import lantern.log.Entry;
 import lantern.log.Lane;
+import lantern.log.LaneIndex.Prepared;
 import lantern.log.Room;
+import lantern.publish.Outcome.Refused;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the parcels that wait at a lane's leader into batches, and answers them on commit. */
+/**
+ * Turns the parcels that wait at a lane's leader into batches, and answers them on commit. Projects
+ * take turns, so a flood from one delays another by a batch or two.
+ */
 final class Sequencer {
-  /** A batch ends with the parcel that takes it past this. */
+  /** A batch ends with the parcel that takes it past this, or one project's part past the next. */
   private static final int BATCH_BYTES = 1 << 20;
 
+  private static final int PROJECT_BATCH_BYTES = 256 << 10;
   private static final int BACKLOG_BYTES = 6 << 20;
 
-  private record Written(Numbering numbering, Entry entry) {}
+  /** A parcel this near its deadline is refused, lest it pass while its batch is being prepared. */
+  private static final long PREPARE_NANOS = MILLISECONDS.toNanos(100);
+
+  private record Preparing(List<Place<String, Parcel>> places, Prepared<Numbering.Batch> batch) {}
+
+  private record Written(List<Parcel> parcels, List<List<Outcome>> outcomes, Entry entry) {}
 
   private final Lane lane;
   private final Consumer<Parcel> notStored;
-  private final TopicThrottle throttle = new TopicThrottle();
-  private final Deque<Parcel> waiting = new ArrayDeque<>();
-  private long waitingBytes;
+  private final FairQueue<String, Parcel> waiting = new FairQueue<>();
+
+  /** Used by the worker, so only between batches here. */
+  private final Numbering.Limits limits;
+
+  /** No later than the deadline of any parcel that has not been written. */
+  private long firstDeadlineNanos = Long.MAX_VALUE;
+
+  private @Nullable Preparing preparing;
   private @Nullable Written written;
 
   /**
    * @param notStored takes back a parcel that this replica will certainly never store
    */
-  Sequencer(Lane lane, Consumer<Parcel> notStored) {
+  Sequencer(Lane lane, Consumer<Parcel> notStored, long nowNanos) {
     this.lane = lane;
     this.notStored = notStored;
+    this.limits =
+        new Numbering.Limits(
+            new TopicThrottle(),
+            new Rations(lane.index()::keys, nowNanos),
+            new Rations(lane.index()::topics, nowNanos));
   }
 
   void add(Parcel parcel) {
-    waiting.add(parcel);
-    waitingBytes += parcel.sizeBytes;
+    waiting.add(parcel.project, parcel, parcel.sizeBytes);
+    firstDeadlineNanos = Math.min(firstDeadlineNanos, parcel.deadlineNanos);
   }
 
   boolean hasWaiting() {
@@ -43,58 +69,96 @@ final class Sequencer {
   }
 
   boolean hasFullBatch() {
-    return waitingBytes >= BATCH_BYTES;
+    return waiting.size() >= PROJECT_BATCH_BYTES;
   }
 
-  /** Whoever leads by now, the entry that committed in the batch's place tells its fate. */
+  boolean isPreparing() {
+    return preparing != null;
+  }
+
+  /** The next batch waits only for the index, which will wake the core. */
+  boolean isBeingApplied() {
+    return lane.index().isApplying();
+  }
+
+  /**
+   * Whoever leads by now, the entry that committed in the batch's place tells its fate. The answers
+   * wait until it is applied, so that a publisher can read here what it has written.
+   */
   void settle() {
-    if (written == null || lane.log().committedThrough() < written.entry.position()) return;
-    var numbering = written.numbering;
-    long chain = written.entry.chain();
-    var committed = lane.log().recent(written.entry.position());
+    if (written == null || lane.index().appliedThrough() < written.entry.position()) return;
+    var batch = written;
+    var committed = lane.log().recent(batch.entry.position());
     written = null;
-    if (committed.isEmpty())
-      numbering.parcels().forEach(parcel -> parcel.answerAll(new Outcome.Unknown()));
-    else if (committed.get().chain() == chain) numbering.committed();
-    else numbering.parcels().forEach(notStored);
+    if (committed.isEmpty()) {
+      batch.parcels.forEach(parcel -> parcel.answerAll(new Outcome.Unknown()));
+    } else if (committed.get().chain() != batch.entry.chain()) {
+      batch.parcels.forEach(notStored);
+    } else {
+      for (int i = 0; i < batch.parcels.size(); i++)
+        batch.parcels.get(i).answer(batch.outcomes.get(i));
+    }
   }
 
   /** This replica no longer leads. */
   void giveBack() {
-    while (hasWaiting()) notStored.accept(take());
+    abandonBatch();
+    if (hasWaiting()) waiting.takeIf(_ -> true).forEach(notStored);
   }
 
   /** Refuses what has waited too long, or cannot be written for lack of space. */
   void shed(Pen pen, long nowNanos) {
-    boolean stuck = pen.room() == Room.FULL && !lane.log().canAppend();
-    while (hasWaiting() && (stuck || nowNanos > waiting.getFirst().deadlineNanos)) {
-      take()
-          .answerAll(
-              pen.room() == Room.FULL ? Outcome.Refused.NO_DISK_SPACE : Outcome.Refused.OVERLOADED);
+    if (!hasWaiting() && !isPreparing()) return;
+    boolean isFull = pen.room() == Room.FULL;
+    boolean isStuck = isFull && !lane.log().canAppend();
+    if (!isStuck && nowNanos <= firstDeadlineNanos) return;
+    Predicate<Parcel> isLate = parcel -> nowNanos + PREPARE_NANOS > parcel.deadlineNanos;
+    var beingPrepared = preparing == null ? List.<Parcel>of() : parcelsIn(preparing.places);
+    if (isStuck || beingPrepared.stream().anyMatch(isLate)) abandonBatch();
+    firstDeadlineNanos = nowNanos + PREPARE_NANOS;
+    for (var parcel : waiting.takeIf(isLate.or(_ -> isStuck))) {
+      parcel.answerAll(isFull ? Refused.NO_DISK_SPACE : Refused.OVERLOADED);
     }
   }
 
-  /** Call it when the pen is ready. */
-  void write(Pen pen, long nowNanos) {
+  /** Call it when the pen is ready, and nothing is being prepared. */
+  void prepare(Pen pen, long nowNanos) {
+    limits.throttle().update(pen.room(), waiting.size() > BACKLOG_BYTES, nowNanos);
+    limits.keys().update(nowNanos);
+    limits.topics().update(nowNanos);
+    var places = waiting.take(BATCH_BYTES, PROJECT_BATCH_BYTES);
+    var parcels = places.stream().map(place -> place.item().drafts).toList();
+    var index = lane.index();
+    var epoch = lane.committed().epoch();
+    preparing =
+        new Preparing(
+            places, index.prepare(() -> Numbering.batchOf(parcels, index, epoch, limits)));
+  }
+
+  /** Call it after {@link #shed}, so that no parcel is written after its deadline. */
+  void writeIfPrepared(Pen pen, long nowNanos) {
+    if (preparing == null || !preparing.batch.isDone() || !pen.isReady()) return;
+    var parcels = parcelsIn(preparing.places);
+    var batch = preparing.batch.result().orElse(null);
+    if (batch == null) abandonBatch();
+    preparing = null;
+    if (batch == null || parcels.isEmpty()) return;
     if (written != null) {
       // The lane was replaced under it, so its position will never tell.
-      written.numbering.parcels().forEach(parcel -> parcel.answerAll(new Outcome.Unknown()));
+      written.parcels.forEach(parcel -> parcel.answerAll(new Outcome.Unknown()));
     }
-    throttle.update(pen.room(), waitingBytes > BACKLOG_BYTES, nowNanos);
-    var numbering = new Numbering(lane.index(), lane.committed().epoch(), throttle);
-    while (hasWaiting() && numbering.sizeBytes() < BATCH_BYTES) {
-      var parcel = take();
-      if (nowNanos > parcel.deadlineNanos) parcel.answerAll(Outcome.Refused.OVERLOADED);
-      else numbering.add(parcel);
-    }
-    var events = numbering.events();
-    byte[] body = events.isEmpty() ? new byte[0] : lane.index().encode(events);
-    written = new Written(numbering, pen.write(events.size(), body, nowNanos));
+    var entry = pen.write(batch.eventCount(), batch.body(), nowNanos);
+    written = new Written(parcels, batch.outcomes(), entry);
   }
 
-  private Parcel take() {
-    var parcel = waiting.removeFirst();
-    waitingBytes -= parcel.sizeBytes;
-    return parcel;
+  /** Its parcels wait again, but no other batch starts until the worker has finished with it. */
+  private void abandonBatch() {
+    if (preparing == null) return;
+    preparing.places.forEach(waiting::putBack);
+    preparing = preparing.batch.isDone() ? null : new Preparing(List.of(), preparing.batch);
+  }
+
+  private static List<Parcel> parcelsIn(List<Place<String, Parcel>> places) {
+    return places.stream().map(Place::item).toList();
   }
 }

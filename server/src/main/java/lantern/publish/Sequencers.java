@@ -29,7 +29,8 @@ final class Sequencers {
       int replicas,
       Consumer<Parcel> notStored,
       long nowNanos) {
-    this.sequencers = homeLanes.stream().map(lane -> new Sequencer(lane, notStored)).toList();
+    this.sequencers =
+        homeLanes.stream().map(lane -> new Sequencer(lane, notStored, nowNanos)).toList();
     this.leaders = leaders;
     this.gapNanos = Math.max(GAP_MIN_NANOS, GAP_PER_REPLICA_NANOS * replicas);
     this.writeAtNanos = nowNanos;
@@ -51,19 +52,27 @@ final class Sequencers {
       var pen = leaders.pen(lane).orElse(null);
       if (pen == null) {
         sequencer.giveBack();
+        continue;
+      }
+      sequencer.shed(pen, nowNanos);
+      sequencer.writeIfPrepared(pen, nowNanos);
+      if (sequencer.isPreparing()) {
+        pen.expectBatch();
       } else if (!sequencer.hasWaiting()) {
         // Telling a large region of a commit costs as many packets as the next batch does.
         if (due || gapNanos == GAP_MIN_NANOS) continue;
         pen.expectBatch();
         batchWaits = true;
-      } else if (!pen.isReady()) {
-        sequencer.shed(pen, nowNanos);
-      } else if (due || sequencer.hasFullBatch()) {
-        sequencer.write(pen, nowNanos);
-        writeAtNanos = nowNanos + gapNanos;
-      } else {
+      } else if (pen.isReady()) {
         pen.expectBatch();
-        batchWaits = true;
+        if (due || sequencer.hasFullBatch()) {
+          sequencer.prepare(pen, nowNanos);
+          writeAtNanos = nowNanos + gapNanos;
+        } else {
+          batchWaits = true;
+        }
+      } else if (sequencer.isBeingApplied()) {
+        pen.expectBatch();
       }
     }
     return batchWaits ? writeAtNanos : Long.MAX_VALUE;

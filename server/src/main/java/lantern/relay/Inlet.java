@@ -107,7 +107,7 @@ final class Inlet {
 
   /** Moves what is held into the log, as far as that has room. */
   void store(long nowNanos) {
-    while (!held.isEmpty() && lane.log().canAppend()) {
+    while (!held.isEmpty() && lane.log().canAppend() && (heads == null || heads.hasRoom())) {
       if (!take(held.remove(), nowNanos)) abandon(nowNanos);
     }
   }

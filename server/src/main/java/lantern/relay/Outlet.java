@@ -176,7 +176,8 @@ final class Outlet {
   private boolean step(long nowNanos) {
     return switch (phase) {
       case Parked _, Ended _ -> false;
-      case CopyingHeads copying -> throttle.isOpen(nowNanos) && sendHeads(copying, nowNanos);
+      case CopyingHeads copying ->
+          throttle.isOpen(nowNanos) && copying.export.isReady() && sendHeads(copying, nowNanos);
       case Installing installing -> sendInstall(installing, nowNanos);
       case Restarting _, Streaming _ -> sendEntries(nowNanos);
     };

@@ -88,6 +88,7 @@ final class Fanout {
         }
       }
     }
+    tap.taken(changes);
   }
 
   /** A change may be left over from an earlier watch, so an epoch is taken only from the source. */

@@ -13,6 +13,7 @@ import lantern.cluster.ReplicaId;
 import lantern.config.Config;
 import lantern.disk.Disk;
 import lantern.gateway.Gateway;
+import lantern.index.IndexLimits;
 import lantern.index.Indexes;
 import lantern.log.Room;
 import lantern.meter.Meters;
@@ -40,7 +41,16 @@ public final class Server {
     var topology = config.topology();
     var security = Security.open(config);
     disk = Disk.open(data, config.cluster().orElse(""), self, topology, core::wake);
-    indexes = Indexes.open(disk, listed.region(), topology, config.retention());
+    indexes =
+        Indexes.open(
+            disk,
+            listed.region(),
+            topology,
+            config.retention(),
+            IndexLimits.ofThisMachine(),
+            core::wake);
+    meters.watch(indexes::keys);
+    meters.watch(indexes::topicsInMemory);
     replica = new RunningReplica(core, config, self, disk, indexes, security.peerTls());
     gateway =
         Gateway.start(

@@ -27,6 +27,9 @@ public final class Topic {
   private final long digestHigh;
   private final long digestLow;
 
+  /** Made when first asked for. Threads may race for it, and do no harm. */
+  private @Nullable String project;
+
   private Topic(String name, byte[] utf8) {
     this.name = name;
     this.home = shared(name.substring(0, name.indexOf('/')));
@@ -70,8 +73,11 @@ public final class Topic {
 
   /** The first two segments. */
   public String project() {
-    int end = name.indexOf('/', name.indexOf('/') + 1);
-    return end < 0 ? name : name.substring(0, end);
+    String known = project;
+    if (known != null) return known;
+    int end = name.indexOf('/', home.name().length() + 1);
+    project = known = end < 0 ? name : name.substring(0, end);
+    return known;
   }
 
   public LaneId lane(Topology topology) {
@@ -90,7 +96,7 @@ public final class Topic {
   public boolean equals(Object other) {
     return other instanceof Topic topic
         && digestHigh == topic.digestHigh
-        && name.equals(topic.name);
+        && digestLow == topic.digestLow;
   }
 
   @Override

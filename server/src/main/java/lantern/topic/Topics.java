@@ -5,7 +5,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * All that a gateway may ask of the stored events. Safe on any thread; nothing waits for a disk.
+ * All that a gateway may ask of the stored events. Safe on any thread; nothing waits for a disk,
+ * provided that {@link #fetch} comes first.
  */
 public interface Topics {
   /** The latest event here. Empty while this replica cannot answer for the topic's lane. */
@@ -18,9 +19,9 @@ public interface Topics {
   void read(Read read, Consumer<Page> answer);
 
   /**
-   * Whether {@link #head} and {@link Tap#watch} can answer for the topic now, as they always can on
-   * a replica. If not, a gateway is asking for its head, and runs {@code then} once, on any thread,
-   * when it is worth calling this again.
+   * Whether {@link #head} and {@link Tap#watch} can answer for the topic now. If not, its head is
+   * being fetched, by a gateway from a replica or by a replica from its disk, and {@code then} runs
+   * once, on any thread, when it is worth calling this again.
    */
   default boolean fetch(Topic topic, Runnable then) {
     return true;
@@ -77,6 +78,12 @@ public interface Topics {
 
     /** Changes that are already on their way may still arrive. */
     void unwatch(Topic topic);
+
+    /**
+     * Says that a list which the sink was given is no longer held. While too many bytes are, the
+     * tap gets jumps in place of events, and those may reach the sink during this call.
+     */
+    default void taken(List<Change> changes) {}
   }
 
   /** What happened to a watched topic. */

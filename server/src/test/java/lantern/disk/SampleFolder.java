@@ -10,11 +10,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
+import lantern.index.IndexLimits;
 import lantern.index.Indexes;
 import lantern.log.Ballot;
 import lantern.log.Entry;
@@ -43,6 +45,9 @@ public final class SampleFolder implements AutoCloseable {
   /** Enough for the later ones to be compressed with a dictionary. */
   static final int RETAINED_EVENTS = 5_000;
 
+  /** So small that heads go to files of their own. */
+  private static final IndexLimits LIMITS = new IndexLimits(1 << 20, 1, 1 << 20, 1 << 20, 1);
+
   final Disk disk;
   final Indexes indexes;
   private final Path folder;
@@ -51,7 +56,7 @@ public final class SampleFolder implements AutoCloseable {
   SampleFolder(Path folder) throws IOException {
     this.folder = folder;
     disk = Disk.open(folder, "sample", SELF, TOPOLOGY, () -> {});
-    indexes = Indexes.open(disk, HOME, TOPOLOGY, Duration.ofMinutes(10));
+    indexes = Indexes.open(disk, HOME, TOPOLOGY, Duration.ofMinutes(10), LIMITS, () -> {});
     for (LaneId id : TOPOLOGY.lanes()) lanes.put(id, new Lane(id, disk.log(id), indexes.of(id)));
   }
 
@@ -117,8 +122,10 @@ public final class SampleFolder implements AutoCloseable {
 
   private void commit(Lane lane, List<Numbered> events, long laterMillis, long expiredThrough) {
     lane.adopt(next(lane, events, laterMillis, expiredThrough));
-    lane.apply();
-    indexes.flush();
+    for (lane.apply(); lane.index().isApplying(); lane.apply()) {
+      indexes.flush();
+      LockSupport.parkNanos(100_000);
+    }
     disk.flush();
   }
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 final class DigestTableTest {
   @Test
-  void holdsEveryDigestInUnder35Bytes() {
+  void holdsEveryDigestInUnder45Bytes() {
     int count = 500_000;
     try (var table = DigestTable.permanent()) {
       var digests = new SplittableRandom(1);
@@ -26,7 +26,7 @@ final class DigestTableTest {
         assertEquals(0, table.get(high, i + 1));
       }
       assertEquals(count, table.size());
-      assertTrue(table.sizeBytes() < 35L * count);
+      assertTrue(table.sizeBytes() < 45L * count);
     }
   }
 

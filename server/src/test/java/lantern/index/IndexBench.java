@@ -69,7 +69,14 @@ public final class IndexBench {
     topology = new Topology(replicas, Topology.LANES_PER_HOME);
     long startNanos = System.nanoTime();
     disk = Disk.open(folder, "", new ReplicaId("a"), topology, () -> {});
-    indexes = Indexes.open(disk, new Region("a"), topology, Duration.ofMinutes(10));
+    indexes =
+        Indexes.open(
+            disk,
+            new Region("a"),
+            topology,
+            Duration.ofMinutes(10),
+            IndexLimits.ofThisMachine(),
+            () -> {});
     System.out.printf("restored in %.2f s: %s%n", since(startNanos), indexes.report());
   }
 
@@ -95,7 +102,6 @@ public final class IndexBench {
     var laneOf =
         IntStream.range(0, workload.topics()).mapToObj(i -> topic(i).lane(topology)).toList();
     var sources = topology.lanes().stream().map(id -> new Source(id, laneOf)).toList();
-    var cpu = ManagementFactory.getThreadMXBean();
     var micros = new Histogram(2);
     long applyNanos = 0;
     for (int second = 0; second < seconds; second++) {
@@ -105,24 +111,30 @@ public final class IndexBench {
           for (; !lanes.get(i).log().canAppend(); disk.flush()) LockSupport.parkNanos(1_000_000);
           lanes.get(i).adopt(entries.get(i).get(batch));
         }
-        for (var lane : lanes) {
-          long before = cpu.getCurrentThreadCpuTime();
-          lane.apply();
-          long nanos = cpu.getCurrentThreadCpuTime() - before;
-          applyNanos += nanos;
-          if (second > 10) micros.recordValue(nanos / 1000);
+        long before = System.nanoTime();
+        while (lanes.stream().anyMatch(IndexBench::isBehind)) {
+          lanes.forEach(Lane::apply);
+          indexes.flush();
+          LockSupport.parkNanos(20_000);
         }
+        long nanos = System.nanoTime() - before;
+        applyNanos += nanos;
+        if (second > 10) micros.recordValue(nanos / 1000);
         disk.flush();
       }
     }
     indexes.tend();
     System.out.printf(
-        "applying takes %.3f core; one batch: p50 %d, p99.9 %d, max %d us; %s%n",
+        "applying takes %.3f of the time; a batch of every lane: p50 %d, p99.9 %d, max %d us; %s%n",
         applyNanos / 1e9 / seconds,
         micros.getValueAtPercentile(50),
         micros.getValueAtPercentile(99.9),
         micros.getMaxValue(),
         indexes.report());
+  }
+
+  private static boolean isBehind(Lane lane) {
+    return lane.index().appliedThrough() < lane.log().committedThrough();
   }
 
   private record Answer(Topics.Read read, Topics.Page page) {}

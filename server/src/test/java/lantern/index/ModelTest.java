@@ -56,8 +56,9 @@ final class ModelTest {
   @MethodSource("seeds")
   void agreesWithAListOfEvents(int seed, @TempDir Path folder) throws IOException {
     random = new Random(seed);
-    try (var first = new Rig(folder.resolve("leader"));
-        var second = new Rig(folder.resolve("follower"))) {
+    int topicsInMemory = seed % 2 == 0 ? 1000 : 36;
+    try (var first = new Rig(folder.resolve("leader"), topicsInMemory);
+        var second = new Rig(folder.resolve("follower"), topicsInMemory)) {
       leader = first;
       follower = second;
       openTap();
@@ -161,7 +162,14 @@ final class ModelTest {
   }
 
   private void openTap() {
-    tap = follower.topics().tap(changes -> changes.forEach(this::see));
+    tap =
+        follower
+            .topics()
+            .tap(
+                changes -> {
+                  changes.forEach(this::see);
+                  tap.taken(changes);
+                });
   }
 
   private void toggleWatch() {

@@ -20,6 +20,7 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.disk.FileVolume;
 import lantern.disk.LaneReader;
+import lantern.disk.SerialExecutor;
 import lantern.disk.Workers;
 import lantern.log.Entry;
 import lantern.log.Lane;
@@ -40,7 +41,10 @@ final class Rig implements AutoCloseable {
   private static final Topology TOPOLOGY =
       new Topology(new LinkedHashMap<>(Map.of(HOME, List.of(new ReplicaId("home-1")))), 1);
 
+  static final int TAP_BYTES = 1 << 20;
+
   final Path folder;
+  IndexLimits limits;
   MemoryLog log = new MemoryLog();
   FileVolume volume;
   Indexes indexes;
@@ -55,6 +59,11 @@ final class Rig implements AutoCloseable {
   long expiredThrough;
 
   Rig(Path folder) {
+    this(folder, IndexLimits.ofThisMachine().topicsInMemory());
+  }
+
+  Rig(Path folder, long topicsInMemory) {
+    this.limits = new IndexLimits(1 << 20, topicsInMemory, 1 << 20, TAP_BYTES, 1);
     this.folder = folder;
     start();
   }
@@ -75,7 +84,15 @@ final class Rig implements AutoCloseable {
     try {
       volume = new FileVolume(folder, _ -> {});
       indexes =
-          new Indexes(volume, Workers.threads(), _ -> new Reader(), HOME, TOPOLOGY, RETENTION);
+          new Indexes(
+              volume,
+              new InlineApply(),
+              _ -> new Reader(),
+              HOME,
+              TOPOLOGY,
+              RETENTION,
+              limits,
+              () -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -139,9 +156,8 @@ final class Rig implements AutoCloseable {
   void applyAll() {
     locked(
         () -> {
-          while (lane.apply()) indexes.flush();
+          for (lane.apply(); index().isApplying(); lane.apply()) indexes.flush();
         });
-    indexes.flush();
   }
 
   /** The index's own threads read the log, which is not safe for that by itself. */
@@ -172,6 +188,30 @@ final class Rig implements AutoCloseable {
       volume.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Real threads, but {@link Indexes#flush} applies and prepares before it returns. */
+  private static final class InlineApply implements Workers {
+    private final Workers threads = Workers.threads();
+
+    @Override
+    public SerialExecutor executor(String name) {
+      if (!name.equals("apply") && !name.equals("append")) return threads.executor(name);
+      return new SerialExecutor() {
+        @Override
+        public void schedule(Runnable task, Duration delay) {
+          task.run();
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    @Override
+    public long nanoTime() {
+      return threads.nanoTime();
     }
   }
 

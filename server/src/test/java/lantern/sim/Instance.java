@@ -54,7 +54,9 @@ final class Instance {
     try {
       this.disk = machine.disk.open(workers, machine.id, world.topology, this::noteDisk);
       var retention = world.settings.retention().retention();
-      this.indexes = Indexes.open(disk, machine.region, world.topology, retention);
+      this.indexes =
+          Indexes.open(
+              disk, machine.region, world.topology, retention, world.indexLimits, this::wake);
     } catch (IOException refusal) {
       ended = true;
       machine.disk.volume.closeFiles();

@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import lantern.index.IndexLimits;
 
 /** Runs worlds with random faults. {@code scripts/simulate} starts it. */
 public final class Seeds {
@@ -25,6 +26,12 @@ public final class Seeds {
     var random = new SplittableRandom(seed);
     var settings = large ? Settings.draw(List.of(40, 3), random) : Settings.draw(random);
     var world = new World(settings, random.nextLong());
+    // Heads go to disk once most topics have one, but no new topic is refused.
+    int topicsInMemory = world.topics.size() * (random.nextBoolean() ? 6 : 60) / 5;
+    int tapBytes = random.nextBoolean() ? 1 : 1 << 20;
+    world.indexLimits =
+        new IndexLimits(
+            1 << 20, topicsInMemory, random.nextInt(4096), tapBytes, 1 + random.nextInt(3));
     try {
       world.machines.forEach(Machine::start);
       for (int i = 0; i < 3; i++) {

@@ -17,6 +17,7 @@ import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.consensus.GroupReport;
+import lantern.index.IndexLimits;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.topic.Topic;
@@ -38,6 +39,10 @@ final class World implements AutoCloseable {
   final RelayJudge relayJudge;
   final List<Machine> machines = new ArrayList<>();
   final List<Topic> topics = new ArrayList<>();
+
+  /** For the processes that start from now on. */
+  IndexLimits indexLimits = new IndexLimits(1 << 20, 1 << 20, 1 << 20, 1 << 20, 1);
+
   final List<Viewer> viewers = new ArrayList<>();
   final List<Watcher> watchers = new ArrayList<>();
 

@@ -1,0 +1,30 @@
+package lantern.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Tells whose a publish is without parsing it, so that a flood costs little to refuse. */
+final class SoleProject {
+  private static final String MEMBER = "\"topic\"";
+  private static final Pattern THROUGH_PROJECT =
+      Pattern.compile("\"topic\" ?: ?\"([^\"\\\\/]{1,255}/[^\"\\\\/]{1,255})/");
+
+  private SoleProject() {}
+
+  /** Empty unless every {@code "topic"} in the text is plainly followed by the same project. */
+  static Optional<String> of(byte[] body, int length) {
+    var text = new String(body, 0, length, ISO_8859_1);
+    int at = text.indexOf(MEMBER);
+    if (at < 0) return Optional.empty();
+    var first = THROUGH_PROJECT.matcher(text).region(at, length);
+    if (!first.lookingAt()) return Optional.empty();
+    String opening = first.group();
+    while ((at = text.indexOf(MEMBER, at + opening.length())) >= 0) {
+      if (!text.startsWith(opening, at)) return Optional.empty();
+    }
+    return Optional.of(new String(body, first.start(1), first.end(1) - first.start(1), UTF_8));
+  }
+}

@@ -1,0 +1,52 @@
+package lantern.index;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import lantern.log.LaneIndex;
+import lantern.topic.Epoch;
+import org.jspecify.annotations.Nullable;
+
+/** Work for a lane's append thread. Its result holds only while the history adds no event. */
+final class Preparation<T> implements LaneIndex.Prepared<T>, LaneThread.Job {
+  private record Basis(History history, Epoch epoch, long postings) {
+    static Basis of(History history) {
+      return new Basis(history, history.last().epoch(), history.postingsApplied());
+    }
+  }
+
+  private final Supplier<T> work;
+  private final Supplier<History> current;
+  private final Basis basis;
+  private final boolean isSound;
+  private @Nullable T result;
+  private volatile boolean isDone;
+
+  Preparation(Supplier<T> work, Supplier<History> current) {
+    this.work = work;
+    this.current = current;
+    var history = current.get();
+    this.basis = Basis.of(history);
+    // Another thread may have made the lane start over since the core last looked.
+    this.isSound = history.isServing();
+  }
+
+  @Override
+  public void run() {
+    if (isSound) result = work.get();
+  }
+
+  @Override
+  public void finish() {
+    isDone = true;
+  }
+
+  @Override
+  public boolean isDone() {
+    return isDone;
+  }
+
+  @Override
+  public Optional<T> result() {
+    return Optional.ofNullable(result).filter(_ -> basis.equals(Basis.of(current.get())));
+  }
+}

@@ -1,0 +1,77 @@
+package lantern.publish;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import lantern.fairness.Shares;
+
+/**
+ * Bounds the publishes that await their answer, by project, on the thread that read them. A project
+ * that offers more than its home can take soon holds its share, and is then let in only as fast as
+ * it is answered. So goodput stays level, and what is refused costs the core thread nothing.
+ */
+public final class Door implements Publisher {
+  private final Publisher inside;
+  private final Shares<String> unanswered;
+
+  /** The doors of a process's threads have the same {@code unanswered}. */
+  public Door(Publisher inside, Shares<String> unanswered) {
+    this.inside = inside;
+    this.unanswered = unanswered;
+  }
+
+  /** False if no project can be at its share, so that it is not worth asking about one. */
+  public boolean isCrowded() {
+    long used = unanswered.used();
+    return !Shares.admits(used, unanswered.capacity() - used);
+  }
+
+  public boolean admits(String project) {
+    return unanswered.admits(project);
+  }
+
+  @Override
+  public void publish(List<Draft> drafts, Consumer<List<Outcome>> answer) {
+    var taken = bytesByProject(drafts);
+    int projects = taken.size();
+    taken.entrySet().removeIf(part -> !unanswered.tryTake(part.getKey(), part.getValue()));
+    var admitted =
+        taken.size() == projects
+            ? drafts
+            : drafts.stream().filter(draft -> taken.containsKey(draft.topic().project())).toList();
+    Consumer<List<Outcome>> leave =
+        outcomes -> {
+          taken.forEach(unanswered::giveBack);
+          answer.accept(
+              taken.size() == projects ? outcomes : withRefusals(drafts, taken, outcomes));
+        };
+    if (admitted.isEmpty()) leave.accept(List.of());
+    else inside.publish(admitted, leave);
+  }
+
+  private static Map<String, Long> bytesByProject(List<Draft> drafts) {
+    var bytes = new HashMap<String, Long>(2);
+    long run = 0;
+    for (int i = 0; i < drafts.size(); i++) {
+      String project = drafts.get(i).topic().project();
+      run += Parcel.sizeBytes(drafts.get(i));
+      if (i + 1 < drafts.size() && drafts.get(i + 1).topic().project().equals(project)) continue;
+      bytes.merge(project, run, Long::sum);
+      run = 0;
+    }
+    return bytes;
+  }
+
+  private static List<Outcome> withRefusals(
+      List<Draft> drafts, Map<String, Long> admitted, List<Outcome> outcomes) {
+    var all = new ArrayList<Outcome>(drafts.size());
+    var next = outcomes.iterator();
+    for (var draft : drafts) {
+      all.add(
+          admitted.containsKey(draft.topic().project()) ? next.next() : Outcome.Refused.OVERLOADED);
+    }
+    return all;
+  }
+}

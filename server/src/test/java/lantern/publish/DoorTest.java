@@ -1,0 +1,58 @@
+package lantern.publish;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import lantern.fairness.Shares;
+import lantern.meter.Usage;
+import lantern.topic.Topic;
+import org.junit.jupiter.api.Test;
+
+/** One project's flood is refused, and another's publishes are not. */
+final class DoorTest {
+  private static final Draft FLOOD = draft("lisbon/flood/a");
+  private static final Draft QUIET = draft("lisbon/quiet/a");
+  private static final Outcome PASSED = new Outcome.Unknown();
+
+  @Test
+  void onlyTheFloodsPartOfARequestIsRefused() {
+    var unanswered = new Shares<String>(1 << 20);
+    var answers = new ArrayList<Runnable>();
+    var door =
+        new Door(
+            (drafts, answer) ->
+                answers.add(() -> answer.accept(Collections.nCopies(drafts.size(), PASSED))),
+            unanswered);
+    assertFalse(door.isCrowded());
+    while (door.admits("lisbon/flood")) door.publish(List.of(FLOOD), _ -> {});
+    assertTrue(door.isCrowded());
+
+    var outcomes = new ArrayList<Outcome>();
+    door.publish(List.of(FLOOD, QUIET, FLOOD), outcomes::addAll);
+    answers.forEach(Runnable::run);
+    assertEquals(List.of(Outcome.Refused.OVERLOADED, PASSED, Outcome.Refused.OVERLOADED), outcomes);
+    assertEquals(0, unanswered.used());
+  }
+
+  @Test
+  void aBackfillLeavesRoomForOtherProjectsKeys() {
+    long[] used = {0};
+    var keys = new Rations(() -> new Usage("keys", used[0], 90_000), 0);
+    // Seven other lanes take as much of it.
+    for (keys.update(0); keys.admits(FLOOD.topic()); keys.update(0)) {
+      keys.charge(FLOOD.topic(), 1);
+      used[0] += 8;
+    }
+    assertTrue(used[0] >= 80_000 && used[0] <= 86_000, used[0] + " keys");
+    assertTrue(keys.admits(QUIET.topic()));
+  }
+
+  private static Draft draft(String topic) {
+    return new Draft(Topic.parse(topic).orElseThrow(), new byte[1000], null, OptionalLong.empty());
+  }
+}
