@@ -71,7 +71,9 @@ final class DatagramNetwork implements Datagrams {
   /** A datagram brings on a turn, and so a flush. Other frames may need an answer without one. */
   void receive(Connection connection, byte[] frame) {
     sessions.receiveFrame(connection, frame, System.nanoTime());
-    if (!Signal.isCarried(frame)) channels.flush();
+    if (Signal.isCarried(frame)) return;
+    flush();
+    channels.flush();
   }
 
   void flush() {

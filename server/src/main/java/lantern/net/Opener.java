@@ -22,6 +22,7 @@ final class Opener {
 
   private int largestBytes;
   private long heardAtNanos = NEVER;
+  private long datagramAtNanos = NEVER;
   private long missingSinceNanos = NEVER;
 
   Opener(ReplicaId peer, DatagramKey key) {
@@ -33,6 +34,10 @@ final class Opener {
     return heardAtNanos;
   }
 
+  boolean isFlowing(long nowNanos) {
+    return datagramAtNanos != NEVER && nowNanos - datagramAtNanos <= Session.TICK_NANOS;
+  }
+
   /** The datagram in a packet. Null for a probe, a repeat or a forgery. */
   byte @Nullable [] open(byte[] packet, long nowNanos) {
     long number = DatagramKey.numberOf(packet);
@@ -40,14 +45,17 @@ final class Opener {
     if (payload == null) return null;
     window.add(number / 2);
     // What a cut lost says nothing about the sizes that the path carries.
-    boolean afterCut = heardAtNanos != NEVER && nowNanos - heardAtNanos > 2 * Session.TICK_NANOS;
+    boolean afterCut =
+        heardAtNanos != NEVER && nowNanos - heardAtNanos > Session.TICK_NANOS * 3 / 2;
     var size = Size.of(payload.length);
     newestSmall = Math.max(newestSmall, number);
     if (size != Size.SMALL || afterCut) newestFull = Math.max(newestFull, number);
     if (size == Size.JUMBO) newestJumbo = Math.max(newestJumbo, number);
     largestBytes = Math.max(largestBytes, payload.length);
     heardAtNanos = nowNanos;
-    return number % 2 == 0 ? payload : null;
+    if (number % 2 != 0) return null;
+    datagramAtNanos = nowNanos;
+    return payload;
   }
 
   /**

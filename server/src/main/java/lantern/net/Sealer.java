@@ -8,15 +8,15 @@ import java.util.Set;
 
 /** The sending end of a UDP path under one key: numbers the packets, and says what it has sent. */
 final class Sealer {
-  /** Loss over this many periods between reports is not taken for chance. */
-  private static final int EVIDENCE_PERIODS = 3;
+  /** Loss over this many ticks in a row is not taken for chance. */
+  private static final int EVIDENCE_TICKS = 3;
 
   private final DatagramKey key;
 
-  /** The first packet of each of the last periods in which that size was sent. */
+  /** The first packet of each of the last ticks in which that size was sent. */
   private final Map<Size, ArrayDeque<Long>> firstNumbers = new EnumMap<>(Size.class);
 
-  private final Set<Size> sentThisPeriod = EnumSet.noneOf(Size.class);
+  private final Set<Size> sentThisTick = EnumSet.noneOf(Size.class);
   private long sequence;
 
   Sealer(DatagramKey key) {
@@ -33,17 +33,19 @@ final class Sealer {
     return seal(2 * ++sequence + 1, new byte[payloadBytes]);
   }
 
-  boolean hasSentThisPeriod() {
-    return !sentThisPeriod.isEmpty();
+  boolean hasSentThisTick() {
+    return !sentThisTick.isEmpty();
   }
 
-  /** Ends a period. */
+  void endTick() {
+    sentThisTick.clear();
+  }
+
   Signal.Report report(long nowNanos) {
-    sentThisPeriod.clear();
     var since = new EnumMap<Size, Long>(Size.class);
     firstNumbers.forEach(
         (size, numbers) -> {
-          if (numbers.size() == EVIDENCE_PERIODS) since.put(size, numbers.getFirst());
+          if (numbers.size() == EVIDENCE_TICKS) since.put(size, numbers.getFirst());
         });
     return new Signal.Report(nowNanos, key.id(), since);
   }
@@ -56,9 +58,9 @@ final class Sealer {
   }
 
   private void note(Size size, long number) {
-    if (!sentThisPeriod.add(size)) return;
+    if (!sentThisTick.add(size)) return;
     var numbers = firstNumbers.computeIfAbsent(size, _ -> new ArrayDeque<>());
-    if (numbers.size() == EVIDENCE_PERIODS) numbers.removeFirst();
+    if (numbers.size() == EVIDENCE_TICKS) numbers.removeFirst();
     numbers.add(number);
   }
 }

@@ -22,16 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class Session {
   static final long TICK_NANOS = MILLISECONDS.toNanos(200);
 
-  /** A session that sends less often than this is quiet: most are, and they must cost little. */
-  private static final long QUIET_NANOS = SECONDS.toNanos(1);
-
+  // A replica has many sessions, so each reports seldom unless something has changed.
+  private static final int BUSY_TICKS_PER_REPORT = 5;
   private static final long QUIET_REPORT_NANOS = SECONDS.toNanos(15);
 
   /** So many reports follow a change at once, sending or not, to learn what the path carries. */
   private static final int TRIAL_REPORTS = 5;
 
-  private static final int PROBE_FULL_EVERY_REPORTS = 5;
-  private static final int PROBE_JUMBO_EVERY_REPORTS = 100;
+  private static final int PROBE_JUMBO_EVERY_REPORTS = 30;
 
   /** Each connection brings a key, and the peer uses the last that reached it. */
   private static final int KEYS_MAX = 4;
@@ -49,11 +47,12 @@ final class Session {
   private Carriage carriage = Carriage.UDP;
   private long keyGivenAtNanos;
   private long tcpDrainedAtNanos;
-  private long sentAtNanos;
   private long reportedAtNanos;
-  private boolean reportIsDue;
+  private boolean sentThisTick;
+  private int busyTicks;
+  private int flowingTicks;
 
-  /** Since the last new key or carriage. */
+  /** Since the last new key, new carriage or silence. */
   private long reports = TRIAL_REPORTS;
 
   /**
@@ -71,7 +70,6 @@ final class Session {
     this.openersById = openersById;
     this.random = random;
     this.pipes = new Pipes(() -> edge.dial(peer), self.compareTo(peer) < 0, nowNanos);
-    this.sentAtNanos = nowNanos;
     this.reportedAtNanos = nowNanos;
   }
 
@@ -84,9 +82,7 @@ final class Session {
   }
 
   void send(byte[] datagram, long nowNanos) {
-    reportIsDue |=
-        nowNanos - sentAtNanos < QUIET_NANOS || nowNanos - reportedAtNanos > QUIET_REPORT_NANOS;
-    sentAtNanos = nowNanos;
+    sentThisTick = true;
     boolean needsTcp = sealer == null || carriage == Carriage.TCP;
     pipes.tend(needsTcp, nowNanos);
     var pipe = needsTcp ? pipes.working(nowNanos) : null;
@@ -128,10 +124,15 @@ final class Session {
       }
       case Signal.Report report ->
           new Signal.Verdict(report.sentAtNanos(), judge(pipe, report, nowNanos)).sendOn(pipe);
+      case Signal.Silence _ -> {
+        reports = 0;
+        if (sealer != null) report(sealer, nowNanos);
+      }
       case Signal.Verdict verdict -> {
         pipes.answered(pipe, nowNanos - verdict.sentAtNanos());
         var found = verdict.carriage().orElse(carriage);
         if (found != carriage) reports = 0;
+        if (verdict.carriage().isEmpty()) busyTicks = BUSY_TICKS_PER_REPORT;
         carriage = found;
       }
     }
@@ -146,23 +147,40 @@ final class Session {
   }
 
   void tick(long nowNanos) {
-    if (sealer == null || !(reportIsDue || reports < TRIAL_REPORTS)) return;
-    probe(sealer);
-    pipes.ask(sealer.report(nowNanos), nowNanos);
-    reports++;
-    reportedAtNanos = nowNanos;
-    reportIsDue = false;
+    noticeSilence(nowNanos);
+    if (sentThisTick) busyTicks++;
+    boolean isDue =
+        reports < TRIAL_REPORTS
+            || busyTicks >= BUSY_TICKS_PER_REPORT
+            || (sentThisTick && nowNanos - reportedAtNanos > QUIET_REPORT_NANOS);
+    sentThisTick = false;
+    if (sealer == null) return;
+    if (isDue) report(sealer, nowNanos);
+    sealer.endTick();
   }
 
-  private void probe(Sealer sealer) {
-    if (carriage == Carriage.TCP) {
-      if (reports % PROBE_FULL_EVERY_REPORTS == 0)
-        edge.sendPacket(peer, sealer.probe(Carriage.UDP.maxBytes));
-    } else if (!sealer.hasSentThisPeriod()) {
-      edge.sendPacket(peer, sealer.probe(0));
+  /** A flow that stops may have been blocked, and only the sender's reports can tell. */
+  private void noticeSilence(long nowNanos) {
+    if (openers.stream().anyMatch(opener -> opener.isFlowing(nowNanos))) {
+      flowingTicks++;
+      return;
     }
+    if (flowingTicks >= BUSY_TICKS_PER_REPORT && pipes.working(nowNanos) instanceof Pipe pipe) {
+      new Signal.Silence().sendOn(pipe);
+      reports = 0;
+    }
+    flowingTicks = 0;
+  }
+
+  private void report(Sealer sealer, long nowNanos) {
+    if (carriage == Carriage.TCP) edge.sendPacket(peer, sealer.probe(Carriage.UDP.maxBytes));
+    else if (!sealer.hasSentThisTick()) edge.sendPacket(peer, sealer.probe(0));
     if (carriage == Carriage.UDP
         && reports % PROBE_JUMBO_EVERY_REPORTS == 0
         && edge.neverFragments()) edge.sendPacket(peer, sealer.probe(Carriage.JUMBO_UDP.maxBytes));
+    pipes.ask(sealer.report(nowNanos), nowNanos);
+    reports++;
+    reportedAtNanos = nowNanos;
+    busyTicks = 0;
   }
 }

@@ -35,6 +35,9 @@ sealed interface Signal {
    */
   record Verdict(long sentAtNanos, Optional<Carriage> carriage) implements Signal {}
 
+  /** Your packets have stopped coming: report now. */
+  record Silence() implements Signal {}
+
   default void sendOn(Pipe pipe) {
     pipe.send(new byte[0], encode());
   }
@@ -48,6 +51,7 @@ sealed interface Signal {
         out.number(2).int64(report.sentAtNanos()).int64(report.keyId());
         for (var size : Size.values()) out.number(report.since(size));
       }
+      case Silence _ -> out.number(4);
       case Verdict(long sentAtNanos, var carriage) -> {
         out.number(3).int64(sentAtNanos);
         carriage.ifPresent(out::choice);
@@ -62,7 +66,7 @@ sealed interface Signal {
 
   static Signal decode(byte[] frame) {
     var in = new WireReader(frame);
-    return switch (in.below(4)) {
+    return switch (in.below(5)) {
       case 0 -> new Carried(bytes(in, 1, Carriage.JUMBO_UDP.maxBytes));
       case 1 -> new Key(in.int64(), bytes(in, DatagramKey.SECRET_BYTES, DatagramKey.SECRET_BYTES));
       case 2 -> {
@@ -72,6 +76,7 @@ sealed interface Signal {
         for (var size : Size.values()) since.put(size, in.count());
         yield new Report(sentAtNanos, keyId, since);
       }
+      case 4 -> new Silence();
       default ->
           new Verdict(
               in.int64(),
