@@ -76,8 +76,9 @@ spec:
     metadata:
       labels: {app: lantern, region: lisbon}
     spec:
-      # Longer than the config's drain, plus the handover after it.
-      terminationGracePeriodSeconds: 45
+      # The preStop hook may have to wait for another pod to be mended. Otherwise a pod stops within
+      # the config's drain and 10 s. To stop one regardless: kubectl delete pod --grace-period=1
+      terminationGracePeriodSeconds: 86400
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -108,19 +109,35 @@ spec:
             # No CPU limit: throttling would pause the lanes that this replica leads.
             requests: {cpu: "2", memory: 8Gi}
             limits: {memory: 8Gi}
+          # A pod is not Ready, so the next is not taken, until it votes. It may wait days for that.
           startupProbe:
-            httpGet: {path: /healthz, port: admin}
+            httpGet: {path: /votez, port: admin}
             periodSeconds: 2
             timeoutSeconds: 3
-            failureThreshold: 150
+            failureThreshold: 1000000
           livenessProbe:
             httpGet: {path: /healthz, port: admin}
             timeoutSeconds: 3
             failureThreshold: 6
+            terminationGracePeriodSeconds: 45
           readinessProbe:
             httpGet: {path: /readyz, port: admin}
             periodSeconds: 2
             timeoutSeconds: 3
+          # A rollout ignores the disruption budget, so a pod waits here while its vote is needed.
+          lifecycle:
+            preStop:
+              exec:
+                command:
+                  - bash
+                  - -c
+                  - |
+                    while (
+                      exec 3<>/dev/tcp/127.0.0.1/9400 &&
+                        printf 'GET /stopz HTTP/1.0\r\n\r\n' >&3 &&
+                        read -r -t 5 _ status _ <&3 &&
+                        [ "$status" = 409 ]
+                    ); do sleep 1; done
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -43,6 +43,17 @@ final class Routes implements Guard.Router {
         switch (method + " " + path) {
           case "GET /healthz" -> health();
           case "GET /readyz" -> Reply.readiness(probe.notReady());
+          case "GET /votez" ->
+              probe
+                  .report()
+                  .notVoting()
+                  .map(why -> Reply.text(503, why))
+                  .orElse(Reply.text(200, "ok"));
+          case "GET /stopz" ->
+              probe.report().isNeeded()
+                  ? Reply.text(
+                      409, "its region needs its vote; bring the other replicas back first")
+                  : Reply.text(200, "ok");
           case "GET /metrics" -> Metrics.of(probe.read());
           case "GET /v1/state" -> Reply.json(200, probe.read().state());
           case "GET /v1/cluster" -> cluster(Guard.bearer(exchange.getRequestHeaders()));

@@ -77,6 +77,11 @@ final class Candidate implements Role {
     return null;
   }
 
+  @Override
+  public boolean isSpare(long nowNanos) {
+    return false;
+  }
+
   void receive(ReplicaId from, Answer answer, long nowNanos) {
     if (answer.round() != round) return;
     highestTerm = Math.max(highestTerm, answer.term());

@@ -137,8 +137,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   /**
-   * Why this replica should not take clients yet. Where there is a leader it waits to be confirmed,
-   * so that the next replica can safely be stopped as soon as this one is ready.
+   * Why this replica should not take clients yet. Where there is a leader it waits to be confirmed.
    */
   public Optional<String> notCaughtUp(long nowNanos) {
     for (var group : groups) {
@@ -221,6 +220,8 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         leader,
         group.roster().ids(),
         group.isConfirmed(),
+        group.hasMetAll(),
+        group.isConfirmed() && group.roster().seats().size() > 2 && !group.role().isSpare(nowNanos),
         group.log.committedThrough(),
         group.elections(),
         leader == null ? trouble(group) : null);

@@ -38,6 +38,7 @@ final class Follower implements Role {
   private long matchedThrough;
 
   private boolean inStep;
+  private int others;
   private boolean mustCatchUp;
   private boolean unanswered;
   private @Nullable Ack acked;
@@ -56,6 +57,11 @@ final class Follower implements Role {
     return nowNanos - heardAtNanos > patienceNanos ? null : leader.peer();
   }
 
+  @Override
+  public boolean isSpare(long nowNanos) {
+    return others >= group.roster().majority() && leader(nowNanos) != null;
+  }
+
   boolean wantsCatchUp() {
     return leader == null || mustCatchUp;
   }
@@ -69,6 +75,8 @@ final class Follower implements Role {
     leader = link;
     heardAtNanos = nowNanos;
     unanswered = true;
+    others = append.others();
+    group.meet(others);
     if (hasOtherHistory(append)) {
       LOG.log(
           System.Logger.Level.WARNING,
@@ -177,7 +185,13 @@ final class Follower implements Role {
     var host = group.host;
     acked =
         new Ack(
-            group.term(), group.voter(), inStep, next, synced, host.room.get(), host.willingToLead);
+            group.term(),
+            group.voter(),
+            inStep,
+            next,
+            synced,
+            host.room.get(),
+            host.willingToLead && group.hasMetAll());
     ackedAtNanos = nowNanos;
     unanswered = false;
     group.send(leader.peer(), acked, nowNanos);

@@ -38,6 +38,7 @@ final class FollowerStream {
   private Ack ack = new Ack(0, Voter.UNKNOWN, false, 1, 0, Room.PLENTY, false);
   private long heardAtNanos;
   private long fitSinceNanos;
+  private int others;
 
   FollowerStream(Group group, ReplicaId follower, long nowNanos) {
     this.group = group;
@@ -59,6 +60,11 @@ final class FollowerStream {
     flowing = ack.inStep();
     this.ack = ack;
     heardAtNanos = nowNanos;
+  }
+
+  /** How many working voters there are besides this follower. */
+  void setOthers(int others) {
+    this.others = others;
   }
 
   /** What the follower last said, or nothing much if it has said nothing. */
@@ -110,7 +116,8 @@ final class FollowerStream {
             entries,
             toldCommitted,
             asOfNanos,
-            inMemory.isEmpty()),
+            inMemory.isEmpty(),
+            others),
         nowNanos);
   }
 

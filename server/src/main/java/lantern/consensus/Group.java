@@ -30,6 +30,7 @@ final class Group {
   private Entry last = Entry.NONE;
   private long grewAtNanos;
   private long elections;
+  private boolean hasMetAll;
 
   Group(Host host, Lane lane, long nowNanos) {
     this.host = host;
@@ -179,6 +180,22 @@ final class Group {
 
   boolean isConfirmed() {
     return roster.counts(host.self, voter());
+  }
+
+  /** Takes the leader's count of the other voters that work. */
+  void meet(int others) {
+    if (hasMetAll || others + 1 < roster.majority()) return;
+    hasMetAll =
+        roster.ids().stream().filter(id -> !id.equals(host.self) && host.reaches(id)).count()
+            >= others;
+  }
+
+  /**
+   * Since it started, this replica has reached as many voters as its leader does. Two that restart
+   * in turn may each hold a stale address for the other, and until then neither should take a lane.
+   */
+  boolean hasMetAll() {
+    return hasMetAll;
   }
 
   /** If so, the other regions are asked now, while the last replicas are still starting. */

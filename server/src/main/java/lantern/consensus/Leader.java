@@ -46,6 +46,7 @@ final class Leader implements Role, Pen {
   private long reviewAtNanos;
   private Room room = Room.PLENTY;
   private boolean mostAreShort;
+  private boolean isSpare;
   private boolean batchWaits;
 
   private Leader(Group group, long nowNanos) {
@@ -80,6 +81,11 @@ final class Leader implements Role, Pen {
   @Override
   public ReplicaId leader(long nowNanos) {
     return host.self;
+  }
+
+  @Override
+  public boolean isSpare(long nowNanos) {
+    return isSpare;
   }
 
   void receive(ReplicaId from, Ack ack, long nowNanos) {
@@ -179,7 +185,21 @@ final class Leader implements Role, Pen {
     var heardRooms =
         roster.ids().stream().filter(id -> isHeard(id, nowNanos)).map(this::roomOf).toList();
     mostAreShort = RegionRoom.of(heardRooms, roster.seats().size()).mostAreShort();
+    reviewSpares(nowNanos);
     handover.review(nowNanos);
+  }
+
+  private void reviewSpares(long nowNanos) {
+    var roster = group.roster();
+    int working = (int) roster.ids().stream().filter(id -> isWorking(id, nowNanos)).count();
+    isSpare = working > roster.majority();
+    group.meet(working - 1);
+    streams.forEach((id, stream) -> stream.setOthers(working - (isWorking(id, nowNanos) ? 1 : 0)));
+  }
+
+  private boolean isWorking(ReplicaId id, long nowNanos) {
+    var stream = streams.get(id);
+    return seating.isPresent(id, nowNanos) && (stream == null || stream.isFit(nowNanos));
   }
 
   private boolean isHeard(ReplicaId id, long nowNanos) {

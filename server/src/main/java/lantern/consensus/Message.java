@@ -16,6 +16,7 @@ sealed interface Message {
    * @param asOfNanos on the leader's clock, when it wrote its newest committed entry. Empty until
    *     one of its own has committed.
    * @param catchUp what the follower lacks has left the leader's memory, so it must ask a neighbour
+   * @param others how many working voters the lane has besides this follower
    */
   record Append(
       long term,
@@ -24,7 +25,8 @@ sealed interface Message {
       List<Entry> entries,
       long committedThrough,
       OptionalLong asOfNanos,
-      boolean catchUp)
+      boolean catchUp,
+      int others)
       implements Message {}
 
   /**
@@ -63,7 +65,7 @@ sealed interface Message {
         out.number(0).number(m.term).number(m.previousPosition).int64(m.previousChain);
         out.list(m.entries, out::entry).number(m.committedThrough).flag(m.asOfNanos.isPresent());
         m.asOfNanos.ifPresent(out::int64);
-        out.flag(m.catchUp);
+        out.flag(m.catchUp).number(m.others);
       }
       case Ack m -> {
         m.voter.write(out.number(1).number(m.term));
@@ -95,7 +97,8 @@ sealed interface Message {
               in.list(in::entry),
               in.count(),
               in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
-              in.flag());
+              in.flag(),
+              in.below(Integer.MAX_VALUE));
       case 1 ->
           new Ack(
               in.count(),

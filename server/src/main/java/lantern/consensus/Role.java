@@ -8,6 +8,9 @@ sealed interface Role permits Follower, Candidate, Leader {
   /** The leader that it has heard lately, if any. */
   @Nullable ReplicaId leader(long nowNanos);
 
+  /** The lane has a leader, and would keep a working majority without this replica. */
+  boolean isSpare(long nowNanos);
+
   /** Acts on the time and on finished syncs. */
   void advance(long nowNanos);
 

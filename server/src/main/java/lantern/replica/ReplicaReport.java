@@ -2,6 +2,7 @@ package lantern.replica;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.consensus.GroupReport;
@@ -24,4 +25,23 @@ public record ReplicaReport(
     Room room,
     List<GroupReport> groups,
     RelayReport relay,
-    Map<Region, Long> eventsApplied) {}
+    Map<Region, Long> eventsApplied) {
+
+  /** Why a rolling restart should not yet go on from this replica to the next. */
+  public Optional<String> notVoting() {
+    if (notReady != null) return Optional.of(notReady);
+    for (var group : groups) {
+      if (group.trouble() != null) return Optional.of(group.trouble());
+      if (!group.confirmed() && group.voters().contains(id)) {
+        return Optional.of("joining lane " + group.lane());
+      }
+      if (!group.hasMetAll()) return Optional.of("connecting to the other voters");
+    }
+    return Optional.empty();
+  }
+
+  /** Whether its region would lose its majority, or find it harder to get back, without it. */
+  public boolean isNeeded() {
+    return groups.stream().anyMatch(GroupReport::isNeeded);
+  }
+}

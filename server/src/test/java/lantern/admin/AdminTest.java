@@ -68,6 +68,18 @@ class AdminTest {
   }
 
   @Test
+  void aRolloutLearnsWithoutATokenWhenToStopAReplicaAndWhenToGoOn() throws Exception {
+    assertEquals(200, send(request("/stopz")).statusCode());
+    assertEquals(200, send(request("/votez")).statusCode());
+
+    replica.isNeeded = true;
+    replica.notReady = "copying lanes";
+
+    assertEquals(409, send(request("/stopz")).statusCode());
+    assertEquals(503, send(request("/votez")).statusCode());
+  }
+
+  @Test
   void aCoreThatDoesNotAnswerIsUnhealthy() throws Exception {
     replica.dead = true;
 

@@ -42,6 +42,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
   volatile String notReady;
   volatile String refusal;
   volatile boolean dead;
+  volatile boolean isNeeded;
 
   private final Security security;
 
@@ -80,7 +81,8 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
     if (dead) return CompletableFuture.failedFuture(new IllegalStateException());
     var groups =
         IntStream.range(0, Topology.LANES_PER_HOME)
-            .mapToObj(lane -> new GroupReport(lane, 1, ID, List.of(ID), true, 9, 1, null))
+            .mapToObj(
+                lane -> new GroupReport(lane, 1, ID, List.of(ID), true, true, isNeeded, 9, 1, null))
             .toList();
     var relay =
         new RelayReport(

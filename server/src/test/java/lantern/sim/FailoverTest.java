@@ -165,7 +165,7 @@ class FailoverTest {
     long behindThrough = voter.logs.get(lane).last().position();
     voter.syncNanos = ofSeconds(10).toNanos();
     world.runFor(ofMillis(200));
-    voter.restore(behind).syncNanos = learner.syncNanos;
+    voter.restoreBlocks(behind).syncNanos = learner.syncNanos;
     assertTrue(learner.logs.get(lane).last().position() > behindThrough);
     assertEquals(List.of(voter), world.settle().runFor(ofSeconds(1)).leaders(lane));
   }

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * Breaks each safety rule on purpose, and requires the simulator to notice. {@code scripts/simulate
@@ -103,15 +104,25 @@ public final class Mutants {
   /** Runs with the broken class: first the scripted traces, then random seeds. */
   static final class Hunt {
     static void main() throws ReflectiveOperationException {
-      for (var trace : BadDiskTest.class.getDeclaredMethods()) {
-        if (!trace.isAnnotationPresent(Test.class)) continue;
-        try {
-          trace.invoke(new BadDiskTest());
-        } catch (InvocationTargetException e) {
-          System.out.println(trace.getName() + ": " + e.getCause().getMessage());
-        }
+      play(BadDiskTest.class, "");
+      // What these assert is beyond the judge, so their own failures count too.
+      for (var traces : List.of(RestoreTest.class, RetentionTest.class, RolloutTest.class)) {
+        play(traces, "broken: ");
       }
       Seeds.main(new String[] {"1", SEEDS});
+    }
+
+    private static void play(Class<?> traces, String assertionPrefix)
+        throws ReflectiveOperationException {
+      for (var trace : traces.getDeclaredMethods()) {
+        if (!trace.isAnnotationPresent(Test.class)) continue;
+        try {
+          trace.invoke(traces.getDeclaredConstructor().newInstance());
+        } catch (InvocationTargetException e) {
+          String prefix = e.getCause() instanceof AssertionFailedError ? assertionPrefix : "";
+          System.out.println(trace.getName() + ": " + prefix + e.getCause().getMessage());
+        }
+      }
     }
   }
 }

@@ -4,11 +4,13 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import lantern.publish.Outcome;
 import lantern.replica.Controls.Change;
 import lantern.topic.Cursor;
@@ -99,6 +101,63 @@ class RestoreTest {
   }
 
   @Test
+  void aHomeRestoredFromBackupsChangesItWithNobodyToTellIt() {
+    assertGoingBackChangesTheEpoch(1, Machine::restore);
+    assertGoingBackChangesTheEpoch(3, Machine::restore);
+  }
+
+  @Test
+  void soDoesOneWhoseCopiesRebootBeforeTheyMeet() {
+    assertGoingBackChangesTheEpoch(
+        3,
+        (machine, snapshot) -> {
+          home.forEach(Machine::kill);
+          machine.restore(snapshot).start();
+          world.runFor(ofSeconds(5));
+          assertNotNull(machine.process.report().notReady(), "a copy serves nothing meanwhile");
+          machine.cutPower();
+        });
+  }
+
+  @Test
+  void soDoesOneWhoseMachinesWereReverted() {
+    assertGoingBackChangesTheEpoch(3, Machine::revert);
+  }
+
+  private void assertGoingBackChangesTheEpoch(
+      int replicas, BiConsumer<Machine, Machine.Snapshot> goBack) {
+    begin(replicas);
+    var kept = store();
+    world.runFor(ofSeconds(1));
+    var snapshots = home.stream().map(Machine::snapshot).toList();
+    store();
+    world.judge.historyIsLost = true;
+    for (int i = 0; i < replicas; i++) goBack.accept(home.get(i), snapshots.get(i));
+    var first = firstAcknowledged();
+    assertNotEquals(kept.epoch(), first.epoch());
+    assertEquals(kept.seq() + 1, first.seq());
+  }
+
+  @Test
+  void aCopyWithItsMarkerDoesNotVoteWhileTheOtherHolderIsDown() {
+    assertOneGoingBackLosesNothing(Machine::restore);
+    assertOneGoingBackLosesNothing(Machine::revert);
+  }
+
+  private void assertOneGoingBackLosesNothing(BiConsumer<Machine, Machine.Snapshot> goBack) {
+    begin(3);
+    var snapshot = home.get(1).snapshot();
+    home.getLast().kill();
+    var acknowledged = store();
+    home.getFirst().kill();
+    goBack.accept(home.get(1), snapshot);
+    home.subList(1, 3).forEach(Machine::start);
+    world.runFor(ofSeconds(5));
+    assertEquals(Outcome.Refused.HOME_UNREACHABLE, world.publish(home.getLast(), topic));
+    assertEquals(new Cursor(acknowledged.epoch(), acknowledged.seq() + 1), firstAcknowledged());
+  }
+
+  @Test
   void anotherRegionIsAskedBeforeAnythingIsAcknowledged() {
     begin(3, 3, 3);
     var snapshots = home.stream().map(Machine::snapshot).toList();
@@ -107,7 +166,7 @@ class RestoreTest {
     world.isolate(world.in(1));
     world.in(2).getFirst().cutPower();
     world.in(2).get(1).wipe().start();
-    for (int i = 0; i < home.size(); i++) home.get(i).restore(snapshots.get(i));
+    for (int i = 0; i < home.size(); i++) home.get(i).restoreBlocks(snapshots.get(i));
     assertNotEquals(lost.epoch(), firstAcknowledged().epoch());
   }
 }

@@ -34,6 +34,9 @@ final class Wires {
 
     /** How many faults block it now. */
     int cuts;
+
+    /** The sender's name for the other machine leads nowhere, so its dials stay silent. */
+    boolean hasStaleName;
   }
 
   private final World world;
@@ -82,6 +85,7 @@ final class Wires {
     private void connect(long retryNanos) {
       if (closed) return;
       if (path(process.machine, remote).cuts + path(remote, process.machine).cuts > 0
+          || path(process.machine, remote).hasStaleName
           || remote.isOff()) {
         world.time.after(retryNanos, () -> connect(2 * retryNanos));
       } else if (remote.process == null) {
