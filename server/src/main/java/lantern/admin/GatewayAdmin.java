@@ -1,5 +1,7 @@
 package lantern.admin;
 
+import java.util.function.LongSupplier;
+
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -34,6 +36,7 @@ public final class GatewayAdmin {
       Meters meters,
       Supplier<Optional<String>> notReady,
       Supplier<GatewayReport> port,
+      LongSupplier receivedBytes,
       Supplier<CompletableFuture<UpstreamReport>> upstream) {}
 
   private final Parts parts;
@@ -114,6 +117,7 @@ public final class GatewayAdmin {
     out.gauge("gateway_spares", "Replicas that are ready to take over.", upstream.spares().size());
     out.gauge("gateway_topics", "Topics that it follows.", upstream.topics());
     out.gauge("replay_reads_waiting", "Reads of old events that wait.", upstream.readsWaiting());
+    out.counter("gateway_received_bytes", "Read from replicas.", parts.receivedBytes.getAsLong());
     out.counter(
         "gateway_moves", "Moves to another replica.", Exposition.by("reason", upstream.moves()));
     return out.toReply();

@@ -1,5 +1,9 @@
 package lantern.bench;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.stream.Stream;
+
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
@@ -42,6 +46,12 @@ final class Target {
   private Pattern publishOn = ANY;
 
   @Option(
+      names = "--gateways",
+      paramLabel = "REGION=HOST:PORT,...",
+      description = "Gateways that get a region's viewers, in place of its replicas.")
+  private Map<String, String> gateways = new HashMap<>();
+
+  @Option(
       names = "--token",
       defaultValue = "${env:LANTERN_TOKEN}",
       description = "For all topics. Not needed if the config has an HMAC secret.")
@@ -76,10 +86,13 @@ final class Target {
       return List.of(new Site("home", view, List.of(address(Notation.address(peer.get(2))))));
     }
     Config config = config();
+    gateways.keySet().forEach(config::region);
     var sites = new ArrayList<Site>();
     for (Region region : config.topology().regions()) {
       List<Config.Replica> replicas = config.in(region);
-      sites.add(new Site(region.name(), among(replicas, viewOn), among(replicas, publishOn)));
+      String listed = gateways.get(region.name());
+      var view = listed == null ? among(replicas, viewOn) : addresses(listed);
+      sites.add(new Site(region.name(), view, among(replicas, publishOn)));
     }
     return sites;
   }
@@ -120,6 +133,14 @@ final class Target {
         .filter(replica -> ids.matcher(replica.id().name()).matches())
         .map(replica -> address(replica.client()))
         .toList();
+  }
+
+  private static List<Address> addresses(String listed) {
+    try {
+      return Stream.of(listed.split(",", -1)).map(Notation::address).map(Target::address).toList();
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--gateways: " + e.getMessage());
+    }
   }
 
   private static Address address(InetSocketAddress address) {

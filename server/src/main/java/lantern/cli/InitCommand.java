@@ -1,5 +1,9 @@
 package lantern.cli;
 
+import java.util.stream.Stream;
+
+import lantern.access.PeerTls;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -29,7 +33,8 @@ import picocli.CommandLine.Parameters;
       "Write a secure config, with its keys and certificates.",
       "DIR gets lantern.yaml, a token secret, a certificate authority, and for each replica a"
           + " folder to copy to its machine. After an edit of DIR/lantern.yaml, run it again: it"
-          + " brings those folders up to date, and keeps every key."
+          + " brings those folders up to date, and keeps every key. All gateways share the folder"
+          + " DIR/gateway, whose certificates cannot act for a replica."
     },
     footer = {
       "%nFor example:",
@@ -41,6 +46,7 @@ final class InitCommand implements Callable<Void> {
   /** In every client certificate, since nginx checks all of an upstream's against one name. */
   private static final String CLIENT_NAME = "client.lantern.invalid";
 
+  private static final String GATEWAY_FOLDER = "gateway";
   private static final String SETTINGS =
       """
       cluster: lantern-%08x
@@ -63,11 +69,19 @@ final class InitCommand implements Callable<Void> {
       description = "A region and its machines. Default: local, three replicas on this machine.")
   private List<String> regions = new ArrayList<>();
 
-  @Option(names = "--renew", description = "Give every replica a new peer certificate and key.")
+  @Option(
+      names = "--gateway-host",
+      paramLabel = "HOST",
+      split = ",",
+      description = "Issue the gateways a client certificate for these. Default: this machine.")
+  private List<String> gatewayHosts = new ArrayList<>();
+
+  @Option(names = "--renew", description = "Give every folder a new peer certificate and key.")
   private boolean renew;
 
   @Override
   public Void call() throws IOException, GeneralSecurityException {
+    gatewayHosts.replaceAll(InitCommand::checkedHost);
     Config config = Files.exists(dir.resolve(CONFIG)) ? existingConfig() : newConfig();
     if (isYetToBeMade("jwt.key", config)) write(dir.resolve("jwt.key"), Authority.newSecret());
     if (isYetToBeMade("ca.pem", config)) {
@@ -77,7 +91,11 @@ final class InitCommand implements Callable<Void> {
         new Authority(
             new KeyFile(dir.resolve("ca.pem"), "the authority"),
             new KeyFile(dir.resolve("ca.key"), "the authority"));
-    for (Config.Replica replica : config.replicas()) fillFolder(replica, authority);
+    for (Config.Replica replica : config.replicas()) {
+      String id = replica.id().name();
+      fillFolder(id, id, List.of(replica.client().getHostString()), false, authority);
+    }
+    fillGatewayFolder(config, authority);
 
     String first = config.replicas().getFirst().id().name();
     System.out.printf(
@@ -85,12 +103,14 @@ final class InitCommand implements Callable<Void> {
         Wrote %s, and a folder for each of its %d replicas.
         Copy each folder to its machine, keep %s off them all, and start each like this:
           lantern serve --config %s --replica %s --data data/%5$s
+        To add gateways, copy %6$s to their machines; see lantern gateway --help.
         """,
         dir.resolve(CONFIG),
         config.replicas().size(),
         dir.resolve("ca.key"),
         dir.resolve(first).resolve(CONFIG),
-        first);
+        first,
+        dir.resolve(GATEWAY_FOLDER));
     return null;
   }
 
@@ -156,23 +176,43 @@ final class InitCommand implements Callable<Void> {
     return text.toString();
   }
 
+  private static String checkedHost(String host) {
+    try {
+      return Notation.address(host + ":443").getHostString();
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--gateway-host " + host + ": expected a host name or address");
+    }
+  }
+
   private static String address(String host, int port) {
     return Notation.hostAndPort(Notation.address(host + ":" + port));
   }
 
-  private void fillFolder(Config.Replica replica, Authority authority)
+  private void fillGatewayFolder(Config config, Authority authority)
       throws IOException, GeneralSecurityException {
-    String id = replica.id().name();
-    Path folder = dir.resolve(id);
+    if (config.replicas().stream().anyMatch(one -> one.id().name().equals(GATEWAY_FOLDER))) {
+      throw new ConfigException("a replica named gateway has the gateways' folder; rename it");
+    }
+    var hosts = new ArrayList<>(gatewayHosts);
+    if (hosts.isEmpty()) hosts.addAll(List.of("localhost", "127.0.0.1"));
+    // Or else this certificate would pass for that of a replica on one of those hosts.
+    hosts.add(PeerTls.GATEWAY_NAME);
+    fillFolder(GATEWAY_FOLDER, PeerTls.GATEWAY_NAME, hosts, !gatewayHosts.isEmpty(), authority);
+  }
+
+  private void fillFolder(
+      String name, String peerName, List<String> clientHosts, boolean hasNewHosts, Authority authority)
+      throws IOException, GeneralSecurityException {
+    Path folder = dir.resolve(name);
     for (String shared : List.of(CONFIG, "jwt.key", "ca.pem")) {
       write(folder.resolve(shared), Files.readAllBytes(dir.resolve(shared)));
     }
     if (renew || Files.notExists(folder.resolve("peer-cert.pem"))) {
-      var issued = authority.issue(List.of(id));
+      var issued = authority.issue(List.of(peerName));
       write(issued, folder.resolve("peer-cert.pem"), folder.resolve("peer-key.pem"));
     }
-    if (Files.notExists(folder.resolve("client-cert.pem"))) {
-      var issued = authority.issue(List.of(replica.client().getHostString(), CLIENT_NAME));
+    if (hasNewHosts || Files.notExists(folder.resolve("client-cert.pem"))) {
+      var issued = authority.issue(Stream.concat(clientHosts.stream(), Stream.of(CLIENT_NAME)).toList());
       write(issued, folder.resolve("client-cert.pem"), folder.resolve("client-key.pem"));
     }
   }

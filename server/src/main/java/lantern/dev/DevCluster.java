@@ -1,5 +1,7 @@
 package lantern.dev;
 
+import java.util.OptionalInt;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -37,7 +39,7 @@ public final class DevCluster implements AutoCloseable {
   private final Wan wan = new Wan(Geography::delayMs);
   private final HttpClient http = newHttpClient();
   private volatile Plan plan;
-  private volatile List<ReplicaProcess> replicas = List.of();
+  private volatile List<ReplicaProcess> processes = List.of();
 
   /** Writes the config files, and starts no replica. */
   public DevCluster(Plan plan) {
@@ -51,10 +53,10 @@ public final class DevCluster implements AutoCloseable {
     }
   }
 
-  /** Starts every replica that is down, and waits until all are ready. */
+  /** Starts every process that is down, and waits until all are ready. */
   public DevCluster start() {
-    replicas.forEach(ReplicaProcess::start);
-    replicas.forEach(this::awaitReady);
+    processes.forEach(ReplicaProcess::start);
+    processes.forEach(this::awaitReady);
     return this;
   }
 
@@ -68,11 +70,11 @@ public final class DevCluster implements AutoCloseable {
     next.regions()
         .forEach(
             (region, count) -> {
-              for (int number = 1; number <= count; number++)
+              for (int number = 1; number <= count + next.gateways(); number++)
                 kept.add(findOrAdd(region, regions.indexOf(region), number, next));
             });
-    replicas.stream().filter(old -> !kept.contains(old)).forEach(ReplicaProcess::kill);
-    replicas = List.copyOf(kept);
+    processes.stream().filter(old -> !kept.contains(old)).forEach(ReplicaProcess::kill);
+    processes = List.copyOf(kept);
     plan = next;
     regions.forEach(this::writeConfig);
   }
@@ -106,17 +108,26 @@ public final class DevCluster implements AutoCloseable {
     throw new DevException("there is no region '" + name + "', only " + regions());
   }
 
+  /** Replicas and gateways. */
+  public List<ReplicaProcess> processes() {
+    return processes;
+  }
+
+  public List<ReplicaProcess> gateways() {
+    return processes.stream().filter(ReplicaProcess::isGateway).toList();
+  }
+
   public List<ReplicaProcess> replicas() {
-    return replicas;
+    return processes.stream().filter(process -> !process.isGateway()).toList();
   }
 
   public List<ReplicaProcess> replicas(Region region) {
-    return replicas.stream().filter(replica -> replica.region().equals(region)).toList();
+    return replicas().stream().filter(replica -> replica.region().equals(region)).toList();
   }
 
   public ReplicaProcess replica(String id) {
     return find(new ReplicaId(id))
-        .orElseThrow(() -> new DevException("there is no replica '" + id + "', only " + replicas));
+        .orElseThrow(() -> new DevException("there is no replica '" + id + "', only " + processes));
   }
 
   /** A token that allows everything for a week, if auth is on. */
@@ -150,12 +161,12 @@ public final class DevCluster implements AutoCloseable {
 
   /** Lets every replica drain, all at once. */
   public void stop() {
-    replicas.stream().map(ReplicaProcess::stop).toList().forEach(CompletableFuture::join);
+    processes.stream().map(ReplicaProcess::stop).toList().forEach(CompletableFuture::join);
   }
 
   @Override
   public void close() {
-    replicas.forEach(ReplicaProcess::kill);
+    processes.forEach(ReplicaProcess::kill);
     wan.close();
     http.shutdownNow();
   }
@@ -170,7 +181,7 @@ public final class DevCluster implements AutoCloseable {
   private void await(ReplicaProcess replica, String otherwise, BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + READY_PATIENCE.toNanos();
     while (!condition.getAsBoolean()) {
-      for (var other : replicas) {
+      for (var other : processes) {
         if (other.state() == ReplicaProcess.State.CRASHED) throw failure(other, "ended by itself");
       }
       if (System.nanoTime() > deadlineNanos) throw failure(replica, otherwise);
@@ -194,18 +205,20 @@ public final class DevCluster implements AutoCloseable {
   }
 
   private Optional<ReplicaProcess> find(ReplicaId id) {
-    return replicas.stream().filter(replica -> replica.id().equals(id)).findAny();
+    return processes.stream().filter(replica -> replica.id().equals(id)).findAny();
   }
 
+  /** A region's gateways take the numbers, and so the ports, that follow its replicas'. */
   private ReplicaProcess findOrAdd(Region region, int regionIndex, int number, Plan next) {
-    var id = new ReplicaId(region + "-" + number);
+    int gateway = number - next.regions().getOrDefault(region, 0);
+    var id = new ReplicaId(region + (gateway > 0 ? "-gateway-" + gateway : "-" + number));
     return find(id)
         .orElseGet(
             () -> {
               var addresses =
                   new ReplicaProcess.Addresses(
                       ports.client(regionIndex, number),
-                      ports.free(),
+                      gateway > 0 ? OptionalInt.empty() : OptionalInt.of(ports.free()),
                       ports.admin(regionIndex, number));
               return new ReplicaProcess(id, region, addresses, next);
             });
@@ -228,7 +241,7 @@ public final class DevCluster implements AutoCloseable {
   }
 
   private String configLine(ReplicaProcess replica, Region reader) {
-    var peer = Ports.address(replica.addresses().peerPort());
+    var peer = Ports.address(replica.addresses().peerPort().orElseThrow());
     if (!replica.region().equals(reader)) peer = wan.entrance(reader, replica.region(), peer);
     return "    - {id: %s, client: \"%s\", peer: \"%s\", admin: \"%s\"}\n"
         .formatted(

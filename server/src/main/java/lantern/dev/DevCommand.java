@@ -38,6 +38,9 @@ public final class DevCommand implements Callable<Integer> {
   @Option(names = "--replicas", paramLabel = "N", description = "Replicas in each region.")
   private int replicas = 3;
 
+  @Option(names = "--gateways", paramLabel = "N", description = "Gateways in each region.")
+  private int gateways;
+
   @Option(
       names = "--port",
       paramLabel = "P",
@@ -104,6 +107,7 @@ public final class DevCommand implements Callable<Integer> {
     }
     var plan =
         Plan.of(data, List.of(regions.split(",", -1)), replicas)
+            .withGateways(gateways)
             .withBasePort(port)
             .withJvm(forLoad ? Jvm.FULL : Jvm.LIGHT)
             .withSetting("retention", retention);
@@ -117,7 +121,7 @@ public final class DevCommand implements Callable<Integer> {
   /** Runs until the process is ended. */
   private void reportCrashes(DevCluster cluster) throws InterruptedException {
     while (true) {
-      for (var replica : cluster.replicas()) {
+      for (var replica : cluster.processes()) {
         if (replica.state() != ReplicaProcess.State.CRASHED) continue;
         Thread.sleep(200); // Ctrl-C reaches the replicas before it reaches the shutdown hook.
         if (replica.state() != ReplicaProcess.State.CRASHED) continue;

@@ -7,11 +7,12 @@ import lantern.dev.wan.Wan;
 
 /** The answer to {@code GET /dev/state}, and to every order. */
 record DevState(List<Replica> replicas, List<Link> links) {
-  record Replica(String id, String region, String state, String client, String admin) {
+  record Replica(String id, String region, boolean gateway, String state, String client, String admin) {
     static Replica of(ReplicaProcess process) {
       return new Replica(
           process.id().name(),
           process.region().name(),
+          process.isGateway(),
           process.state().name().toLowerCase(Locale.ROOT),
           process.clientUrl().toString(),
           process.adminUrl().toString());
@@ -43,7 +44,7 @@ record DevState(List<Replica> replicas, List<Link> links) {
 
   static DevState of(DevCluster cluster) {
     return new DevState(
-        cluster.replicas().stream().map(Replica::of).toList(),
+        cluster.processes().stream().map(Replica::of).toList(),
         cluster.links().stream()
             .map(ends -> Link.of(cluster.wan(), ends.getFirst(), ends.getLast()))
             .toList());

@@ -21,7 +21,7 @@ final class Faults {
         egress REGION MBIT           Cap all that a region sends
         rival FROM TO                Start a download that competes like TCP
         heal [REGION [REGION]]       Undo all of those
-        kill WHO                     SIGKILL a replica, or all of a region's
+        kill WHO                     SIGKILL a replica, a gateway, or a region's replicas
         stop WHO                     SIGTERM, so that it drains
         pause WHO, resume WHO        SIGSTOP and SIGCONT
         wipe WHO                     Kill it and empty its disk

@@ -1,5 +1,7 @@
 package lantern.dev;
 
+import java.util.OptionalInt;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -15,7 +17,7 @@ import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
-/** One {@code lantern serve} process, and the machine that it stands for. Safe on any thread. */
+/** The process of a replica or a gateway, and the machine that it stands for. Safe on any thread. */
 public final class ReplicaProcess {
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
 
@@ -34,7 +36,8 @@ public final class ReplicaProcess {
     CRASHED
   }
 
-  record Addresses(int clientPort, int peerPort, int adminPort) {}
+  /** A gateway has no peer port. */
+  record Addresses(int clientPort, OptionalInt peerPort, int adminPort) {}
 
   private final ReplicaId id;
   private final Region region;
@@ -56,6 +59,10 @@ public final class ReplicaProcess {
 
   public Region region() {
     return region;
+  }
+
+  public boolean isGateway() {
+    return addresses.peerPort.isEmpty();
   }
 
   Addresses addresses() {
@@ -87,11 +94,17 @@ public final class ReplicaProcess {
   public synchronized void start() {
     if (isAlive()) return;
     var command = new ArrayList<>(List.of("/bin/sh", "-c", TETHERED, "sh"));
-    command.addAll(plan.jvm().command("serve", "--config", plan.configFile(region).toString()));
-    command.addAll(List.of("--replica", id.name(), "--data", data().toString()));
+    command.addAll(plan.jvm().command(isGateway() ? "gateway" : "serve"));
+    command.addAll(List.of("--config", plan.configFile(region).toString()));
+    if (isGateway()) {
+      command.addAll(List.of("--region", region.name(), "--client", clientUrl().getAuthority()));
+      command.addAll(List.of("--admin", adminUrl().getAuthority()));
+    } else {
+      command.addAll(List.of("--replica", id.name(), "--data", data().toString()));
+    }
     try {
       Files.createDirectories(log().getParent());
-      Files.createDirectories(data());
+      if (!isGateway()) Files.createDirectories(data());
       process =
           new ProcessBuilder(command)
               .redirectErrorStream(true)

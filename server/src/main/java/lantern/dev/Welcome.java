@@ -1,5 +1,7 @@
 package lantern.dev;
 
+import java.util.List;
+
 import java.net.URI;
 import java.util.stream.Collectors;
 import lantern.cluster.Region;
@@ -34,10 +36,10 @@ final class Welcome {
             far,
             home,
             header,
-            cluster.replicas(far).getFirst().clientUrl(),
+            entrance(cluster, far),
             home,
             header,
-            cluster.replicas(home).getFirst().clientUrl(),
+            entrance(cluster, home),
             home,
             orderPrefix,
             fault,
@@ -45,11 +47,22 @@ final class Welcome {
   }
 
   private static String addresses(DevCluster cluster, Region region) {
-    return "  %-9s %s"
-        .formatted(
-            region,
-            cluster.replicas(region).stream()
-                .map(replica -> replica.clientUrl().toString())
-                .collect(Collectors.joining("  ")));
+    var gateways = gateways(cluster, region);
+    String replicas = line(region.name(), cluster.replicas(region));
+    return gateways.isEmpty() ? replicas : replicas + "\n" + line(" gateways", gateways);
+  }
+
+  private static String line(String label, List<ReplicaProcess> processes) {
+    var urls = processes.stream().map(process -> process.clientUrl().toString());
+    return "  %-9s %s".formatted(label, urls.collect(Collectors.joining("  ")));
+  }
+
+  private static URI entrance(DevCluster cluster, Region region) {
+    var gateways = gateways(cluster, region);
+    return (gateways.isEmpty() ? cluster.replicas(region) : gateways).getFirst().clientUrl();
+  }
+
+  private static List<ReplicaProcess> gateways(DevCluster cluster, Region region) {
+    return cluster.gateways().stream().filter(one -> one.region().equals(region)).toList();
   }
 }

@@ -84,6 +84,7 @@ public final class GatewayServer {
                 meters,
                 this::notReady,
                 port::report,
+                links.receivedBytes::sum,
                 () -> links.ask(upstream::report)));
     links.start();
     admin.listen(Server.bound(adminAddress, Optional.empty()));

@@ -1,5 +1,7 @@
 package lantern.server;
 
+import java.util.concurrent.atomic.LongAdder;
+
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -17,6 +19,7 @@ import lantern.peer.Service;
 final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
   final PeerNetwork network;
   final E core;
+  final LongAdder receivedBytes = new LongAdder();
   private final CoreThread thread;
 
   /**
@@ -49,6 +52,7 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
 
   @Override
   public void receive(Service service, Link link, byte[] frame) {
+    receivedBytes.add(frame.length);
     thread.run(nowNanos -> link.deliver(frame, core, nowNanos));
   }
 
