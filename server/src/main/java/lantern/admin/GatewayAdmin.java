@@ -1,7 +1,5 @@
 package lantern.admin;
 
-import java.util.function.LongSupplier;
-
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -9,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import lantern.access.Security;
 import lantern.cluster.Region;

@@ -1,9 +1,5 @@
 package lantern.cli;
 
-import java.util.stream.Stream;
-
-import lantern.access.PeerTls;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -18,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import lantern.access.Authority;
+import lantern.access.PeerTls;
 import lantern.config.Config;
 import lantern.config.Config.KeyFile;
 import lantern.config.ConfigException;
@@ -201,7 +199,11 @@ final class InitCommand implements Callable<Void> {
   }
 
   private void fillFolder(
-      String name, String peerName, List<String> clientHosts, boolean hasNewHosts, Authority authority)
+      String name,
+      String peerName,
+      List<String> clientHosts,
+      boolean hasNewHosts,
+      Authority authority)
       throws IOException, GeneralSecurityException {
     Path folder = dir.resolve(name);
     for (String shared : List.of(CONFIG, "jwt.key", "ca.pem")) {
@@ -212,7 +214,8 @@ final class InitCommand implements Callable<Void> {
       write(issued, folder.resolve("peer-cert.pem"), folder.resolve("peer-key.pem"));
     }
     if (hasNewHosts || Files.notExists(folder.resolve("client-cert.pem"))) {
-      var issued = authority.issue(Stream.concat(clientHosts.stream(), Stream.of(CLIENT_NAME)).toList());
+      var issued =
+          authority.issue(Stream.concat(clientHosts.stream(), Stream.of(CLIENT_NAME)).toList());
       write(issued, folder.resolve("client-cert.pem"), folder.resolve("client-key.pem"));
     }
   }

@@ -7,7 +7,8 @@ import lantern.dev.wan.Wan;
 
 /** The answer to {@code GET /dev/state}, and to every order. */
 record DevState(List<Replica> replicas, List<Link> links) {
-  record Replica(String id, String region, boolean gateway, String state, String client, String admin) {
+  record Replica(
+      String id, String region, boolean gateway, String state, String client, String admin) {
     static Replica of(ReplicaProcess process) {
       return new Replica(
           process.id().name(),

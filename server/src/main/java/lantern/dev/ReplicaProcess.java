@@ -1,7 +1,5 @@
 package lantern.dev;
 
-import java.util.OptionalInt;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -11,13 +9,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
-/** The process of a replica or a gateway, and the machine that it stands for. Safe on any thread. */
+/**
+ * The process of a replica or a gateway, and the machine that it stands for. Safe on any thread.
+ */
 public final class ReplicaProcess {
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
 

@@ -1,8 +1,7 @@
 package lantern.dev;
 
-import java.util.List;
-
 import java.net.URI;
+import java.util.List;
 import java.util.stream.Collectors;
 import lantern.cluster.Region;
 

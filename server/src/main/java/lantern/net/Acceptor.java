@@ -110,6 +110,8 @@ final class Acceptor {
                 return;
               }
               awaitGreeting(channel, firstBytes, true, limitGreeting(channel));
+              // TLS sends its answer only when a read ends.
+              channel.pipeline().fireChannelReadComplete();
               channel.config().setAutoRead(true);
             });
   }

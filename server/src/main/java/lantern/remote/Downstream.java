@@ -154,8 +154,9 @@ final class Downstream {
     if (!Draft.areWithinLimits(drafts)) throw new WireReader.Malformed("a publish breaks a limit");
     // A gateway with a newer config file may know of more regions.
     boolean homesExist = drafts.stream().allMatch(one -> source.topology().has(one.topic().home()));
-    if (homesExist && nowNanos - request.deadlineNanos() < 0) {
-      source.publisher().publish(drafts, outcomes -> answer(request.id(), outcomes));
+    if (homesExist) {
+      long askedAtNanos = Math.min(request.askedAtNanos(), nowNanos);
+      source.publisher().publish(drafts, askedAtNanos, outcomes -> answer(request.id(), outcomes));
     } else {
       answer(request.id(), Collections.nCopies(drafts.size(), Outcome.Refused.HOME_UNREACHABLE));
     }

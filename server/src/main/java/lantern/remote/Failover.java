@@ -95,7 +95,7 @@ final class Failover {
    * Tends the links, and makes another replica the active one if that is better.
    *
    * @param served how fresh the active replica keeps the gateway
-   * @param busy a move would waste work, so it takes a better reason than balance
+   * @param busy a move would waste work, so only a failing replica is left
    */
   Optional<Move> review(Map<Region, Standing> served, boolean busy, long nowNanos) {
     boolean isDue = nowNanos - reviewAtNanos >= 0;
@@ -109,7 +109,7 @@ final class Failover {
             .reduce((one, other) -> better(one, other, nowNanos))
             .flatMap(
                 best ->
-                    reasonToTake(best, served, isDue && !busy, nowNanos)
+                    reasonToTake(best, served, busy, isDue, nowNanos)
                         .map(reason -> new Move(best, reason)));
     if (move.isPresent()) {
       active = move.get().to;
@@ -119,17 +119,19 @@ final class Failover {
   }
 
   private Optional<Reason> reasonToTake(
-      Contact spare, Map<Region, Standing> served, boolean mayBalance, long nowNanos) {
+      Contact spare, Map<Region, Standing> served, boolean busy, boolean isDue, long nowNanos) {
     if (active == null || active.link.isClosed()) return Optional.of(Reason.LOST);
     if (!active.isReady()) return Optional.of(Reason.NOT_READY);
     // A replica that has just been handed every watch gets time to answer them.
     if (nowNanos - movedAtNanos < 2 * BEHIND_NANOS) return Optional.empty();
     long leadNanos = spare.leadNanos(served, nowNanos);
-    if (leadNanos > BEHIND_NANOS) return Optional.of(Reason.BEHIND);
-    if (leadNanos < -BEHIND_NANOS / 2 || spare.isSick()) return Optional.empty();
+    // In a storm the gateway's own reads hold its replica up, and would hold up any other.
+    long allowedNanos = busy && active.isAnswering(nowNanos) ? GIVE_UP_NANOS : BEHIND_NANOS;
+    if (leadNanos > allowedNanos) return Optional.of(Reason.BEHIND);
+    if (busy || leadNanos < -BEHIND_NANOS / 2 || spare.isSick()) return Optional.empty();
     if (active.isSick()) return Optional.of(Reason.SICK);
     boolean evens = spare.gateways() + 1 < active.gateways();
-    return mayBalance && evens ? Optional.of(Reason.CROWDED) : Optional.empty();
+    return isDue && evens ? Optional.of(Reason.CROWDED) : Optional.empty();
   }
 
   private static Contact better(Contact one, Contact other, long nowNanos) {

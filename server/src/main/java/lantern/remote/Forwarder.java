@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * replica is in doubt, and once it has left, only that replica can say what became of it.
  */
 final class Forwarder {
-  /** With the 3 s in which a replica writes it or never does, this stays under the next limit. */
-  private static final long ARRIVE_WITHIN_NANOS = MILLISECONDS.toNanos(1500);
+  /** This leaves half of the 3 s in which a publish is written or never will be. */
+  private static final long HOLD_NANOS = MILLISECONDS.toNanos(1500);
 
   private static final long ANSWER_WITHIN_NANOS = MILLISECONDS.toNanos(4800);
   private static final int LINK_FULL_BYTES = 4 << 20;
@@ -47,8 +47,8 @@ final class Forwarder {
       var call = held.removeFirst();
       sent.put(++lastId, new Sent(call, to));
       to.publishes++;
-      long deadlineNanos = to.link.toPeerNanos(call.askedAtNanos + ARRIVE_WITHIN_NANOS);
-      to.outbox.add(new Request.Publish(lastId, deadlineNanos, call.drafts), nowNanos);
+      long askedAtNanos = to.link.toPeerNanos(call.askedAtNanos);
+      to.outbox.add(new Request.Publish(lastId, askedAtNanos, call.drafts), nowNanos);
     }
   }
 
@@ -71,7 +71,7 @@ final class Forwarder {
   /** Answers those that have waited too long, or whose replica is lost, or silent and replaced. */
   void expire(@Nullable Contact active, long nowNanos) {
     boolean isSlow = active != null && active.isAnswering(nowNanos);
-    while (!held.isEmpty() && nowNanos - held.getFirst().askedAtNanos > ARRIVE_WITHIN_NANOS) {
+    while (!held.isEmpty() && nowNanos - held.getFirst().askedAtNanos > HOLD_NANOS) {
       var refusal = isSlow ? Outcome.Refused.OVERLOADED : Outcome.Refused.HOME_UNREACHABLE;
       held.removeFirst().answerAll(refusal);
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import lantern.cluster.Region;
@@ -12,7 +13,8 @@ import lantern.cluster.Topology;
 import lantern.peer.Endpoint;
 import lantern.peer.Link;
 import lantern.peer.WireReader;
-import lantern.publish.Publisher;
+import lantern.publish.Draft;
+import lantern.publish.Outcome;
 import lantern.topic.Freshness;
 import lantern.topic.Freshness.Standing;
 import lantern.topic.Topics;
@@ -33,9 +35,14 @@ public final class GatewayService implements Endpoint {
       Topology topology,
       Topics topics,
       Freshness freshness,
-      Publisher publisher,
+      TimedPublisher publisher,
       Supplier<Fitness> fitness,
       IntSupplier gateways) {}
+
+  /** A {@link lantern.publish.Publisher} whose time limits began before it was called. */
+  public interface TimedPublisher {
+    void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer);
+  }
 
   /** A gateway that uses this replica. */
   public record Attached(String name, Census census, int topics) {}

@@ -77,6 +77,7 @@ final class Mirror {
   private final Set<Watch> refused = new LinkedHashSet<>();
   private final List<Request> unwatches = new ArrayList<>();
   private long lastId;
+  private int unanswered;
 
   Mirror(long maxTopics, Runnable wake) {
     this.maxTopics = maxTopics;
@@ -92,6 +93,7 @@ final class Mirror {
       watch = new Watch(topic);
       byTopic.put(topic, watch);
       idle.add(watch);
+      unanswered++;
       if (unasked.isEmpty()) wake.run();
       unasked.add(watch);
     }
@@ -115,6 +117,10 @@ final class Mirror {
 
   synchronized int size() {
     return byTopic.size();
+  }
+
+  synchronized int unanswered() {
+    return unanswered;
   }
 
   // For the thread that owns the links.
@@ -237,8 +243,10 @@ final class Mirror {
     for (int i = 0; i < watch.taps.size(); i++) watch.taps.get(i).changes.add(change);
   }
 
-  private static void release(Watch watch) {
-    if (watch.waiting != null) watch.waiting.forEach(Runnable::run);
+  private void release(Watch watch) {
+    if (watch.waiting == null) return;
+    unanswered--;
+    watch.waiting.forEach(Runnable::run);
     watch.waiting = null;
   }
 

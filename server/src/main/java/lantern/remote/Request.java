@@ -24,9 +24,9 @@ sealed interface Request extends Message {
   record Read(long id, Topics.Read read) implements Request {}
 
   /**
-   * @param deadlineNanos on the replica's clock. A request that comes later is refused.
+   * @param askedAtNanos on the replica's clock, so that its time limits run from the client's call
    */
-  record Publish(long id, long deadlineNanos, List<Draft> drafts) implements Request {}
+  record Publish(long id, long askedAtNanos, List<Draft> drafts) implements Request {}
 
   @Override
   default void writeTo(WireWriter out) {
@@ -44,8 +44,8 @@ sealed interface Request extends Message {
         out.number(read.maxEvents()).number(read.maxBytes()).flag(read.underWay());
         out.int64(read.asker().user().hashCode()).int64(read.asker().connection().hashCode());
       }
-      case Publish(long id, long deadlineNanos, List<Draft> drafts) ->
-          out.number(5).number(id).int64(deadlineNanos).list(drafts, one -> Codec.write(one, out));
+      case Publish(long id, long askedAtNanos, List<Draft> drafts) ->
+          out.number(5).number(id).int64(askedAtNanos).list(drafts, one -> Codec.write(one, out));
     }
   }
 

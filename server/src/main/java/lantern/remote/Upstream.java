@@ -35,8 +35,8 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(1000);
   private static final long BATCH_NANOS = MILLISECONDS.toNanos(1);
 
-  /** With this many reads out, the gateway is in a storm. */
-  private static final int BUSY_READS = 100;
+  /** With this many reads and watches unanswered, the gateway is in a storm. */
+  private static final int BUSY_REQUESTS = 100;
 
   private final List<Region> homes;
   private final Supplier<Census> census;
@@ -165,7 +165,8 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     if (hasSlept) return;
     var before = failover.active();
     var served = before == null || mirror.isStuck() ? standings : before.standings();
-    var move = failover.review(served, reads.waiting() >= BUSY_READS, nowNanos);
+    var move =
+        failover.review(served, reads.waiting() + mirror.unanswered() >= BUSY_REQUESTS, nowNanos);
     if (move.isPresent()) moved(before, move.get(), nowNanos);
     var active = failover.active();
     if (active != null && active.link.isUp()) {

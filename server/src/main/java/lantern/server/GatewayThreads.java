@@ -20,7 +20,12 @@ final class GatewayThreads {
       Config config, ReplicaId self, Optional<PeerTls> tls, Topics topics, RunningReplica replica) {
     var source =
         new GatewayService.Source(
-            config.topology(), topics, replica, replica, replica::fitness, () -> attached().size());
+            config.topology(),
+            topics,
+            replica,
+            replica::publish,
+            replica::fitness,
+            () -> attached().size());
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     long maxWatches = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WATCH / count;
     for (int i = 0; i < count; i++) {

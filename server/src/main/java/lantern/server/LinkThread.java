@@ -1,9 +1,8 @@
 package lantern.server;
 
-import java.util.concurrent.atomic.LongAdder;
-
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import lantern.access.PeerTls;

@@ -142,7 +142,10 @@ final class RunningReplica implements Publisher, Freshness, Controls {
 
   @Override
   public void publish(List<Draft> drafts, Consumer<List<Outcome>> answer) {
-    long askedAtNanos = System.nanoTime();
+    publish(drafts, System.nanoTime(), answer);
+  }
+
+  void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {
     core.execute(nowNanos -> replica.publish(drafts, askedAtNanos, answer, nowNanos));
   }
 

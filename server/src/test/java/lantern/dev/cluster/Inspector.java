@@ -44,6 +44,13 @@ record Inspector(DevCluster cluster, Optional<String> token) {
         .collect(toSet());
   }
 
+  List<ReplicaProcess> servingGateways(Region region) {
+    return states(region).stream()
+        .filter(state -> !state.gateways().isEmpty())
+        .map(state -> cluster.replica(state.replica()))
+        .toList();
+  }
+
   void awaitNoProblem() {
     Await.until(() -> "an end to " + problems(), () -> problems().isEmpty());
   }

@@ -65,6 +65,10 @@ final class Traffic implements AutoCloseable {
     inService = cluster.replicas();
   }
 
+  void useOnly(List<ReplicaProcess> processes) {
+    inService = processes;
+  }
+
   /** As a load balancer would choose, before it has noticed that a replica is down. */
   ReplicaProcess anyIn(Region region) {
     var replicas = inService.stream().filter(r -> r.region().equals(region)).toList();
@@ -104,7 +108,7 @@ final class Traffic implements AutoCloseable {
     assertEquals(List.of(), violations());
     for (var viewer : viewers) assertEquals(List.of(), viewer.errors(), viewer.toString());
     var crashed =
-        cluster.replicas().stream().filter(r -> r.state() == ReplicaProcess.State.CRASHED);
+        cluster.processes().stream().filter(r -> r.state() == ReplicaProcess.State.CRASHED);
     assertEquals(List.of(), crashed.toList(), "replicas that ended by themselves");
   }
 
