@@ -34,7 +34,7 @@ final class Session {
   /** Each connection brings a key, and the peer uses the last that reached it. */
   private static final int KEYS_MAX = 4;
 
-  private static final int TCP_QUEUE_MAX_BYTES = 4 << 20;
+  private static final int TCP_QUEUE_MAX_BYTES = 512 << 10;
   private static final int TCP_UNSENT_BYTES = 32 << 10;
 
   private final ReplicaId peer;
