@@ -3,6 +3,7 @@
 # LANTERN names another build to run them with.
 
 "${LANTERN:=./lantern}" --version
+"$LANTERN" prepare 2>/dev/null || echo "No ahead-of-time cache" # Version 0.1 has none.
 folder=$(mktemp -d)
 pids=()
 admins=()

@@ -4,7 +4,7 @@ topics: 20000
 viewers: {count: 1000, topics_each: 6}
 publish: {rate: 3000, array: 20, linger_ms: 2, connections: 32}
 phases:
-  - {name: warm-up, seconds: 70}
+  - {name: warm-up, seconds: 50}
   - {name: idle, seconds: 15, rate: 0}
   - {name: calm, seconds: 15}
   - {name: deaths, seconds: 10, begin: 'kill -KILL $DYING'}

@@ -1,5 +1,6 @@
 # From the top of an unpacked release archive: docker build -f deploy/kubernetes/Dockerfile -t lantern:0.1.0 .
 FROM eclipse-temurin:25-jre
 COPY . /opt/lantern
+RUN /opt/lantern/lantern prepare
 USER 10001
 ENTRYPOINT ["/opt/lantern/lantern"]

@@ -43,6 +43,7 @@ import picocli.CommandLine.TypeConversionException;
       StatusCommand.class,
       MembersCommand.class,
       VouchCommand.class,
+      PrepareCommand.class,
     })
 public final class Main {
   private Main() {}

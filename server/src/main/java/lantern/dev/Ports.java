@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * Deals out loopback ports. From a base of 8100, the first region's clients use 8101, 8102, … and
  * its admins 8151, 8152, …; the second region's use 8201 and 8251. A base of 0 takes any free ones.
  */
-final class Ports {
+public final class Ports {
   static final String HOST = "127.0.0.1";
   static final int MAX_REPLICAS = 49;
 
@@ -23,7 +23,7 @@ final class Ports {
   private final int base;
   private int nextFree = ThreadLocalRandom.current().nextInt(FREE_FROM, FREE_UNTIL);
 
-  Ports(int base) {
+  public Ports(int base) {
     this.base = base;
   }
 
@@ -39,7 +39,7 @@ final class Ports {
     return fixed(100 * regionIndex + MAX_REPLICAS + 1 + replicaNumber);
   }
 
-  int free() {
+  public int free() {
     for (int tries = FREE_FROM; tries < FREE_UNTIL; tries++) {
       nextFree = nextFree + 1 < FREE_UNTIL ? nextFree + 1 : FREE_FROM;
       boolean mayBeFixed = base != 0 && nextFree >= base && nextFree < base + 2_000;
