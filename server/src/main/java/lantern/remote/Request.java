@@ -87,7 +87,7 @@ sealed interface Request extends Message {
         Math.clamp(in.count(), 1, PAGE_MAX_EVENTS),
         Math.clamp(in.count(), 1, PAGE_MAX_BYTES),
         in.flag(),
-        new Topics.Asker(in.int64(), in.int64()));
+        new Topics.Asker((int) in.int64(), (int) in.int64()));
   }
 
   private static Topic readTopic(WireReader in) {

@@ -46,7 +46,7 @@ public final class StoredTopics implements Topics {
     announce(topic, new Change.Jumped(topic, headOf(topic)));
   }
 
-  synchronized void loseHistory() {
+  public synchronized void loseHistory() {
     epoch = new Epoch(epoch.value() + 1);
     events.clear();
     expiredThrough.clear();

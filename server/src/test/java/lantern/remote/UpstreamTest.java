@@ -1,0 +1,248 @@
+package lantern.remote;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import lantern.publish.Outcome;
+import lantern.topic.Cursor;
+import lantern.topic.Event;
+import lantern.topic.Topic;
+import lantern.topic.Topics.Change;
+import lantern.topic.Topics.Page;
+import org.junit.jupiter.api.Test;
+
+class UpstreamTest {
+  private static final Topic BOARD = Topic.parse("lisbon/board").orElseThrow();
+
+  private final Rig rig = new Rig();
+  private final Rig.Replica first = rig.first;
+  private final Rig.Replica second = rig.second;
+  private final Cursor start = rig.watch(BOARD);
+
+  @Test
+  void aReplicaThatIsBehindRepeatsNothingAndLowersNoHead() {
+    second.stalledAtNanos = OptionalLong.of(rig.nowNanos);
+    second.topics.publish(BOARD, 1);
+    first.topics.publish(BOARD, 3);
+    rig.run(100);
+    first.kill();
+    rig.run(100);
+    var held = rig.read(BOARD, at(0), false);
+    var lacking = rig.read(BOARD, at(1), false);
+    rig.run(10);
+
+    assertEquals(at(3), assertInstanceOf(Page.Events.class, held.getFirst()).head());
+    assertEquals(List.of(new Page.Unavailable()), lacking);
+    second.topics.publish(BOARD, 3);
+    rig.run(10);
+    assertEquals(List.of(1L, 2L, 3L, 4L), liveNumbers());
+  }
+
+  @Test
+  void aReplicaThatIsAheadShowsAsAJump() {
+    second.topics.publish(BOARD, 2);
+    first.kill();
+    rig.run(100);
+
+    assertEquals(List.of(new Change.Jumped(BOARD, at(2))), rig.changes);
+  }
+
+  @Test
+  void aReplicaStillInTheOldEpochResetsNobody() {
+    second.stalledAtNanos = OptionalLong.of(rig.nowNanos);
+    rig.run(10);
+    first.topics.loseHistory();
+    first.topics.publish(BOARD, 1);
+    rig.run(100);
+    var renewed = first.topics.headOf(BOARD);
+    rig.changes.clear();
+    first.kill();
+    rig.run(3000);
+    var pages = rig.read(BOARD, new Cursor(renewed.epoch(), 0), false);
+    rig.run(10);
+
+    assertEquals(List.of(), rig.changes);
+    assertEquals(List.of(new Page.Unavailable()), pages);
+    second.topics.loseHistory();
+    second.topics.publish(BOARD, 2);
+    rig.run(1100);
+    assertEquals(List.of(new Change.Jumped(BOARD, second.topics.headOf(BOARD))), rig.changes);
+  }
+
+  @Test
+  void aReplicaInALaterEpochIsBelieved() {
+    rig.run(100);
+    second.topics.loseHistory();
+    first.kill();
+    rig.run(100);
+
+    assertEquals(List.of(new Change.Jumped(BOARD, second.topics.headOf(BOARD))), rig.changes);
+  }
+
+  @Test
+  void theLagGrowsWhileTheNewReplicaCannotWatchATopic() {
+    second.topics.setAvailable(false);
+    long lostAtNanos = rig.nowNanos;
+    first.kill();
+    rig.run(3000);
+
+    assertTrue(asOfNanos() <= lostAtNanos);
+    second.topics.setAvailable(true);
+    rig.run(1100);
+    assertTrue(rig.nowNanos - asOfNanos() < 100e6);
+  }
+
+  @Test
+  void aStalledSickOrDrainingReplicaIsLeft() {
+    first.stalledAtNanos = OptionalLong.of(rig.nowNanos);
+    rig.run(550);
+    assertSame(second, rig.used());
+
+    first.stalledAtNanos = OptionalLong.empty();
+    second.fitness = Fitness.SICK;
+    rig.run(1000);
+    assertSame(first, rig.used());
+
+    first.fitness = Fitness.NOT_READY;
+    rig.run(110);
+    assertSame(second, rig.used());
+  }
+
+  @Test
+  void aPublishThatHasLeftIsNeverSentAgainAndOneThatHasNotIs() {
+    first.isFrozen = true;
+    var left = rig.publish(BOARD);
+    second.fitness = Fitness.NOT_READY;
+    rig.run(450);
+    var held = rig.publish(BOARD);
+    second.fitness = Fitness.WELL;
+    rig.run(1000);
+
+    assertEquals(List.of(new Outcome.Unknown()), left);
+    assertEquals(List.of(new Outcome.Stored(at(1), false)), held);
+    assertEquals(1, second.publishes);
+  }
+
+  @Test
+  void withNoReplicaItIsCutOffAndRefusesAtOnce() {
+    first.isFrozen = true;
+    second.isFrozen = true;
+    first.topics.publish(BOARD, 1);
+    var fetched = new boolean[1];
+    rig.gateway.fetch(Topic.parse("lisbon/other").orElseThrow(), () -> fetched[0] = true);
+    rig.run(1700);
+    var outcomes = rig.publish(BOARD);
+    rig.run(1);
+
+    assertFalse(rig.gateway.isReady());
+    assertTrue(rig.gateway.of(Rig.HOME).cutOff());
+    assertEquals(List.of(Outcome.Refused.HOME_UNREACHABLE), outcomes);
+    rig.run(1500);
+    assertTrue(fetched[0], "a client that waits for a head is let go");
+  }
+
+  @Test
+  void aSlowLinkHoldsNoBacklogAtTheReplicaAndHidesNoLag() {
+    second.kill();
+    first.bytesPerMilli = 5000;
+    long mostQueued = 0;
+    long lastAtNanos = 0;
+    for (int i = 0; i < 400; i++) {
+      first.topics.publish(BOARD, new byte[100_000]);
+      lastAtNanos = rig.nowNanos;
+      rig.run(1);
+      mostQueued = Math.max(mostQueued, first.queuedBytes());
+    }
+    for (int i = 0; i < 2000 && !rig.gateway.head(BOARD).equals(Optional.of(at(400))); i++) {
+      assertTrue(asOfNanos() <= lastAtNanos);
+      rig.run(1);
+    }
+
+    assertEquals(Optional.of(at(400)), rig.gateway.head(BOARD));
+    assertTrue(mostQueued < 5 << 20, "of 40 MB it held " + mostQueued);
+  }
+
+  @Test
+  void readersOfOneStretchShareOneRead() {
+    first.topics.publish(BOARD, 100);
+    rig.run(10);
+    var together = IntStream.range(0, 50).mapToObj(seq -> rig.read(BOARD, at(seq), false)).toList();
+    rig.run(10);
+    var later = rig.read(BOARD, at(90), false);
+    rig.run(10);
+
+    assertEquals(1, first.topics.reads());
+    for (int seq = 0; seq < 50; seq++) assertEquals(seq + 1, firstNumber(together.get(seq)));
+    assertEquals(91, firstNumber(later));
+  }
+
+  @Test
+  void aSharedPageLetsNoExpiredCursorIn() {
+    first.topics.publish(BOARD, 10);
+    rig.run(10);
+    rig.read(BOARD, at(0), true);
+    rig.read(BOARD, at(1), true);
+    rig.run(10);
+    first.topics.expireAll(BOARD);
+    var newcomer = rig.read(BOARD, at(2), false);
+    var underWay = rig.read(BOARD, at(2), true);
+    rig.run(10);
+
+    assertEquals(List.of(new Page.Expired(at(10))), newcomer);
+    assertEquals(3, firstNumber(underWay));
+  }
+
+  @Test
+  void aReadIsAskedAgainOfTheNextReplica() {
+    first.topics.publish(BOARD, 2);
+    second.topics.publish(BOARD, 2);
+    rig.run(10);
+    first.isFrozen = true;
+    var pages = rig.read(BOARD, at(0), false);
+    rig.run(1000);
+
+    assertEquals(1, firstNumber(pages));
+  }
+
+  @Test
+  void aTopicThatNobodyWatchesStopsComing() {
+    rig.unwatch(BOARD);
+    rig.run(2100);
+    long sentBytes = first.sentBytes;
+    first.topics.publish(BOARD, new byte[100_000]);
+    rig.run(10);
+
+    assertTrue(first.sentBytes - sentBytes < 1000);
+    assertEquals(at(1), rig.watch(BOARD));
+  }
+
+  private Cursor at(long seq) {
+    return new Cursor(start.epoch(), seq);
+  }
+
+  private long asOfNanos() {
+    return rig.gateway.of(Rig.HOME).asOfNanos().orElseThrow();
+  }
+
+  private List<Long> liveNumbers() {
+    return rig.changes.stream()
+        .map(change -> ((Change.Published) change).event())
+        .map(Event::seq)
+        .toList();
+  }
+
+  private static long firstNumber(List<Page> answers) {
+    assertEquals(1, answers.size());
+    var event = assertInstanceOf(Page.Events.class, answers.getFirst()).events().getFirst();
+    assertEquals(Long.toString(event.seq()), new String(event.data(), UTF_8));
+    return event.seq();
+  }
+}
