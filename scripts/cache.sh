@@ -10,22 +10,22 @@ cache_of() {
 
 # Replicas that are running keep the old file mapped, so it is replaced and never written over.
 prepare() (
-  app=$1 cache=$(cache_of "$1") work=$1/training
-  [[ -f $cache ]] && exit 0
-  if [[ ! -w $app ]]; then
-    echo "lantern: cannot write to $app; run this as its owner" >&2
+  file=$(cache_of "$1") work=$1/training
+  [[ -f $file ]] && exit 0
+  if [[ ! -w $1 ]]; then
+    echo "lantern: cannot write to $1; run this as its owner" >&2
     exit 1
   fi
   echo "lantern: training the JVM, so that replicas and gateways start fast" >&2
   rm -rf "$work"
   mkdir "$work"
   trap 'rm -rf "$work"' EXIT
-  if ! "$JAVA_HOME/bin/java" "@$app/jvm.options" -Xmx1g "-XX:AOTCacheOutput=$work/new.aot" \
-    -jar "$app/lantern.jar" prepare "$work" >"$work/log" 2>&1 </dev/null; then
+  if ! "$JAVA_HOME/bin/java" "@$1/jvm.options" -Xmx1g "-XX:AOTCacheOutput=$work/new.aot" \
+    -jar "$1/lantern.jar" prepare "$work" >"$work/log" 2>&1 </dev/null; then
     tail -n 20 "$work/log" >&2
     echo "lantern: the training failed; Lantern runs without it, but starts more slowly" >&2
     exit 1
   fi
   chmod a+r "$work/new.aot"
-  mv "$work/new.aot" "$cache"
+  mv "$work/new.aot" "$file"
 )

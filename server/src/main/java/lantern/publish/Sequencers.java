@@ -45,6 +45,9 @@ final class Sequencers {
    */
   long turn(long nowNanos) {
     boolean due = nowNanos >= writeAtNanos;
+    // Followers show an event once they hear of its commit, so that waits only for a batch in
+    // sight.
+    boolean soon = writeAtNanos - nowNanos <= GAP_MIN_NANOS;
     boolean batchWaits = false;
     for (int lane = 0; lane < sequencers.size(); lane++) {
       var sequencer = sequencers.get(lane);
@@ -58,20 +61,16 @@ final class Sequencers {
       sequencer.writeIfPrepared(pen, nowNanos);
       if (sequencer.isPreparing()) {
         pen.expectBatch();
-      } else if (!sequencer.hasWaiting()) {
-        // Telling a large region of a commit costs as many packets as the next batch does.
-        if (due || gapNanos == GAP_MIN_NANOS) continue;
-        pen.expectBatch();
-        batchWaits = true;
-      } else if (pen.isReady()) {
-        pen.expectBatch();
+      } else if (sequencer.hasWaiting() && pen.isReady()) {
         if (due || sequencer.hasFullBatch()) {
           sequencer.prepare(pen, nowNanos);
+          pen.expectBatch();
           writeAtNanos = nowNanos + gapNanos;
         } else {
+          if (soon) pen.expectBatch();
           batchWaits = true;
         }
-      } else if (sequencer.isBeingApplied()) {
+      } else if (soon && sequencer.hasWaiting() && sequencer.isBeingApplied()) {
         pen.expectBatch();
       }
     }
