@@ -47,7 +47,9 @@ final class Diagnosis {
     everyone.forEach(diagnosis::checkLimits);
     Set<String> stalledHomes =
         regions.stream().filter(Diagnosis::isStalled).map(RegionView::region).collect(toSet());
-    everyone.forEach(state -> diagnosis.checkHomes(state, stalledHomes));
+    Set<String> deadHomes =
+        regions.stream().filter(Diagnosis::isMostlyDown).map(RegionView::region).collect(toSet());
+    everyone.forEach(state -> diagnosis.checkHomes(state, stalledHomes, deadHomes));
     regions.forEach(diagnosis::checkNeighbours);
     regions.forEach(diagnosis::checkVoters);
     everyone.forEach(diagnosis::checkUdp);
@@ -89,20 +91,27 @@ final class Diagnosis {
         && region.states().stream().allMatch(state -> troubles(state).findAny().isPresent());
   }
 
+  private static boolean isMostlyDown(RegionView region) {
+    return 2 * region.states().size() <= region.replicas().size();
+  }
+
   private static Stream<String> troubles(ReplicaState state) {
     return state.lanes().stream().map(Lane::trouble).filter(Objects::nonNull);
   }
 
   /** Everyone is cut off from a home that cannot publish, and that has been said already. */
-  private void checkHomes(ReplicaState state, Set<String> stalledHomes) {
+  private void checkHomes(ReplicaState state, Set<String> stalledHomes, Set<String> deadHomes) {
     for (ReplicaState.Home home : state.homes()) {
       if (stalledHomes.contains(home.home())) continue;
       switch (home.state()) {
         case "cut_off" ->
             note(
                 state,
-                "cut off from %s; check the network to its peer ports, and peer_tls"
-                    .formatted(home.home()));
+                "cut off from "
+                    + home.home()
+                    + (deadHomes.contains(home.home())
+                        ? ", where too few replicas answer; start them"
+                        : "; check the network to its peer ports, and peer_tls"));
         case "lagging" ->
             note(
                 state,

@@ -26,6 +26,7 @@ final class ControlServer implements AutoCloseable {
   private final HttpServer server;
   private final Set<String> ownHosts;
   private final HttpClient http = DevCluster.newHttpClient();
+  private final DemoBoards boards;
 
   ControlServer(DevCluster cluster, int port) throws IOException {
     this.cluster = cluster;
@@ -34,6 +35,7 @@ final class ControlServer implements AutoCloseable {
     } catch (BindException e) {
       throw Ports.taken(port);
     }
+    this.boards = new DemoBoards(cluster, http);
     int bound = server.getAddress().getPort();
     this.ownHosts = Set.of(Ports.HOST + ":" + bound, "localhost:" + bound);
     server.createContext("/", this::handle);
@@ -48,6 +50,7 @@ final class ControlServer implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+    boards.close();
     http.shutdownNow();
   }
 
@@ -76,9 +79,15 @@ final class ControlServer implements AutoCloseable {
     if (method.equals("POST") && path.startsWith(ORDERS))
       return obey(List.of(path.substring(ORDERS.length()).split("/", -1)));
     if (!method.equals("GET")) return Reply.text(405, "POST to /dev/ORDER/..., and GET the rest");
+    var authorization = exchange.getRequestHeaders().getFirst("Authorization");
     return switch (path) {
+      case "/dev/board" ->
+          boards
+              .snapshot(String.valueOf(exchange.getRequestURI().getQuery()), authorization)
+              .map(board -> Reply.json(200, board))
+              .orElse(Reply.text(503, "the board's home does not answer"));
       case "/dev/state" -> Reply.json(200, DevState.of(cluster));
-      case VIEW -> view(exchange.getRequestHeaders().getFirst("Authorization"));
+      case VIEW -> view(authorization);
       default -> ConsoleFiles.find(path).orElse(Reply.text(404, "no such page"));
     };
   }

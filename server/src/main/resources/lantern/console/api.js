@@ -1,9 +1,10 @@
-// What the console asks of the server that sent it.
+// What the console asks of the server that sent it. Paths are relative, so a proxy may add a prefix.
 
 import { byId } from './dom.js';
 
 /**
  * @typedef {'live' | 'lagging' | 'cut_off'} HomeState
+ * @typedef {{connections: number, subscriptions: number, deliveries: number}} Clients
  * @typedef {object} ReplicaState
  * @property {number[]} leads
  * @property {{home: string, lane: number, parent: string}[]} feeds
@@ -11,15 +12,16 @@ import { byId } from './dom.js';
  * @property {number} uptime_ms
  * @property {string | null} not_ready
  * @property {{home: string, state: HomeState, lag_ms: number | null, events_applied: number}[]} homes
- * @property {{connections: number, subscriptions: number, deliveries: number}} clients
+ * @property {Clients} clients
+ * @property {{gateway: string, uptime_ms: number, clients: Clients}[]} [gateways] those that use it
  * @property {{used_bytes: number, free_bytes: number}} disk
  *
- * @typedef {{id: string, state: ReplicaState | null, error: string | null}} Replica
+ * @typedef {{id: string, state: ReplicaState | null, error: string | null}} Replica Neither, if nobody could be asked.
  * @typedef {{region: string, replicas: string[], what: string}} Problem
  * @typedef {{regions: {region: string, replicas: Replica[]}[], problems: Problem[]}} ClusterView
  *
- * @typedef {{a: string, b: string, cut: boolean, delay_ms: number, usual_delay_ms: number, cap_mbit: number}} Link
- * @typedef {{id: string, region: string, state: string, client: string}} Process
+ * @typedef {{a: string, b: string, cut: boolean, delay_ms: number, usual_delay_ms: number, cap_mbit: number, loss_percent: number}} Link
+ * @typedef {{id: string, region: string, state: string, client: string, gateway?: boolean}} Process
  * @typedef {{replicas: Process[], links: Link[]}} DevState
  */
 
@@ -32,14 +34,10 @@ export const token = () => sessionStorage.getItem(TOKEN_KEY) ?? undefined;
 /** Asks for a token for as long as one is refused. @returns {Promise<ClusterView>} */
 export async function clusterView() {
   for (;;) {
-    const bearer = token();
-    const response = await request(
-      '/v1/cluster',
-      bearer ? { headers: { Authorization: `Bearer ${bearer}` } } : {},
-    );
+    const response = await request('v1/cluster', withToken());
     if (response.status !== 401 && response.status !== 403) return parse(response);
     await askForToken(
-      bearer
+      token()
         ? 'That token is wrong, has expired, or lacks "admin". Paste another.'
         : 'Paste one with the "admin" claim, such as "lantern token --admin" prints.',
     );
@@ -48,13 +46,19 @@ export async function clusterView() {
 
 /** Null unless this page came from `lantern dev`. @returns {Promise<DevState | null>} */
 export async function devState() {
-  const response = await request('/dev/state', {});
+  const response = await request('dev/state', {});
   return response.status === 404 ? null : parse(response);
 }
 
 /** @type {(words: string[]) => Promise<DevState>} */
 export const order = async (words) =>
-  parse(await request(`/dev/${words.map(encodeURIComponent).join('/')}`, { method: 'POST' }));
+  parse(await request(`dev/${words.map(encodeURIComponent).join('/')}`, { method: 'POST' }));
+
+/** @type {(topic: string) => Promise<{cursor: string, columns: number[]}>} */
+export const demoBoard = async (topic) =>
+  parse(await request(`dev/board?${encodeURIComponent(topic)}`, withToken()));
+
+const withToken = () => (token() ? { headers: { Authorization: `Bearer ${token()}` } } : {});
 
 /** @type {(path: string, init: RequestInit) => Promise<Response>} */
 const request = (path, init) => fetch(path, { ...init, signal: AbortSignal.timeout(TIMEOUT_MS) });
@@ -62,7 +66,8 @@ const request = (path, init) => fetch(path, { ...init, signal: AbortSignal.timeo
 /** @param {Response} response */
 async function parse(response) {
   if (response.ok) return response.json();
-  throw new Error((await response.text()).split('\n', 1)[0]);
+  const isText = response.headers.get('content-type')?.startsWith('text/plain');
+  throw new Error(isText ? await response.text() : `the server answers ${response.status}`);
 }
 
 /** @param {string} reason */

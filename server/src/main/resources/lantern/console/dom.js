@@ -22,15 +22,24 @@ export const entered = (event) => /** @type {HTMLInputElement} */ (event.target)
 
 /**
  * Gives a part of the page new contents, and hides it if there are none. Elements that stay are
- * kept, and with them focus, hovering and running animations.
+ * kept, and with them hovering and running animations. A control that can move or go has a `key`,
+ * so that focus follows it, and never passes to whatever takes its place.
  * @param {string} id
  * @param {Child[]} children
  */
 export function show(id, children) {
+  const part = byId(id);
+  const focused = part.contains(document.activeElement) && keyOf(document.activeElement);
   const wanted = h('div', {}, children);
-  byId(id).hidden = !wanted.hasChildNodes();
-  patchChildren(byId(id), wanted);
+  part.hidden = !wanted.hasChildNodes();
+  patchChildren(part, wanted);
+  if (!focused || keyOf(document.activeElement) === focused) return;
+  const moved = [...part.querySelectorAll('button')].find((one) => keyOf(one) === focused);
+  (moved ?? part).focus({ preventScroll: true });
 }
+
+/** @param {Node | null} node */
+const keyOf = (node) => (node instanceof Element ? node.getAttribute('key') : null);
 
 /** @type {(element: Element, props: Props, children: (Child | Child[])[]) => Element} */
 function fill(element, props, children) {
@@ -45,14 +54,21 @@ function fill(element, props, children) {
 /** @type {(shown: Node, wanted: Node) => void} */
 function patchChildren(shown, wanted) {
   const children = [...wanted.childNodes];
-  children.forEach((child, index) => {
-    const old = shown.childNodes[index];
-    if (!old) shown.appendChild(child);
-    else if (old.nodeName !== child.nodeName) old.replaceWith(child);
-    else if (old instanceof Element && child instanceof Element) patch(old, child);
-    else if (old.nodeValue !== child.nodeValue) old.nodeValue = child.nodeValue;
+  const spare = [...shown.childNodes];
+  const kept = children.map((child) => {
+    const index = spare.findIndex(
+      (old) => old.nodeName === child.nodeName && keyOf(old) === keyOf(child),
+    );
+    const [old] = index < 0 ? [] : spare.splice(index, 1);
+    if (old instanceof Element && child instanceof Element) patch(old, child);
+    else if (old && old.nodeValue !== child.nodeValue) old.nodeValue = child.nodeValue;
+    return old ?? child;
   });
-  while (shown.childNodes.length > children.length) shown.lastChild?.remove();
+  for (const old of spare) old.remove();
+  kept.forEach((node, index) => {
+    const there = shown.childNodes[index] ?? null;
+    if (there !== node) shown.insertBefore(node, there);
+  });
 }
 
 /** @type {(shown: Element, wanted: Element) => void} */

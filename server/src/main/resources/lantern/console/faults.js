@@ -14,7 +14,11 @@ const VERBS = {
 };
 
 /** @param {DevState} dev @param {Order} order @param {string} refusal of the last order */
-export function linksPanel({ links }, order, refusal) {
+export function linksPanel({ links, replicas }, order, refusal) {
+  const stopped = replicas.filter(({ state }) => VERBS[state]?.includes('start'));
+  const startAll = () => {
+    for (const { id } of stopped) order('start', id);
+  };
   /** @type {(link: Link, verb: string, value: number | string, placeholder?: string) => Element} */
   const field = ({ a, b }, verb, value, placeholder) =>
     h('input', {
@@ -49,8 +53,9 @@ export function linksPanel({ links }, order, refusal) {
       'h2',
       {},
       'Links',
-      h('small', {}, 'cut one, and watch the feed'),
-      h('button', { onclick: () => order('heal') }, 'heal all'),
+      h('small', {}, 'cut one, and watch'),
+      stopped.length > 0 && h('button', { key: 'start all', onclick: startAll }, 'start all'),
+      h('button', { key: 'heal all', onclick: () => order('heal') }, 'heal all'),
     ),
     h('table', {}, h('thead', {}, h('tr', {}, heads)), h('tbody', {}, longestFirst.map(row))),
     refusal && h('p', { class: 'refusal', role: 'alert' }, refusal),
@@ -60,7 +65,13 @@ export function linksPanel({ links }, order, refusal) {
 /** @param {DevState} dev @param {string} id @param {Order} order */
 export function replicaControls({ replicas }, id, order) {
   const state = replicas.find((replica) => replica.id === id)?.state ?? '';
-  return (VERBS[state] ?? []).map((verb) => h('button', { onclick: () => order(verb, id) }, verb));
+  const give = (/** @type {string} */ verb) => {
+    if (verb !== 'wipe' || confirm(`Kill ${id}, and delete all that is on its disk?`))
+      order(verb, id);
+  };
+  return (VERBS[state] ?? []).map((verb) =>
+    h('button', { key: `${verb} ${id}`, onclick: () => give(verb) }, verb),
+  );
 }
 
 /** One switch for each of a region's replicas. @param {DevState} dev @param {string} region @param {Order} order */
@@ -70,5 +81,9 @@ export const killSwitches = ({ replicas }, region, order) =>
     .slice(0, 3)
     .map(({ id, state }) => {
       const verb = VERBS[state]?.[0] ?? 'start';
-      return h('button', { class: state, onclick: () => order(verb, id) }, `${verb} ${id}`);
+      return h(
+        'button',
+        { key: id, class: state, onclick: () => order(verb, id) },
+        `${verb} ${id}`,
+      );
     });

@@ -7,11 +7,14 @@ import { killSwitches, linksPanel, replicaControls } from './faults.js';
 import { lagPanel, problemsPanel, ratesPanel, summary } from './panels.js';
 import { regionsPanel } from './regions.js';
 import { Timeline } from './timeline.js';
-import { feedsPanel } from './tree.js';
+import { feedsPanel, NARROW } from './tree.js';
+import { REFUSAL_SHOWN_MS } from './viewer.js';
 
 const POLL_MS = 1000;
 /** A view costs the replica that gathers it one request to every other. */
 const POLL_MS_PER_REPLICA = 15;
+/** A replica gives the others less than this to answer. */
+const LATE_MS = 4000;
 
 const timeline = new Timeline();
 const page = {
@@ -36,7 +39,7 @@ function update(changes) {
 function draw() {
   drawPending = false;
   const { dev, demo } = page;
-  const regions = timeline.moments.at(-1)?.regions ?? [];
+  const regions = timeline.regions;
   const home = page.home || (regions[0]?.name ?? '');
   const controls = (/** @type {string} */ id) => (dev ? replicaControls(dev, id, send) : []);
   show('summary', summary(regions, page.trouble));
@@ -64,22 +67,39 @@ function draw() {
 function send(...words) {
   order(words).then(
     (dev) => update({ dev, refusal: '' }),
-    (error) => update({ refusal: error.message }),
+    ({ message }) => {
+      update({ refusal: message });
+      setTimeout(() => page.refusal === message && update({ refusal: '' }), REFUSAL_SHOWN_MS);
+    },
   );
 }
 
+/** What was true a while ago must not pass for the present. @param {string} cause */
+function loseView(cause) {
+  timeline.addGap(
+    Date.now(),
+    page.dev?.replicas.filter(({ gateway }) => !gateway),
+  );
+  update({ trouble: `Health is unknown: ${cause}` });
+}
+
 async function poll() {
+  const late = setTimeout(loseView, LATE_MS, 'no answer yet');
   try {
     if (page.dev !== null) update({ dev: await devState() });
     timeline.add(await clusterView(), Date.now());
-    // Only now is it known whether the demo needs a token.
-    if (page.dev) page.demo ??= new Demo(page.dev, () => update());
     update({ trouble: '' });
   } catch (error) {
-    update({ trouble: `Out of date: ${error instanceof Error ? error.message : error}` });
+    loseView(error instanceof Error && error.name === 'Error' ? error.message : 'no answer');
   }
-  const replicas = timeline.moments.at(-1)?.regions.flatMap((region) => region.replicas) ?? [];
+  clearTimeout(late);
+  // Only now is it known whether the demo needs a token.
+  if (page.dev) page.demo ??= new Demo(page.dev, () => update());
+  page.demo?.checkToken();
+  const replicas = timeline.regions.flatMap((region) => region.replicas);
   setTimeout(poll, Math.max(POLL_MS, POLL_MS_PER_REPLICA * replicas.length));
 }
 
+NARROW.addEventListener('change', () => update());
+update();
 await poll();

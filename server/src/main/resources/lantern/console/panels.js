@@ -10,12 +10,14 @@ import { health, sum } from './timeline.js';
 
 const NAMES_SHOWN = 3;
 
-/** @param {Region[]} regions @param {string} trouble why the view may be out of date */
+/** @param {Region[]} regions @param {string} trouble why there is no view */
 export function summary(regions, trouble) {
   const figure = (/** @type {string} */ name, /** @type {string} */ value) =>
     h('div', {}, h('dd', {}, value), h('dt', {}, name));
-  const total = (/** @type {(region: Region) => number | null} */ measure) =>
-    amount(sum(regions.map((region) => measure(region) ?? 0)));
+  const total = (/** @type {(region: Region) => number | null} */ measure) => {
+    const known = regions.flatMap((region) => measure(region) ?? []);
+    return known.length ? amount(sum(known)) : '–';
+  };
   const lags = regions.flatMap(({ feeds }) =>
     [...feeds.values()].flatMap(({ lagMs }) => lagMs ?? []),
   );
@@ -44,12 +46,16 @@ export function summary(regions, trouble) {
 
 /** @type {(regions: Region[]) => [string, string]} */
 function verdict(regions) {
+  if (regions.length === 0) return ['unknown', 'Asking the cluster…'];
   const replicas = regions.flatMap((region) => region.replicas);
   const ready = replicas.filter((replica) => health(replica) === 'ready').length;
   const states = regions.flatMap(({ feeds }) => [...feeds.values()].map(({ state }) => state));
   const count = `${ready} of ${plural(replicas.length, 'replica')} ready`;
+  const dark = regions.find(({ replicas }) => replicas.every((one) => health(one) !== 'ready'));
+  if (dark) return ['bad', `${dark.name} has no ready replica · ${count}`];
   if (states.includes('cut_off')) return ['bad', `Some feeds are cut off · ${count}`];
   if (states.includes('lagging')) return ['warn', `Some feeds lag · ${count}`];
+  if (states.includes('unknown')) return ['warn', `Some feeds are unknown · ${count}`];
   return [ready === replicas.length ? 'good' : 'warn', `Every feed is live · ${count}`];
 }
 

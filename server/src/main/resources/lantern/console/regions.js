@@ -30,12 +30,24 @@ export function regionsPanel(regions, chosenId, choose, controls) {
       },
       roomy ? [h('b', {}, replica.id), h('span', {}, duties(replica))] : String(index + 1),
     );
-  const row = (/** @type {Region} */ { name, replicas, feeds }, /** @type {number} */ index) =>
+  const row = (
+    /** @type {Region} */ { name, replicas, feeds, gateways },
+    /** @type {number} */ index,
+  ) =>
     h(
       'tr',
       {},
       h('th', { class: hue(index), scope: 'row' }, h('i', { class: 'dot' }), name),
-      h('td', {}, h('div', { class: `tiles ${roomy ? 'roomy' : 'dense'}` }, replicas.map(tile))),
+      h(
+        'td',
+        {},
+        h(
+          'div',
+          { class: `tiles ${roomy ? 'roomy' : 'dense'}` },
+          replicas.map(tile),
+          gateways > 0 && h('small', {}, `+ ${plural(gateways, 'gateway')}`),
+        ),
+      ),
       [...feeds.values()].map(({ state, lagMs }) =>
         h('td', { class: `lag ${state}` }, state === 'cut_off' ? 'cut off' : duration(lagMs)),
       ),
@@ -76,10 +88,14 @@ function facts({ state, error }) {
           : 'leads no lane',
         `pulls ${plural(state.feeds.length, 'lane')}`,
         `${amount(state.clients.connections)} connections, ${amount(state.clients.subscriptions)} subscriptions`,
+        ...(state.gateways ?? []).map(
+          ({ gateway, clients }) =>
+            `gateway ${gateway}: ${amount(clients.connections)} connections`,
+        ),
         `${bytes(state.disk.used_bytes)} on disk, ${bytes(state.disk.free_bytes)} free`,
         `up ${duration(state.uptime_ms)}, version ${state.version}`,
       ]
-    : [error];
+    : [error ?? 'no word of it'];
   return h(
     'ul',
     {},

@@ -1,10 +1,11 @@
 // Turns the server's views into what the panels show. It touches neither the page nor a clock.
 
-/** @import { ClusterView, HomeState, Problem, Replica, ReplicaState } from './api.js' */
+/** @import { Clients, ClusterView, HomeState, Problem, Replica, ReplicaState } from './api.js' */
 
 /**
  * @typedef {object} Feed One home's events, as one region gets them.
- * @property {HomeState} state that of the region's worst ready replica, like the lag
+ * @property {HomeState | 'unknown'} state that of the region's worst ready replica, like the lag
+ * @property {boolean} flows whether any ready replica gets it
  * @property {number | null} lagMs
  * @property {Map<string, number>} lanesByParent
  *
@@ -12,7 +13,8 @@
  * @property {string} name
  * @property {Replica[]} replicas
  * @property {Map<string, Feed>} feeds by home
- * @property {number} connections
+ * @property {number} gateways
+ * @property {number | null} connections null if no replica answers
  * @property {number | null} eventsPerS published to it; null until there are two views
  * @property {number | null} deliveriesPerS
  *
@@ -28,8 +30,8 @@ const WORST_FIRST = /** @type {const} */ (['cut_off', 'lagging', 'live']);
 export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 
 /** @param {Replica} replica */
-export function health({ state }) {
-  if (!state) return 'down';
+export function health({ state, error }) {
+  if (!state) return error ? 'down' : 'unknown';
   return state.not_ready ? 'unready' : 'ready';
 }
 
@@ -41,61 +43,108 @@ export class Timeline {
   changes = [];
   /** @type {Problem[]} */
   problems = [];
+  /** From the last view that came. @type {Region[]} */
+  #known = [];
+
+  get regions() {
+    return this.moments.at(-1)?.regions ?? [];
+  }
 
   /** @param {ClusterView} view @param {number} atMs */
   add(view, atMs) {
+    const regions = summariseAll(view.regions, this.#known);
+    for (const region of regions) {
+      const before = this.#known.find(({ name }) => name === region.name);
+      const found = before ? differences(before, region) : [];
+      this.changes.unshift(...found.map((change) => ({ ...change, atMs, region: region.name })));
+    }
+    this.changes.splice(CHANGES_KEPT);
+    this.#known = regions;
+    this.#record(regions, view.problems, atMs);
+  }
+
+  /**
+   * No view came, so only names are known: these, or else the last view's.
+   * @param {number} atMs @param {{id: string, region: string}[]} [replicas]
+   */
+  addGap(atMs, replicas) {
+    const names =
+      replicas ??
+      this.#known.flatMap(({ name, replicas }) => replicas.map(({ id }) => ({ id, region: name })));
+    const blanks = [...new Set(names.map(({ region }) => region))].map((region) => ({
+      region,
+      replicas: names
+        .filter((one) => one.region === region)
+        .map(({ id }) => ({ id, state: null, error: null })),
+    }));
+    this.#record(summariseAll(blanks, []), [], atMs);
+  }
+
+  /** @param {Region[]} regions @param {Problem[]} problems @param {number} atMs */
+  #record(regions, problems, atMs) {
     const last = this.moments.at(-1);
-    const homes = view.regions.map(({ region }) => region);
-    const regions = view.regions.map(({ region: name, replicas }) => {
-      const before = last?.regions.find((region) => region.name === name);
-      const region = summarise(name, replicas, homes, before?.replicas ?? []);
-      if (before) {
-        this.changes.unshift(
-          ...differences(before, region).map((change) => ({ ...change, atMs, region: name })),
-        );
-        before.replicas = [];
-      }
-      return region;
-    });
+    if (last) last.regions = last.regions.map((region) => ({ ...region, replicas: [] }));
     this.moments = [
       ...this.moments.filter((old) => atMs - old.atMs < WINDOW_MS),
       { atMs, regions },
     ];
-    this.changes.splice(CHANGES_KEPT);
-    this.problems = view.problems;
+    this.problems = problems;
   }
+}
+
+/** @type {(regions: ClusterView['regions'], before: Region[]) => Region[]} */
+function summariseAll(regions, before) {
+  const homes = regions.map(({ region }) => region);
+  return regions.map(({ region, replicas }) =>
+    summarise(region, replicas, homes, before.find(({ name }) => name === region)?.replicas ?? []),
+  );
 }
 
 /** @type {(name: string, replicas: Replica[], homes: string[], before: Replica[]) => Region} */
 function summarise(name, replicas, homes, before) {
   const states = replicas.flatMap(({ state }) => state ?? []);
+  const [old, now] = [processes(before), processes(replicas)];
   const events = rates(
-    before,
-    replicas,
-    (state) => state.homes.find(({ home }) => home === name)?.events_applied ?? 0,
+    old,
+    now,
+    ({ homes }) => homes?.find(({ home }) => home === name)?.events_applied,
   );
-  const deliveries = rates(before, replicas, ({ clients }) => clients.deliveries);
+  const deliveries = rates(old, now, ({ clients }) => clients.deliveries);
   return {
     name,
     replicas,
     feeds: new Map(homes.map((home) => [home, feed(states, home)])),
-    connections: sum(states.map(({ clients }) => clients.connections)),
+    gateways: now.size - states.length,
+    connections: now.size ? sum([...now.values()].map(({ clients }) => clients.connections)) : null,
     // Each replica applies every event, but one that is catching up does so faster.
     eventsPerS: events.toSorted((a, b) => a - b)[(events.length - 1) >> 1] ?? null,
     deliveriesPerS: deliveries.length ? sum(deliveries) : null,
   };
 }
 
+/** @typedef {{uptime_ms: number, clients: Clients, homes?: ReplicaState['homes']}} Counters */
+
+/** The replicas that answered and their gateways, by name. @param {Replica[]} replicas */
+function processes(replicas) {
+  /** @type {Map<string, Counters>} */
+  const found = new Map();
+  for (const { id, state } of replicas) {
+    if (state) found.set(id, state);
+    for (const gateway of state?.gateways ?? []) found.set(gateway.gateway, gateway);
+  }
+  return found;
+}
+
 /**
- * A counter's rise per second, on each replica that has not restarted between two views.
- * @type {(before: Replica[], after: Replica[], counter: (state: ReplicaState) => number) => number[]}
+ * A counter's rise per second, in each process that has not restarted between two views.
+ * @type {(before: Map<string, Counters>, after: Map<string, Counters>, counter: (of: Counters) => number | undefined) => number[]}
  */
 function rates(before, after, counter) {
-  return after.flatMap(({ id, state }) => {
-    const old = before.find((replica) => replica.id === id)?.state;
-    if (!old || !state || state.uptime_ms <= old.uptime_ms || counter(state) < counter(old))
-      return [];
-    return ((counter(state) - counter(old)) * 1000) / (state.uptime_ms - old.uptime_ms);
+  return [...after].flatMap(([name, now]) => {
+    const old = before.get(name);
+    if (!old || now.uptime_ms <= old.uptime_ms) return [];
+    const rise = (counter(now) ?? Number.NaN) - (counter(old) ?? Number.NaN);
+    return rise >= 0 ? (rise * 1000) / (now.uptime_ms - old.uptime_ms) : [];
   });
 }
 
@@ -108,7 +157,8 @@ function feed(states, home) {
   // While a lane changes hands, two replicas may both report it.
   const parents = [...new Map(pulled.map(({ lane, parent }) => [lane, parent])).values()].sort();
   return {
-    state: WORST_FIRST.find((state) => standings.some((one) => one.state === state)) ?? 'cut_off',
+    state: WORST_FIRST.find((state) => standings.some((one) => one.state === state)) ?? 'unknown',
+    flows: standings.some(({ state }) => state !== 'cut_off'),
     lagMs: lags.length ? Math.max(...lags) : null,
     lanesByParent: new Map(
       parents.map((parent) => [parent, parents.filter((one) => one === parent).length]),
@@ -123,13 +173,18 @@ function differences(before, after) {
   for (const replica of after.replicas) {
     const old = before.replicas.find(({ id }) => id === replica.id);
     const now = health(replica);
-    const tone = /** @type {const} */ ({ ready: 'good', unready: 'warn', down: 'bad' })[now];
+    const tone = /** @type {const} */ ({
+      ready: 'good',
+      unready: 'warn',
+      down: 'bad',
+      unknown: 'warn',
+    })[now];
     if (!old || health(old) !== now) found.push({ text: `${replica.id} is ${now}`, tone });
   }
   for (const [home, now] of after.feeds) {
     const old = before.feeds.get(home);
     const parents = [...now.lanesByParent.keys()].join(' and ');
-    if (!old) continue;
+    if (!old || now.state === 'unknown') continue;
     if (now.state === 'cut_off') {
       const text =
         home === after.name ? `${home} has no majority` : `${after.name} is cut off from ${home}`;

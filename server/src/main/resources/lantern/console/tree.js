@@ -8,9 +8,12 @@ import { health } from './timeline.js';
 /** @import { Region } from './timeline.js' */
 /** @typedef {{x: number, y: number}} Point */
 
-const WIDTH = 720;
 const HEIGHT = 350;
 const RADIUS = 39;
+
+/** On a phone the ring is narrower, so that the drawing need not shrink. */
+export const NARROW = matchMedia('(width < 600px)');
+const width = () => (NARROW.matches ? 330 : 720);
 
 /**
  * @param {Region[]} regions
@@ -51,7 +54,7 @@ function tree(regions, home, links) {
     'svg',
     {
       class: 'tree',
-      viewBox: `0 0 ${WIDTH} ${HEIGHT}`,
+      viewBox: `0 0 ${width()} ${HEIGHT}`,
       role: 'img',
       'aria-label': `The route of ${home}'s feed`,
     },
@@ -83,7 +86,7 @@ function thumbnail(regions, home) {
   const at = places(regions);
   return svg(
     'svg',
-    { class: 'thumbnail', viewBox: `0 0 ${WIDTH} ${HEIGHT}`, 'aria-hidden': 'true' },
+    { class: 'thumbnail', viewBox: `0 0 ${width()} ${HEIGHT}`, 'aria-hidden': 'true' },
     edges(regions, home).map(({ parent, child }) =>
       svg('path', {
         class: parent === home ? 'direct' : 'relayed',
@@ -101,15 +104,18 @@ function thumbnail(regions, home) {
   );
 }
 
-/** @type {(regions: Region[], home: string) => {parent: string, child: string, lanes: number}[]} */
-const edges = (regions, home) =>
-  regions.flatMap(({ name, feeds }) =>
-    [...(feeds.get(home)?.lanesByParent ?? [])].map(([parent, lanes]) => ({
-      parent,
-      child: name,
-      lanes,
-    })),
+/**
+ * A region keeps its parent while it is cut off, but nothing flows then.
+ * @type {(regions: Region[], home: string) => {parent: string, child: string, lanes: number}[]}
+ */
+function edges(regions, home) {
+  const fed = regions.filter(({ feeds }) => feeds.get(home)?.flows);
+  return fed.flatMap(({ name, feeds }) =>
+    [...(feeds.get(home)?.lanesByParent ?? [])]
+      .filter(([parent]) => fed.some((region) => region.name === parent))
+      .map(([parent, lanes]) => ({ parent, child: name, lanes })),
   );
+}
 
 /** Around an ellipse, from the left. @type {(regions: Region[]) => (name: string) => Point} */
 const places = (regions) => (name) => {
@@ -117,7 +123,7 @@ const places = (regions) => (name) => {
   const angle = Math.PI * (1 + 2 * turn);
   const margin = RADIUS + 6;
   return {
-    x: WIDTH / 2 + (WIDTH / 2 - margin) * Math.cos(angle),
+    x: width() / 2 + (width() / 2 - margin) * Math.cos(angle),
     y: HEIGHT / 2 + (HEIGHT / 2 - margin) * Math.sin(angle),
   };
 };
@@ -178,13 +184,17 @@ const share = ([from, to], lanes, direct) =>
   svg(
     'g',
     { class: direct ? 'direct' : 'relayed' },
-    label(between(from, to, direct ? 0.62 : 0.5), plural(lanes, 'lane')),
+    label(
+      between(from, to, direct ? 0.62 : 0.5),
+      NARROW.matches ? `${lanes}` : plural(lanes, 'lane'),
+    ),
   );
 
 /** @type {(link: Link, ends: [Point, Point]) => Element} */
-function wire({ cut, cap_mbit, delay_ms, usual_delay_ms }, [from, to]) {
+function wire({ cut, cap_mbit, loss_percent, delay_ms, usual_delay_ms }, [from, to]) {
   const harms = [
     cap_mbit > 0 && `${cap_mbit} Mbit/s`,
+    loss_percent > 0 && `${loss_percent}% lost`,
     delay_ms !== usual_delay_ms && duration(delay_ms),
   ];
   const harm = cut ? '✕ cut' : harms.filter(Boolean).join(', ');
@@ -198,11 +208,11 @@ function wire({ cut, cap_mbit, delay_ms, usual_delay_ms }, [from, to]) {
 
 /** @type {(at: Point, text: string) => Element} */
 function label({ x, y }, text) {
-  const width = 14 + text.length * 6;
+  const length = 14 + text.length * 6;
   return svg(
     'g',
     { class: 'label', transform: `translate(${x} ${y})` },
-    svg('rect', { x: -width / 2, y: -9, width, height: 18, rx: 9 }),
+    svg('rect', { x: -length / 2, y: -9, width: length, height: 18, rx: 9 }),
     svg('text', { y: 4 }, text),
   );
 }

@@ -1,0 +1,167 @@
+import { Lantern, LanternError, Publisher } from '../client.js';
+import { demoBoard, token } from './api.js';
+import { h } from './dom.js';
+import { duration } from './format.js';
+
+/** @import { LanternEvent, Position, TopicState } from '../client.js' */
+/** @typedef {{card: number, column: number, sent_ms?: number}} Move */
+
+const COLUMNS = ['To do', 'Doing', 'Done'];
+export const CARDS = ['Sketch the logo', 'Write the docs', 'Fix the login', 'Ship the beta'];
+const EVENTS_SHOWN = 3;
+const PUBLISH_TIMEOUT_MS = 3000;
+export const REFUSAL_SHOWN_MS = 6000;
+
+/** @type {Record<string, string>} */
+const REFUSALS = {
+  outcome_unknown: 'May not be saved',
+  home_unreachable: 'Not saved: no home',
+  unreachable: 'Not saved: no replica',
+  forbidden: 'Not saved: no right to',
+};
+
+/** A browser in one region. Its board changes only by a snapshot, and the events after it. */
+export class Viewer {
+  /** Empty until the first snapshot. @type {number[]} */
+  #columnOfCard = [];
+  /** Each card's latest move, while it is under way or its refusal shows. @type {Map<number, {column: number, refusal?: string}>} */
+  #moves = new Map();
+  /** Newest first. @type {{seq: number, json: string, tookMs: number | null}[]} */
+  #events = [];
+  #lastMoved = -1;
+  /** @type {TopicState} */
+  #state = 'connecting';
+  #refusal = '';
+  #topic;
+  #changed;
+  #lantern;
+  #publisher;
+
+  /** @param {string} region @param {string[]} addresses @param {string} topic @param {() => void} changed */
+  constructor(region, addresses, topic, changed) {
+    this.region = region;
+    this.#topic = topic;
+    this.#changed = changed;
+    const access = { addresses, token: token() };
+    this.#publisher = new Publisher({ ...access, timeoutMs: PUBLISH_TIMEOUT_MS });
+    this.#lantern = new Lantern({ ...access, onError: changed });
+    try {
+      this.#lantern.follow(topic, {
+        load: (latest) => this.#load(latest),
+        onEvent: (event) => this.#apply(event),
+        onState: (state) => {
+          this.#state = state;
+          changed();
+        },
+        onError: (error) => this.#refused(error),
+      });
+    } catch (badTopic) {
+      this.#refused(badTopic);
+    }
+  }
+
+  /** Moves a card to the next column. @param {number} card */
+  async advance(card) {
+    const earlier = this.#moves.get(card);
+    const from = earlier && !earlier.refusal ? earlier.column : this.#columnOfCard[card];
+    if (from === undefined) return;
+    /** @type {{column: number, refusal?: string}} */
+    const move = { column: (from + 1) % COLUMNS.length };
+    const forget = () => {
+      if (this.#moves.get(card) === move) this.#moves.delete(card);
+      this.#changed();
+    };
+    this.#moves.set(card, move);
+    this.#changed();
+    try {
+      await this.#publisher.publish(this.#topic, { card, ...move, sent_ms: Date.now() });
+      forget();
+    } catch (error) {
+      move.refusal = (error instanceof LanternError && REFUSALS[error.code]) || 'Not saved';
+      this.#changed();
+      setTimeout(forget, REFUSAL_SHOWN_MS);
+    }
+  }
+
+  close() {
+    this.#lantern.close();
+  }
+
+  /** @param {Element[]} controls */
+  view(controls) {
+    const column = (/** @type {string} */ name, /** @type {number} */ index) =>
+      h(
+        'div',
+        { role: 'group', 'aria-label': name },
+        h('h4', {}, name),
+        this.#columnOfCard.map((place, card) => place === index && this.#card(card)),
+      );
+    const events = this.#events.map(({ seq, json, tookMs }) =>
+      h(
+        'li',
+        {},
+        h('b', {}, `#${seq}`),
+        h('code', {}, json),
+        tookMs !== null && h('span', {}, duration(tookMs)),
+      ),
+    );
+    const state = this.#refusal ? 'refused' : this.#state;
+    return h(
+      'article',
+      { 'aria-label': `Seen from ${this.region}` },
+      h(
+        'h3',
+        {},
+        `Seen from ${this.region}`,
+        h('span', { class: `pill ${state}` }, state.replace('_', ' ')),
+      ),
+      h('div', { class: 'board' }, COLUMNS.map(column)),
+      h('ol', { class: 'events' }, events),
+      h('div', { class: 'switches' }, controls),
+      this.#refusal && h('p', { class: 'refusal', role: 'alert' }, this.#refusal),
+    );
+  }
+
+  /** @param {number} card */
+  #card(card) {
+    const move = this.#moves.get(card);
+    const look = move?.refusal ? 'refused' : move ? 'moving' : card === this.#lastMoved && 'moved';
+    return h(
+      'button',
+      { key: `${this.region} card ${card}`, class: look, onclick: () => this.advance(card) },
+      CARDS[card],
+      move?.refusal && h('span', { role: 'alert' }, move.refusal),
+    );
+  }
+
+  /** @param {Position} latest */
+  async #load(latest) {
+    const { cursor, columns } = await demoBoard(this.#topic);
+    const [epoch, seq] = cursor.split('-');
+    if (!latest.cursor.startsWith(`${epoch}-`)) throw new Error('the snapshot is of another epoch');
+    this.#columnOfCard = columns;
+    this.#changed();
+    return Number(seq);
+  }
+
+  /** Anyone may publish anything to the topic. @param {LanternEvent} event */
+  #apply({ seq, data, json }) {
+    const { card = -1, column = -1, sent_ms } = /** @type {Partial<Move>} */ (Object(data));
+    const within = (/** @type {number} */ index, /** @type {string[]} */ names) =>
+      Number.isInteger(index) && index in names;
+    if (within(card, CARDS) && within(column, COLUMNS)) {
+      this.#columnOfCard[card] = column;
+      this.#lastMoved = card;
+    }
+    const timed = this.#state !== 'catching_up' && typeof sent_ms === 'number';
+    const event = { seq, json: json.slice(0, 200), tookMs: timed ? Date.now() - sent_ms : null };
+    this.#events = [event, ...this.#events].slice(0, EVENTS_SHOWN);
+    this.#changed();
+  }
+
+  /** @param {unknown} error */
+  #refused(error) {
+    this.#refusal = error instanceof Error ? error.message : `${error}`;
+    this.#changed();
+  }
+}
