@@ -7,7 +7,7 @@ import { fileURLToPath } from 'node:url';
 import { Lantern, type LanternEvent, Publisher } from 'lantern-client';
 import WebSocket from 'ws';
 import { Cluster } from '../test/cluster.ts';
-import { javaWithPublisher } from '../test/programs.ts';
+import { java } from '../test/programs.ts';
 import { Workload } from './workload.ts';
 
 const SHAPES = [
@@ -21,7 +21,6 @@ const ROUNDS = 4;
 type Heads = Map<string, number>;
 type Data = { seq: number };
 
-const java = await javaWithPublisher();
 const cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '1');
 const addresses = cluster.addresses('lisbon');
 const timings = new Map<string, { rate: number; cpuMicros: number }[]>();

@@ -15,11 +15,4 @@
   <dependencies>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId><version>2.23.0</version></dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <!-- Gives the class path to the tests that run the docs' examples. -->
-      <plugin><artifactId>maven-dependency-plugin</artifactId><version>3.8.1</version></plugin>
-    </plugins>
-  </build>
 </project>

@@ -1,13 +1,15 @@
 import { deepEqual, equal, ok } from 'node:assert/strict';
-import { execFileSync } from 'node:child_process';
+import { execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { readFileSync } from 'node:fs';
 import { createServer, request } from 'node:http';
 import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
+import { Lantern } from 'lantern-client';
 import type { Locator, Page } from 'playwright-core';
-import { Cluster, ROOT, until } from './cluster.ts';
+import WebSocket from 'ws';
+import { Cluster, end, freePort, LAUNCHER, until } from './cluster.ts';
 import { launchChromium } from './web.ts';
 
 const MARKUP = '<img id=planted src=x onerror=alert(1)><b>bold';
@@ -28,7 +30,7 @@ before(async () => {
   devUrl = readFileSync(join(cluster.folder, 'dev', 'dev.url'), 'utf8').trim();
   const config = join(cluster.folder, 'dev', 'lisbon.yaml');
   adminToken = execFileSync(
-    join(ROOT, 'lantern'),
+    LAUNCHER,
     ['token', '--config', config, '--admin', '--subscribe=*', '--publish=*'],
     {
       encoding: 'utf8',
@@ -96,6 +98,30 @@ test('the admin port shows the cluster to an admin token only, with no controls'
   await page.getByRole('button', { name: 'sydney-1' }).click();
   await page.getByText('leads lanes 0, 1, 2').waitFor();
   equal(await page.getByRole('button', { name: /kill|cut/ }).count(), 0);
+});
+
+test('a gateway shows in its region, and its clients count', async (t) => {
+  const [client, admin] = [`127.0.0.1:${await freePort()}`, `127.0.0.1:${await freePort()}`];
+  const config = join(cluster.folder, 'dev', 'mumbai.yaml');
+  const options = ['--config', config, '--region', 'mumbai', '--client', client, '--admin', admin];
+  const gateway = spawn(LAUNCHER, ['gateway', ...options], { stdio: 'ignore' });
+  const lantern = new Lantern({
+    addresses: [`http://${client}`],
+    token: adminToken,
+    WebSocket,
+    onError() {},
+  });
+  t.after(() => {
+    lantern.close();
+    return end(gateway, 'SIGKILL');
+  });
+  const { page, logIn } = await open(t, cluster.replicas[0]?.admin ?? '');
+  await logIn();
+  await page.getByRole('row', { name: 'mumbai-1' }).getByText('+ 1 gateway').waitFor();
+  await page
+    .locator('dl div')
+    .filter({ hasText: /^1connections$/ })
+    .waitFor();
 });
 
 test('a topic and a payload that hold HTML show as text', async (t) => {

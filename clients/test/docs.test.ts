@@ -5,7 +5,7 @@ import { mkdirSync, readdirSync, symlinkSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, test } from 'node:test';
 import { Cluster, ROOT, until } from './cluster.ts';
-import { javaWithPublisher, output } from './programs.ts';
+import { java, output } from './programs.ts';
 import { launchChromium, serveSite } from './web.ts';
 
 let cluster: Cluster;
@@ -42,7 +42,6 @@ test('curl and both publishers write a topic, and the client reads it back exact
   );
   equal(await run('node', [save('publishers.md', 'publish.mjs')]), '2 3');
 
-  const java = await javaWithPublisher();
   equal(await java(save('publishers.md', 'Publish.java')), '4 5');
 
   const tail = () => run('node', [save('client.md', 'tail.mjs')]);

@@ -9,7 +9,7 @@ import { Lantern, Publisher, type Receipt } from 'lantern-client';
 import WebSocket from 'ws';
 import { outcomes, range } from '../typescript/test/fakes.ts';
 import { Cluster, until } from './cluster.ts';
-import { javaWithPublisher } from './programs.ts';
+import { java } from './programs.ts';
 
 let cluster: Cluster;
 let addresses: string[];
@@ -78,7 +78,6 @@ test('a subscriber hears of a refusal and of a reset', async (t) => {
 });
 
 test('both publishers store each event once and in order, while replicas die and freeze', async (t) => {
-  const java = await javaWithPublisher();
   const stopFile = join(cluster.folder, 'stop');
   const source = fileURLToPath(new URL('Steady.java', import.meta.url));
   const javaCount = java(source, addresses.join(), 'lisbon/java', stopFile);

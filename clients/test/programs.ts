@@ -1,5 +1,5 @@
 import { execFile } from 'node:child_process';
-import { readFileSync } from 'node:fs';
+import { readdirSync } from 'node:fs';
 import { join } from 'node:path';
 import { promisify } from 'node:util';
 import { ROOT } from './cluster.ts';
@@ -9,14 +9,18 @@ export async function output(cwd: string, command: string, args: string[]): Prom
   return (await promisify(execFile)(command, args, { cwd, timeout: 300_000 })).stdout.trim();
 }
 
-/** Builds the Java publisher. The result runs a Java source file against it. */
-export async function javaWithPublisher() {
-  const withJdk = (script: string, ...args: string[]) =>
-    output(ROOT, 'bash', ['-c', `source scripts/jdk.sh && use_jdk && ${script}`, 'bash', ...args]);
-  await withJdk(
-    'mvn -B -q -pl clients/java compile dependency:build-classpath -Dmdep.outputFile=target/classpath',
+/** Runs a Java source file against the publisher that the launcher built, and what it depends on. */
+export function java(...args: string[]): Promise<string> {
+  const lib = join(ROOT, 'server/target/app/lib');
+  const jars = readdirSync(lib).filter((name) =>
+    /^(lantern-client|jackson-core|jspecify)-/.test(name),
   );
-  const target = join(ROOT, 'clients/java/target');
-  const classpath = `${target}/classes:${readFileSync(join(target, 'classpath'), 'utf8')}`;
-  return (...args: string[]) => withJdk('exec "$JAVA_HOME/bin/java" -cp "$@"', classpath, ...args);
+  const script = 'source scripts/jdk.sh && use_jdk && exec "$JAVA_HOME/bin/java" -cp "$@"';
+  return output(ROOT, 'bash', [
+    '-c',
+    script,
+    'bash',
+    jars.map((name) => join(lib, name)).join(':'),
+    ...args,
+  ]);
 }

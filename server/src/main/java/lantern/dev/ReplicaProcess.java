@@ -93,6 +93,7 @@ public final class ReplicaProcess {
 
   /** Starts it unless it runs, and does not wait until it is ready. */
   public synchronized void start() {
+    if (wanted == State.DOWN && process instanceof Process stopping) stopping.onExit().join();
     if (isAlive()) return;
     var command = new ArrayList<>(List.of("/bin/sh", "-c", TETHERED, "sh"));
     command.addAll(plan.jvm().command(isGateway() ? "gateway" : "serve"));
