@@ -19,6 +19,9 @@ final class Author {
   private long keys;
   private boolean writing;
 
+  /** About how many fields each event has. With many, lanes come to use dictionaries. */
+  int fields;
+
   Author(World world) {
     this.world = world;
   }
@@ -30,9 +33,17 @@ final class Author {
   Draft draft(Topic topic, String key, OptionalLong seq) {
     return new Draft(
         topic,
-        Long.toString(attempts++).getBytes(UTF_8),
+        data().getBytes(UTF_8),
         key == null ? null : key.getBytes(UTF_8),
         seq);
+  }
+
+  private String data() {
+    var data = new StringBuilder().append(attempts++);
+    for (int left = fields == 0 ? 0 : world.random.nextInt(2 * fields); left > 0; left--) {
+      data.append(",\"card\":{\"column\":\"in progress\",\"rank\":").append(world.random.nextInt());
+    }
+    return data.toString();
   }
 
   /** One attempt. There is no answer if the replica dies first. */

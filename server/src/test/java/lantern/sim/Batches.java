@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
@@ -38,6 +39,16 @@ final class Batches implements AutoCloseable {
     if (byChain.containsKey(entry.chain())) return false;
     byChain.put(entry.chain(), new Written(entry, decode(entry)));
     return true;
+  }
+
+  /** An entry and those before it, oldest first, as far back as they pass a test. */
+  List<Entry> endingWith(Entry last, Predicate<Entry> isWanted) {
+    var entries = new ArrayList<Entry>();
+    for (var next = last; isWanted.test(next); next = byChain.get(next.previousChain()).entry) {
+      entries.add(next);
+      if (next.position() == 1) break;
+    }
+    return entries.reversed();
   }
 
   List<Event> eventsOf(Entry entry) {

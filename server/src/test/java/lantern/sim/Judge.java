@@ -1,5 +1,9 @@
 package lantern.sim;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import lantern.topic.Epoch;
+import lantern.sim.Truth.Stored;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -25,34 +29,23 @@ final class Judge implements Watcher, AutoCloseable {
   /** Simulated clocks drift, so their measure of a long time may be off by this much. */
   private static final long SLACK_NANOS = MILLISECONDS.toNanos(20);
 
-  /** A committed event. Each attempt has its own data, so the data names it. */
-  record Stored(String data, String key, long position, long atNanos) {}
-
   private record Attempt(String key, long askedAtNanos) {}
-
-  private static final class Truth {
-    final List<Entry> entries = new ArrayList<>();
-    final List<Long> committedAtNanos = new ArrayList<>();
-    final Map<Region, List<Long>> reachedAtNanos = new HashMap<>();
-    int voters;
-
-    Entry last() {
-      return entries.isEmpty() ? Entry.NONE : entries.getLast();
-    }
-  }
 
   private final World world;
   private final Batches batches = new Batches();
   private final Map<Long, BitSet> syncedBy = new HashMap<>();
-  private final Map<LaneId, Truth> truths = new HashMap<>();
-  private final Map<Topic, List<Stored>> topics = new HashMap<>();
-  private final Map<String, Stored> byKey = new HashMap<>();
+  private final Map<LaneId, SequencedMap<Epoch, Truth>> truths = new HashMap<>();
+  private final Map<Long, Truth> committedIn = new HashMap<>();
+  private final Set<Region> lostHomes = new HashSet<>();
   private final Map<String, Attempt> attempts = new HashMap<>();
   private final Set<String> stored = new HashSet<>();
   private final Set<String> refused = new HashSet<>();
 
-  /** More disks were lost than the promises allow for, so there is no one history any more. */
+  /** Disks were lost in a way that no promise covers, so histories are no longer judged. */
   boolean historyIsLost;
+
+  /** Most of some region's disks have been short of room. */
+  boolean holdsMayEndEarly;
 
   Judge(World world) {
     this.world = world;
@@ -66,40 +59,54 @@ final class Judge implements Watcher, AutoCloseable {
     syncedBy.computeIfAbsent(entry.chain(), _ -> new BitSet()).set(machine.number);
   }
 
-  void committed(Machine machine, LaneId lane, Entry entry) {
+  /** The home may lose events from now on, but only by starting a new epoch. */
+  void excuseLoss(Region home) {
+    lostHomes.add(home);
+  }
+
+  /** This entry and all before it have committed here. */
+  void committed(Machine machine, LaneId lane, Entry newest) {
     if (historyIsLost) return;
-    var truth = truth(lane);
-    if (entry.position() > truth.entries.size()) commit(lane, truth, entry);
-    require(
-        truth.entries.get((int) entry.position() - 1).chain() == entry.chain(),
-        "every replica commits the same entry at the same position");
-    var reached = truth.reachedAtNanos.computeIfAbsent(machine.region, _ -> new ArrayList<>());
-    while (reached.size() < entry.position()) reached.add(world.time.nowNanos());
+    if (!committedIn.containsKey(newest.chain())) {
+      var fresh = batches.endingWith(newest, entry -> !committedIn.containsKey(entry.chain()));
+      var truth = truthFor(lane, newest.epoch(), fresh.getFirst());
+      fresh.forEach(entry -> commit(lane, truth, entry));
+    }
+    var reached =
+        committedIn.get(newest.chain()).reachedAtNanos.computeIfAbsent(machine.region, _ -> new ArrayList<>());
+    while (reached.size() < newest.position()) reached.add(world.time.nowNanos());
+  }
+
+  /** A new epoch starts with whatever its first entry follows. */
+  private Truth truthFor(LaneId lane, Epoch epoch, Entry next) {
+    var epochs = epochs(lane);
+    if (epochs.containsKey(epoch)) return epochs.get(epoch);
+    if (!epochs.isEmpty()) {
+      require(lostHomes.contains(lane.home()), "the epoch stays while the history does");
+      world.count("new epochs after a loss");
+    }
+    var truth = new Truth();
+    for (var kept : batches.endingWith(next, _ -> true)) {
+      if (kept.position() < next.position()) record(truth, kept);
+    }
+    epochs.put(epoch, truth);
+    return truth;
   }
 
   private void commit(LaneId lane, Truth truth, Entry entry) {
     var previous = truth.last();
-    require(entry.follows(previous), "a committed entry is never replaced or skipped");
-    require(
-        previous.position() == 0 || entry.epoch().equals(previous.epoch()),
-        "the epoch stays while the history does");
+    require(entry.follows(previous), "within an epoch, a committed entry is never replaced");
     int votersBefore = truth.voters;
-    if (entry.kind() == Entry.Kind.ROSTER) truth.voters = seats(entry);
+    for (var event : batches.eventsOf(entry)) checkIsNew(truth, Batches.name(event.data()));
+    record(truth, entry);
+    committedIn.put(entry.chain(), truth);
     // An inherited entry commits under the roster that follows it, which may have one seat less.
     int voters = truth.voters - (world.settings.changesVoters() ? 1 : 0);
     require(
         syncedBy.getOrDefault(entry.chain(), new BitSet()).cardinality() > voters / 2,
         "an entry commits only once a majority has synced it");
-    truth.entries.add(entry);
-    truth.committedAtNanos.add(world.time.nowNanos());
     if (entry.expiredThrough() > previous.expiredThrough())
       checkExpiry(lane, truth, entry.expiredThrough());
-    for (var event : batches.eventsOf(entry)) {
-      String data = Batches.name(event.data());
-      var stored =
-          new Stored(data, attempts.get(data).key, entry.position(), world.time.nowNanos());
-      store(event.topic(), event.seq(), stored);
-    }
     boolean newTerm = entry.term() != previous.term();
     if (entry.kind() != Entry.Kind.ROSTER) {
       if (newTerm) world.count("leaders elected, or handed a lane");
@@ -111,24 +118,35 @@ final class Judge implements Watcher, AutoCloseable {
     }
   }
 
-  private void store(Topic topic, long seq, Stored event) {
-    var events = topics.computeIfAbsent(topic, _ -> new ArrayList<>());
-    require(seq == events.size() + 1, "a topic's numbers have no gap and no repeat");
-    require(stored.add(event.data), "one attempt is stored at most once");
-    require(!refused.contains(event.data), "a refused attempt is never stored");
-    var first = event.key == null ? null : byKey.put(event.key, event);
+  private void record(Truth truth, Entry entry) {
+    long nowNanos = world.time.nowNanos();
+    if (entry.kind() == Entry.Kind.ROSTER) truth.voters = seats(entry);
+    truth.entries.add(entry);
+    truth.committedAtNanos.add(nowNanos);
+    for (var event : batches.eventsOf(entry)) {
+      var events = truth.events(event.topic());
+      require(event.seq() == events.size() + 1, "a topic's numbers have no gap and no repeat");
+      String data = Batches.name(event.data());
+      events.add(new Stored(data, attempts.get(data).key, entry.position()));
+    }
+  }
+
+  private void checkIsNew(Truth truth, String data) {
+    require(stored.add(data), "one attempt is stored at most once");
+    require(!refused.contains(data), "a refused attempt is never stored");
+    String key = attempts.get(data).key;
+    Long firstAtNanos = key == null ? null : truth.keyStoredAtNanos.put(key, world.time.nowNanos());
     require(
-        first == null
+        firstAtNanos == null
             || !world.settings.steadyClocks()
-            || event.atNanos - first.atNanos > retentionNanos(),
+            || world.time.nowNanos() - firstAtNanos > retentionNanos(),
         "a key is stored once");
-    events.add(event);
   }
 
   private void checkExpiry(LaneId lane, Truth truth, long position) {
-    if (!world.settings.steadyClocks()) return;
+    if (!world.settings.steadyClocks() || lostHomes.contains(lane.home())) return;
     for (var region :
-        world.settings.holdsForAll() ? world.topology.regions() : List.of(lane.home())) {
+        world.settings.holdsForAll() && !holdsMayEndEarly ? world.topology.regions() : List.of(lane.home())) {
       var reached = truth.reachedAtNanos.getOrDefault(region, List.of());
       require(
           reached.size() >= position
@@ -160,14 +178,10 @@ final class Judge implements Watcher, AutoCloseable {
     String data = Batches.name(draft.data());
     switch (outcome) {
       case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
-        require(cursor.seq() <= head(draft.topic()), "an acknowledged event has committed");
+        var event = truth(draft.topic(), cursor.epoch()).event(draft.topic(), cursor.seq());
+        boolean sameKey = event.key() != null && event.key().equals(attempts.get(data).key);
         require(
-            cursor.epoch().equals(truth(draft.topic()).last().epoch()),
-            "a cursor has its lane's epoch");
-        var event = event(draft.topic(), cursor.seq());
-        boolean sameKey = event.key != null && event.key.equals(attempts.get(data).key);
-        require(
-            duplicate ? sameKey : event.data.equals(data),
+            duplicate ? sameKey : event.data().equals(data),
             "an acknowledgement names its own event");
         require(
             duplicate || draft.seq().orElse(cursor.seq()) == cursor.seq(),
@@ -176,7 +190,7 @@ final class Judge implements Watcher, AutoCloseable {
         world.count(duplicate ? "publishes answered as duplicates" : "publishes stored");
       }
       case Outcome.WrongSeq(long head) -> {
-        require(head <= head(draft.topic()), "wrong_seq gives a committed head");
+        require(epochs(laneOf(draft.topic())).values().stream().anyMatch(it -> head <= it.head(draft.topic())) || head == 0, "wrong_seq gives a committed head");
         refuse(data);
       }
       case Outcome.Refused _ -> {
@@ -196,11 +210,12 @@ final class Judge implements Watcher, AutoCloseable {
   public void turned(Instance process) {
     if (historyIsLost) return;
     for (var lane : process.lanes) {
+      if (lostHomes.contains(lane.id().home())) continue;
       require(
           !((WatchedLog) lane.log()).wasDropped || process.machine.wasHarmed,
           "a lane is dropped only if its history or its files were lost");
       if (lane.asOfNanos().isEmpty() || !world.settings.steadyClocks()) continue;
-      var committedAt = truth(lane.id()).committedAtNanos;
+      var committedAt = newest(lane.id()).committedAtNanos;
       int applied = (int) lane.index().appliedThrough();
       require(
           applied >= committedAt.size()
@@ -211,15 +226,21 @@ final class Judge implements Watcher, AutoCloseable {
   }
 
   long head(Topic topic) {
-    return topics.getOrDefault(topic, List.of()).size();
-  }
-
-  Stored event(Topic topic, long seq) {
-    return topics.get(topic).get((int) seq - 1);
+    return newest(topic).head(topic);
   }
 
   boolean hasExpired(Topic topic, long seq) {
-    return seq <= head(topic) && event(topic, seq).position <= truth(topic).last().expiredThrough();
+    return newest(topic).hasExpired(topic, seq);
+  }
+
+  Truth truth(Topic topic, Epoch epoch) {
+    var truth = epochs(laneOf(topic)).get(epoch);
+    require(truth != null, "a cursor has an epoch of its lane");
+    return truth;
+  }
+
+  Truth newest(Topic topic) {
+    return newest(laneOf(topic));
   }
 
   @Override
@@ -227,12 +248,17 @@ final class Judge implements Watcher, AutoCloseable {
     batches.close();
   }
 
-  private Truth truth(Topic topic) {
-    return truth(topic.lane(world.topology));
+  private Truth newest(LaneId lane) {
+    var epochs = epochs(lane);
+    return epochs.isEmpty() ? new Truth() : epochs.lastEntry().getValue();
   }
 
-  private Truth truth(LaneId lane) {
-    return truths.computeIfAbsent(lane, _ -> new Truth());
+  private SequencedMap<Epoch, Truth> epochs(LaneId lane) {
+    return truths.computeIfAbsent(lane, _ -> new LinkedHashMap<>());
+  }
+
+  private LaneId laneOf(Topic topic) {
+    return topic.lane(world.topology);
   }
 
   private long retentionNanos() {

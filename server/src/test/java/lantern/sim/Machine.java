@@ -41,8 +41,8 @@ final class Machine {
   /** Something has changed its files behind its back, or power has failed, in this world. */
   boolean wasHarmed;
 
-  /** It has lost data, and has not yet been confirmed again in every lane. */
-  boolean diskIsBad;
+  /** It is new or has lost data, and has not yet been confirmed in every lane. */
+  boolean diskIsBad = true;
 
   private final long driftPerMillion;
   private final List<Runnable> waitingForDisk = new ArrayList<>();

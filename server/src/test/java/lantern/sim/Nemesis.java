@@ -1,5 +1,7 @@
 package lantern.sim;
 
+import java.time.Duration;
+import java.util.HashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -14,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lantern.cluster.Region;
 import lantern.log.LaneLog;
-import lantern.log.Room;
 import lantern.replica.Controls.Change;
 
 /**
@@ -32,7 +33,11 @@ final class Nemesis implements Watcher {
     DRAIN,
     PAUSE,
     SLOW_DISK,
+    HUNG_DISK,
     FULL_DISK,
+    DAMAGE,
+    DAMAGE_WHILE_RUNNING,
+    LOST_HOME,
     CLOCK_JUMP,
     ISOLATION,
     SPLIT,
@@ -51,12 +56,21 @@ final class Nemesis implements Watcher {
   private final Set<Runnable> repairs = new LinkedHashSet<>();
   private final Map<Machine, List<Machine.Snapshot>> snapshots = new HashMap<>();
   private final Map<Machine, Long> doomedAfterTerm = new HashMap<>();
+  private final DiskFaults disks;
+
+  /** Damage may lie unseen for good, so these count as lost disks from then on. */
+  private final Set<Machine> damaged = new HashSet<>();
+
+  /** Ends the cut of a link that regions must go round for the whole run, if there is one. */
+  private Runnable mendLastingCut = () -> {};
+
   private final long meanGapNanos;
   private final int longestMillis;
   private boolean active = true;
 
   Nemesis(World world) {
     this.world = world;
+    this.disks = new DiskFaults(world);
     for (var fault : Fault.values()) {
       repertoire.addAll(Collections.nCopies(world.any(List.of(0, 0, 1, 1, 4)), fault));
     }
@@ -66,14 +80,31 @@ final class Nemesis implements Watcher {
             / world.topology.regions().size();
     longestMillis = world.any(List.of(700, 2500, 8000, 30_000));
     world.watchers.add(this);
+    if (world.topology.regions().size() >= 3 && world.random.nextInt(3) == 0) {
+      mendLastingCut = world.cut(world.in(0), world.in(1));
+    }
     keepSnapshots();
     strike();
   }
 
-  /** Ends every fault. Machines that are down stay down. */
+  /** Ends every fault but a lasting cut, and starts every machine. */
   void heal() {
     active = false;
     List.copyOf(repairs).forEach(this::repair);
+    world.machines.forEach(this::start);
+  }
+
+  /** Requires progress despite a lasting cut, and then despite one disk that hangs or is full. */
+  void outlastOneFault() {
+    world.requireProgress(world.machines);
+    mendLastingCut.run();
+    var victim = world.any(world.machines);
+    if (world.random.nextInt(3) > 0 || fewestVoters(victim.region) < 3) return;
+    world.settle().trace("a lasting disk fault at " + victim);
+    Runnable mend = world.random.nextBoolean() ? victim.hangDisk() : disks.runShort(victim);
+    world.runFor(Duration.ofSeconds(5));
+    world.requireProgress(world.machines.stream().filter(it -> !it.equals(victim)).toList());
+    mend.run();
   }
 
   private void strike() {
@@ -103,6 +134,9 @@ final class Nemesis implements Watcher {
       case EMPTY_DISK -> {
         if (mayLoseDisk(victim)) restartLater(victim.wipe());
       }
+      case DAMAGE, DAMAGE_WHILE_RUNNING -> damage(victim, fault == Fault.DAMAGE);
+      case LOST_HOME -> loseHome(victim.region);
+      case HUNG_DISK -> later(victim.hangDisk());
       case OLD_DISK -> rollBack(victim);
       case OLD_DISK_AFTER_A_VOTE -> doomedAfterTerm.put(victim, termsOf(victim));
       case DRAIN -> drain(victim.process);
@@ -111,15 +145,8 @@ final class Nemesis implements Watcher {
         if (process != null) process.pause();
         if (process != null) later(process::resume);
       }
-      case SLOW_DISK -> {
-        long extraNanos = MILLISECONDS.toNanos(world.random.nextInt(5, 400));
-        victim.syncNanos += extraNanos;
-        later(() -> victim.syncNanos -= extraNanos);
-      }
-      case FULL_DISK -> {
-        if (!world.settings.holdsForAll()) victim.room = world.any(List.of(Room.SHORT, Room.FULL));
-        later(() -> victim.room = Room.PLENTY);
-      }
+      case SLOW_DISK -> later(disks.slowDown(victim));
+      case FULL_DISK -> later(disks.runShort(victim));
       case CLOCK_JUMP -> {
         if (!world.settings.steadyClocks())
           victim.jumpClock(MILLISECONDS.toNanos(world.random.nextInt(20_000)));
@@ -192,7 +219,7 @@ final class Nemesis implements Watcher {
   /** The promises cover a minority of disks at a time, of the fewest voters that there may be. */
   private boolean mayLoseDisk(Machine victim) {
     var home = world.in(victim.region);
-    long bad = home.stream().filter(machine -> machine.diskIsBad || machine.equals(victim)).count();
+    long bad = home.stream().filter(machine -> machine.diskIsBad || damaged.contains(machine) || machine.equals(victim)).count();
     return bad <= (fewestVoters(victim.region) - 1) / 2;
   }
 
@@ -220,12 +247,47 @@ final class Nemesis implements Watcher {
   private void rollBack(Machine victim) {
     if (!mayLoseDisk(victim)) return;
     var copies = snapshots.get(victim);
-    restartLater(victim.restore(world.random.nextBoolean() ? copies.getLast() : world.any(copies)));
+    var copy = world.random.nextBoolean() ? copies.getLast() : world.any(copies);
+    restartLater(
+        switch (world.random.nextInt(4)) {
+          case 0 -> victim.restore(copy);
+          case 1 -> victim.revert(copy);
+          case 2 -> victim.restoreBlocks(copy);
+          default -> victim.cutPower().restoreBlocks(copy);
+        });
+  }
+
+  /** Any replica may lose files of other homes' lanes, which those homes still have. */
+  private void damage(Machine victim, boolean whileDown) {
+    if (whileDown) restartLater(world.random.nextBoolean() ? victim.kill() : victim.cutPower());
+    var files = victim.disk.volume.paths();
+    if (mayLoseDisk(victim)) damaged.add(victim);
+    else files = files.stream().filter(file -> isOfAnotherHome(file, victim)).toList();
+    disks.damage(victim, files);
+  }
+
+  private boolean isOfAnotherHome(String file, Machine machine) {
+    return world.topology.regions().stream()
+        .anyMatch(home -> !home.equals(machine.region) && file.contains("/" + home + "."));
+  }
+
+  /** All its disks are emptied or put back from backups. */
+  private void loseHome(Region region) {
+    if (world.settings.changesVoters() || world.random.nextInt(4) > 0) return;
+    if (!Collections.disjoint(damaged, world.in(region))) return;
+    world.judge.excuseLoss(region);
+    world.count("homes lost");
+    int backup = world.random.nextInt(snapshots.get(world.machines.getFirst()).size());
+    double emptied = world.any(List.of(0.0, 0.5, 1.0));
+    for (var machine : world.in(region)) {
+      boolean isEmptied = world.random.nextDouble() < emptied;
+      restartLater(isEmptied ? machine.wipe() : machine.restore(snapshots.get(machine).get(backup)));
+    }
   }
 
   private void keepSnapshots() {
     if (!active
-        || Collections.disjoint(repertoire, List.of(Fault.OLD_DISK, Fault.OLD_DISK_AFTER_A_VOTE)))
+        || Collections.disjoint(repertoire, List.of(Fault.OLD_DISK, Fault.OLD_DISK_AFTER_A_VOTE, Fault.LOST_HOME)))
       return;
     for (var machine : world.machines) {
       var copies = snapshots.computeIfAbsent(machine, _ -> new ArrayList<>());
@@ -240,12 +302,19 @@ final class Nemesis implements Watcher {
     process.input(() -> process.replica.drain(process.nowNanos()));
     later(
         () -> {
-          if (!process.hasEnded()) process.machine.kill().start();
+          if (!process.hasEnded()) start(process.machine.kill());
         });
   }
 
   private void restartLater(Machine machine) {
-    later(machine::start);
+    later(() -> start(machine));
+  }
+
+  /** A replica that refuses its damaged folder gets an empty one, as its message advises. */
+  private void start(Machine machine) {
+    if (machine.start().isUp()) return;
+    if (damaged.contains(machine)) machine.wipe().start();
+    if (!machine.isUp() && active) restartLater(machine);
   }
 
   /** Short faults are as likely as long ones, on a logarithmic scale. */

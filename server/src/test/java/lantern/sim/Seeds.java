@@ -38,12 +38,15 @@ public final class Seeds {
         world.view(
             world.topics.stream().filter(_ -> world.random.nextBoolean()).toList(), world.machines);
       }
+      world.author.fields = world.any(List.of(0, 0, 0, 0, 0, 0, 2, 2, 2, 40));
       world.author.start(MILLISECONDS.toNanos(world.any(List.of(30, 100, 300))));
       var nemesis = new Nemesis(world);
       world.runFor(FAULTS_FOR);
       nemesis.heal();
       world.author.stop();
-      return world.settle().counts;
+      nemesis.outlastOneFault();
+      Auditor.readEverything(world.settle());
+      return world.counts;
     } catch (RuntimeException | AssertionError e) {
       world.machines.stream()
           .filter(Machine::isUp)

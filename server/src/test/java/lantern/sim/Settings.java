@@ -49,11 +49,18 @@ record Settings(
     var maxHold = random.nextInt(5) == 0 ? Duration.ofSeconds(6) : LONG;
     return new Settings(
         replicas,
-        random.nextInt(4) == 0 ? 2 : 1,
+        lanesFor(replicas, random),
         new Retention.Policy(retention, maxHold),
         random.nextInt(3) != 0,
         random.nextInt(10) != 0,
         random.nextInt(5) == 0);
+  }
+
+  /** All 8 lanes are as much work as 8 worlds, so the larger a world, the more seldom it has them. */
+  private static int lanesFor(List<Integer> replicas, RandomGenerator random) {
+    int copiesOfALane = replicas.stream().mapToInt(count -> count).sum();
+    if (random.nextInt(2 + copiesOfALane * replicas.size() / 2) == 0) return 8;
+    return random.nextInt(4) == 0 ? 2 : 1;
   }
 
   Settings withRetention(Duration retention, Duration maxHold) {

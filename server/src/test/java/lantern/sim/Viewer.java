@@ -46,7 +46,12 @@ final class Viewer implements Outlet {
 
   boolean hasEverything() {
     return topics.stream()
-        .allMatch(topic -> subscribed.contains(topic) && seq(topic) == world.judge.head(topic));
+        .allMatch(topic -> subscribed.contains(topic) && isAtHead(topic));
+  }
+
+  private boolean isAtHead(Topic topic) {
+    var truth = world.judge.newest(topic);
+    return new Cursor(truth.last().epoch(), truth.head(topic)).equals(cursors.get(topic));
   }
 
   /** It connects again by itself, perhaps to another region. */
@@ -83,6 +88,14 @@ final class Viewer implements Outlet {
     }
   }
 
+  private boolean isJust(Frame.Reset reset) {
+    var topic = reset.topic();
+    var epoch = cursors.getOrDefault(topic, reset.at()).epoch();
+    return reset.reason() == Frame.Reason.EXPIRED
+        ? world.judge.truth(topic, epoch).hasExpired(topic, seq(topic) + 1)
+        : !epoch.equals(reset.at().epoch());
+  }
+
   @Override
   public boolean hasRoom() {
     return framesThisTurn < 4;
@@ -112,16 +125,14 @@ final class Viewer implements Outlet {
             "a subscriber sees no gap and no repeat");
         Judge.require(
             judge.historyIsLost
-                || judge.event(topic, event.seq()).data().equals(Batches.name(event.data())),
+                || judge.truth(topic, cursors.get(topic).epoch()).event(topic, event.seq()).data().equals(Batches.name(event.data())),
             "a subscriber gets the event that has that number");
         cursors.put(topic, new Cursor(cursors.get(topic).epoch(), event.seq()));
         world.count("events delivered");
       }
       case Frame.Reset reset -> {
-        boolean expired =
-            reset.reason() == Frame.Reason.EXPIRED
-                && judge.hasExpired(reset.topic(), seq(reset.topic()) + 1);
-        Judge.require(expired || judge.historyIsLost, "only an expired cursor is reset");
+        Judge.require(
+            judge.historyIsLost || isJust(reset), "only an expired or a lost cursor is reset");
         subscribed.add(reset.topic());
         cursors.put(reset.topic(), reset.at());
         resets.add(reset);

@@ -47,8 +47,8 @@ final class WatchedLog implements LaneLog {
 
   @Override
   public void commit(long throughPosition) {
-    for (long position = log.committedThrough() + 1; position <= throughPosition; position++) {
-      judge.committed(machine, lane, log.recent(position).orElseThrow());
+    if (throughPosition > log.committedThrough()) {
+      judge.committed(machine, lane, log.recent(throughPosition).orElseThrow());
     }
     log.commit(throughPosition);
   }

@@ -196,23 +196,28 @@ final class World implements AutoCloseable {
   /** With no fault left in force: starts every machine, and requires everyone to catch up. */
   World settle() {
     machines.forEach(Machine::start);
-    runUntil(
-        "every replica is ready, and every voter confirmed",
-        () -> machines.stream().allMatch(this::isWell));
-    for (var lane : topology.lanes()) {
-      var topic = topicsOf(lane).getFirst();
-      runUntil(
-          "a publish is stored through any replica",
-          () -> publish(any(machines), topic) instanceof Outcome.Stored);
-    }
-    long sinceNanos = time.nowNanos();
-    runUntil(
-        "every replica has every lane",
-        () -> machines.stream().allMatch(machine -> isFreshSince(machine, sinceNanos)));
+    requireProgress(machines);
     runUntil(
         "every subscriber has every event",
         () -> judge.historyIsLost || viewers.stream().allMatch(Viewer::hasEverything));
     return this;
+  }
+
+  /** Requires these machines to store publishes and to stay level, whatever ails the others. */
+  void requireProgress(List<Machine> well) {
+    runUntil(
+        "every replica is ready, and every voter confirmed",
+        () -> well.stream().allMatch(this::isWell));
+    for (var lane : topology.lanes()) {
+      var topic = topicsOf(lane).getFirst();
+      runUntil(
+          "a publish is stored through any replica",
+          () -> publish(any(well), topic) instanceof Outcome.Stored);
+    }
+    long sinceNanos = time.nowNanos();
+    runUntil(
+        "every replica has every lane",
+        () -> well.stream().allMatch(machine -> isFreshSince(machine, sinceNanos)));
   }
 
   /** Frees what the processes hold outside the heap. */

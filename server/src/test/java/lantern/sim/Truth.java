@@ -1,0 +1,44 @@
+package lantern.sim;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.cluster.Region;
+import lantern.log.Entry;
+import lantern.topic.Topic;
+
+/** The one true history of a lane in one epoch, from position 1. */
+final class Truth {
+  /** A committed event. Each attempt has its own data, so the data names it. */
+  record Stored(String data, String key, long position) {}
+
+  final List<Entry> entries = new ArrayList<>();
+  final List<Long> committedAtNanos = new ArrayList<>();
+  final Map<Region, List<Long>> reachedAtNanos = new HashMap<>();
+  final Map<String, Long> keyStoredAtNanos = new HashMap<>();
+  int voters;
+
+  private final Map<Topic, List<Stored>> topics = new HashMap<>();
+
+  Entry last() {
+    return entries.isEmpty() ? Entry.NONE : entries.getLast();
+  }
+
+  List<Stored> events(Topic topic) {
+    return topics.computeIfAbsent(topic, _ -> new ArrayList<>());
+  }
+
+  long head(Topic topic) {
+    return events(topic).size();
+  }
+
+  Stored event(Topic topic, long seq) {
+    Judge.require(seq <= head(topic), "an event that a client sees has committed in its epoch");
+    return events(topic).get((int) seq - 1);
+  }
+
+  boolean hasExpired(Topic topic, long seq) {
+    return seq <= head(topic) && event(topic, seq).position <= last().expiredThrough();
+  }
+}
