@@ -97,7 +97,13 @@ final class Segment {
 
   void rewriteFromCache() throws IOException {
     for (long at = 0; at < sizeBytes(); at += COPY_BYTES) {
-      volume.write(file, at, volume.read(file, at, COPY_BYTES));
+      ByteBuffer cached;
+      try {
+        cached = volume.read(file, at, COPY_BYTES);
+      } catch (IOException unreadable) {
+        continue; // Damage like any other, for a read to find.
+      }
+      volume.write(file, at, cached);
     }
   }
 
@@ -115,7 +121,10 @@ final class Segment {
     int offset = map.offsetOf(fromPosition);
     long through = Math.max(fromPosition, map.lastEndingBy((long) offset + maxBytes));
     var in = ByteBuffer.allocate(map.offsetOf(through + 1) - offset);
-    fill(offset, in);
+    if (!fill(offset, in) && through > fromPosition) {
+      // A bad sector fails the whole call, and must not be blamed on the entries before it.
+      return read(fromPosition, in.capacity() / 2);
+    }
     in.flip();
     var entries = new ArrayList<Entry>();
     while (true) {

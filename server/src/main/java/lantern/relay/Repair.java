@@ -1,5 +1,7 @@
 package lantern.relay;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,14 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches a lane's damaged entries again: from a neighbour, or failing all, another region. */
 final class Repair {
-  private static final int FETCH_BYTES = 512 << 10;
+  private static final int FETCH_BYTES = 1 << 20;
   private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(100);
   private static final long PATIENCE_NANOS = SECONDS.toNanos(2);
+
+  private record Asked(Link link, Fetch fetch, long untilNanos) {}
 
   private final Context context;
   private final Supply supply;
   private final LaneLog log;
   private final List<ReplicaId> donors;
+
+  /** The latest request of each peer, if its entries are still on their way from the disk. */
+  private final Map<ReplicaId, Asked> loading = new LinkedHashMap<>();
 
   private @Nullable Link link;
   private int nextDonor;
@@ -42,20 +49,30 @@ final class Repair {
     }
   }
 
-  /** If the entries are not at hand, it says nothing and is asked again. */
+  /** Answers now, or on the turn that the entries have been loaded. */
   void answer(Link from, Fetch fetch, long nowNanos) {
     if (fetch.position() < 1 || fetch.position() > supply.position()) return;
-    switch (log.read(fetch.position(), FETCH_BYTES)) {
-      case LaneLog.Read.Entries(var entries) ->
-          new Fetched(supply.id(), fetch.position(), entries).sendOn(from, nowNanos);
-      case LaneLog.Read.Pending _ -> {}
+    var asked = new Asked(from, fetch, nowNanos + PATIENCE_NANOS);
+    if (tryToAnswer(asked, nowNanos)) loading.remove(from.peer());
+    else loading.put(from.peer(), asked);
+  }
+
+  private boolean tryToAnswer(Asked asked, long nowNanos) {
+    long position = asked.fetch.position();
+    switch (log.read(position, FETCH_BYTES)) {
+      case LaneLog.Read.Entries(var entries) -> {
+        if (!entries.isEmpty()) new Fetched(supply.id(), position, entries).sendOn(asked.link, nowNanos);
+      }
+      case LaneLog.Read.Pending _ -> {
+        return false;
+      }
       case LaneLog.Read.Trimmed _ -> {
-        if (!fetch.newest().epoch().equals(supply.mark().epoch())) return;
-        // The first spares the asker a request for each entry. Version 0.1 heeds only the second.
-        new Fetched(supply.id(), log.firstPosition() - 1, List.of()).sendOn(from, nowNanos);
-        new Fetched(supply.id(), fetch.position(), List.of()).sendOn(from, nowNanos);
+        if (asked.fetch.newest().epoch().equals(supply.mark().epoch())) {
+          new Fetched(supply.id(), log.firstPosition() - 1, List.of()).sendOn(asked.link, nowNanos);
+        }
       }
     }
+    return true;
   }
 
   void receive(Link from, Fetched fetched) {
@@ -71,6 +88,11 @@ final class Repair {
   }
 
   void tend(long nowNanos) {
+    if (!loading.isEmpty()) {
+      loading
+          .values()
+          .removeIf(it -> !it.link.isUp() || nowNanos > it.untilNanos || tryToAnswer(it, nowNanos));
+    }
     var damaged = log.damagedPosition();
     if (link != null && (damaged.isEmpty() || link.isClosed() || nowNanos > giveUpAtNanos)) {
       link.close();

@@ -48,6 +48,7 @@ final class Instance {
     this.machine = machine;
     this.world = machine.world;
     this.socket = new DatagramSocket(world, this);
+    world.acting = machine;
     var workers = new SteppedWorkers(this);
     machine.disk.volume.device = workers;
     machine.logs.clear();
@@ -94,6 +95,25 @@ final class Instance {
     return replica.report(nowNanos());
   }
 
+  void traceState() {
+    world.trace(report().toString());
+    for (var lane : lanes) {
+      var log = lane.log();
+      world.trace(
+          "%s holds %s of epoch %s from %d, committed %d, expired %d, applied %d, whole at %d, damaged at %d"
+              .formatted(
+                  machine,
+                  lane.id(),
+                  log.last().epoch(),
+                  log.firstPosition(),
+                  log.committedThrough(),
+                  log.last().expiredThrough(),
+                  lane.index().appliedThrough(),
+                  lane.index().wholeAtPosition(),
+                  log.damagedPosition().orElse(0)));
+    }
+  }
+
   Optional<String> change(Change change) {
     return replica.change(change, nowNanos());
   }
@@ -116,6 +136,7 @@ final class Instance {
     if (pauses > 0) {
       unread.add(input);
     } else {
+      world.acting = machine;
       input.run();
       wake();
     }
@@ -174,6 +195,7 @@ final class Instance {
   }
 
   private void turn() {
+    world.acting = machine;
     turnAtNanos = NEVER;
     long nowNanos = nowNanos();
     long waitNanos = replica.turn(nowNanos) - nowNanos;

@@ -70,7 +70,12 @@ final class Judge implements Watcher, AutoCloseable {
     if (!committedIn.containsKey(newest.chain())) {
       var fresh = batches.endingWith(newest, entry -> !committedIn.containsKey(entry.chain()));
       var truth = truthFor(lane, newest.epoch(), fresh.getFirst());
-      fresh.forEach(entry -> commit(lane, truth, entry));
+      for (var entry : fresh) {
+        commit(lane, truth, entry);
+        // A leader acknowledges its last entries of one epoch once the next has committed them.
+        var own = epochs(lane).getOrDefault(entry.epoch(), truth);
+        if (entry.follows(own.last())) record(own, entry);
+      }
     }
     var reached =
         committedIn.get(newest.chain()).reachedAtNanos.computeIfAbsent(machine.region, _ -> new ArrayList<>());

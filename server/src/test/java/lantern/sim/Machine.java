@@ -15,6 +15,8 @@ import lantern.log.Room;
 
 /** A replica's host: a disk, a clock, and the process when one runs. */
 final class Machine {
+  private static final long USUAL_SYNC_NANOS = MICROSECONDS.toNanos(800);
+
   /** A copy of a disk. */
   record Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {}
 
@@ -30,7 +32,7 @@ final class Machine {
   /** Null while down. */
   Instance process;
 
-  long syncNanos = MICROSECONDS.toNanos(800);
+  long syncNanos = USUAL_SYNC_NANOS;
 
   /** What each read or write takes. */
   long accessNanos;
@@ -156,6 +158,10 @@ final class Machine {
 
   boolean isDiskHung() {
     return diskHangs > 0;
+  }
+
+  boolean isDiskAiling() {
+    return isDiskHung() || syncNanos > USUAL_SYNC_NANOS || (isUp() && process.disk.room() != Room.PLENTY);
   }
 
   void whenDiskAnswers(Runnable step) {

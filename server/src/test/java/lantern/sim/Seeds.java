@@ -1,5 +1,7 @@
 package lantern.sim;
 
+import java.util.logging.StreamHandler;
+import java.util.logging.LogRecord;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
@@ -22,7 +24,6 @@ public final class Seeds {
 
   /** Throws if a promise breaks, and otherwise says what happened. */
   static Map<String, Long> run(long seed, boolean large) {
-    PRODUCT_LOG.setLevel(World.TRACING ? Level.INFO : Level.OFF);
     var random = new SplittableRandom(seed);
     var settings = large ? Settings.draw(List.of(40, 3), random) : Settings.draw(random);
     var world = new World(settings, random.nextLong());
@@ -32,6 +33,7 @@ public final class Seeds {
     world.indexLimits =
         new IndexLimits(
             1 << 20, topicsInMemory, random.nextInt(4096), tapBytes, 1 + random.nextInt(3));
+    showProductLog(world);
     try {
       world.machines.forEach(Machine::start);
       for (int i = 0; i < 3; i++) {
@@ -48,15 +50,26 @@ public final class Seeds {
       Auditor.readEverything(world.settle());
       return world.counts;
     } catch (RuntimeException | AssertionError e) {
-      world.machines.stream()
-          .filter(Machine::isUp)
-          .forEach(machine -> world.trace(machine.process.report().toString()));
+      world.machines.stream().filter(Machine::isUp).forEach(it -> it.process.traceState());
       long millis = world.time.nowNanos() / 1_000_000;
       throw new AssertionError(
           "seed " + seed + " at " + millis + " ms: " + e.getMessage() + "; " + settings, e);
     } finally {
       world.close();
     }
+  }
+
+  private static void showProductLog(World world) {
+    PRODUCT_LOG.setLevel(World.TRACING ? Level.INFO : Level.OFF);
+    if (!World.TRACING) return;
+    PRODUCT_LOG.setUseParentHandlers(false);
+    PRODUCT_LOG.addHandler(
+        new StreamHandler() {
+          @Override
+          public void publish(LogRecord line) {
+            world.trace(world.acting + ": " + getFormatter().formatMessage(line));
+          }
+        });
   }
 
   /** Takes the first seed, how many to run, and {@code large} for a region of 40. */

@@ -102,6 +102,7 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
     }
 
     private void resume() {
+      world.acting = machine;
       running = this;
       task.resume();
       running = null;

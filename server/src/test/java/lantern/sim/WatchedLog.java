@@ -55,6 +55,7 @@ final class WatchedLog implements LaneLog {
 
   @Override
   public void clear() {
+    machine.world.trace(machine + " clears " + lane + " at " + log.last().position());
     wasDropped |= log.last().position() > 0;
     shownSyncedThrough = 0;
     log.clear();

@@ -49,6 +49,9 @@ final class World implements AutoCloseable {
   /** How often each kind of thing happened. */
   final Map<String, Long> counts = new TreeMap<>();
 
+  /** Whose code is running, for the trace. */
+  Machine acting;
+
   private final Map<ReplicaId, Machine> byId = new LinkedHashMap<>();
 
   /** No machine runs yet. */
