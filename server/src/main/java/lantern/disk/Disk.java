@@ -46,7 +46,7 @@ public final class Disk implements AutoCloseable {
       Volume folder,
       Marker marker,
       Workers workers,
-      Health health,
+      DiskHealth health,
       Limits limits,
       RandomGenerator random) {}
 
@@ -73,29 +73,29 @@ public final class Disk implements AutoCloseable {
     Volume volume = host.folder.folder("lanes");
     int format = Identity.of(cluster, self, topology).claim(volume);
     origin = new Origin(volume, format, host.workers.nanoTime());
-    var journal = worker("disk-journal", Duration.ofSeconds(1));
+    var wal = worker("disk-wal", Duration.ofSeconds(1));
     var writer = worker("disk-writer", Duration.ofMillis(50));
-    var keeper = worker("disk-keeper", Duration.ofMillis(500));
+    var maintainer = worker("disk-maintainer", Duration.ofMillis(500));
     var loader = worker("disk-loader", Duration.ofMinutes(1));
-    workers = List.of(journal, writer, keeper, loader);
+    workers = List.of(wal, writer, maintainer, loader);
     store =
         new Store(
             volume,
             host.marker,
             host.health,
             host.limits,
-            new Store.Wakes(wakeCore, journal::wake, keeper::wake, loader::wake),
+            new Store.Wakes(wakeCore, wal::wake, maintainer::wake, loader::wake),
             host.random,
             topology.regionOf(self),
             topology.lanes());
     if (origin.isCopy()) {
       store.suspect("its folder is a copy");
-      store.syncJournal();
+      store.syncWal();
     }
     renewOrigin();
-    journal.start(() -> store.syncJournal() ? WHEN_WOKEN : AFTER_A_PAUSE);
+    wal.start(() -> store.syncWal() ? WHEN_WOKEN : AFTER_A_PAUSE);
     writer.start(() -> store.write() ? AT_ONCE : WHEN_WOKEN);
-    keeper.start(() -> store.keep() && renewOrigin() ? WHEN_WOKEN : AFTER_A_PAUSE);
+    maintainer.start(() -> store.maintain() && renewOrigin() ? WHEN_WOKEN : AFTER_A_PAUSE);
     loader.start(() -> store.load() ? AT_ONCE : WHEN_WOKEN);
   }
 
@@ -180,7 +180,7 @@ public final class Disk implements AutoCloseable {
   }
 
   private static Host host(Path folder, ReplicaId self, Deque<Closeable> held) throws IOException {
-    var health = new Health();
+    var health = new DiskHealth();
     var volume = new FileVolume(folder, health::countFsync);
     Path lockFile = lock(folder, held);
     return new Host(
@@ -208,7 +208,7 @@ public final class Disk implements AutoCloseable {
       }
       return MarkerFile.open(path, ownFile, InstantSource.system(), Boot::ofLinux);
     } catch (IOException absent) {
-      Health.LOG.log(INFO, "No marker in memory, so every restart counts as a reboot: {0}", absent);
+      DiskHealth.LOG.log(INFO, "No marker in memory, so every restart counts as a reboot: {0}", absent);
       return Marker.ABSENT;
     }
   }
@@ -222,7 +222,7 @@ public final class Disk implements AutoCloseable {
     while (!held.isEmpty()) held.pop().close();
   }
 
-  private record Reader(StoredLane lane) implements LaneReader {
+  private record Reader(DiskLog lane) implements LaneReader {
     @Override
     public long firstPosition() {
       return lane.firstPosition();
@@ -245,7 +245,7 @@ public final class Disk implements AutoCloseable {
 
     @Override
     public EntryParts map(long fromPosition, long throughPosition, Arena arena) {
-      return lane.archive().map(fromPosition, throughPosition, arena);
+      return lane.onDisk().map(fromPosition, throughPosition, arena);
     }
   }
 }

@@ -57,7 +57,7 @@ record Identity(
       }
     } catch (IOException failure) {
       if (stored.isEmpty()) throw failure;
-      Health.LOG.log(System.Logger.Level.WARNING, "Cannot update the identity: {0}", failure);
+      DiskHealth.LOG.log(System.Logger.Level.WARNING, "Cannot update the identity: {0}", failure);
     }
     return found;
   }

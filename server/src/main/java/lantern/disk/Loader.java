@@ -19,7 +19,7 @@ final class Loader {
 
   private static final int MAX_AGE_ROUNDS = 20;
 
-  private record Request(Archive archive, long fromPosition) {}
+  private record Request(Segments onDisk, long fromPosition) {}
 
   private static final class Chunk {
     final Request request;
@@ -49,10 +49,10 @@ final class Loader {
   }
 
   /** The entries, if they have been loaded. If not, they will be. */
-  synchronized Optional<List<Entry>> read(Archive archive, long fromPosition, int maxBytes) {
+  synchronized Optional<List<Entry>> read(Segments onDisk, long fromPosition, int maxBytes) {
     for (Chunk chunk : chunks) {
       long index = fromPosition - chunk.request.fromPosition;
-      if (chunk.request.archive == archive && index >= 0 && index < chunk.entries.size()) {
+      if (chunk.request.onDisk == onDisk && index >= 0 && index < chunk.entries.size()) {
         chunk.wasUsed = true;
         chunk.ageRounds = 0;
         if (!requests.isEmpty()) wakeLoader.run();
@@ -60,7 +60,7 @@ final class Loader {
             Tail.upTo(maxBytes, chunk.entries.subList((int) index, chunk.entries.size())));
       }
     }
-    var request = new Request(archive, fromPosition);
+    var request = new Request(onDisk, fromPosition);
     boolean isAccepted = requests.size() < MAX_REQUESTS && !failed.contains(request);
     if (isAccepted && requests.putIfAbsent(request, maxBytes) == null) wakeLoader.run();
     return Optional.empty();
@@ -76,7 +76,7 @@ final class Loader {
         request = requests.firstEntry().getKey();
         maxBytes = Math.clamp(requests.firstEntry().getValue(), MIN_BYTES, MAX_BYTES);
       }
-      List<Entry> entries = request.archive.read(request.fromPosition, maxBytes);
+      List<Entry> entries = request.onDisk.read(request.fromPosition, maxBytes);
       synchronized (this) {
         requests.remove(request);
         if (!entries.isEmpty()) return chunks.add(new Chunk(request, entries));

@@ -47,7 +47,7 @@ final class Origin {
     return isCopy;
   }
 
-  /** This removes the signs of a copy, so the journal must have recorded them first. */
+  /** This removes the signs of a copy, so the write-ahead log must have recorded them first. */
   void renewIfDue(long nowNanos) throws IOException {
     if (nowNanos < renewAtNanos) return;
     volume.delete(UNNAMED);

@@ -21,10 +21,10 @@ final class Segment {
   private final Volume volume;
   private final SegmentName name;
   private final String file;
-  private final SegmentMap map;
+  private final OffsetIndex map;
   private volatile boolean isSealed;
 
-  Segment(Volume volume, SegmentName name, SegmentMap map, boolean isSealed) {
+  Segment(Volume volume, SegmentName name, OffsetIndex map, boolean isSealed) {
     this.volume = volume;
     this.name = name;
     this.file = name.logFile();
@@ -34,12 +34,12 @@ final class Segment {
 
   static Segment create(Volume volume, SegmentName name, List<Entry> rosterBefore) {
     int offset = ROSTER_OFFSET + Envelope.sizeBytes(rosterBefore);
-    var map = new SegmentMap(name.firstPosition(), offset, rosterBefore);
+    var map = new OffsetIndex(name.firstPosition(), offset, rosterBefore);
     return new Segment(volume, name, map, false);
   }
 
   static void delete(Volume volume, SegmentName name) throws IOException {
-    // In this order, a map never vouches for a file that was deleted on purpose.
+    // In this order, an offset index never describes a file that was deleted on purpose.
     volume.delete(name.mapFile());
     volume.delete(name.logFile());
     // One at a time, or a power loss could bring back an older file and leave a hole after it.
@@ -58,7 +58,7 @@ final class Segment {
     return name;
   }
 
-  SegmentMap map() {
+  OffsetIndex map() {
     return map;
   }
 
@@ -75,7 +75,7 @@ final class Segment {
     return map.offsetOf(Long.MAX_VALUE);
   }
 
-  /** Whether the file is complete and synced, and its map is stored beside it. */
+  /** Whether the file is complete and synced, and its offset index is stored beside it. */
   boolean isSealed() {
     return isSealed;
   }
@@ -107,7 +107,7 @@ final class Segment {
     }
   }
 
-  /** Call it only once the file and its name are durable. A torn map is merely rebuilt. */
+  /** Call it only once the file and its name are durable. A torn offset index is merely rebuilt. */
   void seal() throws IOException {
     volume.release(file);
     volume.write(name.mapFile(), 0, map.encode());
@@ -162,7 +162,7 @@ final class Segment {
   }
 
   /** Writes an entry over damage, or just past the end. False if it does not fit its place. */
-  boolean mend(Entry entry) throws IOException {
+  boolean applyRepair(Entry entry) throws IOException {
     long position = entry.position();
     if (position == lastPosition() + 1) {
       append(List.of(entry));

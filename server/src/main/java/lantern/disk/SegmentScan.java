@@ -26,21 +26,21 @@ final class SegmentScan {
    * Deletes all that lies past the end, so that none of it can rejoin the log later.
    *
    * @param names of one generation, oldest first
-   * @param securedThrough what the journal knows to have been synced
+   * @param durableThrough what the write-ahead log knows to have been synced
    */
-  SegmentScan(Volume volume, List<SegmentName> names, long securedThrough) throws IOException {
+  SegmentScan(Volume volume, List<SegmentName> names, long durableThrough) throws IOException {
     this.volume = volume;
-    var maps = new ArrayList<Optional<SegmentMap>>();
-    for (SegmentName name : names) maps.add(storedMap(name));
-    load(names, maps, securedThrough);
+    var maps = new ArrayList<Optional<OffsetIndex>>();
+    for (SegmentName name : names) maps.add(storedIndex(name));
+    load(names, maps, durableThrough);
     // The last entry has to be in memory, so the log is cut back until it can be read.
-    while (!segments.isEmpty() && lastPosition() > securedThrough && last().isEmpty()) {
+    while (!segments.isEmpty() && lastPosition() > durableThrough && last().isEmpty()) {
       Segment last = segments.getLast();
       int index = names.indexOf(last.name());
       volume.delete(last.name().mapFile());
       maps.subList(index, maps.size()).clear();
       if (last.isSealed()) maps.add(Optional.empty());
-      load(names.subList(0, maps.size()), maps, securedThrough);
+      load(names.subList(0, maps.size()), maps, durableThrough);
     }
 
     for (SegmentName name : names.reversed()) {
@@ -88,14 +88,14 @@ final class SegmentScan {
     return segments.getLast().read(lastPosition(), 0).stream().findFirst();
   }
 
-  private void load(List<SegmentName> names, List<Optional<SegmentMap>> maps, long securedThrough)
+  private void load(List<SegmentName> names, List<Optional<OffsetIndex>> maps, long durableThrough)
       throws IOException {
     segments.clear();
     holes.clear();
     lastScanned = Optional.empty();
-    trustedThrough = securedThrough;
-    // Segments are sealed in order, so one map vouches for all the files before it.
-    for (Optional<SegmentMap> map : maps) {
+    trustedThrough = durableThrough;
+    // Segments are sealed in order, so one offset index shows that all files before it were synced.
+    for (Optional<OffsetIndex> map : maps) {
       map.ifPresent(it -> trustedThrough = Math.max(trustedThrough, it.lastPosition()));
     }
     for (int i = 0; i < names.size(); i++) {
@@ -105,24 +105,24 @@ final class SegmentScan {
         holes.add(lastPosition() + 1);
       }
       long endPosition = i + 1 < names.size() ? names.get(i + 1).firstPosition() : Long.MAX_VALUE;
-      SegmentMap map = maps.get(i).isPresent() ? maps.get(i).get() : scan(name, endPosition);
+      OffsetIndex map = maps.get(i).isPresent() ? maps.get(i).get() : scan(name, endPosition);
       if (map.lastPosition() >= name.firstPosition() || name.firstPosition() <= trustedThrough) {
         segments.add(new Segment(volume, name, map, maps.get(i).isPresent()));
       }
     }
   }
 
-  private Optional<SegmentMap> storedMap(SegmentName name) throws IOException {
-    Optional<SegmentMap> map =
+  private Optional<OffsetIndex> storedIndex(SegmentName name) throws IOException {
+    Optional<OffsetIndex> map =
         Envelope.open(readOrNothing(name.mapFile()))
-            .map(SegmentMap::decode)
+            .map(OffsetIndex::decode)
             .filter(stored -> stored.firstPosition() == name.firstPosition());
-    // If a torn map were overwritten, a second tear could make it whole, and out of date.
+    // If a torn offset index were overwritten, a second tear could make it whole, and out of date.
     if (map.isEmpty()) volume.delete(name.mapFile());
     return map;
   }
 
-  private SegmentMap scan(SegmentName name, long endPosition) throws IOException {
+  private OffsetIndex scan(SegmentName name, long endPosition) throws IOException {
     ByteBuffer in = readOrNothing(name.logFile());
     long position = name.firstPosition();
     int claimed = in.remaining() < Segment.ROSTER_OFFSET ? 0 : in.getInt();
@@ -132,7 +132,7 @@ final class SegmentScan {
     boolean isHeaderWhole = claimed == Envelope.sizeBytes(roster);
     boolean isClaimUsable = roster.isEmpty() && claimed > 0 && claimed <= Entry.MAX_BYTES;
     int rosterBytes = isClaimUsable ? claimed : Envelope.sizeBytes(roster);
-    var map = new SegmentMap(position, Segment.ROSTER_OFFSET + rosterBytes, roster);
+    var map = new OffsetIndex(position, Segment.ROSTER_OFFSET + rosterBytes, roster);
     if (!isHeaderWhole && position > trustedThrough) return map;
 
     in.position(Math.min(map.offsetOf(position), in.limit()));
@@ -170,7 +170,7 @@ final class SegmentScan {
     } catch (FileSystemException cannotOpen) {
       throw cannotOpen; // Such as for its permissions, which says nothing of its contents.
     } catch (IOException unreadable) {
-      Health.LOG.log(System.Logger.Level.WARNING, "Cannot read {0}: {1}", file, unreadable);
+      DiskHealth.LOG.log(System.Logger.Level.WARNING, "Cannot read {0}: {1}", file, unreadable);
       return ByteBuffer.allocate(0);
     }
   }

@@ -23,7 +23,7 @@ import lantern.log.Room;
  * disk gives each kind its own, so that none waits behind another, and tests call them by hand.
  */
 final class Store {
-  /** Pulses alone are written on every so many rounds. */
+  /** No-op entries alone are written on every so many rounds. */
   private static final int ROUNDS_PER_SWEEP = 10;
 
   /** A round that writes this much is followed by the next at once. */
@@ -32,27 +32,27 @@ final class Store {
   private static final String REVERTED = "its wall clock leapt, as when a machine is reverted";
 
   /** Ways to say that a thread has work. */
-  record Wakes(Runnable core, Runnable journal, Runnable keeper, Runnable loader) {}
+  record Wakes(Runnable core, Runnable wal, Runnable maintainer, Runnable loader) {}
 
   private final Volume volume;
   private final Marker marker;
-  private final Health health;
+  private final DiskHealth health;
   private final Limits limits;
   private final Wakes wakes;
-  private final Journal journal;
+  private final WriteAheadLog wal;
   private final Loader loader;
-  private final Space space;
-  private final Budget homeBudget;
-  private final Budget remoteBudget;
-  private final Map<LaneId, StoredLane> lanes = new LinkedHashMap<>();
-  private final List<StoredLane> homeLanes = new ArrayList<>();
-  private final List<StoredLane> remoteLanes = new ArrayList<>();
+  private final FreeSpace space;
+  private final MemoryBudget homeBudget;
+  private final MemoryBudget remoteBudget;
+  private final Map<LaneId, DiskLog> lanes = new LinkedHashMap<>();
+  private final List<DiskLog> homeLanes = new ArrayList<>();
+  private final List<DiskLog> remoteLanes = new ArrayList<>();
   private final Queue<SegmentName> retired = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean hasProgressed = new AtomicBoolean();
   private final AtomicBoolean hasCheckpointed = new AtomicBoolean();
   private long writerRounds;
 
-  /** The journal syncs nothing until the core has acted on this. */
+  /** The write-ahead log syncs nothing until the core has acted on this. */
   private volatile boolean isReverted;
 
   /**
@@ -61,7 +61,7 @@ final class Store {
   Store(
       Volume volume,
       Marker marker,
-      Health health,
+      DiskHealth health,
       Limits limits,
       Wakes wakes,
       RandomGenerator random,
@@ -73,22 +73,22 @@ final class Store {
     this.health = health;
     this.limits = limits;
     this.wakes = wakes;
-    journal = new Journal(volume, marker, random, 2 * limits.checkpointBytes());
+    wal = new WriteAheadLog(volume, marker, random, 2 * limits.checkpointBytes());
     loader = new Loader(limits.loadedBytes(), wakes.loader);
-    space = new Space(volume, health, limits.reserveBytes());
-    homeBudget = new Budget(limits);
-    remoteBudget = new Budget(limits);
+    space = new FreeSpace(volume, health, limits.reserveBytes());
+    homeBudget = new MemoryBudget(limits);
+    remoteBudget = new MemoryBudget(limits);
     health.attempt("measure the free space", space::check);
-    health.attempt("write the journal", journal::settle);
+    health.attempt("write the write-ahead log", wal::settle);
     recover(home, ids);
     if (marker.noticesRevert()) suspect(REVERTED);
-    else if (marker.token() != Marker.NO_TOKEN && !journal.isProven()) {
-      suspect("its journal lacks what was last synced");
+    else if (marker.token() != Marker.NO_TOKEN && !wal.isProven()) {
+      suspect("its write-ahead log lacks what was last synced");
     }
-    syncJournal();
+    syncWal();
   }
 
-  StoredLane lane(LaneId id) {
+  DiskLog lane(LaneId id) {
     return Objects.requireNonNull(lanes.get(id));
   }
 
@@ -97,20 +97,20 @@ final class Store {
   }
 
   DiskReport report() {
-    long usedBytes = lanes.values().stream().mapToLong(lane -> lane.archive().usedBytes()).sum();
-    return health.report(usedBytes + journal.usedBytes(), space.freeBytes());
+    long usedBytes = lanes.values().stream().mapToLong(lane -> lane.onDisk().usedBytes()).sum();
+    return health.report(usedBytes + wal.usedBytes(), space.freeBytes());
   }
 
   /** The home's lanes may lack entries that they acknowledged, so they must join again. */
   void suspect(String reason) {
     if (homeLanes.stream().anyMatch(lane -> lane.last().position() > 0)) {
-      Health.LOG.log(WARNING, "This replica must catch up before it votes: {0}", reason);
+      DiskHealth.LOG.log(WARNING, "This replica must catch up before it votes: {0}", reason);
     }
-    for (StoredLane lane : homeLanes) lane.store(lane.ballot().suspect());
+    for (DiskLog lane : homeLanes) lane.store(lane.ballot().suspect());
   }
 
   boolean areBallotsSynced() {
-    return homeLanes.stream().allMatch(StoredLane::isBallotSynced);
+    return homeLanes.stream().allMatch(DiskLog::isBallotSynced);
   }
 
   /** The core's round. */
@@ -119,9 +119,9 @@ final class Store {
       suspect(REVERTED);
       isReverted = false;
     }
-    for (StoredLane lane : homeLanes) {
+    for (DiskLog lane : homeLanes) {
       if (lane.isChanged()) {
-        wakes.journal.run();
+        wakes.wal.run();
         break;
       }
     }
@@ -132,14 +132,14 @@ final class Store {
     if (wasSpent && !isBudgetSpent()) wakes.core.run();
   }
 
-  /** The journal's round: one fsync for all that the home's lanes changed. False if it failed. */
-  boolean syncJournal() {
-    if (hasCheckpointed.getAndSet(false)) journal.endLap();
+  /** The write-ahead log's round: one fsync for all that the home's lanes changed. False if it failed. */
+  boolean syncWal() {
+    if (hasCheckpointed.getAndSet(false)) wal.rotateSoon();
     return health.attempt(
-        "write the journal",
+        "write the write-ahead log",
         () -> {
           if (marker.noticesRevert()) isReverted = true;
-          if (isReverted || journal.sync(homeLanes)) wakes.core.run();
+          if (isReverted || wal.sync(homeLanes)) wakes.core.run();
         });
   }
 
@@ -155,16 +155,16 @@ final class Store {
 
   /** Writes all that can be written, as before a stop. */
   void drain() {
-    syncJournal();
+    syncWal();
     write(true);
   }
 
-  /** The keeper's round: the slow work of deleting, mending and syncing segments. */
-  boolean keep() {
-    // A seal vouches for all older files, so those that were given up unsynced must be gone first.
+  /** The maintainer's round: the slow work of deleting, repairing and syncing segments. */
+  boolean maintain() {
+    // A sealed segment implies that all older ones are synced, so unsynced ones must be gone first.
     return health.attempt("delete old segments", this::deleteRetired)
-        && health.attempt("repair segments", this::mend)
-        && health.attempt("sync segments", this::secure);
+        && health.attempt("repair segments", this::applyRepair)
+        && health.attempt("sync segments", this::syncSegments);
   }
 
   /** The loader's round. Returns whether the next should follow at once. */
@@ -177,35 +177,35 @@ final class Store {
   private void recover(Region home, List<LaneId> ids) throws IOException {
     Map<String, List<SegmentName>> files =
         SegmentScan.list(volume).stream().collect(groupingBy(SegmentName::lane));
-    Map<Integer, LaneChange> journaled = journal.takeFound();
+    Map<Integer, WalRecord> logged = wal.takeFound();
     for (LaneId id : ids) {
       boolean isHome = id.home().equals(home);
-      var shelf = new Archive.Shelf(volume, health, limits, SegmentName.of(id), isHome);
-      FoundLane found =
-          FoundLane.of(
-              shelf,
-              files.getOrDefault(shelf.lane(), List.of()),
-              Optional.ofNullable(isHome ? journaled.get(id.number()) : null),
-              journal.isProven());
+      var context = new Segments.Context(volume, health, limits, SegmentName.of(id), isHome);
+      RecoveredLane found =
+          RecoveredLane.of(
+              context,
+              files.getOrDefault(context.lane(), List.of()),
+              Optional.ofNullable(isHome ? logged.get(id.number()) : null),
+              wal.isProven());
       var helpers =
-          new StoredLane.Helpers(isHome ? homeBudget : remoteBudget, loader, wakes.keeper);
-      var lane = new StoredLane(id.number(), isHome, helpers, found);
+          new DiskLog.Helpers(isHome ? homeBudget : remoteBudget, loader, wakes.maintainer);
+      var lane = new DiskLog(id.number(), isHome, helpers, found);
       lanes.put(id, lane);
       (isHome ? homeLanes : remoteLanes).add(lane);
     }
   }
 
-  private long write(boolean evenPulses) {
+  private long write(boolean evenNoOps) {
     long[] bytes = {0};
     health.attempt(
-        "write segments", () -> forEachLane(it -> bytes[0] += it.write(evenPulses, retired)));
-    if (!retired.isEmpty() || needsCheckpoint()) wakes.keeper.run();
+        "write segments", () -> forEachLane(it -> bytes[0] += it.write(evenNoOps, retired)));
+    if (!retired.isEmpty() || needsCheckpoint()) wakes.maintainer.run();
     noteProgress();
     return bytes[0];
   }
 
   private void deleteRetired() throws IOException {
-    for (StoredLane lane : lanes.values()) lane.retire(retired);
+    for (DiskLog lane : lanes.values()) lane.retire(retired);
     for (SegmentName name = retired.peek(); name != null; name = retired.peek()) {
       Segment.delete(volume, name);
 
@@ -213,28 +213,28 @@ final class Store {
     }
   }
 
-  private void mend() throws IOException {
+  private void applyRepair() throws IOException {
     forEachLane(
         lane -> {
-          if (lane.mend()) wakes.core.run();
+          if (lane.applyRepair()) wakes.core.run();
         });
   }
 
-  private void secure() throws IOException {
+  private void syncSegments() throws IOException {
     if (needsCheckpoint()) {
-      for (StoredLane lane : homeLanes) lane.secure();
+      for (DiskLog lane : homeLanes) lane.syncSegments();
       hasCheckpointed.set(true);
       noteProgress();
     }
     forEachLane(
         lane -> {
-          if (lane.archive().needsSync()) lane.secure();
+          if (lane.onDisk().needsSync()) lane.syncSegments();
         });
   }
 
   private boolean needsCheckpoint() {
     long bytes = 0;
-    for (StoredLane lane : homeLanes) bytes += lane.unsecuredBytes();
+    for (DiskLog lane : homeLanes) bytes += lane.unsyncedBytes();
     return bytes >= limits.checkpointBytes();
   }
 
@@ -248,13 +248,13 @@ final class Store {
   }
 
   private interface LaneWork {
-    void run(StoredLane lane) throws IOException;
+    void run(DiskLog lane) throws IOException;
   }
 
   /** One lane's failure must not keep the others from giving space back. */
   private void forEachLane(LaneWork work) throws IOException {
     IOException failure = null;
-    for (StoredLane lane : lanes.values()) {
+    for (DiskLog lane : lanes.values()) {
       try {
         work.run(lane);
       } catch (IOException each) {

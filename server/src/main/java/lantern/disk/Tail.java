@@ -7,7 +7,7 @@ import lantern.log.Entry;
 
 /** The newest entries of a lane, in memory and without a gap. */
 final class Tail {
-  /** What the heap spends on an entry besides its bytes. It outweighs a pulse. */
+  /** What the heap spends on an entry besides its bytes. It outweighs a no-op entry. */
   private static final int OVERHEAD_BYTES = 128;
 
   private record Slot(Entry entry, long weightThrough) {}

@@ -39,7 +39,7 @@ final class Fetcher implements AutoCloseable {
   }
 
   /** Gives a page those of a posting's events that it still lacks. */
-  void fill(OpenPage page, Trail.Step step) {
+  void fill(OpenPage page, ReadPlan.Step step) {
     var posting = step.posting();
     fillFromCache(page);
     if (page.isAnswered() || page.nextSeq() > posting.group().lastSeq()) return;
@@ -69,7 +69,7 @@ final class Fetcher implements AutoCloseable {
   }
 
   /** Null, with the page answered, if the log cannot give the posting's bytes. */
-  private @Nullable ByteBuffer bytesOf(OpenPage page, Trail.Step step) {
+  private @Nullable ByteBuffer bytesOf(OpenPage page, ReadPlan.Step step) {
     var posting = step.posting();
     int length = posting.group().length();
     var log = page.view.runs().log();

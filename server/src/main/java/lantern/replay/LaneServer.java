@@ -11,7 +11,7 @@ import lantern.disk.Worker;
 import lantern.replay.Mappings.Demand;
 import org.jspecify.annotations.Nullable;
 
-/** Serves a backlog a lane at a time, so that reads which wait together share what is loaded. */
+/** Serves a queue a lane at a time, so that reads which wait together share what is loaded. */
 final class LaneServer {
   /** This many reads of one lane touch all of it that they span. */
   static final int CROWD_READS = 128;
@@ -30,7 +30,7 @@ final class LaneServer {
    */
   record Policy(Duration stay, Lock disk, boolean alternatesWithRanks) {}
 
-  private final Backlog backlog;
+  private final ReadQueue queue;
   private final Policy policy;
   private final PageReader reader;
   private final Worker worker;
@@ -42,8 +42,8 @@ final class LaneServer {
   private long stayUntilNanos;
   private long lingerUntilNanos;
 
-  LaneServer(Backlog backlog, Policy policy, PageReader reader, Worker worker, LongSupplier clock) {
-    this.backlog = backlog;
+  LaneServer(ReadQueue queue, Policy policy, PageReader reader, Worker worker, LongSupplier clock) {
+    this.queue = queue;
     this.policy = policy;
     this.reader = reader;
     this.worker = worker;
@@ -53,9 +53,9 @@ final class LaneServer {
   Worker.Next round() {
     if (kept != null) return stayWith(kept);
     reader.tidy(clock.getAsLong());
-    LaneId lane = backlog.claimLane().orElse(null);
+    LaneId lane = queue.claimLane().orElse(null);
     if (lane == null) return WHEN_WOKEN;
-    boolean isCrowded = backlog.size(lane) >= CROWD_READS;
+    boolean isCrowded = queue.size(lane) >= CROWD_READS;
     if (isCrowded) load(lane);
     isCrowded |= answerThoseWaiting(lane);
     if (isCrowded && policy.stay.isPositive()) {
@@ -63,16 +63,16 @@ final class LaneServer {
       stayUntilNanos = clock.getAsLong() + policy.stay.toNanos();
       linger();
     } else {
-      backlog.release(lane);
+      queue.release(lane);
     }
     return AT_ONCE;
   }
 
   private Worker.Next stayWith(LaneId lane) {
     long nowNanos = clock.getAsLong();
-    boolean hasReads = backlog.size(lane) > 0;
+    boolean hasReads = queue.size(lane) > 0;
     if (nowNanos - stayUntilNanos >= 0 || (!hasReads && nowNanos - lingerUntilNanos >= 0)) {
-      backlog.release(lane);
+      queue.release(lane);
       kept = null;
     } else if (hasReads) {
       answerThoseWaiting(lane);
@@ -100,8 +100,8 @@ final class LaneServer {
   /** Returns whether there was ever a crowd. */
   private boolean answerThoseWaiting(LaneId lane) {
     boolean isCrowded = false;
-    for (int left = backlog.size(lane); left > 0; left--) {
-      isCrowded = isCrowded || backlog.size(lane) >= CROWD_READS;
+    for (int left = queue.size(lane); left > 0; left--) {
+      isCrowded = isCrowded || queue.size(lane) >= CROWD_READS;
       answerNext(lane, isCrowded ? Demand.CROWD : Demand.FEW);
     }
     return isCrowded;
@@ -109,8 +109,8 @@ final class LaneServer {
 
   private void answerNext(LaneId lane, Demand demand) {
     if (policy.alternatesWithRanks) {
-      backlog.takeAheadOfOthers().ifPresent(request -> reader.answer(request, Demand.FEW));
+      queue.takeAheadOfOthers().ifPresent(request -> reader.answer(request, Demand.FEW));
     }
-    backlog.take(lane).ifPresent(request -> reader.answer(request, demand));
+    queue.take(lane).ifPresent(request -> reader.answer(request, demand));
   }
 }

@@ -17,12 +17,12 @@ final class PageReader implements AutoCloseable {
 
   /**
    * @param reach how far back in lane time a reader looks
-   * @param deeper takes the reads that are beyond its reach
+   * @param colder takes the reads that are beyond its reach
    */
   record Source(
       Function<Topic, Optional<View>> views,
       Duration reach,
-      Consumer<WaitingRead> deeper,
+      Consumer<WaitingRead> colder,
       LongAdder bytesRead) {}
 
   private final Source source;
@@ -78,13 +78,13 @@ final class PageReader implements AutoCloseable {
   private void fill(OpenPage page, Fetcher from) throws IOException {
     from.fillFromCache(page);
     if (page.isAnswered()) return;
-    switch (Trail.find(page, files, page.view.clockMillis() - source.reach.toMillis())) {
-      case Trail.Found(var steps) -> {
+    switch (ReadPlan.find(page, files, page.view.clockMillis() - source.reach.toMillis())) {
+      case ReadPlan.Found(var steps) -> {
         for (int i = 0; i < steps.size() && !page.isAnswered(); i++) from.fill(page, steps.get(i));
         if (!page.isAnswered()) page.stop(new Page.Unavailable());
       }
-      case Trail.Gone() -> page.stop(new Page.Expired(page.view.head()));
-      case Trail.Deeper() -> source.deeper.accept(page.request);
+      case ReadPlan.Gone() -> page.stop(new Page.Expired(page.view.head()));
+      case ReadPlan.BeyondReach() -> source.colder.accept(page.request);
     }
   }
 }

@@ -22,7 +22,7 @@ import lantern.topic.Topics.Page;
 import lantern.topic.Topics.Read;
 
 /**
- * Answers reads. Recent cursors, whose events are in the page cache, have one backlog and old ones
+ * Answers reads. Recent cursors, whose events are in the page cache, have one queue and old ones
  * another, so that a wait for the disk delays only those who need the disk. One thread serves the
  * first, by lane and by rank in turn. The second has threads of both kinds.
  */
@@ -31,18 +31,18 @@ public final class Replayer implements AutoCloseable {
   private static final Duration RECENT = Duration.ofSeconds(60);
 
   /** A lane's window fits in the page cache where the whole log does not, so it pays to stay. */
-  private static final Duration DEEP_STAY = Duration.ofSeconds(5);
+  private static final Duration COLD_STAY = Duration.ofSeconds(5);
 
   /** So that some decode while others wait for the disk, or for their clients. */
-  private static final int DEEP_THREADS = 3;
+  private static final int COLD_THREADS = 3;
 
   private final Workers workers;
   private final Topology topology;
   private final Function<Topic, Optional<View>> views;
   private final Shares<Object> places = new Shares<>(MAX_WAITING_READS);
-  private final Backlog recent = new Backlog();
-  private final Backlog deep = new Backlog();
-  private final DeepCursors deepCursors = new DeepCursors();
+  private final ReadQueue recent = new ReadQueue();
+  private final ReadQueue cold = new ReadQueue();
+  private final ColdCursors coldCursors = new ColdCursors();
   private final LongAdder bytesRead = new LongAdder();
   private final List<Runnable> closers = new ArrayList<>();
 
@@ -51,17 +51,17 @@ public final class Replayer implements AutoCloseable {
     this.workers = workers;
     this.topology = topology;
     this.views = views;
-    var near = new PageReader.Source(views, RECENT, this::sendDeep, bytesRead);
+    var near = new PageReader.Source(views, RECENT, this::sendToCold, bytesRead);
     var far =
-        new PageReader.Source(views, Duration.ofMillis(Long.MAX_VALUE), this::sendDeep, bytesRead);
+        new PageReader.Source(views, Duration.ofMillis(Long.MAX_VALUE), this::sendToCold, bytesRead);
     var passThrough = new LaneServer.Policy(Duration.ZERO, new ReentrantLock(), true);
     serveByLane(recent, passThrough, near, workers.executor("replay-recent"));
-    var stay = new LaneServer.Policy(DEEP_STAY, new ReentrantLock(true), false);
-    for (int i = 0; i < DEEP_THREADS; i++) {
+    var stay = new LaneServer.Policy(COLD_STAY, new ReentrantLock(true), false);
+    for (int i = 0; i < COLD_THREADS; i++) {
       // So that pages are sent as fast as they are made, and live events before either.
-      serveByLane(deep, stay, far, workers.lowPriorityExecutor("replay-deep"));
+      serveByLane(cold, stay, far, workers.lowPriorityExecutor("replay-cold"));
     }
-    serveByRank(deep, far, workers.executor("replay-deep-rank"));
+    serveByRank(cold, far, workers.executor("replay-cold-rank"));
   }
 
   public void read(Read read, Consumer<Page> answer) {
@@ -74,11 +74,11 @@ public final class Replayer implements AutoCloseable {
 
   /** Whether old cursors may wait so long that their lane must keep events past their time. */
   public boolean isBacklogged(LaneId lane) {
-    return deep.size() >= LaneServer.CROWD_READS || deep.size(lane) > 0;
+    return cold.size() >= LaneServer.CROWD_READS || cold.size(lane) > 0;
   }
 
   public long waitingReads() {
-    return (long) recent.size() + deep.size();
+    return (long) recent.size() + cold.size();
   }
 
   public long bytesRead() {
@@ -98,39 +98,39 @@ public final class Replayer implements AutoCloseable {
           answer.accept(page);
         };
     var request = new WaitingRead(read.topic().lane(topology), read, leave, view);
-    if (deepCursors.contains(read.topic(), read.after().seq())) sendDeep(request);
+    if (coldCursors.contains(read.topic(), read.after().seq())) sendToCold(request);
     else recent.add(request);
   }
 
-  private void sendDeep(WaitingRead request) {
+  private void sendToCold(WaitingRead request) {
     Consumer<Page> answer =
         page -> {
           if (page instanceof Page.Events(var events, var head)
               && !events.isEmpty()
               && events.getLast().seq() < head.seq()) {
-            deepCursors.add(request.read().topic(), events.getLast().seq());
+            coldCursors.add(request.read().topic(), events.getLast().seq());
           }
           request.answer().accept(page);
         };
-    deep.add(new WaitingRead(request.lane(), request.read(), answer, request.asked()));
+    cold.add(new WaitingRead(request.lane(), request.read(), answer, request.asked()));
   }
 
   private void serveByLane(
-      Backlog backlog, LaneServer.Policy policy, PageReader.Source source, SerialExecutor thread) {
+      ReadQueue queue, LaneServer.Policy policy, PageReader.Source source, SerialExecutor thread) {
     var reader = readerOn(thread, source);
     var worker = new Worker(thread, PageReader.KEEP_MAPPINGS);
-    backlog.whenALaneGetsReads(worker::wake);
-    worker.start(new LaneServer(backlog, policy, reader, worker, workers::nanoTime)::round);
+    queue.whenALaneGetsReads(worker::wake);
+    worker.start(new LaneServer(queue, policy, reader, worker, workers::nanoTime)::round);
   }
 
-  private void serveByRank(Backlog backlog, PageReader.Source source, SerialExecutor thread) {
+  private void serveByRank(ReadQueue queue, PageReader.Source source, SerialExecutor thread) {
     var reader = readerOn(thread, source);
     var worker = new Worker(thread, PageReader.KEEP_MAPPINGS);
-    backlog.whenRanksDiffer(worker::wake);
+    queue.whenRanksDiffer(worker::wake);
     worker.start(
         () -> {
           reader.tidy(workers.nanoTime());
-          var request = backlog.takeAheadOfOthers();
+          var request = queue.takeAheadOfOthers();
           request.ifPresent(it -> reader.answer(it, Mappings.Demand.SCATTERED));
           return request.isPresent() ? AT_ONCE : WHEN_WOKEN;
         });

@@ -162,7 +162,7 @@ class CopiesTest {
     machine.settle();
     machine.isReverted = true;
     Entries.add(log, 1, 10);
-    machine.store.syncJournal();
+    machine.store.syncWal();
     assertEquals(0, log.syncedThrough());
     machine.settle();
     assertEquals(JOINED.suspect(), log.ballot());

@@ -60,7 +60,7 @@ class FilesFuzzTest {
     machine.start();
 
     for (LaneId lane : Machine.LANES) {
-      StoredLane log = machine.store.lane(lane);
+      DiskLog log = machine.store.lane(lane);
       assertEquals(0, log.ballot().boot());
       assertTrue(log.recent(log.committedThrough()).isPresent());
       for (long position = log.firstPosition(); position <= log.committedThrough(); position++) {

@@ -84,7 +84,7 @@ final class LaneModel {
 
   /** Compares all that is in memory, and takes note of what the log now reports as synced. */
   void check() {
-    StoredLane log = log();
+    DiskLog log = log();
     assertEquals(expected.firstPosition(), log.firstPosition());
     assertEquals(expected.last().chain(), log.last().chain());
     assertEquals(expected.committedThrough(), log.committedThrough());
@@ -123,7 +123,7 @@ final class LaneModel {
 
   /** Judges what a new process found, and carries on from there. */
   void restarted(Fault fault) {
-    StoredLane log = log();
+    DiskLog log = log();
     assertNotNull(byChain.get(log.last().chain()), "the last entry was once appended");
     Entry committed = log.recent(log.committedThrough()).orElseThrow();
     assertTrue(committedChains.contains(committed.chain()), "only what committed is committed");
@@ -145,7 +145,7 @@ final class LaneModel {
   }
 
   private boolean isAt(State state, boolean isProven) {
-    StoredLane log = log();
+    DiskLog log = log();
     long term = Math.max(state.ballot.term(), state.last.term());
     boolean lostBoot = !isProven && log.ballot().equals(new Ballot(term, 0, 0));
     return (lostBoot || log.ballot().equals(state.ballot))
@@ -197,7 +197,7 @@ final class LaneModel {
       }
       log().repair(random.nextInt(4) == 0 ? List.of(stranger) : entries);
     }
-    return machine.store.keep();
+    return machine.store.maintain();
   }
 
   private void checkReached(long clockMillis) {
@@ -283,7 +283,7 @@ final class LaneModel {
     return byChain.get(entry.previousChain());
   }
 
-  private StoredLane log() {
+  private DiskLog log() {
     return machine.store.lane(id);
   }
 

@@ -54,7 +54,7 @@ final class Machine {
     var wakes = new Store.Wakes(() -> {}, () -> {}, () -> {}, () -> {});
     volume.closeFiles();
     try {
-      store = new Store(volume, marker, new Health(), LIMITS, wakes, random, HOME, LANES);
+      store = new Store(volume, marker, new DiskHealth(), LIMITS, wakes, random, HOME, LANES);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -70,7 +70,7 @@ final class Machine {
     for (int round = 0; round < 2; round++) {
       store.drain();
       store.write();
-      store.keep();
+      store.maintain();
       store.flush();
     }
   }

@@ -65,7 +65,7 @@ public final class SampleFolder implements AutoCloseable {
     try (var sample = new SampleFolder(folder)) {
       sample.write();
     }
-    Files.delete(folder.resolve("lanes").resolve(Space.RESERVE_FILE));
+    Files.delete(folder.resolve("lanes").resolve(FreeSpace.RESERVE_FILE));
     Files.delete(folder.resolve("lock"));
   }
 

@@ -53,7 +53,7 @@ public final class SimulatedDisk {
             markedToken = token;
           }
         };
-    var host = new Disk.Host(volume, marker, workers, new Health(), limits, random);
+    var host = new Disk.Host(volume, marker, workers, new DiskHealth(), limits, random);
     return new Disk(host, volume::closeFiles, "", self, topology, wakeCore);
   }
 

@@ -89,7 +89,7 @@ class StoreModelTest {
       }
       machine.settle();
       for (LaneId id : List.of(Machine.FIRST, Machine.SECOND)) {
-        StoredLane log = machine.store.lane(id);
+        DiskLog log = machine.store.lane(id);
         assertEquals(log.last().position(), log.syncedThrough());
         assertTrue(log.isBallotSynced() && log.canAppend());
       }
@@ -98,9 +98,9 @@ class StoreModelTest {
     void step() {
       volume.onChange = this::meanwhile;
       switch (random.nextInt(20)) {
-        case 0, 1, 2 -> machine.store.syncJournal();
+        case 0, 1, 2 -> machine.store.syncWal();
         case 3, 4 -> machine.store.write();
-        case 5 -> machine.store.keep();
+        case 5 -> machine.store.maintain();
         case 6 -> machine.store.flush();
         case 7 -> {
           volume.onChange = () -> {};

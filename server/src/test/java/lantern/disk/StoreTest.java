@@ -44,7 +44,7 @@ class StoreTest {
   @Test
   void aKillKeepsTheCommittedPosition() {
     for (LaneId lane : Machine.LANES) log(lane).append(Entries.after(Entry.NONE, 100));
-    machine.store.syncJournal();
+    machine.store.syncWal();
     for (LaneId lane : Machine.LANES) log(lane).commit(1);
     machine.store.write();
     machine.start();
@@ -70,20 +70,20 @@ class StoreTest {
   @Test
   void framesLeftBehindDamageDoNotRejoinALapOfTheSameNumber() {
     log(FIRST).store(CONFIRMED);
-    machine.store.syncJournal();
-    byte[] journal = volume.copy().get("journal-b");
-    journal[30] ^= 1;
-    volume.replace("journal-b", journal);
+    machine.store.syncWal();
+    byte[] wal = volume.copy().get("journal-b");
+    wal[30] ^= 1;
+    volume.replace("journal-b", wal);
     machine.start();
     machine.start();
     assertEquals(Ballot.NONE.suspect(), log(FIRST).ballot());
   }
 
   @Test
-  void theCommittedEntriesOutliveBothJournalFiles() {
+  void theCommittedEntriesOutliveBothWalFiles() {
     log(FIRST).store(CONFIRMED);
     List<Entry> entries = fill(FIRST, 40);
-    Journal.FILES.forEach(volume::unlink);
+    WriteAheadLog.FILES.forEach(volume::unlink);
     machine.start();
     assertEquals(0, log(FIRST).ballot().boot());
     assertEquals(Entries.chains(entries), Entries.chains(readAll(FIRST)));
@@ -166,7 +166,7 @@ class StoreTest {
       for (int i = 0; i < 6; i++) {
         Entries.add(other.store.lane(REMOTE), 10, 200);
         other.store.write();
-        if (seed % 2 == 0) other.store.keep();
+        if (seed % 2 == 0) other.store.maintain();
       }
       other.store.lane(REMOTE).trimBefore(35);
       int[] callsLeft = {seed};
@@ -181,7 +181,7 @@ class StoreTest {
       }
       other.volume.onChange = () -> {};
       other.start();
-      StoredLane log = other.store.lane(REMOTE);
+      DiskLog log = other.store.lane(REMOTE);
       for (long at = log.firstPosition(); at <= log.committedThrough(); at++) {
         assertInstanceOf(Read.Entries.class, log.readWaiting(at, 0), "seed " + seed);
       }
@@ -247,7 +247,7 @@ class StoreTest {
       }
     }
     assertTrue(volume.usedBytes() < 60_000, "of 1.6 MB written: " + volume.usedBytes());
-    assertTrue(volume.openFiles().size() <= Machine.LANES.size() + Journal.FILES.size());
+    assertTrue(volume.openFiles().size() <= Machine.LANES.size() + WriteAheadLog.FILES.size());
     assertTrue(log(REMOTE).evict(Long.MAX_VALUE) <= Machine.LIMITS.recentBytes());
   }
 
@@ -265,14 +265,14 @@ class StoreTest {
   @Test
   void roomHasThresholdsThatSuitTheDiskAndDoNotFlap() {
     long small = 2048 * MIB;
-    assertEquals(Room.PLENTY, Space.judge(Room.PLENTY, 250 * MIB, small));
-    assertEquals(Room.SHORT, Space.judge(Room.SHORT, 250 * MIB, small));
-    assertEquals(Room.SHORT, Space.judge(Room.PLENTY, 60 * MIB, small));
-    assertEquals(Room.FULL, Space.judge(Room.FULL, 60 * MIB, small));
+    assertEquals(Room.PLENTY, FreeSpace.judge(Room.PLENTY, 250 * MIB, small));
+    assertEquals(Room.SHORT, FreeSpace.judge(Room.SHORT, 250 * MIB, small));
+    assertEquals(Room.SHORT, FreeSpace.judge(Room.PLENTY, 60 * MIB, small));
+    assertEquals(Room.FULL, FreeSpace.judge(Room.FULL, 60 * MIB, small));
     long large = 250 * 1024 * MIB;
-    assertEquals(Room.PLENTY, Space.judge(Room.FULL, 7_000 * MIB, large));
-    assertEquals(Room.SHORT, Space.judge(Room.PLENTY, 4_000 * MIB, large));
-    assertEquals(Room.FULL, Space.judge(Room.PLENTY, 1_000 * MIB, large));
+    assertEquals(Room.PLENTY, FreeSpace.judge(Room.FULL, 7_000 * MIB, large));
+    assertEquals(Room.SHORT, FreeSpace.judge(Room.PLENTY, 4_000 * MIB, large));
+    assertEquals(Room.FULL, FreeSpace.judge(Room.PLENTY, 1_000 * MIB, large));
   }
 
   private List<Entry> fill(LaneId lane, int count) {
@@ -305,7 +305,7 @@ class StoreTest {
     return entries;
   }
 
-  private StoredLane log(LaneId lane) {
+  private DiskLog log(LaneId lane) {
     return machine.store.lane(lane);
   }
 }

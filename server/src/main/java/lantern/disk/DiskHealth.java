@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
 import lantern.meter.Histogram;
 
 /** Counts what the disk does, and remembers which kinds of work are failing. Any thread. */
-final class Health {
+final class DiskHealth {
   static final System.Logger LOG = System.getLogger("lantern.disk");
 
   /** Work that may fail, and can be tried again. */

@@ -12,7 +12,7 @@ import lantern.log.Entry;
  * What is known of a segment without reading it: where each entry starts, the rosters, and samples
  * of the lane's time. It can always be rebuilt from the segment. Any thread.
  */
-final class SegmentMap {
+final class OffsetIndex {
   private static final int SAMPLE_EVERY_MILLIS = 500;
 
   private record Sample(long clockMillis, long reachedThrough) {}
@@ -29,14 +29,14 @@ final class SegmentMap {
   /**
    * @param rosters the one in force before the first entry, if any
    */
-  SegmentMap(long firstPosition, int firstOffset, List<Entry> rosters) {
+  OffsetIndex(long firstPosition, int firstOffset, List<Entry> rosters) {
     this.firstPosition = firstPosition;
     this.offsets = new int[] {firstOffset};
     this.rosters = new ArrayList<>(rosters);
   }
 
-  static SegmentMap decode(ByteBuffer in) {
-    var map = new SegmentMap(in.getLong(), 0, Envelope.takeCounted(in));
+  static OffsetIndex decode(ByteBuffer in) {
+    var map = new OffsetIndex(in.getLong(), 0, Envelope.takeCounted(in));
     for (int left = in.getInt(); left > 0; left--) {
       map.samples.add(new Sample(in.getLong(), in.getLong()));
     }

@@ -19,21 +19,21 @@ import lantern.log.Entry;
 
 /**
  * The segments of one generation of a lane. They hold only committed entries, so they are never
- * truncated. The writer thread appends, the keeper thread syncs, mends and trims, and any thread
+ * truncated. The writer thread appends, the maintainer thread syncs, repairs and trims, and any thread
  * reads.
  */
-final class Archive {
-  /** What all the archives of a lane share. */
-  record Shelf(Volume volume, Health health, Limits limits, String lane, boolean isHome) {}
+final class Segments {
+  /** What all the generations of a lane share. */
+  record Context(Volume volume, DiskHealth health, Limits limits, String lane, boolean isHome) {}
 
   private static final int MAX_OPEN_UNSEALED = 4;
 
   /**
-   * A segment is synced in this many steps, as the journal's fsync may queue behind a whole one.
+   * A segment is synced in this many steps, as the write-ahead log's fsync may queue behind a whole one.
    */
   private static final int SYNCS_PER_SEGMENT = 8;
 
-  private final Shelf shelf;
+  private final Context context;
   private final long generation;
   private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
   private final Object writeLock = new Object();
@@ -41,26 +41,26 @@ final class Archive {
   private final AtomicLong dirtyBytes = new AtomicLong();
   private volatile long firstHeld;
   private volatile long writtenThrough;
-  private volatile long securedThrough;
+  private volatile long durableThrough;
 
-  /** Whether an fsync may have failed since the unsecured entries were written. Keeper only. */
+  /** Whether an fsync may have failed since the unsynced entries were written. Maintainer only. */
   private boolean isSuspect;
 
   /** Whether a file may have been created since the folder was synced. Under the write lock. */
   private boolean hasNewFile;
 
-  Archive(Shelf shelf, long generation, List<Segment> segments, long written, long secured) {
-    this.shelf = shelf;
+  Segments(Context context, long generation, List<Segment> segments, long written, long durable) {
+    this.context = context;
     this.generation = generation;
     this.segments = List.copyOf(segments);
     this.writtenThrough = written;
-    this.securedThrough = secured;
+    this.durableThrough = durable;
     this.isSuspect = !segments.isEmpty();
   }
 
-  /** The empty archive of the next generation, whose entries will follow a position. */
-  Archive successor(long afterPosition) {
-    return new Archive(shelf, generation + 1, List.of(), afterPosition, afterPosition);
+  /** The empty segments of the next generation, whose entries will follow a position. */
+  Segments successor(long afterPosition) {
+    return new Segments(context, generation + 1, List.of(), afterPosition, afterPosition);
   }
 
   long generation() {
@@ -76,9 +76,9 @@ final class Archive {
     return writtenThrough;
   }
 
-  /** Entries through here survive a power loss without the journal. */
-  long securedThrough() {
-    return securedThrough;
+  /** Entries through here survive a power loss without the write-ahead log. */
+  long durableThrough() {
+    return durableThrough;
   }
 
   long usedBytes() {
@@ -102,8 +102,8 @@ final class Archive {
     synchronized (writeLock) {
       if (segments.isEmpty() || !takes(segments.getLast(), position)) {
         // A file stays open until it is sealed, so that its fsync hears of every error. If the
-        // keeper is stuck, the home is held back by its backlog, but the rest must let files go.
-        if (!shelf.isHome && countUnsealed() >= MAX_OPEN_UNSEALED) release(segments.getLast());
+        // maintainer is stuck, the home is held back by its backlog, but the rest must let files go.
+        if (!context.isHome && countUnsealed() >= MAX_OPEN_UNSEALED) release(segments.getLast());
         add(position, rosterBefore);
       }
       hasNewFile |= segments.getLast().firstPosition() == position;
@@ -125,16 +125,16 @@ final class Archive {
   }
 
   boolean needsSync() {
-    boolean isDirty = dirtyBytes.get() >= shelf.limits.segmentBytes() / SYNCS_PER_SEGMENT;
-    return countUnsealed() > 0 || (isDirty && !shelf.isHome);
+    boolean isDirty = dirtyBytes.get() >= context.limits.segmentBytes() / SYNCS_PER_SEGMENT;
+    return countUnsealed() > 0 || (isDirty && !context.isHome);
   }
 
   /**
    * Syncs what has been written, and seals the finished segments.
    *
-   * @param unsecured the entries after {@link #securedThrough}, in case they must be written again
+   * @param unsynced the entries after {@link #durableThrough}, in case they must be written again
    */
-  void secure(Supplier<List<Entry>> unsecured) throws IOException {
+  void syncSegments(Supplier<List<Entry>> unsynced) throws IOException {
     List<Segment> held;
     long through;
     boolean syncsNames;
@@ -142,7 +142,7 @@ final class Archive {
       held = segments;
       through = writtenThrough;
       dirtyBytes.set(0);
-      if (isSuspect) rewrite(held, shelf.isHome ? unsecured.get() : List.of());
+      if (isSuspect) rewrite(held, context.isHome ? unsynced.get() : List.of());
       syncsNames = isSuspect || hasNewFile;
       hasNewFile = false;
     }
@@ -151,10 +151,10 @@ final class Archive {
         held.subList(0, held.size() - 1).stream().filter(segment -> !segment.isSealed()).toList();
     isSuspect = true; // Until all of the following has worked.
     for (Segment segment : unsealed) sync(segment);
-    if (through > securedThrough) sync(held.getLast());
-    if (syncsNames) shelf.volume.syncNames();
+    if (through > durableThrough) sync(held.getLast());
+    if (syncsNames) context.volume.syncNames();
     isSuspect = false;
-    securedThrough = through;
+    durableThrough = through;
     for (Segment segment : unsealed) segment.seal();
   }
 
@@ -196,21 +196,21 @@ final class Archive {
    * @param newest the lane's last entry, by whose epoch one with no whole neighbour is judged
    */
   void repair(List<Entry> entries, Entry newest) throws IOException {
-    long mendedThrough = 0;
+    long repairedThrough = 0;
     for (Entry entry : entries) {
       if (entry.position() < firstHeld || entry.position() > writtenThrough) continue;
       if (tryRead(entry.position(), 0).isEmpty()) {
-        if (!mend(entry, newest)) continue;
-        mendedThrough = entry.position();
+        if (!applyRepair(entry, newest)) continue;
+        repairedThrough = entry.position();
       }
-      if (damaged.remove(entry.position())) shelf.health.countRepair();
+      if (damaged.remove(entry.position())) context.health.countRepair();
     }
-    if (mendedThrough == 0) return;
+    if (repairedThrough == 0) return;
     // The damage may go on past what was sent.
-    if (mendedThrough < writtenThrough) read(mendedThrough + 1, 0);
+    if (repairedThrough < writtenThrough) read(repairedThrough + 1, 0);
     // Any other segment has lost its seal, and is synced when it is sealed again.
     List<Segment> held = segments;
-    if (!held.isEmpty() && mendedThrough >= held.getLast().firstPosition()) sync(held.getLast());
+    if (!held.isEmpty() && repairedThrough >= held.getLast().firstPosition()) sync(held.getLast());
   }
 
   /** Repair starts where the damage does, unless that was trimmed and nobody has it any more. */
@@ -218,18 +218,18 @@ final class Archive {
     long start = Math.min(unreadable, segment.lastPosition() + 1);
     long position = start < firstHeld ? unreadable : start;
     if (position < firstHeld || !damaged.add(position)) return;
-    shelf.health.countDamage();
+    context.health.countDamage();
     if (damaged.size() == 1) {
-      Health.LOG.log(WARNING, "Lane " + shelf.lane + " is damaged at position " + position);
+      DiskHealth.LOG.log(WARNING, "Lane " + context.lane + " is damaged at position " + position);
     }
   }
 
-  private boolean mend(Entry entry, Entry newest) throws IOException {
+  private boolean applyRepair(Entry entry, Entry newest) throws IOException {
     synchronized (writeLock) {
       Segment segment = segmentOf(entry.position()).orElse(null);
       if (segment == null || !belongs(entry, newest)) return false;
       long end = segment.lastPosition() + 1;
-      if (entry.position() <= end) return mend(segment, entry);
+      if (entry.position() <= end) return applyRepair(segment, entry);
       if (end >= firstHeld) return false;
       // Its place is lost behind damage that nobody can repair, so the rest gets a new file.
       add(entry.position(), segment.map().rosterBefore(entry.position())).append(List.of(entry));
@@ -237,18 +237,18 @@ final class Archive {
     }
   }
 
-  private boolean mend(Segment segment, Entry entry) throws IOException {
-    if (!segment.mend(entry)) return false;
+  private boolean applyRepair(Segment segment, Entry entry) throws IOException {
+    if (!segment.applyRepair(entry)) return false;
     if (!segment.read(entry.position(), 0).isEmpty()) return true;
     // The file was deleted or replaced while it was open, so reads and writes reach different ones.
     isSuspect = true;
     release(segment);
-    return segment.mend(entry);
+    return segment.applyRepair(entry);
   }
 
   private Segment add(long position, List<Entry> rosterBefore) {
-    var name = new SegmentName(shelf.lane, generation, position);
-    var added = Segment.create(shelf.volume, name, rosterBefore);
+    var name = new SegmentName(context.lane, generation, position);
+    var added = Segment.create(context.volume, name, rosterBefore);
     segments =
         Stream.concat(segments.stream(), Stream.of(added))
             .sorted(Comparator.comparingLong(Segment::firstPosition))
@@ -274,7 +274,7 @@ final class Archive {
     if (last.firstPosition() == position) return true;
     return !last.isSealed()
         && last.lastPosition() + 1 == position
-        && last.sizeBytes() < shelf.limits.segmentBytes()
+        && last.sizeBytes() < context.limits.segmentBytes()
         && last.firstPosition() >= firstHeld;
   }
 
@@ -297,12 +297,12 @@ final class Archive {
   }
 
   private void release(Segment segment) throws IOException {
-    shelf.volume.release(segment.name().logFile());
+    context.volume.release(segment.name().logFile());
   }
 
   private void sync(Segment segment) throws IOException {
     try {
-      shelf.volume.sync(segment.name().logFile());
+      context.volume.sync(segment.name().logFile());
     } catch (IOException failure) {
       isSuspect = true;
       throw failure;
@@ -310,10 +310,10 @@ final class Archive {
   }
 
   /** The home has its entries in memory. For the rest, the page cache is the best there is. */
-  private void rewrite(List<Segment> held, List<Entry> unsecured) throws IOException {
+  private void rewrite(List<Segment> held, List<Entry> unsynced) throws IOException {
     for (Segment segment : held) {
       if (segment.isSealed()) continue;
-      if (shelf.isHome) segment.rewrite(unsecured);
+      if (context.isHome) segment.rewrite(unsynced);
       else segment.rewriteFromCache();
     }
   }

@@ -5,15 +5,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Where the events that a page needs lie in their lane. */
-sealed interface Trail {
+sealed interface ReadPlan {
   /** Oldest first. The first step leads to the page's next event. */
-  record Found(List<Step> steps) implements Trail {}
+  record Found(List<Step> steps) implements ReadPlan {}
 
   /** That event has expired, or was never held here. */
-  record Gone() implements Trail {}
+  record Gone() implements ReadPlan {}
 
   /** That event is further back than the search was allowed to go. */
-  record Deeper() implements Trail {}
+  record BeyondReach() implements ReadPlan {}
 
   record Step(Posting posting, Run run) {}
 
@@ -22,14 +22,14 @@ sealed interface Trail {
    *
    * @param sinceMillis runs that ended before this lane time are not searched
    */
-  static Trail find(OpenPage page, RunFiles files, long sinceMillis) throws IOException {
+  static ReadPlan find(OpenPage page, RunFiles files, long sinceMillis) throws IOException {
     var steps = new ArrayList<Step>();
     var inRun = new ArrayList<Step>();
     long fromSeq = page.nextSeq();
     for (var run : page.view.runs().all().reversed()) {
       var span = run.span();
       if (span.last().position() <= page.expiredThrough()) break;
-      if (span.clockMillis() < sinceMillis) return new Deeper();
+      if (span.clockMillis() < sinceMillis) return new BeyondReach();
       run.scan(
           page.topic,
           files,

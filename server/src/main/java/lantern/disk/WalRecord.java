@@ -6,14 +6,14 @@ import lantern.log.Ballot;
 import lantern.log.Entry;
 
 /**
- * What the journal says about a home lane: its state at one moment, less what was said before.
+ * What the write-ahead log says about a home lane: its state at one moment, less what was said before.
  *
  * @param generation rises whenever the lane drops all its entries
  * @param fromPosition the entries replace all from here on. In a generation's first change in a
  *     file, those before it are safe in segments.
  * @param rosters those before {@code fromPosition}; only in such a first change
  */
-record LaneChange(
+record WalRecord(
     int lane,
     long generation,
     Ballot ballot,
@@ -24,8 +24,8 @@ record LaneChange(
     List<Entry> entries) {
   private static final int FIXED_BYTES = 3 * Integer.BYTES + 7 * Long.BYTES;
 
-  static LaneChange decode(ByteBuffer in) {
-    return new LaneChange(
+  static WalRecord decode(ByteBuffer in) {
+    return new WalRecord(
         in.getInt(),
         in.getLong(),
         new Ballot(in.getLong(), in.getLong(), in.getLong()),
@@ -53,11 +53,11 @@ record LaneChange(
   }
 
   /** This change and the next as one. It takes over this one's list of entries. */
-  LaneChange absorb(LaneChange next) {
+  WalRecord absorb(WalRecord next) {
     if (next.generation != generation) return next;
     entries.subList((int) (next.fromPosition - fromPosition), entries.size()).clear();
     entries.addAll(next.entries);
-    return new LaneChange(
+    return new WalRecord(
         lane,
         generation,
         next.ballot,

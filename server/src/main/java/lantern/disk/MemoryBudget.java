@@ -3,12 +3,12 @@ package lantern.disk;
 import java.util.List;
 
 /** The memory that a group of lanes shares. Only the core thread changes it. */
-final class Budget {
+final class MemoryBudget {
   private final Limits limits;
   private long backlogBytes;
   private volatile boolean isSpent;
 
-  Budget(Limits limits) {
+  MemoryBudget(Limits limits) {
     this.limits = limits;
   }
 
@@ -23,20 +23,20 @@ final class Budget {
   }
 
   /** Takes in the disk's progress. Under pressure, the lanes that hold the most give way first. */
-  void settle(List<StoredLane> lanes) {
+  void settle(List<DiskLog> lanes) {
     long shareBytes = limits.recentBytes();
     while (evict(lanes, shareBytes) > limits.recentBytes()
         && shareBytes * lanes.size() > limits.recentBytes()) {
       shareBytes = shareBytes * 3 / 4;
     }
     backlogBytes = 0;
-    for (StoredLane lane : lanes) backlogBytes += lane.backlogBytes();
+    for (DiskLog lane : lanes) backlogBytes += lane.backlogBytes();
     isSpent = backlogBytes >= limits.backlogBytes();
   }
 
-  private static long evict(List<StoredLane> lanes, long shareBytes) {
+  private static long evict(List<DiskLog> lanes, long shareBytes) {
     long leftBytes = 0;
-    for (StoredLane lane : lanes) leftBytes += lane.evict(shareBytes);
+    for (DiskLog lane : lanes) leftBytes += lane.evict(shareBytes);
     return leftBytes;
   }
 }

@@ -4,22 +4,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import lantern.log.Room;
 
-/** Watches the free space, and holds a reserve that keeps pulses and elections going without it. */
-final class Space {
+/** Watches the free space, and holds a reserve that keeps no-op entries and elections going without it. */
+final class FreeSpace {
   static final String RESERVE_FILE = "reserve";
 
   private static final long MIB = 1 << 20;
   private static final int RESERVE_RETRY_CHECKS = 100;
 
   private final Volume volume;
-  private final Health health;
+  private final DiskHealth health;
   private final int reserveBytes;
   private volatile Room measured = Room.PLENTY;
   private volatile long freeBytes;
   private boolean hasReserve;
   private int checksUntilRetry;
 
-  Space(Volume volume, Health health, int reserveBytes) throws IOException {
+  FreeSpace(Volume volume, DiskHealth health, int reserveBytes) throws IOException {
     this.volume = volume;
     this.health = health;
     this.reserveBytes = reserveBytes;
@@ -49,7 +49,7 @@ final class Space {
     Room now = judge(measured, freeBytes, volume.totalBytes());
     if (now != measured) {
       var level = now == Room.PLENTY ? System.Logger.Level.INFO : System.Logger.Level.WARNING;
-      Health.LOG.log(level, "Disk room is {0}, with {1} MiB free", now, freeBytes / MIB);
+      DiskHealth.LOG.log(level, "Disk room is {0}, with {1} MiB free", now, freeBytes / MIB);
     }
     measured = now;
     if (room() == Room.FULL) {

@@ -1,11 +1,11 @@
 package lantern.disk;
 
 /**
- * How much of a home lane the journal has taken, and how much it has synced. The lane goes on
+ * How much of a home lane the write-ahead log has taken, and how much it has synced. The lane goes on
  * changing during an fsync, so what that fsync proves is lowered by each change that undoes it.
  * Guarded by the lane's lock.
  */
-final class SyncState {
+final class WalProgress {
   private long takenGeneration = -1;
   private long takenThrough;
   private boolean isBallotTaken;
@@ -38,14 +38,14 @@ final class SyncState {
     return isBallotSynced;
   }
 
-  void take(LaneChange change) {
+  void take(WalRecord change) {
     takenGeneration = change.generation();
     takenThrough = change.lastPosition();
     isBallotTaken = true;
   }
 
   /** The change that was taken last is durable. */
-  void sync(LaneChange change) {
+  void sync(WalRecord change) {
     syncedGeneration = change.generation();
     syncedFirst = change.firstPosition();
     syncedThrough = takenThrough;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Remembers where old replays have got to, so that their next reads join their lane's turn at once
  * and do not miss it in the queue of recent cursors. A wrong answer costs only time. Any thread.
  */
-final class DeepCursors {
+final class ColdCursors {
   private static final int SLOTS = 1 << 16;
 
   /** Absent until the first old replay. */

@@ -22,36 +22,36 @@ import lantern.log.LaneLog;
  *
  * <p>The lock is never held across I/O, so the core never waits for a disk.
  */
-final class StoredLane implements LaneLog {
+final class DiskLog implements LaneLog {
   /** By the lane's clock. Long enough for leaders and relays to stream without reading files. */
   private static final long RECENT_MILLIS = 2_000;
 
   private static final int WRITE_MAX_BYTES = 512 << 10;
 
   /** What a lane needs from its store. */
-  record Helpers(Budget budget, Loader loader, Runnable wakeKeeper) {}
+  record Helpers(MemoryBudget budget, Loader loader, Runnable wakeMaintainer) {}
 
   private final int number;
   private final boolean isHome;
   private final Helpers helpers;
   private final Tail tail = new Tail();
-  private final SyncState journal = new SyncState();
+  private final WalProgress wal = new WalProgress();
   private final NavigableMap<Long, Entry> rosters = new TreeMap<>();
-  private final List<Archive> dropped = new ArrayList<>();
-  private Archive archive;
+  private final List<Segments> dropped = new ArrayList<>();
+  private Segments onDisk;
   private long firstPosition;
   private long committedThrough;
   private Ballot ballot;
   private List<Entry> repairs = List.of();
   private volatile boolean isChanged = true;
 
-  StoredLane(int number, boolean isHome, Helpers helpers, FoundLane found) {
+  DiskLog(int number, boolean isHome, Helpers helpers, RecoveredLane found) {
     this.number = number;
     this.isHome = isHome;
     this.helpers = helpers;
-    archive = found.archive();
+    onDisk = found.onDisk();
     firstPosition = found.firstPosition();
-    archive.holdFrom(firstPosition);
+    onDisk.holdFrom(firstPosition);
     committedThrough = found.committedThrough();
     ballot = found.ballot();
     found.rosters().forEach(this::addIfRoster);
@@ -75,7 +75,7 @@ final class StoredLane implements LaneLog {
 
   @Override
   public synchronized long syncedThrough() {
-    return journal.syncedThrough();
+    return wal.syncedThrough();
   }
 
   @Override
@@ -90,22 +90,22 @@ final class StoredLane implements LaneLog {
   @Override
   public synchronized Read read(long fromPosition, int maxBytes) {
     return readMemory(fromPosition, maxBytes)
-        .or(() -> helpers.loader.read(archive, fromPosition, maxBytes).map(Read.Entries::new))
+        .or(() -> helpers.loader.read(onDisk, fromPosition, maxBytes).map(Read.Entries::new))
         .orElseGet(Read.Pending::new);
   }
 
   /** As {@link #read}, but waits for the disk, so it is not for the core. */
   Read readWaiting(long fromPosition, int maxBytes) {
     while (true) {
-      Archive source;
+      Segments source;
       synchronized (this) {
         Optional<Read> answer = readMemory(fromPosition, maxBytes);
         if (answer.isPresent()) return answer.get();
-        source = archive;
+        source = onDisk;
       }
       List<Entry> entries = source.read(fromPosition, maxBytes);
       synchronized (this) {
-        if (source != archive || fromPosition < firstPosition) continue;
+        if (source != onDisk || fromPosition < firstPosition) continue;
         return entries.isEmpty() ? new Read.Pending() : new Read.Entries(entries);
       }
     }
@@ -113,7 +113,7 @@ final class StoredLane implements LaneLog {
 
   /** See {@link EntryParts#readPart}. */
   boolean readPart(long position, int offset, ByteBuffer into) {
-    Archive source;
+    Segments source;
     synchronized (this) {
       if (position < firstPosition || position > committedThrough) return false;
       Optional<Entry> held = tail.at(position);
@@ -122,7 +122,7 @@ final class StoredLane implements LaneLog {
         into.put(held.get().bytes(), offset, into.remaining());
         return true;
       }
-      source = archive;
+      source = onDisk;
     }
     return source.readPart(position, offset, into);
   }
@@ -136,7 +136,7 @@ final class StoredLane implements LaneLog {
   public synchronized long reachedAsOf(long clockMillis) {
     return tail.at(tail.positionAsOf(clockMillis))
         .map(Entry::reachedThrough)
-        .orElseGet(() -> archive.reachedAsOf(clockMillis));
+        .orElseGet(() -> onDisk.reachedAsOf(clockMillis));
   }
 
   @Override
@@ -168,7 +168,7 @@ final class StoredLane implements LaneLog {
     check(position <= committedThrough, "the committed entry stays");
     if (position <= firstPosition) return;
     firstPosition = position;
-    archive.holdFrom(position);
+    onDisk.holdFrom(position);
     isChanged = true;
   }
 
@@ -194,24 +194,24 @@ final class StoredLane implements LaneLog {
   @Override
   public synchronized void store(Ballot ballot) {
     this.ballot = ballot;
-    journal.dropBallot();
+    wal.dropBallot();
     isChanged = true;
   }
 
   @Override
   public synchronized boolean isBallotSynced() {
-    return journal.isBallotSynced();
+    return wal.isBallotSynced();
   }
 
   @Override
   public synchronized OptionalLong damagedPosition() {
-    return archive.damagedPosition();
+    return onDisk.damagedPosition();
   }
 
   @Override
   public synchronized void repair(List<Entry> entries) {
     repairs = List.copyOf(entries);
-    helpers.wakeKeeper.run();
+    helpers.wakeMaintainer.run();
   }
 
   /** Lets go of old entries that the segments hold. Returns the weight of what is left. */
@@ -232,58 +232,58 @@ final class StoredLane implements LaneLog {
         + (isHome ? tail.weight(syncingFrom, tail.last().position()) : 0);
   }
 
-  /** The weight of what is in segments, but still needs the journal. */
-  synchronized long unsecuredBytes() {
-    return tail.weight(archive.securedThrough() + 1, archive.writtenThrough());
+  /** The weight of what is in segments, but still needs the write-ahead log. */
+  synchronized long unsyncedBytes() {
+    return tail.weight(onDisk.durableThrough() + 1, onDisk.writtenThrough());
   }
 
-  synchronized Archive archive() {
-    return archive;
+  synchronized Segments onDisk() {
+    return onDisk;
   }
 
   boolean isChanged() {
     return isChanged;
   }
 
-  /** For the journal: what changed since it last asked or, for a new lap, all that it must hold. */
-  synchronized Optional<LaneChange> takeChange(boolean startsLap) {
-    if (!startsLap && !isChanged) return Optional.empty();
-    boolean standsAlone = startsLap || !journal.hasTaken(archive.generation());
-    long from = standsAlone ? pinnedFrom() : journal.takenThrough() + 1;
+  /** For the write-ahead log: what changed since it last asked or, at a rotation, all it must hold. */
+  synchronized Optional<WalRecord> takeRecord(boolean rotates) {
+    if (!rotates && !isChanged) return Optional.empty();
+    boolean standsAlone = rotates || !wal.hasTaken(onDisk.generation());
+    long from = standsAlone ? pinnedFrom() : wal.takenThrough() + 1;
     var change =
-        new LaneChange(
+        new WalRecord(
             number,
-            archive.generation(),
+            onDisk.generation(),
             ballot,
             firstPosition,
             committedThrough,
             from,
             standsAlone ? List.copyOf(rosters.headMap(from).values()) : List.of(),
             tail.slice(from, tail.last().position(), Integer.MAX_VALUE));
-    journal.take(change);
+    wal.take(change);
     isChanged = false;
     return Optional.of(change);
   }
 
-  synchronized void synced(LaneChange change) {
-    journal.sync(change);
+  synchronized void synced(WalRecord change) {
+    wal.sync(change);
   }
 
   /**
    * For the writer: brings the segments up to date, and returns the bytes written. In the home they
-   * follow the journal and never run ahead of it, which keeps all changes in order.
+   * follow the write-ahead log and never run ahead of it, which keeps all changes in order.
    *
-   * @param evenPulses whether a write is worth making for pulses alone
+   * @param evenNoOps whether a write is worth making for no-op entries alone
    */
-  long write(boolean evenPulses, Queue<SegmentName> retired) throws IOException {
-    Archive target;
+  long write(boolean evenNoOps, Queue<SegmentName> retired) throws IOException {
+    Segments target;
     long first;
     long through;
-    List<Archive> old;
+    List<Segments> old;
     synchronized (this) {
-      if (isHome && !journal.hasSynced(archive.generation())) return 0;
-      target = archive;
-      first = isHome ? journal.syncedFirst() : firstPosition;
+      if (isHome && !wal.hasSynced(onDisk.generation())) return 0;
+      target = onDisk;
+      first = isHome ? wal.syncedFirst() : firstPosition;
       through = isHome ? Math.min(committedThrough, syncedThrough()) : committedThrough;
       old = List.copyOf(dropped);
       dropped.clear();
@@ -295,12 +295,12 @@ final class StoredLane implements LaneLog {
       List<Entry> entries;
       List<Entry> rosterBefore;
       synchronized (this) {
-        if (target != archive) break;
+        if (target != onDisk) break;
         entries = tail.slice(target.writtenThrough() + 1, through, WRITE_MAX_BYTES);
         rosterBefore = rosterAt(target.writtenThrough()).stream().toList();
       }
       boolean isIdle = entries.stream().allMatch(entry -> entry.kind() == Entry.Kind.PULSE);
-      if (isIdle && !evenPulses && entries.getLast().position() == through) break;
+      if (isIdle && !evenNoOps && entries.getLast().position() == through) break;
       target.append(entries, rosterBefore);
       bytes += Envelope.sizeBytes(entries);
     }
@@ -308,30 +308,30 @@ final class StoredLane implements LaneLog {
     return bytes;
   }
 
-  /** For the keeper: gives up the segments that have been trimmed. */
+  /** For the maintainer: gives up the segments that have been trimmed. */
   void retire(Queue<SegmentName> retired) {
-    Archive target;
+    Segments target;
     long first;
     synchronized (this) {
-      if (isHome && !journal.hasSynced(archive.generation())) return;
-      target = archive;
-      first = isHome ? journal.syncedFirst() : firstPosition;
+      if (isHome && !wal.hasSynced(onDisk.generation())) return;
+      target = onDisk;
+      first = isHome ? wal.syncedFirst() : firstPosition;
     }
     target.retireBefore(first, retired);
   }
 
-  /** For the keeper: makes the segments durable. */
-  void secure() throws IOException {
-    Archive target = archive();
-    target.secure(() -> unsecured(target));
+  /** For the maintainer: makes the segments durable. */
+  void syncSegments() throws IOException {
+    Segments target = onDisk();
+    target.syncSegments(() -> unsynced(target));
   }
 
-  /** For the keeper: carries out a waiting repair. Returns whether there was one. */
-  boolean mend() throws IOException {
-    Archive target;
+  /** For the maintainer: carries out a waiting repair. Returns whether there was one. */
+  boolean applyRepair() throws IOException {
+    Segments target;
     List<Entry> entries;
     synchronized (this) {
-      target = archive;
+      target = onDisk;
       entries = repairs;
       repairs = List.of();
     }
@@ -340,14 +340,14 @@ final class StoredLane implements LaneLog {
     return true;
   }
 
-  private synchronized List<Entry> unsecured(Archive of) {
-    if (of != archive) return List.of();
-    return tail.slice(of.securedThrough() + 1, of.writtenThrough(), Integer.MAX_VALUE);
+  private synchronized List<Entry> unsynced(Segments of) {
+    if (of != onDisk) return List.of();
+    return tail.slice(of.durableThrough() + 1, of.writtenThrough(), Integer.MAX_VALUE);
   }
 
-  private synchronized void forgetRosters(Archive of, long beforePosition) {
+  private synchronized void forgetRosters(Segments of, long beforePosition) {
     Long inForce = rosters.floorKey(beforePosition);
-    if (of == archive && inForce != null) rosters.headMap(inForce).clear();
+    if (of == onDisk && inForce != null) rosters.headMap(inForce).clear();
   }
 
   private Optional<Read> readMemory(long fromPosition, int maxBytes) {
@@ -357,7 +357,7 @@ final class StoredLane implements LaneLog {
   }
 
   private long safeThrough() {
-    return isHome ? archive.securedThrough() : archive.writtenThrough();
+    return isHome ? onDisk.durableThrough() : onDisk.writtenThrough();
   }
 
   private long pinnedFrom() {
@@ -377,14 +377,14 @@ final class StoredLane implements LaneLog {
   private void dropAfter(long position) {
     tail.dropAfter(position);
     rosters.tailMap(position, false).clear();
-    journal.dropAfter(position);
+    wal.dropAfter(position);
     isChanged = true;
   }
 
   private void startGeneration(long first) {
     dropAfter(0);
-    dropped.add(archive);
-    archive = archive.successor(first - 1);
+    dropped.add(onDisk);
+    onDisk = onDisk.successor(first - 1);
     firstPosition = first;
     committedThrough = 0;
     repairs = List.of();

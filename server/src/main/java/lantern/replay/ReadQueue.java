@@ -17,7 +17,7 @@ import lantern.cluster.LaneId;
  * first, and among its reads those whose connection had the fewest, so that nobody waits behind a
  * flood. Any thread.
  */
-final class Backlog {
+final class ReadQueue {
   /** Up to this many reads have the first rank. Each doubling is one rank further back. */
   private static final int FIRST_RANK_READS = 8;
 
