@@ -32,6 +32,9 @@ final class History implements AutoCloseable {
   /** Where the heads and runs came from, in order. The log must pass through the same marks. */
   private final List<Mark> expected = new ArrayList<>();
 
+  /** Events through here cannot be read, and nobody can supply them. */
+  volatile long lostThrough;
+
   private final long headsThrough;
 
   // Changed under the lock, which the core thread must not wait for.
@@ -138,7 +141,8 @@ final class History implements AutoCloseable {
         var reset = heads.peek(topic.resets());
         if (head.isEmpty() || reset.isEmpty()) continue;
         var at = new Cursor(last.epoch(), head.getAsLong());
-        var view = new View(at, reset.getAsLong(), last.expiredThrough(), last.clockMillis(), runs);
+        long expiredThrough = Math.max(last.expiredThrough(), lostThrough);
+        var view = new View(at, reset.getAsLong(), expiredThrough, last.clockMillis(), runs);
         action.accept(view);
         return Optional.of(view);
       }

@@ -330,10 +330,22 @@ final class Indexer implements LaneIndex, AutoCloseable {
             () -> startOver(target, "Some heads of {0} cannot be read"));
   }
 
-  /** Readers here, and the replicas that copy this one, would be told that it had expired. */
+  /**
+   * Readers here, and the replicas that copy this one, would be told that it had expired. With no
+   * other copy in the home that is still better than losing the rest, and the epoch with it.
+   */
   private void clearIfStartIsLost(History target, Entry newest) {
     checksStartOnceWhole = null;
-    if (unreadableThrough > newest.expiredThrough()) startOver(target, "The start of {0} is lost");
+    if (unreadableThrough <= newest.expiredThrough()) return;
+    if (!shelf.isOnlyCopy()) {
+      startOver(target, "The start of {0} is lost");
+      return;
+    }
+    LOG.log(
+        System.Logger.Level.WARNING,
+        "The oldest events of {0} are lost, and count as expired",
+        shelf.lane());
+    target.lostThrough = unreadableThrough;
   }
 
   private void install(Optional<HeadsReader.Copy> found, long firstPosition, long wholeAtPosition) {
@@ -355,7 +367,10 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private synchronized void startOver(History unfit, String why) {
     if (!history.equals(unfit)) return;
     LOG.log(System.Logger.Level.WARNING, why + "; starting over", shelf.lane());
-    clear();
+    var fresh = shelf.newHistory(new Heads(), 0);
+    // Until it is level again its heads are old ones, and a good cursor would seem to lie ahead.
+    fresh.notWholeBefore(unfit.appliedThrough());
+    replace(fresh);
   }
 
   private synchronized void replace(History next) {

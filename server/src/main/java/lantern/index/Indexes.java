@@ -75,8 +75,9 @@ public final class Indexes implements AutoCloseable {
     for (var lane : topology.lanes()) {
       var files = folder.folder(lane.home() + "." + lane.number());
       var store = new HeadsStore(files, filterBytesLeft);
-      var shelf =
-          new Shelf(lane, files, store, logs.apply(lane), lane.home().equals(ownRegion), retention);
+      boolean isHome = lane.home().equals(ownRegion);
+      boolean isOnlyCopy = isHome && topology.replicas(ownRegion).size() == 1;
+      var shelf = new Shelf(lane, files, store, logs.apply(lane), isHome, isOnlyCopy, retention);
       var transfers =
           new Transfers(readers.get(lanes.size() % READ_THREADS), wakeCore, this::topicsInMemory);
       lanes.put(

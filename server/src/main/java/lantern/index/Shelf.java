@@ -14,6 +14,7 @@ record Shelf(
     HeadsStore store,
     LaneReader log,
     boolean isHome,
+    boolean isOnlyCopy,
     Duration retention) {
   Runs newRuns() {
     return new Runs(folder, log, retention);

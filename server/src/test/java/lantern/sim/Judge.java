@@ -219,7 +219,7 @@ final class Judge implements Watcher, AutoCloseable {
       require(
           !((WatchedLog) lane.log()).wasDropped || process.machine.wasHarmed,
           "a lane is dropped only if its history or its files were lost");
-      if (lane.asOfNanos().isEmpty() || !world.settings.steadyClocks()) continue;
+      if (lane.asOfNanos().isEmpty() || !lane.index().isWhole() || !world.settings.steadyClocks()) continue;
       var committedAt = newest(lane.id()).committedAtNanos;
       int applied = (int) lane.index().appliedThrough();
       require(

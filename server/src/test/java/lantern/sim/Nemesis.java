@@ -100,6 +100,7 @@ final class Nemesis implements Watcher {
     mendLastingCut.run();
     var victim = world.any(world.machines);
     if (world.random.nextInt(3) > 0 || fewestVoters(victim.region) < 3) return;
+    world.watchers.remove(world.relayJudge); // It does not know that a disk explains a second copy.
     world.settle().trace("a lasting disk fault at " + victim);
     Runnable mend = world.random.nextBoolean() ? victim.hangDisk() : disks.runShort(victim);
     world.runFor(Duration.ofSeconds(5));

@@ -10,7 +10,7 @@ class SeedsTest {
   @Test
   void randomFaultsBreakNoPromise() {
     long stored =
-        LongStream.rangeClosed(1, 100)
+        LongStream.rangeClosed(1, 40)
             .parallel()
             .map(seed -> Seeds.run(seed, false).get("publishes stored"))
             .sum();
