@@ -208,7 +208,8 @@ public final class Disk implements AutoCloseable {
       }
       return MarkerFile.open(path, ownFile, InstantSource.system(), Boot::ofLinux);
     } catch (IOException absent) {
-      DiskHealth.LOG.log(INFO, "No marker in memory, so every restart counts as a reboot: {0}", absent);
+      DiskHealth.LOG.log(
+          INFO, "No marker in memory, so every restart counts as a reboot: {0}", absent);
       return Marker.ABSENT;
     }
   }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import lantern.log.Ballot;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
+import lantern.topic.Epoch;
 
 /**
  * A lane's log. The core changes only its memory, and the disk threads come and fetch what their
@@ -209,7 +210,8 @@ final class DiskLog implements LaneLog {
   }
 
   @Override
-  public synchronized void repair(List<Entry> entries) {
+  public synchronized void repair(Epoch history, List<Entry> entries) {
+    if (tail.at(committedThrough).filter(it -> it.epoch().equals(history)).isEmpty()) return;
     repairs = List.copyOf(entries);
     helpers.wakeMaintainer.run();
   }
@@ -245,7 +247,9 @@ final class DiskLog implements LaneLog {
     return isChanged;
   }
 
-  /** For the write-ahead log: what changed since it last asked or, at a rotation, all it must hold. */
+  /**
+   * For the write-ahead log: what changed since it last asked or, at a rotation, all it must hold.
+   */
   synchronized Optional<WalRecord> takeRecord(boolean rotates) {
     if (!rotates && !isChanged) return Optional.empty();
     boolean standsAlone = rotates || !wal.hasTaken(onDisk.generation());
@@ -336,7 +340,7 @@ final class DiskLog implements LaneLog {
       repairs = List.of();
     }
     if (entries.isEmpty()) return false;
-    target.repair(entries, last());
+    target.repair(entries);
     return true;
   }
 

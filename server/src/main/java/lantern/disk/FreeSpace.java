@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import lantern.log.Room;
 
-/** Watches the free space, and holds a reserve that keeps no-op entries and elections going without it. */
+/**
+ * Watches the free space, and holds a reserve that keeps no-op entries and elections going without
+ * it.
+ */
 final class FreeSpace {
   static final String RESERVE_FILE = "reserve";
 

@@ -4,7 +4,8 @@ package lantern.disk;
  * The sizes that shape a store. Tests shrink them, to meet every boundary often.
  *
  * @param segmentBytes a segment takes no more entries once it is this large
- * @param checkpointBytes the home's segments are synced once this much is only in the write-ahead log
+ * @param checkpointBytes the home's segments are synced once this much is only in the write-ahead
+ *     log
  * @param backlogBytes the most that may wait for the disk: for the home, and for the rest together
  * @param recentBytes the most of the last moments to keep in memory: likewise
  * @param loadedBytes the most that may be read ahead for the core

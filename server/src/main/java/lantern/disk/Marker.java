@@ -9,8 +9,9 @@ import java.util.UUID;
 import lantern.cluster.ReplicaId;
 
 /**
- * Names the last write-ahead log frame that was reported as synced, in storage that outlives the process
- * but neither a reboot nor a trip through a backup. A write-ahead log that holds that frame is current.
+ * Names the last write-ahead log frame that was reported as synced, in storage that outlives the
+ * process but neither a reboot nor a trip through a backup. A write-ahead log that holds that frame
+ * is current.
  */
 interface Marker extends Closeable {
   /** No frame has this token. */

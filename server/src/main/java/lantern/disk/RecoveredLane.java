@@ -67,7 +67,9 @@ record RecoveredLane(
     return wanted;
   }
 
-  /** Entries reach a segment only after the write-ahead log, so one that is behind has lost frames. */
+  /**
+   * Entries reach a segment only after the write-ahead log, so one that is behind has lost frames.
+   */
   private static boolean covers(WalRecord logged, SegmentScan scan) {
     if (scan.lastPosition() > logged.lastPosition()) return false;
     if (scan.lastPosition() < logged.fromPosition()) return true;
@@ -81,7 +83,8 @@ record RecoveredLane(
     List<Segment> segments = scan.segments();
     long needed = Math.max(logged.fromPosition(), logged.firstPosition());
     if (!segments.isEmpty() && segments.getFirst().firstPosition() > needed) {
-      // An earlier file never reached the disk. The write-ahead log holds both, so all is written anew.
+      // An earlier file never reached the disk. The write-ahead log holds both, so all is written
+      // anew.
       for (Segment segment : segments.reversed()) Segment.delete(context.volume(), segment.name());
       segments = List.of();
     }
@@ -106,7 +109,9 @@ record RecoveredLane(
     return new RecoveredLane(onDisk, ballot, first, committed, logged.rosters(), tail);
   }
 
-  /** In the home this means that the write-ahead log has lost frames, or that there never were any. */
+  /**
+   * In the home this means that the write-ahead log has lost frames, or that there never were any.
+   */
   private static RecoveredLane fromSegments(
       Context context, SegmentScan scan, long generation, Ballot ballot) throws IOException {
     Optional<Entry> last = scan.last();

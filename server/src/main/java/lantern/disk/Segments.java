@@ -19,8 +19,8 @@ import lantern.log.Entry;
 
 /**
  * The segments of one generation of a lane. They hold only committed entries, so they are never
- * truncated. The writer thread appends, the maintainer thread syncs, repairs and trims, and any thread
- * reads.
+ * truncated. The writer thread appends, the maintainer thread syncs, repairs and trims, and any
+ * thread reads.
  */
 final class Segments {
   /** What all the generations of a lane share. */
@@ -29,7 +29,8 @@ final class Segments {
   private static final int MAX_OPEN_UNSEALED = 4;
 
   /**
-   * A segment is synced in this many steps, as the write-ahead log's fsync may queue behind a whole one.
+   * A segment is synced in this many steps, as the write-ahead log's fsync may queue behind a whole
+   * one.
    */
   private static final int SYNCS_PER_SEGMENT = 8;
 
@@ -102,7 +103,8 @@ final class Segments {
     synchronized (writeLock) {
       if (segments.isEmpty() || !takes(segments.getLast(), position)) {
         // A file stays open until it is sealed, so that its fsync hears of every error. If the
-        // maintainer is stuck, the home is held back by its backlog, but the rest must let files go.
+        // maintainer is stuck, the home is held back by its backlog, but the rest must let files
+        // go.
         if (!context.isHome && countUnsealed() >= MAX_OPEN_UNSEALED) release(segments.getLast());
         add(position, rosterBefore);
       }
@@ -190,17 +192,13 @@ final class Segments {
     return position == null ? OptionalLong.empty() : OptionalLong.of(position);
   }
 
-  /**
-   * Writes each entry whose own copy is damaged, if it joins up with its neighbours.
-   *
-   * @param newest the lane's last entry, by whose epoch one with no whole neighbour is judged
-   */
-  void repair(List<Entry> entries, Entry newest) throws IOException {
+  /** Writes each entry whose own copy is damaged, if it joins up with its whole neighbours. */
+  void repair(List<Entry> entries) throws IOException {
     long repairedThrough = 0;
     for (Entry entry : entries) {
       if (entry.position() < firstHeld || entry.position() > writtenThrough) continue;
       if (tryRead(entry.position(), 0).isEmpty()) {
-        if (!applyRepair(entry, newest)) continue;
+        if (!applyRepair(entry)) continue;
         repairedThrough = entry.position();
       }
       if (damaged.remove(entry.position())) context.health.countRepair();
@@ -224,10 +222,10 @@ final class Segments {
     }
   }
 
-  private boolean applyRepair(Entry entry, Entry newest) throws IOException {
+  private boolean applyRepair(Entry entry) throws IOException {
     synchronized (writeLock) {
       Segment segment = segmentOf(entry.position()).orElse(null);
-      if (segment == null || !belongs(entry, newest)) return false;
+      if (segment == null || !belongs(entry)) return false;
       long end = segment.lastPosition() + 1;
       if (entry.position() <= end) return applyRepair(segment, entry);
       if (end >= firstHeld) return false;
@@ -257,10 +255,9 @@ final class Segments {
     return added;
   }
 
-  private boolean belongs(Entry entry, Entry newest) {
+  private boolean belongs(Entry entry) {
     List<Entry> before = tryRead(entry.position() - 1, 0);
     List<Entry> after = tryRead(entry.position() + 1, 0);
-    if (before.isEmpty() && after.isEmpty()) return entry.epoch().equals(newest.epoch());
     return before.stream().allMatch(entry::follows)
         && after.stream().allMatch(next -> next.follows(entry));
   }

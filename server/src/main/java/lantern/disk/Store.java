@@ -132,7 +132,10 @@ final class Store {
     if (wasSpent && !isBudgetSpent()) wakes.core.run();
   }
 
-  /** The write-ahead log's round: one fsync for all that the home's lanes changed. False if it failed. */
+  /**
+   * The write-ahead log's round: one fsync for all that the home's lanes changed. False if it
+   * failed.
+   */
   boolean syncWal() {
     if (hasCheckpointed.getAndSet(false)) wal.rotateSoon();
     return health.attempt(

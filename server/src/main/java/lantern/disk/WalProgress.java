@@ -1,8 +1,8 @@
 package lantern.disk;
 
 /**
- * How much of a home lane the write-ahead log has taken, and how much it has synced. The lane goes on
- * changing during an fsync, so what that fsync proves is lowered by each change that undoes it.
+ * How much of a home lane the write-ahead log has taken, and how much it has synced. The lane goes
+ * on changing during an fsync, so what that fsync proves is lowered by each change that undoes it.
  * Guarded by the lane's lock.
  */
 final class WalProgress {

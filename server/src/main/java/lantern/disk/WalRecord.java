@@ -6,7 +6,8 @@ import lantern.log.Ballot;
 import lantern.log.Entry;
 
 /**
- * What the write-ahead log says about a home lane: its state at one moment, less what was said before.
+ * What the write-ahead log says about a home lane: its state at one moment, less what was said
+ * before.
  *
  * @param generation rises whenever the lane drops all its entries
  * @param fromPosition the entries replace all from here on. In a generation's first change in a

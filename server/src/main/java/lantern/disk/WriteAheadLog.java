@@ -13,7 +13,8 @@ import java.util.random.RandomGenerator;
  *
  * <p>It rotates between two files. A rotation overwrites the older one in place, which spares the
  * fsync any metadata, and begins with a frame that needs no earlier one. Each frame has a random
- * token and names the token before it, so stale bytes further on are never taken for frames. One thread at a time.
+ * token and names the token before it, so stale bytes further on are never taken for frames. One
+ * thread at a time.
  */
 final class WriteAheadLog {
   static final List<String> FILES = List.of("journal-a", "journal-b");

@@ -3,6 +3,7 @@ package lantern.log;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import lantern.topic.Epoch;
 
 /**
  * One lane's entries on this replica. Only the core thread calls it, and no call waits for a disk:
@@ -83,6 +84,10 @@ public interface LaneLog {
   /** The first position of a committed stretch that a read found damaged. */
   OptionalLong damagedPosition();
 
-  /** Rewrites damaged entries from another replica's copy; ignores any that do not belong. */
-  void repair(List<Entry> entries);
+  /**
+   * Rewrites damaged entries from another replica's copy; ignores any that do not belong.
+   *
+   * @param history the epoch of that replica's newest committed entry
+   */
+  void repair(Epoch history, List<Entry> entries);
 }

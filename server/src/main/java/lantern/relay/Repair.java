@@ -1,18 +1,19 @@
 package lantern.relay;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import lantern.cluster.ReplicaId;
 import lantern.log.LaneLog;
 import lantern.peer.Link;
 import lantern.peer.Service;
 import lantern.relay.Message.Fetch;
 import lantern.relay.Message.Fetched;
+import lantern.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a lane's damaged entries again: from a neighbour, or failing all, another region. */
@@ -32,6 +33,10 @@ final class Repair {
   private final Map<ReplicaId, Asked> loading = new LinkedHashMap<>();
 
   private @Nullable Link link;
+
+  /** Ours when the link was made. Answers on it are good only for that history. */
+  private Epoch epoch;
+
   private int nextDonor;
   private long wantedPosition;
   private long askAtNanos;
@@ -40,6 +45,7 @@ final class Repair {
   Repair(Context context, Supply supply) {
     this.context = context;
     this.supply = supply;
+    this.epoch = supply.mark().epoch();
     this.log = supply.lane().log();
     var topology = context.topology();
     this.donors = new ArrayList<>(topology.succession(context.region(), supply.id()).reversed());
@@ -58,19 +64,19 @@ final class Repair {
   }
 
   private boolean tryToAnswer(Asked asked, long nowNanos) {
+    // Old entries show nothing of whose history they are, since a new epoch may keep them.
+    if (!asked.fetch.newest().epoch().equals(supply.mark().epoch())) return true;
     long position = asked.fetch.position();
     switch (log.read(position, FETCH_BYTES)) {
       case LaneLog.Read.Entries(var entries) -> {
-        if (!entries.isEmpty()) new Fetched(supply.id(), position, entries).sendOn(asked.link, nowNanos);
+        if (!entries.isEmpty())
+          new Fetched(supply.id(), position, entries).sendOn(asked.link, nowNanos);
       }
       case LaneLog.Read.Pending _ -> {
         return false;
       }
-      case LaneLog.Read.Trimmed _ -> {
-        if (asked.fetch.newest().epoch().equals(supply.mark().epoch())) {
+      case LaneLog.Read.Trimmed _ ->
           new Fetched(supply.id(), log.firstPosition() - 1, List.of()).sendOn(asked.link, nowNanos);
-        }
-      }
     }
     return true;
   }
@@ -79,11 +85,11 @@ final class Repair {
     var damaged = log.damagedPosition();
     if (!from.equals(link) || damaged.isEmpty()) return;
     if (fetched.entries().isEmpty()) {
-      if (fetched.position() >= damaged.getAsLong()) {
+      if (fetched.position() >= damaged.getAsLong() && epoch.equals(supply.mark().epoch())) {
         giveUp(damaged.getAsLong(), fetched.position());
       }
     } else if (fetched.position() == damaged.getAsLong()) {
-      log.repair(fetched.entries());
+      log.repair(epoch, fetched.entries());
     }
   }
 
@@ -94,7 +100,11 @@ final class Repair {
           .removeIf(it -> !it.link.isUp() || nowNanos > it.untilNanos || tryToAnswer(it, nowNanos));
     }
     var damaged = log.damagedPosition();
-    if (link != null && (damaged.isEmpty() || link.isClosed() || nowNanos > giveUpAtNanos)) {
+    if (link != null
+        && (damaged.isEmpty()
+            || link.isClosed()
+            || nowNanos > giveUpAtNanos
+            || !supply.mark().epoch().equals(epoch))) {
       link.close();
       link = null;
     }
@@ -107,6 +117,7 @@ final class Repair {
     }
     if (link == null) {
       link = context.network().dial(donors.get(nextDonor), Service.RELAY);
+      epoch = supply.mark().epoch();
       nextDonor = (nextDonor + 1) % donors.size();
     }
     if (link.isUp() && nowNanos >= askAtNanos) {

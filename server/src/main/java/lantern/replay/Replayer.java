@@ -53,7 +53,8 @@ public final class Replayer implements AutoCloseable {
     this.views = views;
     var near = new PageReader.Source(views, RECENT, this::sendToCold, bytesRead);
     var far =
-        new PageReader.Source(views, Duration.ofMillis(Long.MAX_VALUE), this::sendToCold, bytesRead);
+        new PageReader.Source(
+            views, Duration.ofMillis(Long.MAX_VALUE), this::sendToCold, bytesRead);
     var passThrough = new LaneServer.Policy(Duration.ZERO, new ReentrantLock(), true);
     serveByLane(recent, passThrough, near, workers.executor("replay-recent"));
     var stay = new LaneServer.Policy(COLD_STAY, new ReentrantLock(true), false);

@@ -93,7 +93,7 @@ class DiskTest {
       Files.delete(folder.resolve("lanes/sydney.0.1.1.log"));
       assertInstanceOf(LaneLog.Read.Pending.class, disk.reader(Machine.REMOTE).read(1, 0));
       while (log.damagedPosition().isPresent()) {
-        log.repair(entries);
+        log.repair(log.last().epoch(), entries);
         LockSupport.parkNanos(1_000_000);
       }
 

@@ -195,7 +195,8 @@ final class LaneModel {
       while (stranger.position() < damaged) {
         stranger = stranger.next(Entry.Kind.PULSE, stamp, 0, new byte[0]);
       }
-      log().repair(random.nextInt(4) == 0 ? List.of(stranger) : entries);
+      if (random.nextInt(4) == 0) log().repair(stranger.epoch(), List.of(stranger));
+      else log().repair(expected.last().epoch(), entries);
     }
     return machine.store.maintain();
   }

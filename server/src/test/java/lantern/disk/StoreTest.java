@@ -292,7 +292,7 @@ class StoreTest {
   }
 
   private void repair(LaneId lane, List<Entry> entries) {
-    log(lane).repair(entries);
+    log(lane).repair(log(lane).last().epoch(), entries);
     machine.settle();
   }
 

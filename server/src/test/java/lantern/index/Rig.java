@@ -39,7 +39,10 @@ final class Rig implements AutoCloseable {
   static final LaneId LANE = new LaneId(HOME, 0);
   static final Duration RETENTION = Duration.ofMinutes(10);
   private static final Topology TOPOLOGY =
-      new Topology(new LinkedHashMap<>(Map.of(HOME, List.of(new ReplicaId("home-1"), new ReplicaId("home-2")))), 1);
+      new Topology(
+          new LinkedHashMap<>(
+              Map.of(HOME, List.of(new ReplicaId("home-1"), new ReplicaId("home-2")))),
+          1);
 
   static final int TAP_BYTES = 1 << 20;
 

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import lantern.topic.Epoch;
 
 /** The plainest log that keeps the contract: a list, and the changes that are not yet durable. */
 public final class MemoryLog implements LaneLog {
@@ -214,7 +215,7 @@ public final class MemoryLog implements LaneLog {
 
   /** Memory takes no damage, so no entry belongs to a damaged stretch. */
   @Override
-  public void repair(List<Entry> entries) {}
+  public void repair(Epoch history, List<Entry> entries) {}
 
   private void change(Consumer<State> change) {
     change.accept(shown);

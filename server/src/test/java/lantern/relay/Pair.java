@@ -128,7 +128,7 @@ final class Pair {
                   case "canAppend" -> readerHasRoom;
                   case "damagedPosition" -> damagedPosition;
                   case "repair" -> {
-                    for (var entry : (List<?>) arguments[0]) repairs.add((Entry) entry);
+                    for (var entry : (List<?>) arguments[1]) repairs.add((Entry) entry);
                     damagedPosition = OptionalLong.empty();
                     yield null;
                   }

@@ -35,7 +35,8 @@ final class Auditor {
     auditors.forEach(Auditor::readOn);
     for (var auditor : auditors) {
       world.runUntil(
-          "every replica serves every unexpired event: %s of %s".formatted(auditor.topic, auditor.machine),
+          "every replica serves every unexpired event: %s of %s"
+              .formatted(auditor.topic, auditor.machine),
           () -> auditor.seq >= auditor.throughSeq);
     }
   }
@@ -53,12 +54,14 @@ final class Auditor {
       case Page.Events(var events, _) -> {
         for (var event : events) {
           require(
-              event.seq() == ++seq && truth.event(topic, seq).data().equals(Batches.name(event.data())),
+              event.seq() == ++seq
+                  && truth.event(topic, seq).data().equals(Batches.name(event.data())),
               "a replay gives the events that follow its cursor");
         }
       }
       case Page.Expired _ ->
-          require(truth.hasExpired(topic, seq + 1), "only an expired cursor is refused: " + machine);
+          require(
+              truth.hasExpired(topic, seq + 1), "only an expired cursor is refused: " + machine);
       case Page.OtherEpoch _, Page.Requested _ -> require(false, "a good cursor is known");
       case Page.Unavailable _ -> {}
     }

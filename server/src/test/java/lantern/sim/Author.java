@@ -31,11 +31,7 @@ final class Author {
   }
 
   Draft draft(Topic topic, String key, OptionalLong seq) {
-    return new Draft(
-        topic,
-        data().getBytes(UTF_8),
-        key == null ? null : key.getBytes(UTF_8),
-        seq);
+    return new Draft(topic, data().getBytes(UTF_8), key == null ? null : key.getBytes(UTF_8), seq);
   }
 
   private String data() {

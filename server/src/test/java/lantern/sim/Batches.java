@@ -1,12 +1,12 @@
 package lantern.sim;
 
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import lantern.batch.Batch;
 import lantern.batch.Dictionary;
 import lantern.batch.TopicDigest;

@@ -34,6 +34,11 @@ final class DiskFaults {
     this.random = world.random;
   }
 
+  /** The relay's judge does not know that a disk can explain one. */
+  void excuseSecondCopies() {
+    world.time.after(0, () -> world.watchers.remove(world.relayJudge));
+  }
+
   Runnable slowDown(Machine victim) {
     long syncNanos = MILLISECONDS.toNanos(random.nextInt(5, random.nextBoolean() ? 400 : 3000));
     long accessNanos = MICROSECONDS.toNanos(random.nextInt(random.nextBoolean() ? 1 : 20_000));
@@ -69,8 +74,10 @@ final class DiskFaults {
   /** Harms a share of the files, each in its own way or all alike, whether or not they are open. */
   void damage(Machine victim, List<String> files) {
     double share = world.any(List.of(0.05, 0.3, 1.0));
-    var harms = random.nextBoolean() ? List.of(Harm.values()) : List.of(world.any(List.of(Harm.values())));
+    var harms =
+        random.nextBoolean() ? List.of(Harm.values()) : List.of(world.any(List.of(Harm.values())));
     victim.wasHarmed = true;
+    excuseSecondCopies();
     for (String file : files) {
       if (random.nextDouble() < share) harm(victim, file, world.any(harms));
     }

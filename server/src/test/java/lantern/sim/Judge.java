@@ -1,9 +1,5 @@
 package lantern.sim;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import lantern.topic.Epoch;
-import lantern.sim.Truth.Stored;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,8 +8,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
@@ -21,7 +19,9 @@ import lantern.log.Entry;
 import lantern.peer.WireReader;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
+import lantern.sim.Truth.Stored;
 import lantern.topic.Cursor;
+import lantern.topic.Epoch;
 import lantern.topic.Topic;
 
 /** Keeps the one true history of each lane, and holds every step against the promises. */
@@ -78,7 +78,10 @@ final class Judge implements Watcher, AutoCloseable {
       }
     }
     var reached =
-        committedIn.get(newest.chain()).reachedAtNanos.computeIfAbsent(machine.region, _ -> new ArrayList<>());
+        committedIn
+            .get(newest.chain())
+            .reachedAtNanos
+            .computeIfAbsent(machine.region, _ -> new ArrayList<>());
     while (reached.size() < newest.position()) reached.add(world.time.nowNanos());
   }
 
@@ -151,7 +154,9 @@ final class Judge implements Watcher, AutoCloseable {
   private void checkExpiry(LaneId lane, Truth truth, long position) {
     if (!world.settings.steadyClocks() || lostHomes.contains(lane.home())) return;
     for (var region :
-        world.settings.holdsForAll() && !holdsMayEndEarly ? world.topology.regions() : List.of(lane.home())) {
+        world.settings.holdsForAll() && !holdsMayEndEarly
+            ? world.topology.regions()
+            : List.of(lane.home())) {
       var reached = truth.reachedAtNanos.getOrDefault(region, List.of());
       require(
           reached.size() >= position
@@ -195,7 +200,11 @@ final class Judge implements Watcher, AutoCloseable {
         world.count(duplicate ? "publishes answered as duplicates" : "publishes stored");
       }
       case Outcome.WrongSeq(long head) -> {
-        require(epochs(laneOf(draft.topic())).values().stream().anyMatch(it -> head <= it.head(draft.topic())) || head == 0, "wrong_seq gives a committed head");
+        require(
+            epochs(laneOf(draft.topic())).values().stream()
+                    .anyMatch(it -> head <= it.head(draft.topic()))
+                || head == 0,
+            "wrong_seq gives a committed head");
         refuse(data);
       }
       case Outcome.Refused _ -> {
@@ -219,7 +228,8 @@ final class Judge implements Watcher, AutoCloseable {
       require(
           !((WatchedLog) lane.log()).wasDropped || process.machine.wasHarmed,
           "a lane is dropped only if its history or its files were lost");
-      if (lane.asOfNanos().isEmpty() || !lane.index().isWhole() || !world.settings.steadyClocks()) continue;
+      if (lane.asOfNanos().isEmpty() || !lane.index().isWhole() || !world.settings.steadyClocks())
+        continue;
       var committedAt = newest(lane.id()).committedAtNanos;
       int applied = (int) lane.index().appliedThrough();
       require(

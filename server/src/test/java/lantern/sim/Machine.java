@@ -161,7 +161,9 @@ final class Machine {
   }
 
   boolean isDiskAiling() {
-    return isDiskHung() || syncNanos > USUAL_SYNC_NANOS || (isUp() && process.disk.room() != Room.PLENTY);
+    return isDiskHung()
+        || syncNanos > USUAL_SYNC_NANOS
+        || (isUp() && process.disk.room() != Room.PLENTY);
   }
 
   void whenDiskAnswers(Runnable step) {

@@ -1,12 +1,12 @@
 package lantern.sim;
 
-import java.time.Duration;
-import java.util.HashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +100,7 @@ final class Nemesis implements Watcher {
     mendLastingCut.run();
     var victim = world.any(world.machines);
     if (world.random.nextInt(3) > 0 || fewestVoters(victim.region) < 3) return;
-    world.watchers.remove(world.relayJudge); // It does not know that a disk explains a second copy.
+    disks.excuseSecondCopies();
     world.settle().trace("a lasting disk fault at " + victim);
     Runnable mend = world.random.nextBoolean() ? victim.hangDisk() : disks.runShort(victim);
     world.runFor(Duration.ofSeconds(5));
@@ -220,7 +220,11 @@ final class Nemesis implements Watcher {
   /** The promises cover a minority of disks at a time, of the fewest voters that there may be. */
   private boolean mayLoseDisk(Machine victim) {
     var home = world.in(victim.region);
-    long bad = home.stream().filter(machine -> machine.diskIsBad || damaged.contains(machine) || machine.equals(victim)).count();
+    long bad =
+        home.stream()
+            .filter(
+                machine -> machine.diskIsBad || damaged.contains(machine) || machine.equals(victim))
+            .count();
     return bad <= (fewestVoters(victim.region) - 1) / 2;
   }
 
@@ -282,13 +286,15 @@ final class Nemesis implements Watcher {
     double emptied = world.any(List.of(0.0, 0.5, 1.0));
     for (var machine : world.in(region)) {
       boolean isEmptied = world.random.nextDouble() < emptied;
-      restartLater(isEmptied ? machine.wipe() : machine.restore(snapshots.get(machine).get(backup)));
+      restartLater(
+          isEmptied ? machine.wipe() : machine.restore(snapshots.get(machine).get(backup)));
     }
   }
 
   private void keepSnapshots() {
     if (!active
-        || Collections.disjoint(repertoire, List.of(Fault.OLD_DISK, Fault.OLD_DISK_AFTER_A_VOTE, Fault.LOST_HOME)))
+        || Collections.disjoint(
+            repertoire, List.of(Fault.OLD_DISK, Fault.OLD_DISK_AFTER_A_VOTE, Fault.LOST_HOME)))
       return;
     for (var machine : world.machines) {
       var copies = snapshots.computeIfAbsent(machine, _ -> new ArrayList<>());

@@ -1,7 +1,5 @@
 package lantern.sim;
 
-import java.util.logging.StreamHandler;
-import java.util.logging.LogRecord;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
@@ -12,7 +10,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Level;
+import java.util.logging.LogRecord;
 import java.util.logging.Logger;
+import java.util.logging.StreamHandler;
 import lantern.index.IndexLimits;
 
 /** Runs worlds with random faults. {@code scripts/simulate} starts it. */

@@ -56,7 +56,9 @@ record Settings(
         random.nextInt(5) == 0);
   }
 
-  /** All 8 lanes are as much work as 8 worlds, so the larger a world, the more seldom it has them. */
+  /**
+   * All 8 lanes are as much work as 8 worlds, so the larger a world, the more seldom it has them.
+   */
   private static int lanesFor(List<Integer> replicas, RandomGenerator random) {
     int copiesOfALane = replicas.stream().mapToInt(count -> count).sum();
     if (random.nextInt(2 + copiesOfALane * replicas.size() / 2) == 0) return 8;

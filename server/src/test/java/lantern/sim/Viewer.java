@@ -45,8 +45,7 @@ final class Viewer implements Outlet {
   }
 
   boolean hasEverything() {
-    return topics.stream()
-        .allMatch(topic -> subscribed.contains(topic) && isAtHead(topic));
+    return topics.stream().allMatch(topic -> subscribed.contains(topic) && isAtHead(topic));
   }
 
   private boolean isAtHead(Topic topic) {
@@ -125,7 +124,11 @@ final class Viewer implements Outlet {
             "a subscriber sees no gap and no repeat");
         Judge.require(
             judge.historyIsLost
-                || judge.truth(topic, cursors.get(topic).epoch()).event(topic, event.seq()).data().equals(Batches.name(event.data())),
+                || judge
+                    .truth(topic, cursors.get(topic).epoch())
+                    .event(topic, event.seq())
+                    .data()
+                    .equals(Batches.name(event.data())),
             "a subscriber gets the event that has that number");
         cursors.put(topic, new Cursor(cursors.get(topic).epoch(), event.seq()));
         world.count("events delivered");

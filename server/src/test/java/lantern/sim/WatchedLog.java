@@ -7,6 +7,7 @@ import lantern.cluster.LaneId;
 import lantern.log.Ballot;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
+import lantern.topic.Epoch;
 
 /** A real log that shows the judge what is written to it, synced and committed. */
 final class WatchedLog implements LaneLog {
@@ -71,9 +72,9 @@ final class WatchedLog implements LaneLog {
   }
 
   @Override
-  public void repair(List<Entry> entries) {
+  public void repair(Epoch history, List<Entry> entries) {
     machine.world.count("stretches of a log repaired");
-    log.repair(entries);
+    log.repair(history, entries);
   }
 
   @Override
