@@ -3,11 +3,11 @@ package lantern.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
+import lantern.cluster.ReplicaId;
 import lantern.config.Config;
 import org.HdrHistogram.ConcurrentHistogram;
 
@@ -16,26 +16,23 @@ import org.HdrHistogram.ConcurrentHistogram;
  * ends on one machine, which shares their clock, with an emulated link between them.
  *
  * <pre>
- * CarrierBench udp|quic-cubic|quic-bbr CONFIG a|b START_NANOS MBIT...
+ * CarrierBench CONFIG a|b START_NANOS MBIT...
  * </pre>
  *
  * Each rate is offered for 10 s, and each end prints a line for it. 0 is ten small datagrams a
  * second.
  */
 public final class CarrierBench {
-  /** One end of a way to carry datagrams. */
-  record Carrier(EventLoop loop, Consumer<byte[]> send, Runnable flush) {}
-
   private static final long PHASE_NANOS = SECONDS.toNanos(10);
   private static final int DATAGRAM_BYTES = 1350;
 
   private CarrierBench() {}
 
   public static void main(String[] args) throws Exception {
-    var config = Config.load(Path.of(args[1]));
-    boolean sends = args[2].equals("a");
-    long startNanos = Long.parseLong(args[3]);
-    int phases = args.length - 4;
+    var config = Config.load(Path.of(args[0]));
+    boolean sends = args[1].equals("a");
+    long startNanos = Long.parseLong(args[2]);
+    int phases = args.length - 3;
     var micros = new ConcurrentHistogram[phases];
     for (int i = 0; i < phases; i++) micros[i] = new ConcurrentHistogram(2);
     Consumer<byte[]> arrived =
@@ -45,22 +42,22 @@ public final class CarrierBench {
           if (phase >= 0 && phase < phases)
             micros[phase].recordValue((System.nanoTime() - sentNanos) / 1000);
         };
-    var carrier = open(args[0], config, sends, arrived);
+    var carrier = new Loopback(config, sends ? Loopback.A : Loopback.B, arrived);
     long[] sent = new long[phases];
     double[] cores = new double[phases];
     for (int phase = 0; phase < phases; phase++) {
       long fromNanos = startNanos + phase * PHASE_NANOS;
       Thread.sleep(Duration.ofNanos(Math.max(0, fromNanos - System.nanoTime())));
       long cpuNanos = cpuNanos();
-      double mbit = sends ? Double.parseDouble(args[4 + phase]) : 0;
-      sent[phase] = offer(carrier, mbit, fromNanos);
+      double mbit = sends ? Double.parseDouble(args[3 + phase]) : 0;
+      sent[phase] = offer(carrier, sends ? Loopback.B : Loopback.A, mbit, fromNanos);
       cores[phase] = (cpuNanos() - cpuNanos) / (double) PHASE_NANOS;
     }
     Thread.sleep(3000);
     for (int phase = 0; phase < phases; phase++) {
       System.out.printf(
           "%s phase %d: sent %d, received %d, p50 %d ms, p99 %d ms, %.3f cores%n",
-          args[2],
+          args[1],
           phase,
           sent[phase],
           micros[phase].getTotalCount(),
@@ -71,16 +68,9 @@ public final class CarrierBench {
     System.exit(0);
   }
 
-  private static Carrier open(String kind, Config config, boolean sends, Consumer<byte[]> arrived)
-      throws Exception {
-    if (!kind.equals("udp")) return QuicCarrier.open(kind.substring(5), config, sends, arrived);
-    var end = new Loopback(config, sends ? Loopback.A : Loopback.B, arrived);
-    var peer = sends ? Loopback.B : Loopback.A;
-    return new Carrier(end.loop, datagram -> end.network.send(peer, datagram), end.network::flush);
-  }
-
   /** A turn every 3 ms, as a busy lane has. Returns how many were sent. */
-  private static long offer(Carrier carrier, double mbit, long fromNanos) throws Exception {
+  private static long offer(Loopback carrier, ReplicaId peer, double mbit, long fromNanos)
+      throws Exception {
     double perNano = mbit == 0 ? 1e-8 : mbit / 8e3 / DATAGRAM_BYTES;
     long[] sent = {0};
     Runnable turn =
@@ -88,9 +78,9 @@ public final class CarrierBench {
           long nowNanos = System.nanoTime();
           for (; sent[0] < (nowNanos - fromNanos) * perNano; sent[0]++) {
             var datagram = ByteBuffer.allocate(mbit == 0 ? 100 : DATAGRAM_BYTES);
-            carrier.send.accept(datagram.putLong(nowNanos).array());
+            carrier.network.send(peer, datagram.putLong(nowNanos).array());
           }
-          carrier.flush.run();
+          carrier.network.flush();
         };
     var turns = carrier.loop.scheduleAtFixedRate(turn, 0, mbit == 0 ? 100 : 3, MILLISECONDS);
     Thread.sleep(Duration.ofNanos(fromNanos + PHASE_NANOS - System.nanoTime()));
