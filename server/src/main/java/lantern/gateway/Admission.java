@@ -5,10 +5,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import lantern.cluster.Region;
 import lantern.delivery.ErrorCode;
-import lantern.fairness.Shares;
 import lantern.meter.Meters;
 import lantern.meter.Usage;
+import lantern.publish.InFlight;
 
 /** Decides who is told to come back later. Safe on any thread. */
 final class Admission {
@@ -45,7 +46,7 @@ final class Admission {
   final Quota requestBytes;
 
   /** Of publishes that await their answer, by project. They run short before requestBytes. */
-  final Shares<String> publishBytes;
+  final InFlight publishBytes;
 
   final Quota historyBytes;
   final Counters refusals = new Counters(Stream.of(Reason.values()).map(JsonWriter::wireName));
@@ -54,20 +55,22 @@ final class Admission {
   private volatile boolean stopping;
   private volatile boolean takesPublishes = true;
 
-  Admission(Limits limits, BooleanSupplier ready, Meters meters) {
+  Admission(Limits limits, Region region, BooleanSupplier ready, Meters meters) {
     this.sockets = new OpenSockets(limits.sockets());
     this.connections = new Allowance(limits.sockets());
     this.subscriptions = new Allowance(limits.subscriptions());
     this.meters = meters;
     this.requestBytes = new Quota(limits.requestBytes());
-    this.publishBytes = new Shares<>(Math.min(limits.requestBytes() / 2, MAX_PUBLISH_BYTES));
+    this.publishBytes =
+        new InFlight(
+            Math.min(limits.requestBytes() / 2, MAX_PUBLISH_BYTES), region, System::nanoTime);
     this.historyBytes = new Quota(limits.historyBytes());
     this.ready = ready;
     meters.watch(sockets::usage);
     meters.watch(() -> new Usage("sockets_without_token", strangers.sum(), limits.sockets()));
     meters.watch(() -> subscriptions.total().usage("subscriptions"));
     meters.watch(() -> requestBytes.usage("request_bytes"));
-    meters.watch(() -> new Usage("publish_bytes", publishBytes.used(), publishBytes.capacity()));
+    meters.watch(publishBytes::usage);
     meters.watch(() -> historyBytes.usage("history_bytes"));
   }
 

@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import lantern.access.Access;
 import lantern.access.Origins;
+import lantern.cluster.Region;
 import lantern.cluster.Topology;
 import lantern.delivery.Tally;
 import lantern.gateway.wire.SpillFile;
@@ -56,6 +57,7 @@ public final class Gateway implements AutoCloseable {
    */
   public record Parts(
       Topology topology,
+      Region region,
       Topics topics,
       Freshness freshness,
       Publisher publisher,
@@ -78,7 +80,7 @@ public final class Gateway implements AutoCloseable {
 
   private Gateway(Parts parts, Limits limits, Transport transport) {
     this.limits = limits;
-    this.admission = new Admission(limits, parts.ready(), parts.meters());
+    this.admission = new Admission(limits, parts.region(), parts.ready(), parts.meters());
     this.spill = new SpillFile(parts.spillFile(), parts.diskHasRoom());
     int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);
     var threads = new DefaultThreadFactory("gateway");

@@ -233,7 +233,7 @@ final class HttpConnection extends Client {
     boolean whole = part instanceof LastHttpContent;
     if (whole) reading = publish.exchange.last ? new Reading.Nothing() : new Reading.Head();
     try {
-      publish.upload.append(part.content());
+      publish.upload.append(part.content(), whole);
       if (whole) shard.publishes.publish(publish.upload, publish.grant, publish.exchange::answer);
     } catch (Refusal refusal) {
       shard.publishes.countRefused(refusal);

@@ -1,24 +1,34 @@
 package lantern.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lantern.access.Grant;
 import lantern.delivery.ErrorCode;
-import lantern.publish.Door;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
+import lantern.publish.Publisher;
 import lantern.topic.Cursor;
 import lantern.topic.Topic;
 
 /** Answers {@code POST /v1/publish}. */
 record Publishes(
-    Door door, TopicNames names, Admission admission, Counters results, Executor loop) {
+    Publisher publisher,
+    TopicNames names,
+    Admission admission,
+    Counters results,
+    ScheduledExecutorService loop) {
   private static final int FAILED_DEPENDENCY = 424;
 
   /** Of a usual event's result. */
   private static final long RESULT_BYTES = 128;
+
+  /** So that a client which retries at once does not feed the overload, nor come in waves. */
+  private static final long FLOOD_ANSWER_MAX_MILLIS = 2000;
 
   static Counters newResults() {
     return new Counters(
@@ -33,7 +43,15 @@ record Publishes(
 
   void publish(Upload upload, Grant grant, Consumer<Reply> answer) throws Refusal {
     if (!admission.takesPublishes()) throw admission.refuse(Admission.Reason.STOPPING);
-    if (door.isCrowded()) refuseIfOverItsShare(upload);
+    if (upload.isShed()) {
+      var refusal =
+          new Refusal(
+              ErrorCode.OVERLOADED, "not stored: this project has too much waiting; retry later");
+      countRefused(refusal);
+      long waitMillis = ThreadLocalRandom.current().nextLong(FLOOD_ANSWER_MAX_MILLIS);
+      loop.schedule(() -> answer.accept(Reply.of(refusal)), waitMillis, MILLISECONDS);
+      return;
+    }
     PublishBody body = upload.parse(names);
     for (Draft draft : body.drafts()) {
       if (!grant.mayPublish(draft.topic())) {
@@ -42,7 +60,7 @@ record Publishes(
       }
     }
     long askedNanos = System.nanoTime();
-    door.publish(
+    publisher.publish(
         body.drafts(),
         outcomes ->
             loop.execute(
@@ -55,14 +73,6 @@ record Publishes(
 
   void countRefused(Refusal refusal) {
     results.add(JsonWriter.wireName(refusal.code()), 1);
-  }
-
-  private void refuseIfOverItsShare(Upload upload) throws Refusal {
-    String project = upload.soleProject().orElse(null);
-    if (project == null || door.admits(project)) return;
-    admission.meters.refusals.add(project, "publish_bytes", 1, System.nanoTime());
-    throw new Refusal(
-        ErrorCode.OVERLOADED, "not stored: this project has too much waiting; retry later");
   }
 
   private Reply reply(PublishBody body, List<Outcome> outcomes) {

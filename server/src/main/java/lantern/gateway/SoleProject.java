@@ -14,7 +14,7 @@ final class SoleProject {
 
   private SoleProject() {}
 
-  /** Empty unless every {@code "topic"} in the text is plainly followed by the same project. */
+  /** Empty unless every {@code "topic"} is plainly followed by one project. The text may be cut. */
   static Optional<String> of(byte[] body, int length) {
     var text = new String(body, 0, length, ISO_8859_1);
     int at = text.indexOf(MEMBER);
@@ -23,7 +23,8 @@ final class SoleProject {
     if (!first.lookingAt()) return Optional.empty();
     String opening = first.group();
     while ((at = text.indexOf(MEMBER, at + opening.length())) >= 0) {
-      if (!text.startsWith(opening, at)) return Optional.empty();
+      if (!text.regionMatches(at, opening, 0, Math.min(opening.length(), length - at)))
+        return Optional.empty();
     }
     return Optional.of(new String(body, first.start(1), first.end(1) - first.start(1), UTF_8));
   }

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import lantern.fairness.Shares;
 
 /**
  * Bounds the publishes that await their answer, by project, on the thread that read them. A project
@@ -14,22 +13,12 @@ import lantern.fairness.Shares;
  */
 public final class Door implements Publisher {
   private final Publisher inside;
-  private final Shares<String> unanswered;
+  private final InFlight unanswered;
 
   /** The doors of a process's threads have the same {@code unanswered}. */
-  public Door(Publisher inside, Shares<String> unanswered) {
+  public Door(Publisher inside, InFlight unanswered) {
     this.inside = inside;
     this.unanswered = unanswered;
-  }
-
-  /** False if no project can be at its share, so that it is not worth asking about one. */
-  public boolean isCrowded() {
-    long used = unanswered.used();
-    return !Shares.admits(used, unanswered.capacity() - used);
-  }
-
-  public boolean admits(String project) {
-    return unanswered.admits(project);
   }
 
   @Override

@@ -62,6 +62,7 @@ public final class GatewayServer {
             Server.bound(client, Optional.empty()),
             new Gateway.Parts(
                 topology,
+                region,
                 upstream,
                 upstream,
                 (drafts, answer) -> upstream.publish(drafts, System.nanoTime(), answer),

@@ -57,6 +57,7 @@ public final class Server {
             bound(listed.client(), bindHost),
             new Gateway.Parts(
                 topology,
+                listed.region(),
                 indexes.topics(),
                 replica,
                 replica,

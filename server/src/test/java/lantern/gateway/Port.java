@@ -94,6 +94,7 @@ final class Port implements AutoCloseable {
     parts =
         new Gateway.Parts(
             TOPOLOGY,
+            new Region("lisbon"),
             topics,
             _ -> new Standing(OptionalLong.of(System.nanoTime()), false),
             (drafts, answer) -> publisher.publish(drafts, answer),

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
-import lantern.fairness.Shares;
+import lantern.cluster.Region;
 import lantern.meter.Usage;
 import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
@@ -21,22 +21,40 @@ final class DoorTest {
 
   @Test
   void onlyTheFloodsPartOfARequestIsRefused() {
-    var unanswered = new Shares<String>(1 << 20);
+    var unanswered = new InFlight(32 << 20, new Region("lisbon"), () -> 0);
     var answers = new ArrayList<Runnable>();
     var door =
         new Door(
             (drafts, answer) ->
                 answers.add(() -> answer.accept(Collections.nCopies(drafts.size(), PASSED))),
             unanswered);
-    assertFalse(door.isCrowded());
-    while (door.admits("lisbon/flood")) door.publish(List.of(FLOOD), _ -> {});
-    assertTrue(door.isCrowded());
+    assertFalse(unanswered.isCrowded());
+    while (unanswered.admits("lisbon/flood")) door.publish(List.of(FLOOD), _ -> {});
+    assertTrue(unanswered.isCrowded());
 
     var outcomes = new ArrayList<Outcome>();
     door.publish(List.of(FLOOD, QUIET, FLOOD), outcomes::addAll);
     answers.forEach(Runnable::run);
     assertEquals(List.of(Outcome.Refused.OVERLOADED, PASSED, Outcome.Refused.OVERLOADED), outcomes);
-    assertEquals(0, unanswered.used());
+    assertEquals(0, unanswered.usage().used());
+  }
+
+  @Test
+  void aFloodIsHeldToLittleUntilItLetsUpUnlessItsHomeIsFar() {
+    long[] nowNanos = {0};
+    var inFlight = new InFlight(36 << 20, new Region("lisbon"), () -> nowNanos[0]);
+    assertEquals(List.of(32, 4), List.of(fill(inFlight, "lisbon/a"), fill(inFlight, "lisbon/a")));
+    assertEquals(List.of(32, 32), List.of(fill(inFlight, "sydney/a"), fill(inFlight, "sydney/a")));
+    nowNanos[0] += 2_000_000_000;
+    assertEquals(32, fill(inFlight, "lisbon/a"));
+  }
+
+  /** Takes MiB until it is refused, and gives them back. */
+  private static int fill(InFlight inFlight, String project) {
+    int mib = 0;
+    while (inFlight.tryTake(project, 1 << 20)) mib++;
+    inFlight.giveBack(project, (long) mib << 20);
+    return mib;
   }
 
   @Test

@@ -1,0 +1,73 @@
+package lantern.publish;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import lantern.cluster.Region;
+import lantern.fairness.Shares;
+import lantern.meter.Usage;
+
+/**
+ * The bytes of publishes that await their answer in one process, by project. A share is large
+ * enough to ride out an election. But a project that fills it is flooding, and a long queue would
+ * only lengthen every collection, so until it lets up it gets just enough to keep its home busy.
+ * Safe on any thread.
+ */
+public final class InFlight {
+  /** Too little for another region's home, whose answers take a round trip. */
+  private static final long FLOOD_BYTES = 4 << 20;
+
+  private static final long LET_UP_NANOS = SECONDS.toNanos(1);
+
+  private final Shares<String> shares;
+  private final String ownProjects;
+  private final LongSupplier clock;
+
+  /** When each flood was last refused. Few projects can hold enough to get here. */
+  private final Map<String, Long> floods = new HashMap<>();
+
+  public InFlight(long maxBytes, Region own, LongSupplier nanoTime) {
+    this.shares = new Shares<>(maxBytes);
+    this.ownProjects = own.name() + "/";
+    this.clock = nanoTime;
+  }
+
+  /**
+   * False if no project would be refused, so that it is not worth finding out whose a request is.
+   */
+  public synchronized boolean isCrowded() {
+    forgetOldFloods();
+    return !floods.isEmpty() || !Shares.admits(shares.used(), shares.capacity() - shares.used());
+  }
+
+  /** Call it only for a publish that will be refused if this says so. */
+  public synchronized boolean admits(String project) {
+    if (shares.heldBy(project) < FLOOD_BYTES || !project.startsWith(ownProjects)) {
+      return shares.admits(project);
+    }
+    forgetOldFloods();
+    if (shares.admits(project) && !floods.containsKey(project)) return true;
+    floods.put(project, clock.getAsLong());
+    return false;
+  }
+
+  public Usage usage() {
+    return new Usage("publish_bytes", shares.used(), shares.capacity());
+  }
+
+  synchronized boolean tryTake(String project, long bytes) {
+    return admits(project) && shares.tryTake(project, bytes);
+  }
+
+  void giveBack(String project, long bytes) {
+    shares.giveBack(project, bytes);
+  }
+
+  private void forgetOldFloods() {
+    if (floods.isEmpty()) return;
+    long nowNanos = clock.getAsLong();
+    floods.values().removeIf(refusedAtNanos -> nowNanos - refusedAtNanos > LET_UP_NANOS);
+  }
+}
