@@ -37,6 +37,7 @@ final class Vitals {
   private Stall sickness = Stall.NONE;
   private long sickSinceNanos;
   private long wellAtNanos;
+  private long worstLostNanos;
   private long probationNanos = PROBATION_MIN_NANOS;
 
   Vitals(DiskWatch diskWatch, long nowNanos) {
@@ -93,6 +94,7 @@ final class Vitals {
     } else if (nowNanos >= wellAtNanos) {
       sickness = Stall.NONE;
     }
+    worstLostNanos = sickness == Stall.NONE ? 0 : lostNanos();
   }
 
   /** Its turns come late, even if only because they have much to do. */
@@ -130,8 +132,9 @@ final class Vitals {
         nowNanos - pauseEndedAtNanos < SETTLE_NANOS ? pauseNanos : 0);
   }
 
+  /** A sick replica loses less only because it has less to do, so it is judged by its worst. */
   private long lostNanos() {
-    return processor.lostNanos() + slowDisk.lostNanos();
+    return Math.max(worstLostNanos, processor.lostNanos() + slowDisk.lostNanos());
   }
 
   private void fallSick(long nowNanos) {

@@ -57,6 +57,17 @@ class HealthTest {
   }
 
   @Test
+  void aNeighboursLesserStallDoesNotSendDutiesBackToTheSick() {
+    stutter(List.of(first), 300, 400, 10);
+    feeds.run(5);
+
+    stutter(others.subList(0, 1), 300, 4000, 1);
+
+    assertEquals(0, duties(first));
+    assertTrue(duties(others.getFirst()) > 0);
+  }
+
+  @Test
   void aRelapseDoublesTheWaitAndDutiesReturnOneAtATime() {
     int duties = duties(first);
     stutter(List.of(first), 300, 1000, 1);
