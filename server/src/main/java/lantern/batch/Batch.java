@@ -8,6 +8,7 @@ import java.util.Optional;
 import lantern.log.Checksum;
 import lantern.log.Entry;
 import lantern.topic.Event;
+import lantern.topic.KeyDigest;
 
 /**
  * A batch entry, parsed. Numbers are unsigned LEB128.

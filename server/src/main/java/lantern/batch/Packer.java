@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import lantern.log.Entry;
 import lantern.log.LaneIndex.Numbered;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -98,8 +99,7 @@ public final class Packer implements AutoCloseable {
     Batch.putNumber(out, events.size());
     for (var event : events) {
       check(event.seq() == seq++, "a batch numbers a topic's events consecutively");
-      byte[] key = event.key();
-      putBlob(out, event.data(), key == null ? null : KeyDigest.of(topic, key));
+      putBlob(out, event.data(), event.key());
     }
   }
 

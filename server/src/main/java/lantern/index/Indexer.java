@@ -13,7 +13,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lantern.batch.Batch;
-import lantern.batch.KeyDigest;
 import lantern.batch.Packer;
 import lantern.batch.TopicDigest;
 import lantern.batch.Unpacker;
@@ -25,6 +24,7 @@ import lantern.log.LaneLog;
 import lantern.meter.Usage;
 import lantern.replay.View;
 import lantern.topic.Cursor;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Change;
 import org.jspecify.annotations.Nullable;
@@ -197,9 +197,16 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   @Override
-  public OptionalLong seqOfKey(Topic topic, byte[] key) {
+  public OptionalLong seqOfKey(KeyDigest key) {
     var keys = history.keys;
-    return keys == null ? OptionalLong.empty() : keys.seqOf(KeyDigest.of(topic, key));
+    return keys == null ? OptionalLong.empty() : keys.seqOf(key);
+  }
+
+  @Override
+  public void prefetch(List<Topic> topics, List<KeyDigest> keys) {
+    var current = history;
+    current.heads.recent.touch(topics, Topic::digestHigh);
+    if (current.keys != null) current.keys.touch(keys);
   }
 
   @Override

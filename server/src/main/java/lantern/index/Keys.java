@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import lantern.batch.Batch;
-import lantern.batch.KeyDigest;
+import lantern.topic.KeyDigest;
 
 /** A home lane's recent idempotency keys. They age by the lane's clock. */
 final class Keys implements AutoCloseable {
@@ -57,6 +57,10 @@ final class Keys implements AutoCloseable {
   void rememberAll(List<Batch.Key> keys) {
     table.touch(keys, key -> key.digest().high());
     for (var key : keys) table.raise(key.digest().high(), lowWord(key.digest()), key.seq());
+  }
+
+  void touch(List<KeyDigest> keys) {
+    table.touch(keys, KeyDigest::high);
   }
 
   OptionalLong seqOf(KeyDigest key) {

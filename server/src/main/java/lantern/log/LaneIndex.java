@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import lantern.meter.Usage;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,10 @@ public interface LaneIndex {
   long lastSeq(Topic topic);
 
   /** The number stored under this key, if it is still remembered. Only in the lane's home. */
-  OptionalLong seqOfKey(Topic topic, byte[] key);
+  OptionalLong seqOfKey(KeyDigest key);
+
+  /** Says what is about to be looked up, so that the CPU's cache misses overlap. */
+  void prefetch(List<Topic> topics, List<KeyDigest> keys);
 
   /** The keys that the replica remembers, in all lanes. */
   Usage keys();
@@ -66,7 +70,7 @@ public interface LaneIndex {
   Usage topics();
 
   /** An event that has been given its number. With no data it is a reset, which may skip some. */
-  record Numbered(Topic topic, long seq, byte @Nullable [] key, byte[] data) {
+  record Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data) {
     public boolean isReset() {
       return data.length == 0;
     }

@@ -1,10 +1,9 @@
 package lantern.publish;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,13 +14,12 @@ import lantern.log.LaneIndex.Numbered;
 import lantern.publish.Outcome.Refused;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the events of one entry, on a worker. */
 final class Numbering {
-  private static final int END = -1;
-
   /** What a lane's leader may refuse a topic by. */
   record Limits(TopicThrottle throttle, Rations keys, Rations topics) {}
 
@@ -32,45 +30,35 @@ final class Numbering {
    */
   record Batch(int eventCount, byte[] body, List<List<Outcome>> outcomes) {}
 
+  /** One draft, from when its key is hashed until it has its outcome. */
+  private static final class Slot {
+    final Draft draft;
+    final @Nullable KeyDigest key;
+
+    /** The parcel's next draft of the same topic. */
+    @Nullable Slot next;
+
+    Outcome outcome = Refused.OVERLOADED;
+
+    Slot(Draft draft) {
+      this.draft = draft;
+      this.key = draft.key() == null ? null : KeyDigest.of(draft.topic(), draft.key());
+    }
+  }
+
   /** A topic's part of the batch. */
   private static final class Series {
-    final Topic topic;
     final List<Numbered> events = new ArrayList<>(1);
 
-    /** Those of the events before the last, which most topics do not have. */
-    @Nullable Map<String, Long> earlierKeys;
+    /** Its drafts in the parcel being numbered. */
+    @Nullable Slot first;
 
-    /** Where the topic's drafts start in the parcel being numbered. */
-    int firstPlace = END;
+    @Nullable Slot last;
 
-    int lastPlace;
-
-    Series(Topic topic) {
-      this.topic = topic;
-    }
-
-    void add(Numbered event) {
-      if (!events.isEmpty() && events.getLast().key() instanceof byte[] key) {
-        if (earlierKeys == null) earlierKeys = new HashMap<>();
-        earlierKeys.put(new String(key, ISO_8859_1), events.getLast().seq());
-      }
-      events.add(event);
-    }
-
-    @Nullable Long seqOf(byte[] key) {
-      if (events.isEmpty()) return null;
-      if (Arrays.equals(key, events.getLast().key())) return events.getLast().seq();
-      return earlierKeys == null ? null : earlierKeys.get(new String(key, ISO_8859_1));
-    }
-
-    void keepOnly(int count) {
-      var refused = events.subList(count, events.size());
-      for (var event : refused) {
-        if (earlierKeys != null && event.key() != null) {
-          earlierKeys.remove(new String(event.key(), ISO_8859_1));
-        }
-      }
-      refused.clear();
+    void add(Slot slot) {
+      if (last == null) first = slot;
+      else last.next = slot;
+      last = slot;
     }
   }
 
@@ -78,74 +66,84 @@ final class Numbering {
   private final Epoch epoch;
   private final Limits limits;
   private final Map<Topic, Series> byTopic;
+  private final Map<KeyDigest, Long> keysInBatch;
 
-  private Numbering(LaneIndex index, Epoch epoch, Limits limits, int drafts) {
+  private Numbering(LaneIndex index, Epoch epoch, Limits limits, int topics, int keys) {
     this.index = index;
     this.epoch = epoch;
     this.limits = limits;
-    this.byTopic = LinkedHashMap.newLinkedHashMap(drafts);
+    this.byTopic = LinkedHashMap.newLinkedHashMap(topics);
+    this.keysInBatch = HashMap.newHashMap(keys);
   }
 
   static Batch batchOf(List<List<Draft>> parcels, LaneIndex index, Epoch epoch, Limits limits) {
-    int drafts = parcels.stream().mapToInt(List::size).sum();
-    var numbering = new Numbering(index, epoch, limits, drafts);
-    var outcomes = parcels.stream().map(numbering::number).toList();
-    var events = new ArrayList<Numbered>(drafts);
+    var slots = new ArrayList<Slot>();
+    var topics = new ArrayList<Topic>();
+    var keys = new ArrayList<KeyDigest>();
+    for (var parcel : parcels) {
+      for (var draft : parcel) {
+        var slot = new Slot(draft);
+        slots.add(slot);
+        topics.add(draft.topic());
+        if (slot.key != null) keys.add(slot.key);
+      }
+    }
+    index.prefetch(topics, keys);
+
+    var numbering = new Numbering(index, epoch, limits, topics.size(), keys.size());
+    var outcomes = new ArrayList<List<Outcome>>(parcels.size());
+    int start = 0;
+    for (var parcel : parcels) {
+      outcomes.add(numbering.number(slots.subList(start, start + parcel.size())));
+      start += parcel.size();
+    }
+    var events = new ArrayList<Numbered>(slots.size());
     for (var series : numbering.byTopic.values()) series.events.forEach(events::add);
     return new Batch(
         events.size(), events.isEmpty() ? new byte[0] : index.encode(events), outcomes);
   }
 
-  private List<Outcome> number(List<Draft> drafts) {
-    var touched = new ArrayList<Series>(drafts.size());
-    int[] nextPlace = new int[drafts.size()];
-    for (int place = 0; place < drafts.size(); place++) {
-      var series = byTopic.computeIfAbsent(drafts.get(place).topic(), Series::new);
-      if (series.firstPlace == END) {
-        series.firstPlace = place;
-        touched.add(series);
-      } else {
-        nextPlace[series.lastPlace] = place;
-      }
-      series.lastPlace = place;
-      nextPlace[place] = END;
+  private List<Outcome> number(List<Slot> parcel) {
+    var touched = new ArrayList<Series>(parcel.size());
+    for (var slot : parcel) {
+      var series = byTopic.computeIfAbsent(slot.draft.topic(), _ -> new Series());
+      if (series.first == null) touched.add(series);
+      series.add(slot);
     }
-    var outcomes = new Outcome[drafts.size()];
     for (var series : touched) {
-      number(series, drafts, nextPlace, outcomes);
-      series.firstPlace = END;
+      try {
+        number(requireNonNull(series.first), series.events);
+      } catch (UncheckedIOException unreadable) {
+        // The disk could not give the topic's head, so its drafts stay refused.
+      }
+      series.first = series.last = null;
     }
-    return Arrays.asList(outcomes);
+    var outcomes = new ArrayList<Outcome>(parcel.size());
+    for (var slot : parcel) outcomes.add(slot.outcome);
+    return outcomes;
   }
 
   /** A request's new events for one topic are stored in order, all or none. */
-  private void number(Series series, List<Draft> drafts, int[] nextPlace, Outcome[] outcomes) {
-    var topic = series.topic;
-    int earlierEvents = series.events.size();
-    long head;
-    try {
-      head = earlierEvents > 0 ? series.events.getLast().seq() : index.lastSeq(topic);
-    } catch (UncheckedIOException unreadable) {
-      for (int at = series.firstPlace; at != END; at = nextPlace[at])
-        outcomes[at] = Refused.OVERLOADED;
-      return;
-    }
+  private void number(Slot first, List<Numbered> events) {
+    var topic = first.draft.topic();
+    int earlierEvents = events.size();
+    long head = events.isEmpty() ? index.lastSeq(topic) : events.getLast().seq();
     long seq = head;
     int newBytes = 0;
     int newKeys = 0;
     Outcome failure = limits.throttle.refusal(topic).orElse(null);
     if (head == 0 && !limits.topics.admits(topic)) failure = Refused.TOO_MANY_TOPICS;
-    for (int at = series.firstPlace; at != END; at = nextPlace[at]) {
-      var draft = drafts.get(at);
-      var original = original(series, draft.key());
+    for (var slot = first; slot != null; slot = slot.next) {
+      var draft = slot.draft;
+      var original = original(slot.key);
       if (original.isEmpty()) {
         seq = draft.isReset() ? Math.max(seq + 1, draft.seq().orElse(0)) : seq + 1;
         if (failure == null && draft.seq().orElse(seq) != seq) failure = new Outcome.WrongSeq(head);
-        series.add(new Numbered(topic, seq, draft.key(), draft.data()));
+        events.add(new Numbered(topic, seq, slot.key, draft.data()));
         newBytes += Parcel.sizeBytes(draft);
-        if (draft.key() != null) newKeys++;
+        if (slot.key != null && keysInBatch.put(slot.key, seq) == null) newKeys++;
       }
-      outcomes[at] =
+      slot.outcome =
           new Outcome.Stored(new Cursor(epoch, original.orElse(seq)), original.isPresent());
     }
     if (failure == null && newKeys > 0 && !limits.keys.admits(topic))
@@ -156,17 +154,16 @@ final class Numbering {
       if (head == 0) limits.topics.charge(topic, 1);
       return;
     }
-    series.keepOnly(earlierEvents);
-    for (int at = series.firstPlace; at != END; at = nextPlace[at]) {
-      if (outcomes[at] instanceof Outcome.Stored stored && stored.cursor().seq() > head) {
-        outcomes[at] = failure;
+    while (events.size() > earlierEvents) keysInBatch.remove(events.removeLast().key());
+    for (var slot = first; slot != null; slot = slot.next) {
+      if (slot.outcome instanceof Outcome.Stored stored && stored.cursor().seq() > head) {
+        slot.outcome = failure;
       }
     }
   }
 
-  private OptionalLong original(Series series, byte @Nullable [] key) {
+  private OptionalLong original(@Nullable KeyDigest key) {
     if (key == null) return OptionalLong.empty();
-    Long inBatch = series.seqOf(key);
-    return inBatch != null ? OptionalLong.of(inBatch) : index.seqOfKey(series.topic, key);
+    return keysInBatch.get(key) instanceof Long seq ? OptionalLong.of(seq) : index.seqOfKey(key);
   }
 }

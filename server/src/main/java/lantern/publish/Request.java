@@ -11,6 +11,18 @@ import lantern.cluster.Topology;
 
 /** Splits a client's drafts by lane, and puts the lanes' answers back in the client's order. */
 final class Request {
+  /** One lane's drafts, and their places in the request. */
+  private static final class Part {
+    final List<Draft> drafts = new ArrayList<>();
+    int[] places = new int[8];
+
+    void add(Draft draft, int place) {
+      if (drafts.size() == places.length) places = Arrays.copyOf(places, 4 * places.length);
+      places[drafts.size()] = place;
+      drafts.add(draft);
+    }
+  }
+
   private final Outcome[] outcomes;
   private final Consumer<List<Outcome>> caller;
   private int unanswered;
@@ -33,19 +45,20 @@ final class Request {
       send.accept(drafts, caller);
       return;
     }
-    var byLane = new LinkedHashMap<LaneId, List<Integer>>();
+    var byLane = new LinkedHashMap<LaneId, Part>();
     for (int i = 0; i < drafts.size(); i++) {
-      byLane.computeIfAbsent(drafts.get(i).topic().lane(topology), _ -> new ArrayList<>()).add(i);
+      var draft = drafts.get(i);
+      byLane.computeIfAbsent(draft.topic().lane(topology), _ -> new Part()).add(draft, i);
     }
     var request = new Request(drafts.size(), caller);
-    for (var places : byLane.values()) {
-      send.accept(places.stream().map(drafts::get).toList(), part -> request.fill(places, part));
+    for (var part : byLane.values()) {
+      send.accept(part.drafts, outcomes -> request.fill(part, outcomes));
     }
   }
 
-  private void fill(List<Integer> places, List<Outcome> part) {
-    for (int i = 0; i < places.size(); i++) outcomes[places.get(i)] = part.get(i);
-    unanswered -= places.size();
+  private void fill(Part part, List<Outcome> answers) {
+    for (int i = 0; i < answers.size(); i++) outcomes[part.places[i]] = answers.get(i);
+    unanswered -= answers.size();
     if (unanswered == 0) caller.accept(Arrays.asList(outcomes));
   }
 }

@@ -22,6 +22,9 @@ public final class Topic {
   /** Lets topics share their home's object. Threads may race for a slot, and do no harm. */
   private static final @Nullable Region[] HOMES = new Region[64];
 
+  /** Likewise, so that comparing two topics' projects seldom reads more than the references. */
+  private static final @Nullable String[] PROJECTS = new String[256];
+
   private final String name;
   private final Region home;
   private final long digestHigh;
@@ -76,7 +79,11 @@ public final class Topic {
     String known = project;
     if (known != null) return known;
     int end = name.indexOf('/', home.name().length() + 1);
-    project = known = end < 0 ? name : name.substring(0, end);
+    String own = end < 0 ? name : name.substring(0, end);
+    int slot = Math.floorMod(own.hashCode(), PROJECTS.length);
+    known = PROJECTS[slot];
+    if (known == null || !known.equals(own)) PROJECTS[slot] = known = own;
+    project = known;
     return known;
   }
 

@@ -18,6 +18,7 @@ import lantern.log.Entry;
 import lantern.log.LaneIndex.Numbered;
 import lantern.topic.Epoch;
 import lantern.topic.Event;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -45,7 +46,7 @@ final class BatchTest {
       random.nextBytes(noise);
       var sent =
           List.of(
-              new Numbered(BOARD, 1L << 40, KEY, noise),
+              new Numbered(BOARD, 1L << 40, KeyDigest.of(BOARD, KEY), noise),
               new Numbered(BOARD, (1L << 40) + 1, null, new byte[size]));
       assertComesBack(sent, Batch.ofCommitted(pack(sent, null, 0)), null);
     }
@@ -57,8 +58,8 @@ final class BatchTest {
         Batch.ofCommitted(
             pack(
                 List.of(
-                    new Numbered(BOARD, 4, KEY, KEY),
-                    new Numbered(OTHER, 9, KEY, KEY),
+                    new Numbered(BOARD, 4, KeyDigest.of(BOARD, KEY), KEY),
+                    new Numbered(OTHER, 9, KeyDigest.of(OTHER, KEY), KEY),
                     new Numbered(BOARD, 5, null, KEY)),
                 null,
                 0));
@@ -71,7 +72,9 @@ final class BatchTest {
 
   @Test
   void aBatchHoldsNoTopicNameOrKey() {
-    var event = new Numbered(BOARD, 1, "secret".getBytes(UTF_8), "42424242".getBytes(UTF_8));
+    var event =
+        new Numbered(
+            BOARD, 1, KeyDigest.of(BOARD, "secret".getBytes(UTF_8)), "42424242".getBytes(UTF_8));
 
     String stored = new String(pack(List.of(event), null, 0).bytes(), ISO_8859_1);
 
@@ -114,7 +117,12 @@ final class BatchTest {
   @Test
   void whateverParsesCanBeWalked() {
     byte[] sound =
-        pack(List.of(edits(1).getFirst(), new Numbered(OTHER, 300, KEY, KEY)), null, 0).body();
+        pack(
+                List.of(
+                    edits(1).getFirst(), new Numbered(OTHER, 300, KeyDigest.of(OTHER, KEY), KEY)),
+                null,
+                0)
+            .body();
     int refused = 0;
     for (int i = 0; i < 50_000; i++) {
       byte[] body = Arrays.copyOf(sound, sound.length + (i % 2 == 0 ? 0 : random.nextInt(-30, 12)));

@@ -23,6 +23,7 @@ import lantern.log.Entry;
 import lantern.log.Lane;
 import lantern.log.LaneIndex.Numbered;
 import lantern.topic.Epoch;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 
 /**
@@ -74,8 +75,8 @@ public final class SampleFolder implements AutoCloseable {
     return text.formatted(topic, seq, seq % 13).getBytes(UTF_8);
   }
 
-  static byte[] key(long seq) {
-    return ("edit-" + seq).getBytes(UTF_8);
+  static KeyDigest key(Topic topic, long seq) {
+    return KeyDigest.of(topic, ("edit-" + seq).getBytes(UTF_8));
   }
 
   Lane laneOf(Topic topic) {
@@ -115,7 +116,9 @@ public final class SampleFolder implements AutoCloseable {
     List<Numbered> events =
         LongStream.rangeClosed(head + 1, head + count)
             .mapToObj(
-                seq -> new Numbered(topic, seq, seq % 100 == 0 ? key(seq) : null, data(topic, seq)))
+                seq ->
+                    new Numbered(
+                        topic, seq, seq % 100 == 0 ? key(topic, seq) : null, data(topic, seq)))
             .toList();
     commit(laneOf(topic), events, 200, 0);
   }

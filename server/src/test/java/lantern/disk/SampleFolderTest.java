@@ -50,7 +50,7 @@ class SampleFolderTest {
       }
       Topic own = SampleFolder.RETAINED.getFirst();
       Lane home = sample.laneOf(own);
-      assertEquals(OptionalLong.of(700), home.index().seqOfKey(own, SampleFolder.key(700)));
+      assertEquals(OptionalLong.of(700), home.index().seqOfKey(SampleFolder.key(own, 700)));
       // The sample is copied, which only a folder of format 1 cannot show.
       var stored = SampleFolder.BALLOT;
       assertEquals(format == 1 ? stored.unproven() : stored.suspect(), home.log().ballot());

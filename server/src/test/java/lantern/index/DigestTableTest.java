@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import lantern.batch.Batch;
-import lantern.batch.KeyDigest;
+import lantern.topic.KeyDigest;
 import org.junit.jupiter.api.Test;
 
 final class DigestTableTest {

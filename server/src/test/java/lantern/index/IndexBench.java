@@ -36,6 +36,7 @@ import lantern.log.Lane;
 import lantern.log.LaneIndex.Numbered;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
 import org.HdrHistogram.Histogram;
@@ -230,7 +231,9 @@ public final class IndexBench {
         var payload = payloads.next(stamp);
         byte[] data = new byte[payload.remaining()];
         payload.get(data);
-        events.add(new Numbered(topic(numbers[i]), heads[i], stamp.key().getBytes(UTF_8), data));
+        var topic = topic(numbers[i]);
+        events.add(
+            new Numbered(topic, heads[i], KeyDigest.of(topic, stamp.key().getBytes(UTF_8)), data));
       }
       var stamp =
           new Entry.Stamp(EPOCH, 1, last.clockMillis() + BATCH_MILLIS, last.position(), 0, 0);

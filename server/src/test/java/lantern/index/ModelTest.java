@@ -20,6 +20,7 @@ import lantern.log.Entry;
 import lantern.log.LaneIndex.Numbered;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
 import lantern.topic.Topics.Change;
@@ -208,10 +209,11 @@ final class ModelTest {
 
   private static void verifyKey(Rig rig, Stored one, Entry last) {
     var topic = one.event.topic();
-    assertEquals(OptionalLong.empty(), rig.index().seqOfKey(topic, "unused".getBytes(UTF_8)));
+    assertEquals(
+        OptionalLong.empty(), rig.index().seqOfKey(KeyDigest.of(topic, "unused".getBytes(UTF_8))));
     if (one.event.key() == null) return;
     long ageMillis = last.clockMillis() - one.entry.clockMillis();
-    var found = rig.index().seqOfKey(topic, one.event.key());
+    var found = rig.index().seqOfKey(one.event.key());
     if (ageMillis <= 300_000) assertEquals(OptionalLong.of(one.event.seq()), found);
     if (ageMillis > 310_000) assertEquals(OptionalLong.empty(), found);
   }

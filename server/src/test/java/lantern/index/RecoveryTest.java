@@ -22,6 +22,7 @@ import lantern.log.Entry;
 import lantern.log.LaneLog;
 import lantern.log.MemoryLog;
 import lantern.topic.Cursor;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Page;
 import org.junit.jupiter.api.AfterEach;
@@ -157,7 +158,8 @@ final class RecoveryTest {
     rig.restart();
     assertEquals(3, rig.index().appliedThrough());
     rig.applyAll();
-    assertEquals(OptionalLong.of(4), rig.index().seqOfKey(BOARD, "key".getBytes(UTF_8)));
+    assertEquals(
+        OptionalLong.of(4), rig.index().seqOfKey(KeyDigest.of(BOARD, "key".getBytes(UTF_8))));
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import lantern.log.LaneIndex.Numbered;
 import lantern.topic.Cursor;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Page;
 import org.junit.jupiter.api.Test;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class ResetTest {
   private static final Topic BOARD = Rig.topic("acme/board");
-  private static final byte[] KEY = "reload".getBytes(UTF_8);
+  private static final KeyDigest KEY = KeyDigest.of(BOARD, "reload".getBytes(UTF_8));
 
   @TempDir Path folder;
 
@@ -30,7 +31,7 @@ final class ResetTest {
         for (long seq : new long[] {0, 1, 50, 99}) assertEquals(requested, rig.read(BOARD, seq));
         var after = assertInstanceOf(Page.Events.class, rig.read(BOARD, 100));
         assertEquals(101, after.events().getFirst().seq());
-        assertEquals(OptionalLong.of(100), rig.index().seqOfKey(BOARD, KEY));
+        assertEquals(OptionalLong.of(100), rig.index().seqOfKey(KEY));
       }
     }
   }

@@ -29,6 +29,7 @@ import lantern.log.LaneLog;
 import lantern.log.MemoryLog;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +116,7 @@ final class Rig implements AutoCloseable {
     var events = new ArrayList<LaneIndex.Numbered>();
     for (var draft : drafts) {
       heads.computeIfAbsent(draft.topic, index()::lastSeq);
-      byte[] key = draft.key == null ? null : draft.key.getBytes(UTF_8);
+      var key = draft.key == null ? null : KeyDigest.of(draft.topic, draft.key.getBytes(UTF_8));
       long seq = heads.merge(draft.topic, 1L, Long::sum);
       events.add(new LaneIndex.Numbered(draft.topic, seq, key, draft.data.getBytes(UTF_8)));
     }

@@ -1,15 +1,13 @@
-package lantern.batch;
+package lantern.topic;
 
 import java.nio.ByteBuffer;
-import lantern.topic.Sha256;
-import lantern.topic.Topic;
 
 /**
  * Stands for a topic's idempotency key. With 96 bits, a home that remembers 15 million keys and
  * takes 150,000 a second mistakes one for another about once in ten billion years.
  */
 public record KeyDigest(long high, int low) {
-  static final int BYTES = Long.BYTES + Integer.BYTES;
+  public static final int BYTES = Long.BYTES + Integer.BYTES;
 
   public static KeyDigest of(Topic topic, byte[] key) {
     var input = ByteBuffer.allocate(2 * Long.BYTES + key.length);
