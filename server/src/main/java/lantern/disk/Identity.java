@@ -40,13 +40,15 @@ record Identity(
     Optional<Identity> a = read(volume, FILES.getFirst());
     Optional<Identity> b = read(volume, FILES.getLast());
     Optional<Identity> stored = a.or(() -> b);
+    // Until logs exist, a copy that can be read may be one whose sync failed.
+    boolean holdsLogs = !FILES.containsAll(volume.list());
     if (stored.isPresent()) {
       checkSameAs(stored.get());
-    } else if (!FILES.containsAll(volume.list())) {
+    } else if (holdsLogs) {
       throw refusal("it holds logs, but its identity files are missing or damaged");
     }
     int found = stored.orElse(this).format;
-    if (a.equals(b) && a.equals(Optional.of(this))) return found;
+    if (holdsLogs && a.equals(b) && a.equals(Optional.of(this))) return found;
     try {
       // The copy that was read goes last, so that a whole one exists at every moment.
       for (String file : a.isPresent() ? FILES.reversed() : FILES) {
@@ -56,7 +58,7 @@ record Identity(
         volume.syncNames();
       }
     } catch (IOException failure) {
-      if (stored.isEmpty()) throw failure;
+      if (!holdsLogs) throw failure;
       DiskHealth.LOG.log(System.Logger.Level.WARNING, "Cannot update the identity: {0}", failure);
     }
     return found;

@@ -5,9 +5,14 @@ import static lantern.cluster.Invariants.check;
 import java.util.List;
 import java.util.OptionalLong;
 import lantern.cluster.LaneId;
+import lantern.topic.Epoch;
 
-/** This replica's copy of a lane: it applies what commits, and lets go of what has expired. */
+/**
+ * This replica's copy of a lane: it applies what commits, and lets go of what has expired. It alone
+ * writes the log. Others tell it what they have learnt, and it decides whether to drop the lane.
+ */
 public final class Lane {
+  private static final System.Logger LOG = System.getLogger(Lane.class.getName());
   private static final int APPLY_BYTES_AT_A_TIME = 256 << 10;
 
   /** Expired entries stay at least this long, so that a replay under way can finish. */
@@ -34,6 +39,7 @@ public final class Lane {
     return id;
   }
 
+  /** For reading. */
   public LaneLog log() {
     return log;
   }
@@ -69,10 +75,54 @@ public final class Lane {
     heads.finish(first.position(), wholeAtPosition);
   }
 
-  /** Forgets the lane, because its history is not the home's or its heads were lost. */
+  public void commit(long throughPosition) {
+    log.commit(throughPosition);
+  }
+
+  public void store(Ballot ballot) {
+    log.store(ballot);
+  }
+
+  /** See {@link LaneLog#repair}. */
+  public void repair(Epoch history, List<Entry> entries) {
+    log.repair(history, entries);
+  }
+
   public void clear() {
     dropLog();
     index.clear();
+  }
+
+  /** Takes proof that what has committed here is not the home's history. */
+  public void yieldToOtherHistory() {
+    if (log.last().position() > 0) drop("it holds a history that the home does not");
+  }
+
+  /**
+   * Takes word that no replica of the home holds more than this one. If this is a copy that was
+   * never finished, the rest of it is then lost for good. Returns whether the lane was dropped.
+   */
+  public boolean dropIfUnfinished() {
+    if (index.wholeAtPosition() <= log.last().position()) return false;
+    drop("no whole copy of it is left");
+    return true;
+  }
+
+  /**
+   * Takes word that another replica has trimmed its log through a position, so that damage there
+   * cannot be repaired. Returns whether the lane was dropped.
+   */
+  public boolean doWithout(long trimmedThrough) {
+    long damaged = log.damagedPosition().orElse(Long.MAX_VALUE);
+    if (damaged > trimmedThrough) return false;
+    if (index.appliedThrough() < damaged) {
+      drop("entries that it has yet to apply are damaged here, and trimmed elsewhere");
+      return true;
+    }
+    // Left to be trimmed later, they would hide further damage, and keep a run from being rebuilt.
+    long unneededThrough = Math.min(index.appliedThrough(), committed().expiredThrough());
+    if (damaged <= unneededThrough) log.trimBefore(Math.min(trimmedThrough, unneededThrough) + 1);
+    return false;
   }
 
   /** Notes that all the home had committed by {@code asOfNanos} lies at or before a position. */
@@ -134,7 +184,13 @@ public final class Lane {
   }
 
   private void clearIfHeadsAreLost() {
-    if (index.appliedThrough() < log.firstPosition() - 1) clear();
+    if (index.appliedThrough() < log.firstPosition() - 1) drop("its topics' numbers are lost");
+  }
+
+  private void drop(String why) {
+    LOG.log(System.Logger.Level.WARNING, "lane {0} starts over: {1}", id, why);
+    dropLog();
+    index.clear();
   }
 
   private void trim(Entry applied) {

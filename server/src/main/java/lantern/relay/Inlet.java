@@ -150,7 +150,7 @@ final class Inlet {
   private boolean take(Entries message, long nowNanos) {
     if (message.afresh()) {
       if (supply.isHome()) return false;
-      lane.clear();
+      lane.yieldToOtherHistory();
       supply.timeline().clear();
     }
     for (Entry entry : message.entries()) {

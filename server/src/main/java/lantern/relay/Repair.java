@@ -55,42 +55,45 @@ final class Repair {
     }
   }
 
-  /** Answers now, or on the turn that the entries have been loaded. */
+  /**
+   * Answers now, or on the turn that the entries have been loaded. An answer with no entries names
+   * the last position that is trimmed here, or 0 if this replica cannot help for another reason.
+   */
   void answer(Link from, Fetch fetch, long nowNanos) {
-    if (fetch.position() < 1 || fetch.position() > supply.position()) return;
     var asked = new Asked(from, fetch, nowNanos + PATIENCE_NANOS);
     if (tryToAnswer(asked, nowNanos)) loading.remove(from.peer());
     else loading.put(from.peer(), asked);
   }
 
   private boolean tryToAnswer(Asked asked, long nowNanos) {
-    // Old entries show nothing of whose history they are, since a new epoch may keep them.
-    if (!asked.fetch.newest().epoch().equals(supply.mark().epoch())) return true;
     long position = asked.fetch.position();
-    switch (log.read(position, FETCH_BYTES)) {
-      case LaneLog.Read.Entries(var entries) -> {
-        if (!entries.isEmpty())
-          new Fetched(supply.id(), position, entries).sendOn(asked.link, nowNanos);
-      }
-      case LaneLog.Read.Pending _ -> {
-        return false;
-      }
-      case LaneLog.Read.Trimmed _ ->
-          new Fetched(supply.id(), log.firstPosition() - 1, List.of()).sendOn(asked.link, nowNanos);
-    }
-    return true;
+    // Old entries show nothing of whose history they are, since a new epoch may keep them.
+    boolean canHelp =
+        position >= 1
+            && position <= supply.position()
+            && asked.fetch.newest().epoch().equals(supply.mark().epoch());
+    var answer =
+        !canHelp
+            ? new Fetched(supply.id(), 0, List.of())
+            : switch (log.read(position, FETCH_BYTES)) {
+              case LaneLog.Read.Entries(var entries) -> new Fetched(supply.id(), position, entries);
+              case LaneLog.Read.Trimmed _ ->
+                  new Fetched(supply.id(), log.firstPosition() - 1, List.of());
+              case LaneLog.Read.Pending _ -> null;
+            };
+    if (answer != null) answer.sendOn(asked.link, nowNanos);
+    return answer != null;
   }
 
   void receive(Link from, Fetched fetched) {
     var damaged = log.damagedPosition();
     if (!from.equals(link) || damaged.isEmpty()) return;
-    if (fetched.entries().isEmpty()) {
-      if (fetched.position() >= damaged.getAsLong() && epoch.equals(supply.mark().epoch())) {
-        giveUp(damaged.getAsLong(), fetched.position());
-      }
-    } else if (fetched.position() == damaged.getAsLong()) {
-      log.repair(epoch, fetched.entries());
+    if (!fetched.entries().isEmpty()) {
+      if (fetched.position() == damaged.getAsLong()) supply.lane().repair(epoch, fetched.entries());
+      return;
     }
+    if (isOurs() && supply.lane().doWithout(fetched.position())) supply.timeline().clear();
+    if (log.damagedPosition().equals(damaged)) from.close();
   }
 
   void tend(long nowNanos) {
@@ -100,44 +103,31 @@ final class Repair {
           .removeIf(it -> !it.link.isUp() || nowNanos > it.untilNanos || tryToAnswer(it, nowNanos));
     }
     var damaged = log.damagedPosition();
-    if (link != null
-        && (damaged.isEmpty()
-            || link.isClosed()
-            || nowNanos > giveUpAtNanos
-            || !supply.mark().epoch().equals(epoch))) {
-      link.close();
-      link = null;
-    }
-    if (damaged.isEmpty()) nextDonor = 0;
-    if (damaged.isEmpty() || donors.isEmpty()) return;
-    if (link == null || damaged.getAsLong() != wantedPosition) {
-      wantedPosition = damaged.getAsLong();
+    if (damaged.isPresent() && damaged.getAsLong() != wantedPosition) {
       askAtNanos = nowNanos;
       giveUpAtNanos = nowNanos + PATIENCE_NANOS;
     }
+    wantedPosition = damaged.orElse(0);
+    // Damage is found a stretch at a time, so a donor that has helped is kept for the next.
+    if (link != null && (nowNanos > giveUpAtNanos || link.isClosed() || !isOurs())) {
+      link.close();
+      link = null;
+    }
+    if (link == null && damaged.isEmpty()) nextDonor = 0;
+    if (damaged.isEmpty() || donors.isEmpty() || nowNanos < askAtNanos) return;
     if (link == null) {
       link = context.network().dial(donors.get(nextDonor), Service.RELAY);
-      epoch = supply.mark().epoch();
       nextDonor = (nextDonor + 1) % donors.size();
+      epoch = supply.mark().epoch();
+      giveUpAtNanos = nowNanos + PATIENCE_NANOS;
     }
-    if (link.isUp() && nowNanos >= askAtNanos) {
+    if (link.isUp()) {
       askAtNanos = nowNanos + ASK_AGAIN_NANOS + link.roundTripNanos();
       new Fetch(supply.id(), supply.mark(), wantedPosition).sendOn(link, nowNanos);
     }
   }
 
-  /** Does without damaged entries that the donor has trimmed. */
-  private void giveUp(long damagedPosition, long trimmedThrough) {
-    var lane = supply.lane();
-    long applied = lane.index().appliedThrough();
-    long unneededThrough = Math.min(applied, lane.committed().expiredThrough());
-    if (applied < damagedPosition) {
-      // The index still needs them, so the lane can only start over from another's heads.
-      lane.clear();
-      supply.timeline().clear();
-    } else if (damagedPosition <= unneededThrough) {
-      // Left for the lane to trim, they would hide later damage, and keep a run from being rebuilt.
-      log.trimBefore(Math.min(trimmedThrough, unneededThrough) + 1);
-    }
+  private boolean isOurs() {
+    return epoch.equals(supply.mark().epoch());
   }
 }
