@@ -76,6 +76,8 @@ final class Metrics {
     relayCounter("events_received", "Events read from another region.", Totals::eventsReceived);
     relayCounter("events_admitted", "Of those, events new to the region.", Totals::eventsAdmitted);
     relayCounter("received_bytes", "Bytes read from another region.", Totals::bytesReceived);
+    relayCounter(
+        "repeated_bytes", "Of those, bytes that had arrived before.", Totals::bytesRepeated);
     relayCounter("route_changes", "Times that a lane got another parent.", Totals::routeChanges);
     var feeds = new HashMap<Labels, Integer>();
     for (var feed : now.replica().relay().feeds()) {

@@ -44,7 +44,7 @@ record Reading(
 
   static final String VERSION =
       Objects.requireNonNullElse(Reading.class.getPackage().getImplementationVersion(), "unknown");
-  private static final RelayReport.Totals NO_TRAFFIC = new RelayReport.Totals(0, 0, 0, 0);
+  private static final RelayReport.Totals NO_TRAFFIC = new RelayReport.Totals(0, 0, 0, 0, 0);
 
   /**
    * @param behind empty if the home was never heard

@@ -135,6 +135,11 @@ public final class Entry {
     return fields.getInt(EVENT_COUNT);
   }
 
+  /** Reads it from an entry's first bytes. Zero if there are too few. */
+  public static int eventCountOf(byte[] start) {
+    return start.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(start).getInt(EVENT_COUNT);
+  }
+
   /** A hash of the lane from its first entry through this one. */
   public long chain() {
     long content = fields.getLong(0) ^ Long.rotateLeft(term(), 40) ^ fields.getLong(STAMP);

@@ -60,6 +60,11 @@ public final class WireReader {
     return in.getLong();
   }
 
+  public int int32() {
+    if (in.remaining() < Integer.BYTES) throw new Malformed("the message is cut short");
+    return in.getInt();
+  }
+
   public boolean flag() {
     return below(2) == 1;
   }

@@ -11,7 +11,15 @@ import lantern.log.Mark;
 
 /** Builds a message that {@link WireReader} takes apart. */
 public final class WireWriter {
-  private ByteBuffer out = ByteBuffer.allocate(96);
+  private ByteBuffer out;
+
+  public WireWriter() {
+    this(96);
+  }
+
+  public WireWriter(int expectedBytes) {
+    this.out = ByteBuffer.allocate(expectedBytes);
+  }
 
   /** Any value, in fewer bytes the smaller it is. */
   public WireWriter number(long value) {
@@ -27,6 +35,11 @@ public final class WireWriter {
     return this;
   }
 
+  public WireWriter int32(int value) {
+    reserve(Integer.BYTES).putInt(value);
+    return this;
+  }
+
   public WireWriter flag(boolean value) {
     return number(value ? 1 : 0);
   }
@@ -37,7 +50,11 @@ public final class WireWriter {
   }
 
   public WireWriter bytes(byte[] value) {
-    number(value.length).reserve(value.length).put(value);
+    return bytes(value, 0, value.length);
+  }
+
+  public WireWriter bytes(byte[] source, int start, int length) {
+    number(length).reserve(length).put(source, start, length);
     return this;
   }
 

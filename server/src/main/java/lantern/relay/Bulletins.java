@@ -6,10 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
-import lantern.peer.Link;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +27,8 @@ final class Bulletins {
         bulletin.porter(), bulletin, (old, next) -> next.atNanos() >= old.atNanos() ? next : old);
   }
 
-  void addAll(List<Bulletin> bulletins, Link from) {
-    for (var bulletin : bulletins) add(bulletin.at(from.toLocalNanos(bulletin.atNanos())));
+  void addAll(List<Bulletin> bulletins, LongUnaryOperator toLocalNanos) {
+    for (var bulletin : bulletins) add(bulletin.at(toLocalNanos.applyAsLong(bulletin.atNanos())));
   }
 
   List<Bulletin> all(long nowNanos) {

@@ -6,6 +6,7 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.peer.Encoder;
 import lantern.peer.Network;
+import lantern.wan.Wan;
 
 /** What all the lanes of one replica share. */
 record Context(
@@ -16,6 +17,7 @@ record Context(
     Network network,
     RandomGenerator random,
     Neighbourhood neighbourhood,
-    Watches watches,
+    Wan wan,
+    Scheduler scheduler,
     DiskThrottle throttle,
     Encoder<Message> encoder) {}

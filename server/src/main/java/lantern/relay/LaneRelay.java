@@ -1,6 +1,5 @@
 package lantern.relay;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
@@ -13,22 +12,24 @@ import lantern.peer.Link;
 import lantern.relay.Duty.Role;
 import lantern.relay.LaneStatus.Claim;
 import lantern.relay.LaneStatus.Fitness;
-import lantern.relay.Message.Advert;
 import lantern.relay.Message.Credit;
 import lantern.relay.Message.Fetch;
 import lantern.relay.Message.Fetched;
 import lantern.relay.Message.Flow;
-import lantern.relay.Message.Padding;
-import lantern.relay.Message.Path;
 import lantern.relay.Message.Pull;
-import lantern.relay.Message.Report;
 import lantern.relay.Message.Stop;
+import lantern.relay.WanMessage.Advert;
+import lantern.relay.WanMessage.Downstream;
+import lantern.relay.WanMessage.Head;
+import lantern.relay.WanMessage.Path;
+import lantern.relay.WanMessage.Report;
+import lantern.relay.WanMessage.Upstream;
+import lantern.wan.WanLink;
 import org.jspecify.annotations.Nullable;
 
 /** One lane on this replica: where its entries come from, and who is served. */
-final class LaneRelay {
+final class LaneRelay implements Children.Host {
   private static final System.Logger LOG = System.getLogger(LaneRelay.class.getName());
-  private static final long LEADERLESS_NANOS = MILLISECONDS.toNanos(1500);
   private static final long UNWRITABLE_NANOS = SECONDS.toNanos(1);
   private static final long STRANDED_NANOS = SECONDS.toNanos(3);
   private static final long STAND_ASIDE_NANOS = SECONDS.toNanos(10);
@@ -41,13 +42,13 @@ final class LaneRelay {
   private final Duty duty;
   private final Copier copier;
   private final Outlets outlets;
-  private final Guests guests;
+  private final Children children;
   private final Repair repair;
   private final Streak unwritable = new Streak();
   private final Streak stranded = new Streak();
 
   /** Only on the puller of another home's lane, and on its standby. */
-  private @Nullable Router router;
+  private @Nullable Puller puller;
 
   private Peers peers;
   private @Nullable ReplicaId porter;
@@ -55,12 +56,14 @@ final class LaneRelay {
   private Fitness fitness = Fitness.BEHIND;
   private boolean leaving;
   private long pulledThrough;
-  private long pumpedThrough;
+  private long passedOnThrough;
+  private long dueNanos = Long.MAX_VALUE;
   private long standAsideUntilNanos;
+  private long rejoinedAtNanos;
 
   LaneRelay(Context context, Lane lane, Tally tally, long nowNanos) {
     this.context = context;
-    this.supply = new Supply(lane, lane.id().home().equals(context.region()), nowNanos);
+    this.supply = new Supply(lane, context.region(), nowNanos);
     this.tally = tally;
     this.ownTurn =
         context.topology().succession(context.region(), lane.id()).indexOf(context.self());
@@ -70,11 +73,12 @@ final class LaneRelay {
                 .topology()
                 .round(lane.id(), context.topology().replicas(context.region()).size()));
     this.copier = new Copier(supply, nowNanos);
-    this.outlets = new Outlets(context, supply, bulletins);
-    this.guests = new Guests(supply, nowNanos);
+    this.outlets = new Outlets(context, supply);
+    this.children = new Children(context, supply, this);
     this.repair = new Repair(context, supply);
     this.peers = new Peers(context.self(), List.of());
     this.standAsideUntilNanos = nowNanos;
+    this.rejoinedAtNanos = nowNanos;
   }
 
   Supply supply() {
@@ -89,10 +93,13 @@ final class LaneRelay {
     return outlets;
   }
 
+  Children children() {
+    return children;
+  }
+
   /** The replica of another region that feeds this one, once it has accepted. */
   @Nullable ReplicaId parent() {
-    var link = router == null ? null : router.parentLink();
-    return link == null ? null : link.peer();
+    return puller == null ? null : puller.parent();
   }
 
   boolean isCaughtUp() {
@@ -109,15 +116,11 @@ final class LaneRelay {
   }
 
   /** Whether a neighbour has taken over, with all that was pulled here, or none could. */
-  boolean isHandedOver() {
+  boolean isHandedOver(long nowNanos) {
     if (!peers.any(peer -> peer.status().fitness() != Fitness.LEAVING)) return true;
     return duty.claim() != Claim.PORTER
-        && !outlets.servesRegions()
+        && !children.isAnyActive(nowNanos)
         && peers.any(peer -> peer.status().mark().position() >= pulledThrough);
-  }
-
-  void wake(long nowNanos) {
-    if (router != null) router.wake(nowNanos);
   }
 
   void receive(Link link, Message.OfLane message, long nowNanos) {
@@ -125,37 +128,44 @@ final class LaneRelay {
       case Flow flow -> {
         if (supply.isHome() && !context.home().wantsCatchUp(supply.id())) copier.stop(nowNanos);
         copier.receive(link, flow, nowNanos);
-        if (router != null) router.receive(link, flow, nowNanos);
+        if (puller != null) puller.receive(link, flow, nowNanos);
       }
-      case Pull pull -> outlets.open(link, pull, servesRegions(), nowNanos);
+      case Pull pull -> outlets.open(link, pull, nowNanos);
       case Credit credit -> outlets.receive(link, credit);
       case Stop stop -> outlets.receive(link, stop, nowNanos);
-      case Report report -> {
-        bulletins.addAll(report.bulletins(), link);
-        guests.receive(link, report, () -> advert(nowNanos), nowNanos);
-      }
-      case Advert advert -> {
-        bulletins.addAll(advert.bulletins(), link);
-        if (router != null) router.receive(link, advert, nowNanos);
-      }
-      case Padding _ -> {
-        if (router != null) router.heardOn(link);
-      }
       case Fetch fetch -> repair.answer(link, fetch, nowNanos);
       case Fetched fetched -> repair.receive(link, fetched);
     }
   }
 
-  boolean hasGrown() {
-    return supply.position() != pumpedThrough;
+  void receive(WanLink link, WanMessage message, boolean late, long nowNanos) {
+    if (message instanceof Report report) bulletins.addAll(report.bulletins(), link::toLocalNanos);
+    if (message instanceof Advert advert) bulletins.addAll(advert.bulletins(), link::toLocalNanos);
+    switch (message) {
+      case Upstream request -> {
+        if (!late) children.receive(link, request, nowNanos);
+      }
+      case Downstream answer -> {
+        if (puller != null) puller.receive(link, answer, late, nowNanos);
+      }
+    }
   }
 
-  /** Passes new entries on to other regions. */
-  void pumpFar(long nowNanos) {
-    pumpedThrough = supply.position();
+  boolean hasGrown() {
+    return supply.position() != passedOnThrough;
+  }
+
+  /** Takes in what has come from other regions, and passes on what is new. */
+  void turn(long nowNanos) {
+    dueNanos = puller == null ? Long.MAX_VALUE : puller.turn(nowNanos);
     if (supply.isHome()) supply.followConsensus();
-    outlets.pumpFar(nowNanos);
-    guests.pad(nowNanos);
+    if (hasGrown()) children.stir(nowNanos);
+    passedOnThrough = supply.position();
+  }
+
+  /** The latest time for the next {@link #turn}. */
+  long dueNanos() {
+    return dueNanos;
   }
 
   void tend(long nowNanos) {
@@ -168,13 +178,13 @@ final class LaneRelay {
     } else {
       feed(nowNanos);
     }
-    outlets.tend(servesRegions(), nowNanos);
-    guests.tend(() -> advert(nowNanos), nowNanos);
+    outlets.tend();
+    children.tend(nowNanos);
     repair.tend(nowNanos);
   }
 
   LaneStatus status(long nowNanos) {
-    boolean hasNews = supply.isHome() && !guests.isEmpty();
+    boolean hasNews = supply.isHome() && !children.isEmpty();
     return new LaneStatus(
         supply.id(),
         supply.mark(),
@@ -192,14 +202,14 @@ final class LaneRelay {
     var oldFitness = fitness;
     boolean hasSource =
         supply.isHome()
-            ? supply.unfedNanos(nowNanos) < LEADERLESS_NANOS
-            : router != null && router.hasSource(nowNanos);
+            ? Supply.isFed(supply.unfedNanos(nowNanos))
+            : puller != null && puller.hasSource(nowNanos);
     fitness = assess(hasSource, nowNanos);
     var rank =
         new Peer.Rank(
             context.neighbourhood().side().isMajority(), fitness, ownTurn, context.self());
     // What cannot be stored here is not worth waiting for.
-    boolean isPulling = router != null && router.isPulling() && !cannotWrite(nowNanos);
+    boolean isPulling = puller != null && puller.isPulling(nowNanos) && !cannotWrite(nowNanos);
     duty.review(rank, peers, hasSource, isPulling, nowNanos);
     if (oldClaim == Claim.PORTER && !supply.isHome()) pulledThrough = supply.position();
 
@@ -215,7 +225,7 @@ final class LaneRelay {
           supply.id(),
           porter);
     }
-    if (!Objects.equals(porter, newPorter)) guests.announce(nowNanos);
+    if (!Objects.equals(porter, newPorter)) children.announce();
     if (duty.claim() != oldClaim
         || fitness != oldFitness
         || !Objects.equals(fitPorter, newFitPorter)) {
@@ -228,7 +238,7 @@ final class LaneRelay {
   /** A replica that finds no source lets its neighbours try: the fault may be its own. */
   private Fitness assess(boolean hasSource, long nowNanos) {
     unwritable.note(!supply.lane().log().canAppend(), nowNanos);
-    stranded.note(router != null && !hasSource, nowNanos);
+    stranded.note(puller != null && !hasSource, nowNanos);
     if (hasSource) standAsideUntilNanos = nowNanos;
     if (stranded.hasLasted(STRANDED_NANOS, nowNanos)) {
       standAsideUntilNanos = nowNanos + STAND_ASIDE_NANOS;
@@ -253,25 +263,35 @@ final class LaneRelay {
    * there are two for a moment, and the one that is not pulling leaves that to the other.
    */
   private void feed(long nowNanos) {
-    boolean isPulling = router != null && router.isPulling();
+    boolean isPulling = puller != null && puller.isPulling(nowNanos);
     boolean hasRival = peers.porter() != null || peers.bridge() != null;
     boolean inCharge = duty.claim() == Claim.PORTER && (isPulling || !hasRival);
     var source = inCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers);
     if (duty.role() == Role.FOLLOWER) {
-      if (router != null) router.close();
-      router = null;
+      if (puller != null) puller.close(nowNanos);
+      puller = null;
     } else {
-      if (router == null) router = new Router(context, supply, bulletins, tally, nowNanos);
+      if (puller == null) puller = new Puller(context, supply, bulletins, tally, nowNanos);
       if (duty.role() == Role.PORTER) bulletins.add(ownBulletin(nowNanos));
       boolean mayPull =
-          duty.role() == Role.PORTER
+          !isOutranked(nowNanos)
+              && duty.role() == Role.PORTER
               && inCharge
               && source == null
-              && !context.neighbourhood().health().mayBeSplit()
-              && !bulletins.isOutranked(context.self(), nowNanos);
-      router.tend(mayPull, nowNanos);
+              && !context.neighbourhood().health().mayBeSplit();
+      puller.tend(mayPull, nowNanos);
     }
-    copier.follow(router != null && router.isPulling() ? null : source, nowNanos);
+    copier.follow(puller != null && puller.isPulling(nowNanos) ? null : source, nowNanos);
+  }
+
+  /**
+   * When a split heals, the side that was not fed waits until it must have met the other's puller.
+   */
+  private boolean isOutranked(long nowNanos) {
+    boolean isOutranked = bulletins.isOutranked(context.self(), nowNanos);
+    if (isOutranked) rejoinedAtNanos = nowNanos + STRANDED_NANOS;
+    return isOutranked
+        || (context.neighbourhood().side().isMajority() && nowNanos < rejoinedAtNanos);
   }
 
   private Bulletin ownBulletin(long nowNanos) {
@@ -288,18 +308,23 @@ final class LaneRelay {
         nowNanos);
   }
 
-  private boolean servesRegions() {
-    return supply.isHome() || duty.claim() == Claim.PORTER;
+  @Override
+  public boolean serves(ReplicaId otherPuller, long nowNanos) {
+    return (supply.isHome() || duty.claim() == Claim.PORTER)
+        && !bulletins.isOutranked(otherPuller, nowNanos);
   }
 
-  private Advert advert(long nowNanos) {
+  @Override
+  public Advert advert(boolean serves, Head head, long rate, long nowNanos) {
     return new Advert(
-        supply.id(),
         porter,
+        serves,
         context.neighbourhood().side(),
-        supply.mark(),
+        supply.mark().epoch(),
+        head,
+        rate,
         supply.unfedNanos(nowNanos),
-        router == null ? Path.NONE : router.path(nowNanos),
+        puller == null ? Path.NONE : puller.path(nowNanos),
         bulletins.contested(nowNanos));
   }
 }

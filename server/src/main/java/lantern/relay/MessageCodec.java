@@ -12,8 +12,6 @@ import lantern.peer.WireWriter;
 import lantern.relay.LaneStatus.Claim;
 import lantern.relay.LaneStatus.Fitness;
 import lantern.relay.Message.Accept;
-import lantern.relay.Message.Advert;
-import lantern.relay.Message.Beat;
 import lantern.relay.Message.Credit;
 import lantern.relay.Message.End;
 import lantern.relay.Message.Entries;
@@ -21,22 +19,16 @@ import lantern.relay.Message.Fetch;
 import lantern.relay.Message.Fetched;
 import lantern.relay.Message.Heads;
 import lantern.relay.Message.Install;
-import lantern.relay.Message.Padding;
-import lantern.relay.Message.Path;
 import lantern.relay.Message.Pull;
-import lantern.relay.Message.Report;
 import lantern.relay.Message.Status;
 import lantern.relay.Message.Stop;
-import lantern.relay.Message.Watch;
 import org.jspecify.annotations.Nullable;
 
-/** The relay's part of the peer format. */
+/** The format of the relay's messages over streams. */
 final class MessageCodec {
   /** The order is part of the format. */
   private enum Tag {
     STATUS,
-    WATCH,
-    BEAT,
     PULL,
     CREDIT,
     STOP,
@@ -45,9 +37,6 @@ final class MessageCodec {
     HEADS,
     INSTALL,
     END,
-    REPORT,
-    ADVERT,
-    PADDING,
     FETCH,
     FETCHED
   }
@@ -63,8 +52,6 @@ final class MessageCodec {
   static byte[] write(Message message) {
     var out = new WireWriter();
     return (switch (message) {
-          case Watch _ -> out.choice(Tag.WATCH);
-          case Beat _ -> out.choice(Tag.BEAT);
           case Status m ->
               out.choice(Tag.STATUS)
                   .flag(m.hearsMajority())
@@ -87,9 +74,6 @@ final class MessageCodec {
                   .entry(m.first())
                   .entry(m.roster());
           case End m -> start(out, Tag.END, m).number(m.id()).flag(m.disputed());
-          case Report m -> write(start(out, Tag.REPORT, m).flag(m.onTrial()), m.bulletins());
-          case Advert m -> write(start(out, Tag.ADVERT, m), m);
-          case Padding m -> start(out, Tag.PADDING, m).bytes(new byte[m.sizeBytes()]);
           case Fetch m -> start(out, Tag.FETCH, m).mark(m.newest()).number(m.position());
           case Fetched m ->
               start(out, Tag.FETCHED, m).number(m.position()).list(m.entries(), out::entry);
@@ -99,8 +83,6 @@ final class MessageCodec {
 
   static Message read(WireReader in) {
     return switch (in.choice(TAGS)) {
-      case WATCH -> new Watch();
-      case BEAT -> new Beat();
       case STATUS -> new Status(in.flag(), in.choice(ROOMS), in.list(() -> laneStatus(in)));
       case PULL -> new Pull(lane(in), in.number(), in.mark(), in.count());
       case CREDIT -> new Credit(lane(in), in.number(), in.count(), in.count());
@@ -112,22 +94,10 @@ final class MessageCodec {
               in.flag(),
               in.list(in::entry),
               in.flag() ? new Timeline.Point(in.count(), in.int64()) : null,
-              span(in),
               span(in));
       case HEADS -> new Heads(lane(in), in.bytes());
       case INSTALL -> new Install(lane(in), in.count(), in.entry(), in.entry());
       case END -> new End(lane(in), in.number(), in.flag());
-      case REPORT -> new Report(lane(in), in.flag(), bulletins(in));
-      case ADVERT ->
-          new Advert(
-              lane(in),
-              optionalReplica(in),
-              side(in),
-              in.mark(),
-              span(in),
-              new Path(in.list(() -> new Region(in.text())), span(in), span(in)),
-              bulletins(in));
-      case PADDING -> new Padding(lane(in), in.bytes().length);
       case FETCH -> new Fetch(lane(in), in.mark(), in.count());
       case FETCHED -> new Fetched(lane(in), in.count(), in.list(in::entry));
     };
@@ -142,13 +112,7 @@ final class MessageCodec {
     var vouched = m.vouched();
     out.flag(vouched != null);
     if (vouched != null) out.number(vouched.position()).int64(vouched.asOfNanos());
-    return out.number(m.unfedNanos()).number(m.backlogNanos());
-  }
-
-  private static WireWriter write(WireWriter out, Advert m) {
-    write(write(out, m.porter()), m.side()).mark(m.mark()).number(m.unfedNanos());
-    out.list(m.path().upstream(), region -> out.text(region.name()));
-    return write(out.number(m.path().delayNanos()).number(m.path().queuedNanos()), m.bulletins());
+    return out.number(m.unfedNanos());
   }
 
   private static void write(WireWriter out, LaneStatus status) {
@@ -169,7 +133,7 @@ final class MessageCodec {
         bulletins(in));
   }
 
-  private static WireWriter write(WireWriter out, List<Bulletin> bulletins) {
+  static WireWriter write(WireWriter out, List<Bulletin> bulletins) {
     return out.list(
         bulletins,
         bulletin -> {
@@ -180,7 +144,7 @@ final class MessageCodec {
         });
   }
 
-  private static List<Bulletin> bulletins(WireReader in) {
+  static List<Bulletin> bulletins(WireReader in) {
     return in.list(
         () ->
             new Bulletin(
@@ -193,11 +157,11 @@ final class MessageCodec {
                 in.int64()));
   }
 
-  private static WireWriter write(WireWriter out, Side side) {
+  static WireWriter write(WireWriter out, Side side) {
     return out.flag(side.isMajority()).number(side.size()).text(side.least().name());
   }
 
-  private static Side side(WireReader in) {
+  static Side side(WireReader in) {
     return new Side(in.flag(), in.below(Integer.MAX_VALUE), new ReplicaId(in.text()));
   }
 
@@ -209,17 +173,17 @@ final class MessageCodec {
     return new LaneId(new Region(in.text()), in.below(Integer.MAX_VALUE));
   }
 
-  private static WireWriter write(WireWriter out, @Nullable ReplicaId replica) {
+  static WireWriter write(WireWriter out, @Nullable ReplicaId replica) {
     return out.text(replica == null ? "" : replica.name());
   }
 
-  private static @Nullable ReplicaId optionalReplica(WireReader in) {
+  static @Nullable ReplicaId optionalReplica(WireReader in) {
     String name = in.text();
     return name.isEmpty() ? null : new ReplicaId(name);
   }
 
   /** Bounded, so that sums of spans cannot overflow. */
-  private static long span(WireReader in) {
+  static long span(WireReader in) {
     return Math.min(in.count(), MAX_SPAN_NANOS);
   }
 }

@@ -12,11 +12,13 @@ import lantern.peer.Encoder;
 import lantern.peer.Link;
 import lantern.relay.Message.Pull;
 
-/** The sending end of a subscription: a cursor in the log, which moves while it has credit. */
+/**
+ * The sending end of a stream: a cursor in the log, which moves while it has credit. A replica of
+ * another region is sent only as much as starts its lane afresh.
+ */
 final class Outlet {
   private static final int MIN_FRAME_BYTES = 16 << 10;
   private static final int MAX_FRAME_BYTES = 1 << 20;
-  private static final long PROMPT_NANOS = MILLISECONDS.toNanos(20);
   private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(300);
 
   private sealed interface Phase {}
@@ -44,7 +46,6 @@ final class Outlet {
   private final Encoder<Message> encoder;
   private final boolean crossesRegions;
   private final long pulledAtNanos;
-  private final Hurry hurry = new Hurry();
 
   private Phase phase = new Parked();
   private Mark sent;
@@ -52,7 +53,6 @@ final class Outlet {
   private long creditThroughBytes;
   private int frameBytes;
   private long heartbeatAtNanos;
-  private long pumpedAtNanos;
 
   Outlet(
       Link link, Pull pull, Supply supply, Context context, boolean crossesRegions, long nowNanos) {
@@ -66,7 +66,6 @@ final class Outlet {
     this.pulledAtNanos = nowNanos;
     this.sent = pull.from();
     this.heartbeatAtNanos = nowNanos;
-    this.pumpedAtNanos = nowNanos;
     credit(0, pull.windowBytes());
   }
 
@@ -89,7 +88,6 @@ final class Outlet {
   void credit(long takenBytes, long windowBytes) {
     creditThroughBytes = takenBytes + windowBytes;
     frameBytes = Math.clamp(windowBytes / 8, MIN_FRAME_BYTES, MAX_FRAME_BYTES);
-    if (crossesRegions) link.limitUnsent(frameBytes);
   }
 
   void end(long nowNanos) {
@@ -109,39 +107,22 @@ final class Outlet {
       if (isAccepted()) new Message.Accept(supply.id(), id).sendOn(link, nowNanos);
     }
     boolean moved = false;
-    long roomBytes = roomBytes(nowNanos);
-    pumpedAtNanos = nowNanos;
-    while (hasWork() && link.queuedBytes() < roomBytes && step(nowNanos)) moved = true;
+    while (hasWork() && !hasStartedRegion() && step(nowNanos)) moved = true;
+    if (hasStartedRegion()) end(nowNanos);
     if (isAccepted() && nowNanos >= heartbeatAtNanos) send(false, List.of(), nowNanos);
     return moved;
   }
 
-  /**
-   * Rules out loops: a region that is fed through the subscriber is never past its mark, so such a
-   * request stays parked.
-   *
-   * <p>Epochs have no order, so a differing history is replaced only on proof that this one is
-   * newer. The subscriber's mark was committed before it asked. If this copy holds all that the
-   * home had after that, and lacks the mark, the home has lost it.
-   */
+  private boolean hasStartedRegion() {
+    return crossesRegions && phase instanceof Streaming;
+  }
+
   private void admit(long nowNanos) {
-    var own = supply.mark();
-    boolean provenNewer = supply.isNewerThan(pulledAtNanos);
-    if (sent.equals(own)) {
-      if (supply.isHome() || !crossesRegions) phase = new Streaming();
-    } else if (sent.position() >= own.position()) {
-      if (provenNewer) replaceHistory(nowNanos);
-    } else {
-      switch (log.read(sent.position() + 1, 1)) {
-        case Read.Pending _ -> {}
-        case Read.Trimmed _ -> {
-          if (sent.position() == 0 || sent.epoch().equals(own.epoch()) || provenNewer) copyHeads();
-        }
-        case Read.Entries(var entries) -> {
-          if (continuesSent(entries)) phase = new Streaming();
-          else if (provenNewer) replaceHistory(nowNanos);
-        }
-      }
+    switch (supply.continues(sent, pulledAtNanos)) {
+      case YES -> phase = new Streaming();
+      case TRIMMED -> copyHeads();
+      case REPLACED -> replaceHistory(nowNanos);
+      case NOT_KNOWN -> {}
     }
   }
 
@@ -161,16 +142,6 @@ final class Outlet {
   private void copyHeads() {
     var index = supply.lane().index();
     if (index.isWhole()) phase = new CopyingHeads(index.export(), index.appliedThrough());
-  }
-
-  /**
-   * What waits in the log can still go by another route, and what waits in a socket cannot. So a
-   * link between regions is given a frame at a time, unless turns are too far apart for that.
-   */
-  private long roomBytes(long nowNanos) {
-    if (!crossesRegions) return Long.MAX_VALUE;
-    if (link.queuedBytes() >= frameBytes) return 0;
-    return frameBytes * (1 + (nowNanos - pumpedAtNanos) / PROMPT_NANOS);
   }
 
   private boolean step(long nowNanos) {
@@ -240,11 +211,8 @@ final class Outlet {
     var timeline = supply.timeline();
     boolean sharesHistory = !entries.isEmpty() || sent.equals(supply.mark());
     var vouched = sharesHistory ? timeline.through(sent.position()) : null;
-    long backlogNanos = phase instanceof Streaming ? timeline.backlogNanos(sent.position()) : 0;
-    if (crossesRegions) link.hurry(hurry.review(backlogNanos, nowNanos));
     long unfedNanos = supply.unfedNanos(nowNanos);
-    var message =
-        new Message.Entries(supply.id(), afresh, entries, vouched, unfedNanos, backlogNanos);
+    var message = new Message.Entries(supply.id(), afresh, entries, vouched, unfedNanos);
     link.send(encoder.encode(message), nowNanos);
     heartbeatAtNanos = nowNanos + HEARTBEAT_NANOS;
   }
@@ -257,7 +225,6 @@ final class Outlet {
 
   private void end(boolean disputed, long nowNanos) {
     if (!isOver()) new Message.End(supply.id(), id, disputed).sendOn(link, nowNanos);
-    if (isAccepted()) link.hurry(false);
     phase = new Ended();
   }
 }

@@ -3,8 +3,10 @@ package lantern.relay;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.cluster.Invariants.check;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,10 +28,12 @@ import lantern.peer.Endpoint;
 import lantern.peer.Link;
 import lantern.peer.Network;
 import lantern.peer.WireReader;
+import lantern.wan.Wan;
+import lantern.wan.WanLink;
 
 /** Moves committed entries between the replicas of a region, and between regions. */
-public final class Relay implements Endpoint {
-  private static final long TEND_EVERY_NANOS = MILLISECONDS.toNanos(50);
+public final class Relay implements Endpoint, Wan.Listener {
+  static final long TEND_NANOS = MILLISECONDS.toNanos(50);
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(4);
   private static final long CUT_OFF_NANOS = MILLISECONDS.toNanos(2500);
@@ -41,18 +45,23 @@ public final class Relay implements Endpoint {
 
   private final Context context;
   private final Map<LaneId, LaneRelay> byId = new LinkedHashMap<>();
+  private final Map<Integer, LaneRelay> byKey = new HashMap<>();
   private final List<LaneRelay> lanes = new ArrayList<>();
   private final Map<Region, Tally> tallies = new LinkedHashMap<>();
   private final List<News> news = new ArrayList<>();
   private final List<LaneRelay> homeLanes;
 
-  /** The lanes that may have something to send. Most turns then touch none. */
+  /** The lanes that have had input since the last turn. Most turns then touch none. */
   private final Set<LaneRelay> stirred = new LinkedHashSet<>();
+
+  /** The lanes that may have something to send to neighbours. */
+  private final Set<LaneRelay> spreading = new LinkedHashSet<>();
 
   private final Set<ReplicaId> reached = new HashSet<>();
   private final Streak draining = new Streak();
   private long tendAtNanos;
   private long spreadAtNanos;
+  private long lanesDueNanos = Long.MAX_VALUE;
 
   public Relay(
       ReplicaId self,
@@ -60,6 +69,7 @@ public final class Relay implements Endpoint {
       Map<LaneId, Lane> lanes,
       HomeLanes home,
       Network network,
+      Wan wan,
       Health health,
       Supplier<Room> room,
       RandomGenerator random,
@@ -74,7 +84,8 @@ public final class Relay implements Endpoint {
             network,
             random,
             new Neighbourhood(self, topology.neighbours(self), health, room, nowNanos),
-            new Watches(network),
+            wan,
+            new Scheduler(),
             new DiskThrottle(nowNanos),
             new Encoder<>(MessageCodec::write));
     this.tendAtNanos = nowNanos;
@@ -84,6 +95,9 @@ public final class Relay implements Endpoint {
       byId.put(id, new LaneRelay(context, Objects.requireNonNull(lanes.get(id)), tally, nowNanos));
     }
     this.lanes.addAll(byId.values());
+    byId.forEach((id, lane) -> byKey.put(WanCodec.keyOf(id), lane));
+    check(byKey.size() == byId.size(), "each lane has a key of its own");
+    wan.listen(Wan.User.RELAY, this);
     tallies.remove(region);
     this.homeLanes = topology.lanes(region).stream().map(this::lane).toList();
     for (var other : tallies.keySet()) news.add(new News(other, homeLanes, home, nowNanos));
@@ -97,25 +111,37 @@ public final class Relay implements Endpoint {
     }
     switch (MessageCodec.read(in)) {
       case Message.Status status -> receive(link, status, nowNanos);
-      case Message.Watch _ -> context.watches().watchedOn(link, nowNanos);
-      case Message.Beat _ -> context.watches().beatOn(link);
       case Message.OfLane message -> receive(link, message, nowNanos);
     }
+  }
+
+  @Override
+  public void receive(WanLink link, WireReader in, boolean late, long nowNanos) {
+    var lane = byKey.get(in.int32());
+    if (lane == null) return;
+    lane.receive(link, WanCodec.read(in), late, nowNanos);
+    stirred.add(lane);
   }
 
   @Override
   public long turn(long nowNanos) {
     if (nowNanos >= tendAtNanos || context.neighbourhood().hasNews()) tend(nowNanos);
     for (var lane : homeLanes) if (lane.hasGrown()) stirred.add(lane);
-    if (stirred.isEmpty()) return tendAtNanos;
-    for (var lane : stirred) lane.pumpFar(nowNanos);
-    if (nowNanos >= spreadAtNanos) spread(nowNanos);
-    for (var lane : stirred) {
-      if (!lane.outlets().hasWork()) continue;
-      long againNanos = spreadAtNanos > nowNanos ? spreadAtNanos : nowNanos + RETRY_NANOS;
-      return Math.min(tendAtNanos, againNanos);
+    if (nowNanos >= lanesDueNanos) {
+      lanesDueNanos = Long.MAX_VALUE;
+      for (var lane : lanes) {
+        if (nowNanos >= lane.dueNanos()) stirred.add(lane);
+        else lanesDueNanos = Math.min(lanesDueNanos, lane.dueNanos());
+      }
     }
-    return tendAtNanos;
+    for (var lane : stirred) {
+      lane.turn(nowNanos);
+      lanesDueNanos = Math.min(lanesDueNanos, lane.dueNanos());
+    }
+    spreading.addAll(stirred);
+    stirred.clear();
+    long nextNanos = Math.min(context.scheduler().turn(nowNanos), spread(nowNanos));
+    return Math.min(nextNanos, Math.min(tendAtNanos, lanesDueNanos));
   }
 
   /** Whether every lane is level with the neighbours that can be reached. */
@@ -148,7 +174,7 @@ public final class Relay implements Endpoint {
 
   public boolean isDrained(long nowNanos) {
     return draining.hasLasted(MAX_DRAIN_NANOS, nowNanos)
-        || (draining.holds() && lanes.stream().allMatch(LaneRelay::isHandedOver));
+        || (draining.holds() && lanes.stream().allMatch(lane -> lane.isHandedOver(nowNanos)));
   }
 
   public RelayReport report() {
@@ -173,15 +199,23 @@ public final class Relay implements Endpoint {
     context.neighbourhood().receive(link, status, nowNanos);
     for (var laneStatus : status.lanes()) {
       var lane = laneStatus.bulletins().isEmpty() ? null : byId.get(laneStatus.lane());
-      if (lane != null) lane.bulletins().addAll(laneStatus.bulletins(), link);
+      if (lane != null) lane.bulletins().addAll(laneStatus.bulletins(), link::toLocalNanos);
     }
   }
 
-  private void spread(long nowNanos) {
-    for (var lane : stirred) lane.outlets().pumpNear(reached, nowNanos);
-    spreadAtNanos = nowNanos + reached.size() * PACE_PER_PACKET_NANOS;
-    reached.clear();
-    stirred.removeIf(lane -> !lane.outlets().hasWork());
+  /** Sends to neighbours if it is time, and returns when to call again. */
+  private long spread(long nowNanos) {
+    if (nowNanos >= spreadAtNanos) {
+      for (var lane : spreading) lane.outlets().pump(reached, nowNanos);
+      spreadAtNanos = nowNanos + reached.size() * PACE_PER_PACKET_NANOS;
+      reached.clear();
+      spreading.removeIf(lane -> !lane.outlets().hasWork());
+    }
+    for (var lane : spreading) {
+      if (!lane.outlets().hasWork()) continue;
+      return spreadAtNanos > nowNanos ? spreadAtNanos : nowNanos + RETRY_NANOS;
+    }
+    return Long.MAX_VALUE;
   }
 
   private void receive(Link link, Message.OfLane message, long nowNanos) {
@@ -192,19 +226,15 @@ public final class Relay implements Endpoint {
     }
     lane.receive(link, message, nowNanos);
     stirred.add(lane);
-    // The fence is known, so the next subscription can start.
-    if (message instanceof Message.End) tendAtNanos = Math.min(tendAtNanos, nowNanos + RETRY_NANOS);
   }
 
   private void tend(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     if (nowNanos - tendAtNanos > PAUSE_NANOS) {
       neighbourhood.wake(nowNanos - tendAtNanos, nowNanos);
-      for (var lane : lanes) lane.wake(nowNanos);
     }
-    tendAtNanos = nowNanos + TEND_EVERY_NANOS;
+    tendAtNanos = nowNanos + TEND_NANOS;
     neighbourhood.tend(nowNanos);
-    context.watches().tend(nowNanos);
     for (var lane : lanes) lane.tend(nowNanos);
     stirred.addAll(lanes);
     for (var region : news) region.tend(nowNanos);

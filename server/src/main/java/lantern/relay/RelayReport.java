@@ -17,5 +17,9 @@ public record RelayReport(
   public record Feed(LaneId lane, Region parent) {}
 
   public record Totals(
-      long eventsReceived, long eventsAdmitted, long bytesReceived, long routeChanges) {}
+      long eventsReceived,
+      long eventsAdmitted,
+      long bytesReceived,
+      long bytesRepeated,
+      long routeChanges) {}
 }

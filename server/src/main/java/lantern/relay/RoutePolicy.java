@@ -3,250 +3,224 @@ package lantern.relay;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.List;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import lantern.cluster.Region;
-import lantern.peer.Link;
-import lantern.relay.Route.Fault;
+import lantern.relay.WanMessage.Advert;
+import lantern.relay.WanMessage.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses a lane's parent: leave a bad one fast, and return slowly. This is only policy. The fence
- * and the sender's check keep any choice safe.
+ * Chooses a lane's parent: the quickest way from the home that is not behind. No choice is urgent
+ * for the events that a link has already lost, since those are requested from any region.
  */
 final class RoutePolicy {
-  /** How the subscription to the chosen parent is doing. */
-  sealed interface Health {
-    /** There is none yet, or it has not been accepted. */
-    record Waiting() implements Health {}
+  /** Why a lane leaves its parent. */
+  enum Reason {
+    SILENT("the link went silent"),
+    FULL("the link was full"),
+    BEHIND("it had fallen behind"),
+    GONE("it stopped serving the lane"),
+    QUICKER("the new way is quicker");
 
-    record Flowing(boolean isFull) implements Health {}
+    final String text;
 
-    record Failed(Fault fault) implements Health {}
+    Reason(String text) {
+      this.text = text;
+    }
   }
 
-  private static final long FRESHER_NANOS = MILLISECONDS.toNanos(700);
-  private static final long STARVED_FOR_NANOS = MILLISECONDS.toNanos(500);
-  private static final long JUST_HEARD_NANOS = MILLISECONDS.toNanos(400);
-  private static final long SUSPICION_NANOS = SECONDS.toNanos(1);
-  private static final long WORTH_MOVING_NANOS = MILLISECONDS.toNanos(10);
-  private static final long BETTER_FOR_NANOS = SECONDS.toNanos(2);
+  /** Leave the parent, for this source or else for the best there is by then. */
+  record Move(@Nullable Source to, Reason reason) {}
 
-  private final Region self;
+  /** What passing through a region, or a replica that is not its best, adds; and the least gain. */
+  private static final long HOP_NANOS = MILLISECONDS.toNanos(20);
+
+  /** A route that is held down must be this much better. */
+  private static final long HELD_NANOS = SECONDS.toNanos(2);
+
+  private final Region region;
   private final Supply supply;
-  private final List<Route> routes;
-  private final List<Region> stripeOrder;
-  private final Streak starved = new Streak();
-  private final Streak outdone = new Streak();
+  private final Sources sources;
+  private final HoldDowns holdDowns;
+  private final Streak offered = new Streak();
+  private Set<Region> heard = Set.of();
 
-  private @Nullable Route chosen;
-  private @Nullable Route challenger;
-  private @Nullable Trial trial;
-  private String reason = "";
-
-  /**
-   * @param stripeOrder the regions other than the home, in an order that differs from lane to lane.
-   *     When all that pull from the home find it full, the first keeps its place.
-   */
-  RoutePolicy(Region self, Supply supply, List<Route> routes, List<Region> stripeOrder) {
-    this.self = self;
+  RoutePolicy(Context context, Supply supply, Sources sources) {
+    this.region = context.region();
     this.supply = supply;
-    this.routes = routes;
-    this.stripeOrder = stripeOrder;
+    this.sources = sources;
+    this.holdDowns = new HoldDowns(context.random());
   }
 
-  @Nullable Route chosen() {
-    return chosen;
-  }
-
-  boolean hasTrial() {
-    return trial != null;
-  }
-
-  boolean isOnTrial(Link link) {
-    return trial != null && trial.isOn(link);
-  }
-
-  void heardOn(Link link) {
-    if (trial != null && trial.isOn(link)) trial.sample();
-  }
-
-  /** The round trip to the region that would be turned to next. */
-  long fallbackRoundTripNanos(long nowNanos) {
-    var fallback = cheapest(route -> isOffer(route, nowNanos), nowNanos);
-    var link = fallback == null ? null : fallback.contact().link();
-    return link == null ? 0 : link.roundTripNanos();
-  }
-
-  /** Why the last parent was left. */
-  String reason() {
-    return reason;
-  }
-
-  void review(Health health, long nowNanos) {
-    var parent = chosen;
-    if (parent == null) {
-      choose(anyAtAll(nowNanos));
-    } else if (health instanceof Health.Failed(var fault)) {
-      if (moves(anyOther(nowNanos), "the link went silent")) parent.fail(fault, nowNanos);
-    } else if (!parent.contact().isOpen()) {
-      reason = "its porter went away";
-      choose(anyAtAll(nowNanos));
-    } else if (parent.contact().advert() != null) {
-      improve(parent, health, nowNanos);
+  /** Call it often, whether or not the lane is being pulled. */
+  void observe(long nowNanos) {
+    var nowHeard = new HashSet<Region>();
+    boolean anyOffer = false;
+    for (var source : sources.all()) {
+      if (!sources.isHeard(source, nowNanos)) continue;
+      nowHeard.add(source.region());
+      anyOffer |= isUsable(source, nowNanos);
+      if (source.owesAnything() && source.isFull()) holdDowns.wasFull(source.region(), nowNanos);
     }
+    for (var known : heard) if (!nowHeard.contains(known)) holdDowns.fellSilent(known, nowNanos);
+    heard = nowHeard;
+    offered.note(anyOffer, nowNanos);
   }
 
-  void choose(@Nullable Route next) {
-    if (next == chosen) return;
-    chosen = next;
-    starved.reset();
-    challenge(null);
-  }
-
-  private void improve(Route parent, Health health, long nowNanos) {
-    boolean isFlowing = health instanceof Health.Flowing;
-    if (moves(pastStarvation(parent, isFlowing, nowNanos), "it had lost the home")) return;
-    if (health instanceof Health.Flowing(boolean isFull)
-        && isFull
-        && moves(aroundFullLink(parent, nowNanos), "the link was full")) {
-      parent.fail(Fault.FULL, nowNanos);
-    } else {
-      moves(provenBetter(parent, nowNanos), "the new way is quicker");
+  /** Whether some region that the home is feeding would serve this one. */
+  boolean hasSource(long nowNanos) {
+    for (var source : sources.all()) {
+      var advert = sources.offer(source, nowNanos);
+      if (advert != null && Supply.isFed(advert.unfedNanos())) return true;
     }
+    return false;
   }
 
-  private boolean moves(@Nullable Route next, String why) {
-    if (next == null) return false;
-    reason = why;
-    choose(next);
-    return true;
+  /** Nearer regions answer first after a start or a cut, so the home gets time to answer too. */
+  @Nullable Source chooseFirst(long nowNanos) {
+    var best = best(null, _ -> true, nowNanos);
+    var home = sources.homeLink();
+    long waitNanos = home.isUp() ? home.roundTripNanos() + 2 * Beats.POLL_NANOS : HELD_NANOS;
+    return best != null && (best.link().equals(home) || offered.hasLasted(waitNanos, nowNanos))
+        ? best
+        : null;
   }
 
-  /**
-   * Silence may be a pause of this replica, or of the home, and then no detour would help. So a
-   * region is turned to only once some region has shown that it has more. With no working home in
-   * reach, that is also how regions level up from each other.
-   */
-  private @Nullable Route anyOther(long nowNanos) {
-    var ahead = cheapest(route -> isOffer(route, nowNanos) && hasMore(route), nowNanos);
-    if (ahead == null) return cheapest(route -> hasMore(route) && !route.isFed(nowNanos), nowNanos);
-    // The best one's next advert is probably on its way.
-    var best = cheapest(route -> isOffer(route, nowNanos), nowNanos);
-    return best != null && best.unfedNanos(nowNanos) < JUST_HEARD_NANOS ? best : ahead;
-  }
-
-  /** The home is asked even before its first advert, which saves a round trip after a cut. */
-  private @Nullable Route anyAtAll(long nowNanos) {
-    var other = anyOther(nowNanos);
-    if (other != null) return other;
-    return cheapest(route -> route.contact().isHome() && route.contact().isOpen(), nowNanos);
-  }
-
-  /** Leaves a parent that answers, but has itself lost the home. */
-  private @Nullable Route pastStarvation(Route parent, boolean isFlowing, long nowNanos) {
-    long fresherThanNanos =
-        parent.isFed(nowNanos) ? 0 : parent.unfedNanos(nowNanos) - FRESHER_NANOS;
-    boolean waitsForUs = !isFlowing && parent.passesThrough(self);
-    var other =
-        cheapest(
-            route ->
-                isOffer(route, nowNanos)
-                    && (waitsForUs || route.unfedNanos(nowNanos) < fresherThanNanos),
-            nowNanos);
-    if (other == null && !parent.isFed(nowNanos) && !hasMore(parent)) {
-      other = cheapest(this::hasMore, nowNanos);
+  @Nullable Move review(Source parent, long nowNanos) {
+    if (!sources.isHeard(parent, nowNanos)) {
+      // If nobody has more, it is the home that has paused, and no other way would help.
+      var other = best(parent, source -> hasMoreThan(source, parent), nowNanos);
+      if (other != null) holdDowns.fellSilent(parent.region(), nowNanos);
+      return other == null ? null : new Move(other, Reason.SILENT);
     }
-    starved.note(other != null, nowNanos);
-    return starved.hasLasted(isFlowing ? STARVED_FOR_NANOS : 0, nowNanos) ? other : null;
-  }
-
-  /**
-   * Moves to a region that is keeping up. If none is, the home's own egress may be the limit, so
-   * each lane gathers behind one of the regions that pull it from there, and leaves the home once.
-   */
-  private @Nullable Route aroundFullLink(Route parent, long nowNanos) {
-    Predicate<Route> untried = route -> isOffer(route, nowNanos) && !route.isHeldDown(nowNanos);
-    var keepsUp = untried.and(route -> route.queuedNanos() == 0);
-    var other = cheapest(keepsUp.and(this::hasMore), nowNanos);
-    if (other == null && parent.contact().isHome() && cheapest(keepsUp, nowNanos) == null) {
-      other =
-          stripeOrder.stream()
-              .flatMap(region -> routes.stream().filter(route -> route.region().equals(region)))
-              .filter(untried.and(this::comesBeforeUs).and(Route::isFedStraightFromHome))
-              .findFirst()
-              .orElse(null);
+    if (!isOpen(parent, nowNanos)) return new Move(null, Reason.GONE);
+    if (isStuck(parent, nowNanos)) {
+      holdDowns.fellSilent(parent.region(), nowNanos);
+      return new Move(null, Reason.BEHIND);
     }
-    return other;
-  }
-
-  /** A shorter route, once it has stayed so for a while and, if it ever failed, passed a trial. */
-  private @Nullable Route provenBetter(Route parent, long nowNanos) {
-    long limitNanos = parent.delayNanos() + parent.queuedNanos() - WORTH_MOVING_NANOS;
-    Predicate<Route> better =
-        route ->
-            route.delayNanos() < limitNanos
-                && route.queuedNanos() == 0
-                && isOffer(route, nowNanos)
-                && !route.isHeldDown(nowNanos);
-    if (challenger == null || !better.test(challenger)) challenge(cheapest(better, nowNanos));
-    var route = challenger;
-    var link = route == null ? null : route.contact().link();
-    if (route == null || link == null) return null;
-    boolean isBehind = parent.queuedNanos() > 0;
-    if (outdone.note(!route.needsTrial(isBehind), nowNanos).holds()) {
-      return outdone.hasLasted(BETTER_FOR_NANOS, nowNanos) ? route : null;
+    if (parent.isFull()) {
+      holdDowns.wasFull(parent.region(), nowNanos);
+      var other = best(parent, source -> hasRoom(source, parent, nowNanos), nowNanos);
+      if (other != null) return new Move(other, Reason.FULL);
     }
-    long lagNanos = supply.lagNanos(nowNanos);
-    if (trial == null) trial = new Trial(link, isBehind, lagNanos, nowNanos);
-    trial.noteLag(lagNanos);
-    if (trial.hasFailed()) route.fail(Fault.FULL, nowNanos);
-    if (!trial.hasPassed(nowNanos)) return null;
-    route.acquit();
-    return route;
+    if (!isFed(parent) && !parent.isAheadOf(supply.mark())) {
+      // While the home is down, regions level up from whichever has more.
+      var other = best(parent, source -> hasMoreThan(source, parent), nowNanos);
+      return other == null ? null : new Move(other, Reason.BEHIND);
+    }
+    boolean isBehind = sources.behindNanos(parent, nowNanos) > 0;
+    var best = best(parent, source -> !isBehind || hasMoreThan(source, parent), nowNanos);
+    if (best == null || cost(best, parent, nowNanos) + HOP_NANOS > cost(parent, parent, nowNanos)) {
+      return null;
+    }
+    return new Move(best, isBehind ? Reason.BEHIND : Reason.QUICKER);
   }
 
-  private void challenge(@Nullable Route route) {
-    challenger = route;
-    trial = null;
-    outdone.reset();
+  boolean isUsable(Source source, long nowNanos) {
+    return isOpen(source, nowNanos) && (isFed(source) || source.isAheadOf(supply.mark()));
   }
 
-  /**
-   * A detour is no offer until a straight link that was dialled with it would have come up too.
-   * That takes two round trips.
-   */
-  private boolean isOffer(Route route, long nowNanos) {
-    var advert = route.contact().advert();
-    return advert != null
-        && route.isFed(nowNanos)
-        && !route.passesThrough(self)
-        && (route.contact().isHome() || !advert.path().upstream().isEmpty())
-        && route.contact().hasBeenLiveFor(4 * advert.path().delayNanos(), nowNanos);
+  /** How the lane gets here through this parent, if there is one. */
+  Path path(@Nullable Source parent, long nowNanos) {
+    var upstream = new ArrayList<Region>();
+    long delayNanos = 0;
+    var advert = parent == null ? null : parent.advert();
+    if (parent != null && advert != null) {
+      upstream.add(parent.region());
+      for (var next : advert.path().upstream()) if (!upstream.contains(next)) upstream.add(next);
+      delayNanos = delayNanos(parent, advert);
+    }
+    return new Path(upstream, delayNanos, homeDelayNanos());
   }
 
-  private boolean hasMore(Route route) {
-    var advert = route.contact().advert();
-    return route.contact().isOpen() && advert != null && supply.isBehind(advert.mark());
-  }
-
-  private boolean comesBeforeUs(Route route) {
-    return stripeOrder.indexOf(route.region()) < stripeOrder.indexOf(self);
-  }
-
-  /** Among the routes other than the chosen one. */
-  private @Nullable Route cheapest(Predicate<Route> among, long nowNanos) {
-    Route best = null;
-    for (var route : routes) {
-      if (route == chosen || !among.test(route)) continue;
-      if (best == null || costNanos(route, nowNanos) < costNanos(best, nowNanos)) best = route;
+  private @Nullable Source best(@Nullable Source parent, Predicate<Source> among, long nowNanos) {
+    boolean homeIsOpen = false;
+    for (var source : sources.all()) homeIsOpen |= source.isHome() && isUsable(source, nowNanos);
+    Source best = null;
+    long bestNanos = Long.MAX_VALUE;
+    for (var source : sources.all()) {
+      if (!isUsable(source, nowNanos) || !among.test(source)) continue;
+      // One that is still finishing a subscription cannot start another.
+      if (source.subscription() != null || (homeIsOpen && !mayLead(source))) continue;
+      long costNanos = cost(source, parent, nowNanos);
+      if (costNanos < bestNanos) {
+        best = source;
+        bestNanos = costNanos;
+      }
     }
     return best;
   }
 
-  private static long costNanos(Route route, long nowNanos) {
-    return route.delayNanos()
-        + route.queuedNanos()
-        + (route.isHeldDown(nowNanos) ? SUSPICION_NANOS : 0);
+  /**
+   * When the home's whole egress is full, every region wants to leave it at once. The nearest must
+   * stay, so a region follows a farther one only if that is plainly doing better.
+   */
+  private boolean mayLead(Source source) {
+    var advert = source.advert();
+    if (advert == null || source.isHome()) return true;
+    long nearerNanos = homeDelayNanos() - advert.path().homeDelayNanos();
+    boolean isTie = Math.abs(nearerNanos) < HOP_NANOS / 4;
+    if (isTie ? source.region().name().compareTo(region.name()) < 0 : nearerNanos > 0) return true;
+    long aheadMillis = source.clockMillis() - supply.lane().committed().clockMillis();
+    return source.isAheadOf(supply.mark()) && MILLISECONDS.toNanos(aheadMillis) > Beats.POLL_NANOS;
+  }
+
+  private long cost(Source source, @Nullable Source parent, long nowNanos) {
+    var advert = source.advert();
+    if (advert == null) return Long.MAX_VALUE;
+    boolean isPresentWay = parent != null && parent.region().equals(source.region());
+    boolean isHeld = !isPresentWay && holdDowns.isHeld(source.region(), nowNanos);
+    boolean hasWayHome = source.isHome() || isPresentWay || !advert.path().upstream().isEmpty();
+    return delayNanos(source, advert)
+        + sources.behindNanos(source, nowNanos)
+        + (source.link().peer().equals(advert.puller()) ? 0 : 3 * HOP_NANOS / 2)
+        + (isHeld || !hasWayHome ? HELD_NANOS : 0);
+  }
+
+  private static long delayNanos(Source source, Advert advert) {
+    long linkNanos = source.link().steadyDelayNanos();
+    return source.isHome() ? linkNanos : advert.path().delayNanos() + HOP_NANOS + linkNanos;
+  }
+
+  private long homeDelayNanos() {
+    var link = sources.homeLink();
+    return link.isUp() ? link.steadyDelayNanos() : HELD_NANOS;
+  }
+
+  private boolean isOpen(Source source, long nowNanos) {
+    var advert = sources.offer(source, nowNanos);
+    return advert != null && !advert.path().upstream().contains(region);
+  }
+
+  private static boolean isFed(Source source) {
+    var advert = source.advert();
+    return advert != null && Supply.isFed(advert.unfedNanos());
+  }
+
+  private boolean hasRoom(Source source, Source parent, long nowNanos) {
+    return !source.region().equals(parent.region())
+        && !holdDowns.isHeld(source.region(), nowNanos)
+        && sources.behindNanos(source, nowNanos) < HELD_NANOS;
+  }
+
+  /** A working home in another epoch counts as more, whatever its position. */
+  private boolean hasMoreThan(Source source, Source parent) {
+    var advert = source.advert();
+    var parents = parent.advert();
+    if (advert == null || parents == null) return false;
+    if (!advert.epoch().equals(parents.epoch())) return isFed(source);
+    return source.position() > parent.position();
+  }
+
+  /** It has more and sends none of it, as when its log is damaged or of another history. */
+  private static boolean isStuck(Source parent, long nowNanos) {
+    var subscription = parent.subscription();
+    return subscription != null
+        && parent.position() > Offsets.position(subscription.next())
+        && subscription.stalledNanos(nowNanos)
+            > Beats.FORGET_NANOS + parent.link().roundTripNanos();
   }
 }

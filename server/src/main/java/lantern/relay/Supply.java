@@ -1,24 +1,40 @@
 package lantern.relay;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import lantern.cluster.LaneId;
+import lantern.cluster.Region;
 import lantern.log.Entry;
 import lantern.log.Lane;
+import lantern.log.LaneLog.Read;
 import lantern.log.Mark;
 
 /** This replica's copy of a lane, and how fresh it is. Inlets fill it and outlets read it. */
 final class Supply {
+  /** Whether this copy goes on from another replica's mark. */
+  enum Continuation {
+    YES,
+    /** It is not that far, is being read, or differs with no proof of being the newer. */
+    NOT_KNOWN,
+    /** The entries after the mark are gone, so the other needs the heads. */
+    TRIMMED,
+    /** The home has lost the history that the mark belongs to. */
+    REPLACED
+  }
+
+  private static final long LEADERLESS_NANOS = MILLISECONDS.toNanos(1500);
+
   private final Lane lane;
-  private final boolean isHome;
+  private final Region region;
   private final Timeline timeline = new Timeline();
   private long fedAtNanos;
   private boolean disputed;
   private long subscriptions;
 
-  Supply(Lane lane, boolean isHome, long nowNanos) {
+  Supply(Lane lane, Region region, long nowNanos) {
     this.lane = lane;
-    this.isHome = isHome;
+    this.region = region;
     this.fedAtNanos = nowNanos - HOURS.toNanos(1);
   }
 
@@ -31,7 +47,12 @@ final class Supply {
   }
 
   boolean isHome() {
-    return isHome;
+    return region.equals(id().home());
+  }
+
+  /** This replica's. */
+  Region region() {
+    return region;
   }
 
   Timeline timeline() {
@@ -59,16 +80,34 @@ final class Supply {
     return other.position() > position();
   }
 
-  /** Whether this copy is known to hold all that the home had at some time after this one. */
-  boolean isNewerThan(long nanos) {
-    var newest = timeline.newest();
-    return newest != null && newest.asOfNanos() > nanos;
+  /**
+   * Epochs have no order, so a differing history is replaced only on proof that this one is newer.
+   * The other's mark was committed before it asked. If this copy holds all that the home had after
+   * that, and lacks the mark, the home has lost it.
+   */
+  Continuation continues(Mark other, long askedAtNanos) {
+    var own = mark();
+    if (other.equals(own)) return Continuation.YES;
+    boolean provenNewer = isNewerThan(askedAtNanos);
+    var differs = provenNewer ? Continuation.REPLACED : Continuation.NOT_KNOWN;
+    if (other.position() >= own.position()) return differs;
+    return switch (lane.log().read(other.position() + 1, 1)) {
+      case Read.Pending _ -> Continuation.NOT_KNOWN;
+      case Read.Trimmed _ ->
+          other.position() == 0 || other.epoch().equals(own.epoch()) || provenNewer
+              ? Continuation.TRIMMED
+              : Continuation.NOT_KNOWN;
+      case Read.Entries(var entries) ->
+          !entries.isEmpty() && entries.getFirst().previousChain() == other.chain()
+              ? Continuation.YES
+              : differs;
+    };
   }
 
-  /** How far this copy may be behind the home. */
-  long lagNanos(long nowNanos) {
+  /** Whether this copy is known to hold all that the home had at some time after this one. */
+  private boolean isNewerThan(long nanos) {
     var newest = timeline.newest();
-    return newest == null ? unfedNanos(nowNanos) : nowNanos - newest.asOfNanos();
+    return newest != null && newest.asOfNanos() > nanos;
   }
 
   /** In the home it is consensus that vouches for a lane. */
@@ -84,7 +123,7 @@ final class Supply {
   void vouch(Timeline.Point point) {
     if (point.position() > position()) return;
     lane.vouch(point.position(), point.asOfNanos());
-    if (!isHome) timeline.add(point);
+    if (!isHome()) timeline.add(point);
   }
 
   /** Notes that a way from a working home was open at this time, however long its queues. */
@@ -94,6 +133,11 @@ final class Supply {
 
   long unfedNanos(long nowNanos) {
     return Math.max(0, nowNanos - fedAtNanos);
+  }
+
+  /** Whether a copy that has gone this long without a sign of its home counts as fed. */
+  static boolean isFed(long unfedNanos) {
+    return unfedNanos < LEADERLESS_NANOS;
   }
 
   boolean isDisputed() {

@@ -2,11 +2,12 @@ package lantern.relay;
 
 import lantern.log.Entry;
 
-/** Counts what inlets bring in. */
+/** Counts what comes in of one home's lanes. */
 final class Tally {
   private long eventsReceived;
   private long eventsAdmitted;
   private long bytesReceived;
+  private long bytesRepeated;
   private long routeChanges;
 
   void received(Entry entry) {
@@ -18,11 +19,28 @@ final class Tally {
     eventsAdmitted += entry.eventCount();
   }
 
+  void receivedPiece(int bytes, int repeatedBytes) {
+    bytesReceived += bytes;
+    bytesRepeated += repeatedBytes;
+  }
+
+  /** The start of an entry has arrived for a second time. */
+  void receivedAgain(int events) {
+    eventsReceived += Math.max(0, events);
+  }
+
+  /** An entry whose pieces have been counted is new to the region. */
+  void assembled(Entry entry) {
+    eventsReceived += entry.eventCount();
+    admitted(entry);
+  }
+
   void routeChanged() {
     routeChanges++;
   }
 
   RelayReport.Totals totals() {
-    return new RelayReport.Totals(eventsReceived, eventsAdmitted, bytesReceived, routeChanges);
+    return new RelayReport.Totals(
+        eventsReceived, eventsAdmitted, bytesReceived, bytesRepeated, routeChanges);
   }
 }

@@ -45,22 +45,6 @@ final class Timeline {
     return null;
   }
 
-  /**
-   * About how much older a reader's copy is than this one. Old points are seconds apart, so this
-   * reads between them: in steps, it would hide the progress of a reader that is far behind.
-   */
-  long backlogNanos(long position) {
-    if (points.isEmpty()) return 0;
-    int next = points.size();
-    while (next > 0 && points.get(next - 1).position > position) next--;
-    var reached = points.get(Math.max(0, next - 1));
-    long backlogNanos = points.getLast().asOfNanos - reached.asOfNanos;
-    if (next == 0 || next == points.size()) return backlogNanos;
-    var ahead = points.get(next);
-    long entryNanos = (ahead.asOfNanos - reached.asOfNanos) / (ahead.position - reached.position);
-    return backlogNanos - entryNanos * (position - reached.position);
-  }
-
   void clear() {
     points.clear();
   }

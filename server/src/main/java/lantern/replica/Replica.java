@@ -91,7 +91,8 @@ public final class Replica {
     publishing =
         new Publishing(
             self, topology, homeLanes, consensus, network, health, room, random, nowNanos);
-    relay = new Relay(self, topology, byId, consensus, network, health, room, random, nowNanos);
+    relay =
+        new Relay(self, topology, byId, consensus, network, wan, health, room, random, nowNanos);
     health.consensus().deliverTo(consensus);
     health.publishes().deliverTo(publishing);
     health.copies().deliverTo(relay);

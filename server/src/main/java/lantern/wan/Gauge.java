@@ -8,11 +8,19 @@ import org.jspecify.annotations.Nullable;
 /** Measures what arrives on a link, one short window at a time. */
 final class Gauge {
   /**
+   * @param bytes of data alone
    * @param queueNanos the least that any datagram queued, so that only a standing queue shows
    * @param paced the granted rate held the sender back for most of the window
    */
   record Window(
-      long nanos, long bytes, long sent, long lost, long queueNanos, boolean paced, long demand) {
+      long nanos,
+      long bytes,
+      long sent,
+      long lost,
+      long rebuilt,
+      long queueNanos,
+      boolean paced,
+      long demand) {
     long rate() {
       return (long) (bytes * 1e9 / (double) nanos);
     }
@@ -33,11 +41,13 @@ final class Gauge {
 
   private long startNanos;
   private long heardAtNanos;
-  private long startNumber;
+  private long countedFrom;
   private long highestNumber;
   private long bytes;
   private int received;
   private int paced;
+  private long lost;
+  private long rebuilt;
   private long leastDelayNanos = Long.MAX_VALUE;
 
   private long extraDelayNanos;
@@ -49,7 +59,7 @@ final class Gauge {
     this.startNanos = nowNanos;
     this.heardAtNanos = nowNanos;
     this.baseSinceNanos = nowNanos;
-    this.startNumber = firstNumber;
+    this.countedFrom = firstNumber;
     this.highestNumber = firstNumber;
   }
 
@@ -74,11 +84,12 @@ final class Gauge {
     heardAtNanos = nowNanos;
     highestNumber = Math.max(highestNumber, number);
     if (wasCut) {
+      countedFrom = number;
       restart(nowNanos);
       return null;
     }
     received++;
-    bytes += sizeBytes;
+    if (header.isData()) bytes += sizeBytes;
     if (header.paced()) paced++;
     leastDelayNanos = Math.min(leastDelayNanos, delayNanos);
     extraDelayNanos = Math.min(extraDelayNanos, delayNanos);
@@ -86,18 +97,26 @@ final class Gauge {
     if (nanos < (received < MIN_DATAGRAMS ? 5 * WINDOW_NANOS : WINDOW_NANOS)) return null;
 
     noteDelay(leastDelayNanos, nowNanos);
-    long sent = highestNumber - startNumber;
     var window =
         new Window(
             nanos,
             bytes,
-            sent,
-            Math.max(0, sent - received),
+            received + lost,
+            lost,
+            rebuilt,
             extraDelayNanos - lastingDelayNanos(),
             2 * paced > received,
             header.demand());
     restart(nowNanos);
     return window;
+  }
+
+  void lost(long from, long until) {
+    lost += Math.max(0, until - Math.max(from, countedFrom));
+  }
+
+  void rebuilt() {
+    rebuilt++;
   }
 
   private void noteDelay(long delayNanos, long nowNanos) {
@@ -112,7 +131,8 @@ final class Gauge {
 
   private void restart(long nowNanos) {
     startNanos = nowNanos;
-    startNumber = highestNumber;
+    lost = 0;
+    rebuilt = 0;
     bytes = 0;
     received = 0;
     paced = 0;

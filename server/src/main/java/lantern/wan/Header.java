@@ -11,6 +11,7 @@ import lantern.peer.WireReader;
  * @param number counts the session's datagrams, and wraps
  * @param placeInGroup how many datagrams of its parity group came before it
  * @param clockBoundNanos the sender's bound on the receiver's clock
+ * @param isData it counts against the granted rate, as all but a datagram of control messages do
  * @param paced the granted rate is holding the sender back
  * @param demand the bytes a second that the sender must carry to keep up
  * @param grant the sender's verdict on the opposite direction
@@ -23,6 +24,7 @@ record Header(
     int placeInGroup,
     long sentAtNanos,
     long clockBoundNanos,
+    boolean isData,
     boolean paced,
     long demand,
     Grant grant) {
@@ -41,11 +43,13 @@ record Header(
   private static final int PACED = 4;
   private static final int LIMITED = 8;
   private static final int LOSSY = 16;
+  private static final int DATA = 32;
   private static final double RATE_STEPS = 1024;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   void write(ByteBuffer out) {
     int flags = (paced ? PACED : 0) | (grant.limited() ? LIMITED : 0) | (grant.lossy() ? LOSSY : 0);
+    if (isData) flags |= DATA;
     out.putInt(session).putInt(peerSession).putInt(number);
     out.put((byte) (flags | kind.ordinal())).put((byte) placeInGroup);
     out.putLong(sentAtNanos).putLong(clockBoundNanos);
@@ -71,6 +75,7 @@ record Header(
         placeInGroup,
         in.getLong(),
         in.getLong(),
+        (flags & DATA) != 0,
         (flags & PACED) != 0,
         unpackRate(in.getShort()),
         new Grant(

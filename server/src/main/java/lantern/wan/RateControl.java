@@ -25,7 +25,7 @@ final class RateControl {
   private static final long TOLERATE_NANOS = SECONDS.toNanos(1);
 
   /** A limit, or a record of loss, is forgotten after this long without cause. */
-  private static final long FORGET_NANOS = SECONDS.toNanos(10);
+  private static final long FORGET_NANOS = SECONDS.toNanos(30);
 
   private static final double POLICED_SHARE = 0.06;
   private static final double SEVERE_SHARE = 0.15;
@@ -34,7 +34,10 @@ final class RateControl {
 
   // The rate rises each round trip: gently near the capacity last found, and then faster.
   private static final double MIN_STEP = 1.0 / 32;
-  private static final double MAX_STEP = 1.0 / 4;
+  private static final double MAX_STEP = 1;
+
+  /** Beyond what keeps up, a rise must not overflow a queue that live flows share. */
+  private static final double SURPLUS_STEP = 1.0 / 4;
 
   /** Added to each rise, so that flows on one link drift towards equal shares. */
   private static final long FAIR_STEP = 1_000;
@@ -42,8 +45,11 @@ final class RateControl {
   private long rate = START_RATE;
   private double step = MAX_STEP;
   private boolean limited;
+  private boolean hasRisen;
+  private int windowsInRound;
   private double recentlySent;
   private double recentlyLost;
+  private long queueNanos;
   private long troubleNanos;
   private long calmNanos;
 
@@ -55,31 +61,38 @@ final class RateControl {
     return new Grant(rate, limited, lossy, extraDelayNanos);
   }
 
-  void review(Window window, long roundTripNanos, long nowNanos) {
+  /**
+   * @param roundNanos how long a change of rate takes to show in a whole window
+   */
+  void review(Window window, long roundNanos, long nowNanos) {
     double kept = Math.max(0, 1 - (double) window.nanos() / FORGET_NANOS);
     recentlySent = recentlySent * kept + window.sent();
-    recentlyLost = recentlyLost * kept + window.lost();
+    recentlyLost = recentlyLost * kept + window.lost() + window.rebuilt();
 
     boolean queued = window.queueNanos() > QUEUE_NANOS;
     boolean troubled = (queued && window.lost() > 0) || window.lostOver(POLICED_SHARE);
-    boolean severe = window.queueNanos() > DEEP_QUEUE_NANOS || window.lostOver(SEVERE_SHARE);
+    // A queue that has stopped growing is the work of a pause, a longer route, or an earlier cut.
+    boolean swells = window.queueNanos() > Math.max(DEEP_QUEUE_NANOS, queueNanos + QUEUE_NANOS / 2);
+    boolean severe = swells || window.lostOver(SEVERE_SHARE);
+    queueNanos = window.queueNanos();
     troubleNanos = troubled ? troubleNanos + window.nanos() : 0;
     calmNanos = window.paced() ? 0 : calmNanos + window.nanos();
     if (window.paced() && !limited) rate = Math.max(rate, 2 * window.demand());
 
     // A link that carries only adverts has no rate worth learning.
-    boolean inUse = window.paced() || window.rate() > window.demand() / 16 + MIN_RATE;
+    boolean inUse = window.bytes() > 0;
     if (inUse && (severe || (troubled && (window.paced() || troubleNanos > TOLERATE_NANOS)))) {
-      cut(capacity(window), roundTripNanos, nowNanos);
+      cut(capacity(window), roundNanos, nowNanos);
     } else if (queued && window.paced()) {
       long surplusGone = Math.max(capacity(window), window.demand());
-      if (surplusGone < rate) cut(surplusGone, roundTripNanos, nowNanos);
+      if (surplusGone < rate) cut(surplusGone, roundNanos, nowNanos);
     } else if (window.paced() && nowNanos >= roundEndsNanos) {
-      rise(Math.min(1, (double) window.nanos() / Math.max(1, roundTripNanos)));
+      rise(window.demand(), Math.min(1, (double) window.nanos() / roundNanos));
     } else if (calmNanos > FORGET_NANOS) {
       limited = false;
       rate = START_RATE;
       step = MAX_STEP;
+      hasRisen = false;
     }
   }
 
@@ -90,21 +103,26 @@ final class RateControl {
   }
 
   /** The windows of one round trip all measure the same overload, so they are averaged. */
-  private void cut(long capacity, long roundTripNanos, long nowNanos) {
+  private void cut(long capacity, long roundNanos, long nowNanos) {
     if (nowNanos < roundEndsNanos) {
-      rate = (rate + capacity) / 2;
+      rate += (capacity - rate) / ++windowsInRound;
     } else {
       rate = limited ? Math.min(rate, capacity) : capacity;
-      roundEndsNanos = nowNanos + roundTripNanos + Gauge.WINDOW_NANOS;
+      roundEndsNanos = nowNanos + roundNanos;
+      windowsInRound = 1;
     }
     rate = Math.clamp(rate, MIN_RATE, MAX_RATE);
     limited = true;
-    step = MIN_STEP;
+    // Unless its own rise caused this, other flows did, and may be about to leave.
+    if (hasRisen) step = MIN_STEP;
+    hasRisen = false;
     calmNanos = 0;
   }
 
-  private void rise(double rounds) {
-    rate = Math.min(MAX_RATE, rate + (long) (rounds * (step * (double) rate + FAIR_STEP)));
+  private void rise(long demand, double rounds) {
+    double factor = Math.pow(1 + (rate < demand ? step : Math.min(step, SURPLUS_STEP)), rounds);
+    rate = Math.min(MAX_RATE, (long) ((double) rate * factor + rounds * FAIR_STEP));
     step = Math.min(MAX_STEP, step * Math.pow(2, rounds));
+    hasRisen = true;
   }
 }

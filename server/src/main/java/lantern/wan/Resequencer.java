@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Resequencer {
   interface Sink {
-    /**
-     * @param afterGap something before it was given up
-     */
-    void inOrder(byte[] body, boolean afterGap, long nowNanos);
+    void inOrder(byte[] body, long nowNanos);
+
+    /** The numbers from one up to another are given up. */
+    void lost(long from, long until);
+
+    void rebuilt();
 
     /** It had been given up. */
     void late(byte[] body, long nowNanos);
@@ -41,7 +43,6 @@ final class Resequencer {
   private long[] givenUpAtNanos = {};
 
   private long next;
-  private boolean afterGap = true;
   private long reorderNanos = MIN_REORDER_NANOS;
 
   Resequencer(int firstNumber, Sink sink) {
@@ -101,8 +102,8 @@ final class Resequencer {
       givenUpAtNanos[Math.floorMod(lost, REMEMBERED)] = nowNanos;
       recentBodies[Math.floorMod(lost, recentBodies.length)] = null;
     }
+    sink.lost(next, number);
     next = number;
-    afterGap = true;
     reorderNanos = Math.max(MIN_REORDER_NANOS, reorderNanos - reorderNanos / 256);
   }
 
@@ -110,10 +111,7 @@ final class Resequencer {
     recentBodies[Math.floorMod(next, recentBodies.length)] = slot.body;
     if (givenUpAtNanos.length > 0) givenUpAtNanos[Math.floorMod(next, REMEMBERED)] = 0;
     next++;
-    if (slot.kind != Kind.MESSAGES) return;
-    boolean followsGap = afterGap;
-    afterGap = false;
-    sink.inOrder(slot.body, followsGap, nowNanos);
+    if (slot.kind == Kind.MESSAGES) sink.inOrder(slot.body, nowNanos);
   }
 
   private void addLate(Slot slot, long nowNanos) {
@@ -134,8 +132,9 @@ final class Resequencer {
     Parity.rebuild(bodies, body(end), body(end + 1));
     for (long number = Math.max(next, parity.groupStart); number < end; number++) {
       byte[] body = bodies[(int) (number - parity.groupStart)];
-      if (body == null) continue;
-      held.putIfAbsent(number, new Slot(number, parity.groupStart, Kind.MESSAGES, body, nowNanos));
+      if (body == null || held.containsKey(number)) continue;
+      sink.rebuilt();
+      held.put(number, new Slot(number, parity.groupStart, Kind.MESSAGES, body, nowNanos));
     }
   }
 

@@ -11,7 +11,7 @@ import lantern.wan.Header.Kind;
 /** The sending half of a link: packs messages into datagrams, adds parity, and keeps the pace. */
 final class Sender {
   interface Headers {
-    Header next(Kind kind, int placeInGroup, boolean paced, long nowNanos);
+    Header next(Kind kind, int placeInGroup, boolean isData, boolean paced, long nowNanos);
   }
 
   /** A parity group is closed when it is this old, so a rebuilt datagram is at most this late. */
@@ -28,9 +28,6 @@ final class Sender {
 
   private static final long MAX_BURST_BYTES = 256 << 10;
 
-  /** Control messages are never held back, so on a very thin link they could run up a debt. */
-  private static final long MAX_DEBT_NANOS = 25 * BURST_NANOS;
-
   private final ReplicaId peer;
   private final Datagrams datagrams;
   private final Headers headers;
@@ -43,7 +40,7 @@ final class Sender {
   private long groupEndsNanos;
   private long sentAtNanos;
   private long paidUntilNanos;
-  private boolean paidAtGrantedRate;
+  private Priority paidPriority = Priority.FRESH;
   private long pacedUntilNanos;
 
   Sender(ReplicaId peer, Datagrams datagrams, Headers headers, long nowNanos) {
@@ -82,7 +79,7 @@ final class Sender {
   /** Asking and being refused is what tells the receiver that a higher rate would be used. */
   boolean isReady(long nowNanos) {
     if (nowNanos >= paidUntilNanos) return true;
-    if (paidAtGrantedRate) pacedUntilNanos = paidUntilNanos + BURST_NANOS;
+    if (!isFree(paidPriority)) pacedUntilNanos = paidUntilNanos + BURST_NANOS;
     return false;
   }
 
@@ -122,7 +119,7 @@ final class Sender {
     return datagrams.maxBytes(peer) - Parity.OVERHEAD_BYTES;
   }
 
-  /** A full link gets no parity, which would only take the place of data. */
+  /** A link with little room gets no parity, which would only take the place of data. */
   private void seal(long nowNanos) {
     byte[] datagram = Arrays.copyOf(open.array(), open.position());
     var priority = openPriority;
@@ -130,11 +127,10 @@ final class Sender {
     openPriority = Priority.CONTROL;
     int place = parity.count();
     if (place == 0) groupEndsNanos = nowNanos + GROUP_NANOS;
-    if (place > 0 || (priority != Priority.CONTROL && !grant.isFull(demand))) {
+    if (place > 0 || (priority != Priority.CONTROL && !grant.isFull(2 * demand))) {
       parity.add(datagram, Header.BYTES, datagram.length - Header.BYTES);
     }
-    pay(datagram.length, priority, nowNanos);
-    send(Kind.MESSAGES, place, datagram, nowNanos);
+    send(Kind.MESSAGES, place, priority, datagram, nowNanos);
     // A link that is limited loses datagrams by design, each time its rate is raised too far.
     boolean lossy = grant.lossy() && !grant.limited();
     if (parity.count() >= (lossy ? LOSSY_GROUP : Parity.MAX_GROUP)) closeGroup(nowNanos);
@@ -143,31 +139,35 @@ final class Sender {
   private void closeGroup(long nowNanos) {
     int place = parity.count();
     var kind = Kind.FIRST_PARITY;
-    for (byte[] block : parity.finish()) {
+    boolean isFew = place < LOSSY_GROUP / 2 && !grant.lossy();
+    for (byte[] block : parity.finish().subList(0, isFew ? 1 : 2)) {
       byte[] datagram = new byte[Header.BYTES + block.length];
       System.arraycopy(block, 0, datagram, Header.BYTES, block.length);
-      pay(datagram.length, Priority.CONTROL, nowNanos);
-      send(kind, place++, datagram, nowNanos);
+      send(kind, place++, paidPriority, datagram, nowNanos);
       kind = Kind.SECOND_PARITY;
     }
   }
 
   private void pay(int bytes, Priority priority, long nowNanos) {
-    boolean free = !grant.limited() && priority != Priority.BACKLOG;
-    long rate = free ? Math.max(FRESH_RATE, grant.rate()) : grant.backlogRate(demand);
+    long rate = isFree(priority) ? Math.max(FRESH_RATE, grant.rate()) : grant.backlogRate(demand);
     long burstNanos = Math.min(BURST_NANOS, nanosFor(MAX_BURST_BYTES, rate));
-    if (priority != Priority.CONTROL) paidAtGrantedRate = !free;
+    paidPriority = priority;
     paidUntilNanos = Math.max(paidUntilNanos, nowNanos - burstNanos) + nanosFor(bytes, rate);
-    paidUntilNanos = Math.min(paidUntilNanos, nowNanos + MAX_DEBT_NANOS);
+  }
+
+  private boolean isFree(Priority priority) {
+    return priority == Priority.FRESH && !grant.limited();
   }
 
   private static long nanosFor(long bytes, long rate) {
     return bytes * 1_000_000_000 / rate;
   }
 
-  private void send(Kind kind, int place, byte[] datagram, long nowNanos) {
+  private void send(Kind kind, int place, Priority priority, byte[] datagram, long nowNanos) {
+    boolean isData = priority != Priority.CONTROL;
+    if (isData) pay(datagram.length, priority, nowNanos);
     headers
-        .next(kind, place, nowNanos < pacedUntilNanos, nowNanos)
+        .next(kind, place, isData, nowNanos < pacedUntilNanos, nowNanos)
         .write(ByteBuffer.wrap(datagram));
     sentAtNanos = nowNanos;
     datagrams.send(peer, datagram);

@@ -167,7 +167,8 @@ public final class WanLink {
     return receiver.clock;
   }
 
-  private Header nextHeader(Header.Kind kind, int placeInGroup, boolean paced, long nowNanos) {
+  private Header nextHeader(
+      Header.Kind kind, int placeInGroup, boolean isData, boolean paced, long nowNanos) {
     return new Header(
         session,
         receiver == null ? 0 : receiver.session,
@@ -176,6 +177,7 @@ public final class WanLink {
         placeInGroup,
         nowNanos,
         receiver == null ? PeerClock.UNKNOWN : receiver.clock.tell(nowNanos),
+        isData,
         paced,
         sender.demand(),
         inbound());
@@ -221,7 +223,7 @@ public final class WanLink {
     }
 
     private void review(Gauge.Window window, long nowNanos) {
-      rates.review(window, roundTripNanos(), nowNanos);
+      rates.review(window, roundTripNanos() + Gauge.WINDOW_NANOS, nowNanos);
       var before = grant;
       grant = rates.grant(gauge.extraDelayNanos());
       boolean changed = grant.rate() != before.rate() || grant.lossy() != before.lossy();
@@ -229,9 +231,19 @@ public final class WanLink {
     }
 
     @Override
-    public void inOrder(byte[] body, boolean afterGap, long nowNanos) {
-      if (afterGap) frames.dropUnfinished();
+    public void inOrder(byte[] body, long nowNanos) {
       deliver(frames, body, false, nowNanos);
+    }
+
+    @Override
+    public void lost(long from, long until) {
+      frames.dropUnfinished();
+      gauge.lost(from, until);
+    }
+
+    @Override
+    public void rebuilt() {
+      gauge.rebuilt();
     }
 
     @Override

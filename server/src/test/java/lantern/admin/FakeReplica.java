@@ -87,7 +87,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
     var relay =
         new RelayReport(
             List.of(new RelayReport.Feed(new LaneId(SYDNEY, 3), SYDNEY)),
-            Map.of(SYDNEY, new RelayReport.Totals(11, 10, 900, 2)),
+            Map.of(SYDNEY, new RelayReport.Totals(11, 10, 900, 0, 2)),
             List.of());
     return CompletableFuture.completedFuture(
         new ReplicaReport(ID, notReady, sickness, Room.PLENTY, groups, relay, Map.of()));

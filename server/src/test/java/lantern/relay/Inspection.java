@@ -1,11 +1,12 @@
 package lantern.relay;
 
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import lantern.cluster.LaneId;
 import lantern.cluster.ReplicaId;
-import lantern.log.Entry;
-import lantern.peer.WireReader;
+import lantern.wan.Datagram;
+import lantern.wan.Wan;
 import org.jspecify.annotations.Nullable;
 
 /** What the simulator needs to see of a relay, and of its messages. */
@@ -17,20 +18,33 @@ public final class Inspection {
   }
 
   public static List<ReplicaId> children(Relay relay, LaneId lane) {
-    return relay.lane(lane).outlets().children();
+    return relay.lane(lane).children().accepted();
   }
 
   public static boolean isPorter(Relay relay, LaneId lane, long nowNanos) {
     return relay.lane(lane).status(nowNanos).claim() == LaneStatus.Claim.PORTER;
   }
 
-  /** Takes a frame that still has its link's header. */
-  public static void forEachEntry(byte[] frame, BiConsumer<LaneId, Entry> action) {
-    var in = new WireReader(frame);
-    in.int64();
-    in.int64();
-    if (in.hasMore() && MessageCodec.read(in) instanceof Message.Entries message) {
-      message.entries().forEach(entry -> action.accept(message.lane(), entry));
+  /** Some bytes of an entry, on their way between regions. */
+  public record Slice(int laneKey, long position, int entryBytes, int from, byte[] bytes) {
+    /** Two histories may have entries of one size at one position, so the bytes are compared. */
+    public boolean repeats(Slice other) {
+      int start = Math.max(from, other.from);
+      int end = Math.min(from + bytes.length, other.from + other.bytes.length);
+      return start < end
+          && Arrays.equals(
+              bytes, start - from, end - from, other.bytes, start - other.from, end - other.from);
+    }
+  }
+
+  public static void forEachSlice(byte[] datagram, Consumer<Slice> action) {
+    for (var in : Datagram.messages(datagram, Wan.User.RELAY)) {
+      int laneKey = in.int32();
+      if (WanCodec.read(in) instanceof WanMessage.Piece piece) {
+        long position = Offsets.position(piece.offset());
+        int from = Offsets.inEntry(piece.offset());
+        action.accept(new Slice(laneKey, position, piece.entryBytes(), from, piece.source()));
+      }
     }
   }
 }

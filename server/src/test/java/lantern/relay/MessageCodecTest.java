@@ -31,8 +31,6 @@ class MessageCodecTest {
 
   private static final List<Message> MESSAGES =
       List.of(
-          new Message.Watch(),
-          new Message.Beat(),
           new Message.Status(
               true,
               Room.FULL,
@@ -43,14 +41,10 @@ class MessageCodecTest {
           new Message.Credit(LANE, 1, 2, 3),
           new Message.Stop(LANE, 1),
           new Message.Accept(LANE, 1),
-          new Message.Entries(LANE, true, List.of(ENTRY), new Timeline.Point(2, -3), 4, 5),
+          new Message.Entries(LANE, true, List.of(ENTRY), new Timeline.Point(2, -3), 4),
           new Message.Heads(LANE, new byte[] {2, 3}),
           new Message.Install(LANE, 2, ENTRY, Pair.after(ENTRY, 0)),
           new Message.End(LANE, 1, true),
-          new Message.Report(LANE, true, SEEN),
-          new Message.Advert(
-              LANE, null, SIDE, ENTRY.mark(), 1, new Message.Path(List.of(REGION), 2, 3), SEEN),
-          new Message.Padding(LANE, 7),
           new Message.Fetch(LANE, ENTRY.mark(), 2),
           new Message.Fetched(LANE, 1, List.of(ENTRY)));
 

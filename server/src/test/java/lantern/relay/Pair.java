@@ -27,6 +27,7 @@ import lantern.peer.Network;
 import lantern.peer.Pipe;
 import lantern.peer.Service;
 import lantern.topic.Epoch;
+import lantern.wan.Wan;
 
 /** Two relays of one home with one lane, and no consensus. The reader's disk can misbehave. */
 final class Pair {
@@ -64,6 +65,7 @@ final class Pair {
               Map.of(LANE, lane),
               new Leaderless(),
               network,
+              new Wan(id, topology, null, new SplittableRandom(1), nowNanos),
               health,
               () -> Room.PLENTY,
               new SplittableRandom(1),

@@ -21,20 +21,10 @@ class TimelineTest {
 
     for (int position = 1; position <= newest; position += 7) {
       long trueNanos = (newest - position) * ENTRY_NANOS;
-      long toldNanos = timeline.backlogNanos(position);
+      long toldNanos =
+          newest * ENTRY_NANOS - requireNonNull(timeline.through(position)).asOfNanos();
       assertTrue(toldNanos >= trueNanos);
       assertTrue(toldNanos <= trueNanos * 1.15 + 6 * ENTRY_NANOS, "at " + position);
-    }
-  }
-
-  @Test
-  void everyEntryReadShowsInAnOldBacklog() {
-    for (int position = 1; position <= 6000; position++) {
-      timeline.add(new Timeline.Point(position, position * ENTRY_NANOS));
-    }
-
-    for (int position = 1; position < 6000; position++) {
-      assertTrue(timeline.backlogNanos(position + 1) < timeline.backlogNanos(position));
     }
   }
 
@@ -43,8 +33,7 @@ class TimelineTest {
     timeline.add(new Timeline.Point(10, -1_000_000_000L));
     timeline.add(new Timeline.Point(11, 59_000_000_000L));
 
-    assertEquals(60_000_000_000L, timeline.backlogNanos(10));
-    assertEquals(10, requireNonNull(timeline.through(10)).position());
+    assertEquals(new Timeline.Point(10, -1_000_000_000L), timeline.through(10));
     assertNull(timeline.through(9));
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lantern.cluster.Region;
 import lantern.publish.Draft;
@@ -31,10 +32,18 @@ final class Feeds {
   private final SplittableRandom noise = new SplittableRandom(1);
 
   Feeds(Settings settings) {
+    this(settings, LISBON, VIRGINIA, OREGON, MUMBAI, SYDNEY);
+  }
+
+  /**
+   * @param places where each region lies, in rising order
+   */
+  Feeds(Settings settings, int... places) {
     world = new World(settings, 1);
     home = world.topology.regions().getFirst();
     for (int a = 0; a < settings.replicas().size(); a++) {
-      for (int b = 0; b < a; b++) lay(a, b, MILLISECONDS.toNanos(ONE_WAY_MILLIS[a][b]));
+      for (int b = 0; b < a; b++)
+        lay(a, b, MILLISECONDS.toNanos(ONE_WAY_MILLIS[places[a]][places[b]]));
     }
     world.settle().runFor(Duration.ofSeconds(8));
   }
@@ -65,6 +74,11 @@ final class Feeds {
     return world.cut(world.in(one), world.in(other));
   }
 
+  /** Sets something on every path from one region to another. */
+  void change(int from, int to, Consumer<Wires.Path> change) {
+    world.in(from).forEach(a -> world.in(to).forEach(b -> change.accept(world.wires.path(a, b))));
+  }
+
   /** The parent of each lane that the region pulls, by the region's number. */
   List<Integer> parents(int region) {
     return reports(region)
@@ -76,6 +90,10 @@ final class Feeds {
 
   long routeChanges(int region) {
     return reports(region).mapToLong(report -> report.totals().get(home).routeChanges()).sum();
+  }
+
+  long bytesReceived(int region) {
+    return reports(region).mapToLong(report -> report.totals().get(home).bytesReceived()).sum();
   }
 
   boolean isCutOff(Machine machine) {

@@ -14,6 +14,7 @@ import lantern.cluster.ReplicaId;
 import lantern.log.Entry;
 import lantern.peer.Service;
 import lantern.relay.Inspection;
+import lantern.relay.Inspection.Slice;
 import lantern.relay.Relay;
 
 /** Holds the relay tree to its rules: no cycle of parents, and one copy into each region. */
@@ -24,18 +25,15 @@ final class RelayJudge implements Watcher {
   /** A connection that was cut may stay silent for this long after the cut has healed. */
   private static final long AFTERMATH_NANOS = SECONDS.toNanos(6);
 
-  /** The longest link, one way. */
-  private static final long CLOSE_ON_ITS_WAY_NANOS = MILLISECONDS.toNanos(201);
-
   private static final long CENSUS_NANOS = MILLISECONDS.toNanos(330);
 
-  private record Delivery(Region to, long chain) {}
+  private record Delivery(Region to, int laneKey, long position, int entryBytes) {}
 
-  private record Copy(Region from, long atNanos) {}
+  private record Copy(Slice slice, Region from, long atNanos) {}
 
   private final World world;
   private final List<Region> regions;
-  private final Map<Delivery, Copy> copies = new HashMap<>();
+  private final Map<Delivery, List<Copy>> copies = new HashMap<>();
   private final List<Map<LaneId, ReplicaId>> parents = new ArrayList<>();
   private final int[] regionOf;
   private final Instance[] processes;
@@ -60,7 +58,7 @@ final class RelayJudge implements Watcher {
     return (Relay) machine.process.replica.endpoint(Service.RELAY);
   }
 
-  /** How many batches have been sent to a region again, with a failure to explain it. */
+  /** How many pieces of batches have reached a region again, with a failure to explain it. */
   long secondCopies() {
     return secondCopies;
   }
@@ -80,18 +78,9 @@ final class RelayJudge implements Watcher {
     }
   }
 
-  @Override
-  public void sent(Machine from, Machine to, Service service, byte[] frame, boolean abandoned) {
-    if (service != Service.RELAY || from.region.equals(to.region)) return;
-    // To its child, a frozen parent is a failed link. It thaws before the child's close reaches it.
-    long thawedSince = Math.max(0, world.time.nowNanos() - CLOSE_ON_ITS_WAY_NANOS);
-    boolean onFailedLink = abandoned && from.process.disturbedAtNanos >= thawedSince;
-    Inspection.forEachEntry(
-        frame,
-        (_, entry) -> {
-          if (onFailedLink && copies.containsKey(new Delivery(to.region, entry.chain()))) return;
-          requireOneCopy(from.region, to.region, entry);
-        });
+  /** A datagram has crossed a link, whether or not its process will ever read it. */
+  void arrived(Machine from, Machine to, byte[] datagram) {
+    Inspection.forEachSlice(datagram, slice -> requireOneCopy(from.region, to.region, slice));
   }
 
   private void requireNoCycle(Machine start, LaneId lane) {
@@ -106,8 +95,14 @@ final class RelayJudge implements Watcher {
     }
   }
 
-  private void requireOneCopy(Region from, Region to, Entry entry) {
-    var first = copies.put(new Delivery(to, entry.chain()), new Copy(from, world.time.nowNanos()));
+  private void requireOneCopy(Region from, Region to, Slice slice) {
+    var delivery = new Delivery(to, slice.laneKey(), slice.position(), slice.entryBytes());
+    var earlier = copies.computeIfAbsent(delivery, _ -> new ArrayList<>(1));
+    Copy first = null;
+    for (var copy : earlier) {
+      if (copy.slice.repeats(slice)) first = copy;
+    }
+    earlier.add(new Copy(slice, from, world.time.nowNanos()));
     if (first == null) return;
     // A parent behind a failed link may not know yet that it was left, and send the later copy.
     long failedAt =
@@ -116,10 +111,10 @@ final class RelayJudge implements Watcher {
             Math.max(failedAtNanos(first.from, to), failedAtNanos(from, to)));
     require(
         failedAt >= first.atNanos - AFTERMATH_NANOS || !world.settings.steadyClocks(),
-        "no entry is sent to a region twice without a failure to explain it");
-    if (entry.eventCount() == 0) return;
+        "no piece reaches a region twice without a failure to explain it");
+    if (slice.entryBytes() == Entry.HEADER_BYTES) return;
     secondCopies++;
-    world.count("batches sent to a region again after a failure");
+    world.count("pieces that reached a region again after a failure");
   }
 
   private void requireOnePorter() {
@@ -147,7 +142,10 @@ final class RelayJudge implements Watcher {
     for (var from : world.machines) {
       int region = regionOf[from.number];
       var process = from.process;
-      if (process == null || process != processes[from.number] || process.isPaused()) {
+      if (process == null
+          || process != processes[from.number]
+          || process.isPaused()
+          || from.isDiskAiling()) {
         failedAtNanos[region][region] = nowNanos;
       }
       processes[from.number] = process;

@@ -1,0 +1,30 @@
+package lantern.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** How often the two ends of a lane's link speak. None of these depends on the link's length. */
+final class Beats {
+  /** Progress of a busy lane. */
+  static final long FAST_NANOS = MILLISECONDS.toNanos(25);
+
+  /**
+   * Progress of an idle lane, which is just over the time between its no-op entries; and retries.
+   */
+  static final long SLOW_NANOS = MILLISECONDS.toNanos(120);
+
+  /** Reports, orders and adverts. */
+  static final long POLL_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A sender that has not heard its puller for this long stops by itself. */
+  static final long LEASE_NANOS = 4 * POLL_NANOS;
+
+  /** An end that has not spoken of the lane for this long has lost interest. */
+  static final long FORGET_NANOS = 16 * POLL_NANOS;
+
+  private Beats() {}
+
+  /** Whether a poll is due. All lanes agree on the moment, so that they share datagrams. */
+  static boolean isPollDue(long lastNanos, long nowNanos) {
+    return Math.floorDiv(nowNanos, POLL_NANOS) != Math.floorDiv(lastNanos, POLL_NANOS);
+  }
+}

@@ -1,0 +1,185 @@
+package lantern.relay;
+
+import lantern.log.Entry;
+import lantern.relay.WanMessage.Order;
+import lantern.relay.WanMessage.Piece;
+import lantern.relay.WanMessage.Report;
+import lantern.relay.WanMessage.Request;
+import lantern.relay.WanMessage.Upstream;
+import lantern.wan.Priority;
+import lantern.wan.WanLink;
+import org.jspecify.annotations.Nullable;
+
+/** What this replica sends of one lane to one puller of another region. Requests go first. */
+final class Child {
+  /** A piece holds at least an entry's header, unless the entry or the range ends sooner. */
+  private static final int MIN_PIECE_BYTES = 2 * Entry.HEADER_BYTES;
+
+  /** Below this many bytes a second, fast beats would take too much of a link. */
+  private static final long THIN_RATE = 100_000;
+
+  private static final long LOAD_NANOS = Beats.FAST_NANOS / 5;
+
+  private final WanLink link;
+  private final Supply supply;
+  private final LaneRate rate;
+  private final WanCodec codec;
+  private final DiskThrottle throttle;
+  private final Requests requests;
+
+  /** Kept when it is over, so that a puller that missed the fence can be told it again. */
+  private @Nullable Outflow outflow;
+
+  private long heardAtNanos;
+  private long requestedAtNanos;
+  private long toldAtNanos;
+  private long toldNext;
+  private long beatAtNanos;
+  private long demand;
+
+  Child(WanLink link, Supply supply, LaneRate rate, Context context, long nowNanos) {
+    this.link = link;
+    this.supply = supply;
+    this.rate = rate;
+    this.codec = new WanCodec(supply.id());
+    this.throttle = context.throttle();
+    this.requests = new Requests(new EntryCursor(supply.lane().log(), throttle));
+    this.heardAtNanos = nowNanos;
+    this.requestedAtNanos = nowNanos - Beats.LEASE_NANOS;
+    this.toldAtNanos = nowNanos;
+    this.beatAtNanos = nowNanos;
+  }
+
+  WanLink link() {
+    return link;
+  }
+
+  long silenceNanos(long nowNanos) {
+    return nowNanos - heardAtNanos;
+  }
+
+  boolean isSubscribed() {
+    return outflow != null && !outflow.isOver();
+  }
+
+  boolean isAccepted() {
+    return outflow != null && outflow.isAccepted();
+  }
+
+  /** Whether the scheduler has anything to do for it. */
+  boolean isActive(long nowNanos) {
+    return !requests.isEmpty() || (outflow != null && outflow.isWatched(nowNanos));
+  }
+
+  /** How often it is sent progress. */
+  long beatNanos() {
+    boolean isThin = link.outbound().backlogRate(link.demand()) < THIN_RATE;
+    return rate.isBusy() && !isThin ? Beats.FAST_NANOS : Beats.SLOW_NANOS;
+  }
+
+  void receive(Upstream message, long nowNanos) {
+    heardAtNanos = nowNanos;
+    switch (message) {
+      case Report report -> {
+        if (outflow == null || outflow.isOver()) break;
+        if (outflow.id() == report.subscription()) outflow.renewLease(nowNanos);
+        else outflow.end();
+      }
+      case Order order -> {
+        if (outflow == null || outflow.id() != order.subscription()) {
+          outflow = new Outflow(order, supply, throttle, nowNanos);
+          beatAtNanos = nowNanos;
+        }
+        outflow.obey(order, rate.entriesPerSecond(), nowNanos);
+        if (order.stop() != WanMessage.Stop.NO) beatAtNanos = nowNanos;
+      }
+      case Request request -> {
+        requests.add(request);
+        requestedAtNanos = nowNanos;
+      }
+    }
+    declareDemand(nowNanos);
+  }
+
+  void endSubscription() {
+    if (outflow != null) outflow.end();
+  }
+
+  /** Sends it nothing more, and tells it so. */
+  void refuse() {
+    endSubscription();
+    requests.clear();
+  }
+
+  /** This replica was paused, so the puller's word may be waiting to be read. */
+  void wake(long nowNanos) {
+    heardAtNanos = nowNanos;
+    if (!requests.isEmpty()) requestedAtNanos = nowNanos;
+    if (outflow != null && !outflow.isOver()) outflow.renewLease(nowNanos);
+  }
+
+  void tend(long nowNanos) {
+    // A puller that waits for a request repeats it, so one that has stopped has given up.
+    if (nowNanos - requestedAtNanos >= Beats.LEASE_NANOS) requests.clear();
+    if (outflow != null && !outflow.isLeased(nowNanos)) outflow.end();
+    declareDemand(nowNanos);
+  }
+
+  /** The kind of piece that it would send now, if any. */
+  @Nullable Priority due(long nowNanos) {
+    if (requests.due(nowNanos) != null) return Priority.BACKLOG;
+    var entry = outflow == null ? null : outflow.due(nowNanos);
+    if (outflow == null || entry == null) return null;
+    return outflow.isFresh(entry) ? Priority.FRESH : Priority.BACKLOG;
+  }
+
+  void sendPiece(Priority priority, long nowNanos) {
+    var entry = requests.due(nowNanos);
+    if (entry != null) {
+      requests.pass(entry, send(0, entry, requests.next(), requests.until(), priority, nowNanos));
+    } else if (outflow != null && outflow.due(nowNanos) instanceof Entry due) {
+      int tag = Piece.tagOf(outflow.id());
+      outflow.pass(due, send(tag, due, outflow.next(), Offsets.END, priority, nowNanos));
+    }
+  }
+
+  /** Ends a turn by telling what has been passed. Returns the latest time for the next. */
+  long finishTurn(boolean linkIsReady, long nowNanos) {
+    boolean isLoading = !requests.isEmpty() || (outflow != null && outflow.isLoading());
+    long nextNanos = isLoading && linkIsReady ? nowNanos + LOAD_NANOS : Long.MAX_VALUE;
+    var served = requests.news();
+    if (served != null) codec.send(link, served, nowNanos);
+    if (outflow == null || !outflow.isWatched(nowNanos)) return nextNanos;
+
+    if (!linkIsReady) nextNanos = Math.min(nextNanos, outflow.skip(nowNanos));
+    long beatNanos = beatNanos();
+    // Going early with a piece saves a datagram of its own.
+    boolean mayRide = outflow.next() != toldNext && nowNanos - toldAtNanos >= beatNanos / 2;
+    if (nowNanos >= beatAtNanos || mayRide) {
+      codec.send(link, outflow.progress(beatNanos, nowNanos), nowNanos);
+      toldAtNanos = nowNanos;
+      toldNext = outflow.next();
+      beatAtNanos = nowNanos + beatNanos;
+    }
+    return Math.min(nextNanos, beatAtNanos);
+  }
+
+  private int send(int tag, Entry entry, long from, long until, Priority priority, long nowNanos) {
+    int start = Offsets.inEntry(from);
+    int left = (int) Math.min(entry.sizeBytes() - start, until - from);
+    int overhead = WanCodec.PIECE_OVERHEAD_BYTES;
+    int length = Math.min(left, link.room(overhead + Math.min(left, MIN_PIECE_BYTES)) - overhead);
+    var piece = new Piece(tag, from, entry.sizeBytes(), entry.bytes(), start, length);
+    // A no-op entry is not worth the parity, since the next one soon shows that it was lost.
+    boolean isNoOp = entry.sizeBytes() == Entry.HEADER_BYTES && priority == Priority.FRESH;
+    codec.send(link, isNoOp ? Priority.CONTROL : priority, piece, nowNanos);
+    return length;
+  }
+
+  private void declareDemand(long nowNanos) {
+    boolean isUsed = isSubscribed() || nowNanos - requestedAtNanos < Beats.LEASE_NANOS;
+    long wanted = isUsed ? rate.bytesPerSecond() : 0;
+    link.addDemand(wanted - demand);
+    demand = wanted;
+  }
+}

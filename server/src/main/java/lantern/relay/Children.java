@@ -1,0 +1,131 @@
+package lantern.relay;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.cluster.ReplicaId;
+import lantern.relay.WanMessage.Advert;
+import lantern.relay.WanMessage.Head;
+import lantern.relay.WanMessage.Order;
+import lantern.relay.WanMessage.Upstream;
+import lantern.wan.WanLink;
+
+/** The pullers of other regions that are in touch with this replica about one lane. */
+final class Children {
+  /** What the lane's relay knows. */
+  interface Host {
+    /** Only a region's puller serves other regions, and only the side of each that is to be fed. */
+    boolean serves(ReplicaId puller, long nowNanos);
+
+    Advert advert(boolean serves, Head head, long rate, long nowNanos);
+  }
+
+  private final Context context;
+  private final Supply supply;
+  private final Host host;
+  private final WanCodec codec;
+  private final LaneRate rate;
+  private final Map<ReplicaId, Child> children = new LinkedHashMap<>();
+  private long tendedAtNanos;
+  private boolean hasNews;
+
+  Children(Context context, Supply supply, Host host) {
+    this.context = context;
+    this.supply = supply;
+    this.host = host;
+    this.codec = new WanCodec(supply.id());
+    this.rate = new LaneRate(supply);
+  }
+
+  boolean isEmpty() {
+    return children.isEmpty();
+  }
+
+  boolean isAnyActive(long nowNanos) {
+    for (var child : children.values()) if (child.isActive(nowNanos)) return true;
+    return false;
+  }
+
+  /** Those whose subscriptions have been accepted. */
+  List<ReplicaId> accepted() {
+    return children.values().stream()
+        .filter(Child::isAccepted)
+        .map(it -> it.link().peer())
+        .toList();
+  }
+
+  /** Brings the next adverts forward. */
+  void announce() {
+    hasNews = true;
+  }
+
+  void receive(WanLink link, Upstream message, long nowNanos) {
+    var child = children.get(link.peer());
+    if (child == null) {
+      rate.update();
+      child = new Child(link, supply, rate, context, nowNanos);
+      children.put(link.peer(), child);
+      advertise(child, nowNanos);
+    }
+    boolean wasSubscribed = child.isSubscribed();
+    child.receive(message, nowNanos);
+    if (!host.serves(link.peer(), nowNanos)) child.refuse();
+    if (message instanceof Order && !wasSubscribed && child.isSubscribed()) replaceOthers(child);
+    if (!(message instanceof WanMessage.Report)) context.scheduler().add(child);
+  }
+
+  /** Call it when the lane has grown. */
+  void stir(long nowNanos) {
+    for (var child : children.values())
+      if (child.isActive(nowNanos)) context.scheduler().add(child);
+  }
+
+  /** A subscription ends with either puller, or the tree could close a loop. */
+  void tend(long nowNanos) {
+    boolean isPollDue = hasNews || Beats.isPollDue(tendedAtNanos, nowNanos);
+    boolean wasPaused = nowNanos - tendedAtNanos > Beats.POLL_NANOS;
+    tendedAtNanos = nowNanos;
+    hasNews = false;
+    if (children.isEmpty()) return;
+    rate.update();
+    for (var each = children.values().iterator(); each.hasNext(); ) {
+      var child = each.next();
+      if (!host.serves(child.link().peer(), nowNanos)) child.refuse();
+      if (wasPaused) child.wake(nowNanos);
+      child.tend(nowNanos);
+      long silenceNanos = child.silenceNanos(nowNanos);
+      if (silenceNanos > Beats.FORGET_NANOS + child.link().roundTripNanos()) each.remove();
+      if (silenceNanos > Beats.LEASE_NANOS + Beats.POLL_NANOS) continue;
+      if (isPollDue || !isHeard(child, nowNanos)) advertise(child, nowNanos);
+      else if (wantsHeads(child)) codec.send(child.link(), head(child), nowNanos);
+    }
+  }
+
+  /** One that is not heard must not wait for this replica, although it hears it. */
+  private void advertise(Child child, long nowNanos) {
+    boolean serves = isHeard(child, nowNanos) && host.serves(child.link().peer(), nowNanos);
+    codec.send(
+        child.link(), host.advert(serves, head(child), rate.bytesPerSecond(), nowNanos), nowNanos);
+  }
+
+  private static boolean isHeard(Child child, long nowNanos) {
+    return child.silenceNanos(nowNanos) < Beats.LEASE_NANOS - Relay.TEND_NANOS;
+  }
+
+  private static boolean wantsHeads(Child child) {
+    return !child.isSubscribed() && child.beatNanos() == Beats.FAST_NANOS;
+  }
+
+  private Head head(Child child) {
+    long beatNanos = Relay.TEND_NANOS + (wantsHeads(child) ? 0 : Beats.POLL_NANOS);
+    return new Head(supply.position(), supply.lane().committed().clockMillis(), beatNanos);
+  }
+
+  /** A region has one puller, so the newest to subscribe has taken over. */
+  private void replaceOthers(Child newest) {
+    for (var other : children.values()) {
+      boolean isRival = other.link().region().equals(newest.link().region());
+      if (isRival && !other.equals(newest)) other.endSubscription();
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package lantern.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import lantern.log.Entry;
+import lantern.log.Mark;
+import lantern.relay.WanMessage.Order;
+import lantern.relay.WanMessage.Progress;
+import lantern.relay.WanMessage.Stop;
+import lantern.relay.WanMessage.Verdict;
+import lantern.relay.WanMessage.Watermark;
+import org.jspecify.annotations.Nullable;
+
+/** A parent's end of a subscription: a cursor in its log, which passes each byte once. */
+final class Outflow {
+  /** How far ahead a planned fence is set: time to tell the puller, and for it to tell another. */
+  private static final long FENCE_NANOS = Beats.LEASE_NANOS;
+
+  private static final int SKIP_BYTES = 16 << 10;
+
+  private final int id;
+  private final Supply supply;
+  private final EntryCursor entries;
+  private final Mark askedAfter;
+  private final long askedAtNanos;
+
+  private Verdict verdict = Verdict.PARKED;
+  private long next;
+  private long fence = Offsets.END;
+  private @Nullable Mark passed;
+  private long passedBytes;
+  private long creditBytes;
+  private long skipRate;
+  private long skipAtNanos;
+  private long orderedAtNanos;
+
+  Outflow(Order first, Supply supply, DiskThrottle throttle, long nowNanos) {
+    this.id = first.subscription();
+    this.supply = supply;
+    this.entries = new EntryCursor(supply.lane().log(), throttle);
+    this.askedAfter = first.mark();
+    this.askedAtNanos = nowNanos;
+    this.next = first.from();
+    this.skipAtNanos = nowNanos;
+  }
+
+  int id() {
+    return id;
+  }
+
+  long next() {
+    return next;
+  }
+
+  boolean isAccepted() {
+    return verdict == Verdict.ACCEPTED && !isOver();
+  }
+
+  boolean isOver() {
+    return next >= fence;
+  }
+
+  /** Whether the puller may still be waiting to hear how far it has got, or where it ended. */
+  boolean isWatched(long nowNanos) {
+    return nowNanos - orderedAtNanos < Beats.LEASE_NANOS + Beats.POLL_NANOS;
+  }
+
+  boolean isLeased(long nowNanos) {
+    return nowNanos - orderedAtNanos < Beats.LEASE_NANOS;
+  }
+
+  void renewLease(long nowNanos) {
+    orderedAtNanos = nowNanos;
+  }
+
+  void obey(Order order, long entriesPerSecond, long nowNanos) {
+    renewLease(nowNanos);
+    creditBytes = order.creditBytes();
+    skipRate = order.skipRate();
+    if (order.stop() == Stop.NOW || (order.stop() == Stop.SOON && !isAccepted())) end();
+    if (order.stop() == Stop.SOON && fence == Offsets.END) {
+      long ahead = 1 + entriesPerSecond * FENCE_NANOS / 1_000_000_000;
+      fence = Offsets.startOf(Offsets.position(next) + ahead);
+    }
+    // The puller waits for entries that nobody may have any more.
+    if (isAccepted() && order.mark().position() + 1 < supply.lane().log().firstPosition()) {
+      verdict = Verdict.NEEDS_SNAPSHOT;
+    }
+  }
+
+  /** The rest of an entry is skipped, so that a fence always lies between two. */
+  void end() {
+    if (verdict == Verdict.ACCEPTED) next = Math.min(fence, Offsets.roundUp(next));
+    fence = Math.min(fence, next);
+    entries.release();
+  }
+
+  /** The entry at the cursor, if some of it may be sent now. */
+  @Nullable Entry due(long nowNanos) {
+    if (!isLeased(nowNanos)) end();
+    if (verdict == Verdict.PARKED && !isOver()) admit();
+    long position = Offsets.position(next);
+    if (!isAccepted() || passedBytes >= creditBytes || position == supply.position() + 1)
+      return null;
+    var entry = entries.holds(position) ? entries.get(position, nowNanos) : null;
+    boolean fits =
+        entry == null
+            ? entries.holds(position)
+            : Offsets.inEntry(next) < entry.sizeBytes()
+                && (passed == null || entry.previousChain() == passed.chain());
+    if (fits) return entry;
+    end(); // The log was trimmed or replaced under the cursor. The puller asks again.
+    return null;
+  }
+
+  /** Whether an entry is due, but has yet to be loaded. */
+  boolean isLoading() {
+    return isAccepted() && passedBytes < creditBytes && Offsets.position(next) <= supply.position();
+  }
+
+  /** Whether it has only just been committed here, as opposed to being part of a backlog. */
+  boolean isFresh(Entry entry) {
+    long ageMillis = supply.lane().committed().clockMillis() - entry.clockMillis();
+    return MILLISECONDS.toNanos(ageMillis) < Beats.SLOW_NANOS;
+  }
+
+  void pass(Entry entry, int bytes) {
+    passedBytes += bytes;
+    next = Offsets.after(next, bytes, entry.sizeBytes());
+    if (Offsets.inEntry(next) == 0) passed = entry.mark();
+  }
+
+  /** Leaves part of a backlog for other regions to send, and returns when it may leave more. */
+  long skip(long nowNanos) {
+    while (skipRate > 0 && due(nowNanos) instanceof Entry entry && !isFresh(entry)) {
+      if (nowNanos < skipAtNanos) return skipAtNanos;
+      int bytes = Math.min(SKIP_BYTES, entry.sizeBytes() - Offsets.inEntry(next));
+      skipAtNanos =
+          Math.max(skipAtNanos, nowNanos - Beats.FAST_NANOS) + bytes * 1_000_000_000L / skipRate;
+      pass(entry, bytes);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  Progress progress(long beatNanos, long nowNanos) {
+    var mark = Offsets.position(next) > supply.position() ? supply.mark() : passed;
+    var point = mark == null ? null : supply.timeline().through(mark.position());
+    var watermark = mark == null || point == null ? null : new Watermark(mark, point.asOfNanos());
+    long unfedNanos = supply.unfedNanos(nowNanos);
+    return new Progress(id, verdict, next, fence, passedBytes, watermark, unfedNanos, beatNanos);
+  }
+
+  /**
+   * Rules out loops. A puller stores nothing from its subscription's start on until that has been
+   * accepted, and no region has more than its parent. So a region that is fed through the puller
+   * never has the entry at the start, and leaves the request parked.
+   */
+  private void admit() {
+    switch (supply.continues(askedAfter, askedAtNanos)) {
+      case YES -> {
+        boolean hasStart = supply.position() >= Offsets.position(next);
+        boolean isNext = supply.position() + 1 == Offsets.position(next);
+        if (hasStart || (supply.isHome() && isNext)) verdict = Verdict.ACCEPTED;
+      }
+      case TRIMMED, REPLACED -> verdict = Verdict.NEEDS_SNAPSHOT;
+      case NOT_KNOWN -> {}
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package lantern.relay;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import lantern.log.Entry;
+import lantern.log.Mark;
+import lantern.relay.Ranges.Range;
+import lantern.relay.WanMessage.Piece;
+import lantern.relay.WanMessage.Watermark;
+
+/**
+ * Puts entries together from the pieces that any region sends, and stores them in order. Every byte
+ * past the lane's mark is in just one of three states: held here, owed by one source, or wanted. So
+ * none is asked for twice unless a source has let go of it.
+ */
+final class Reassembly {
+  private static final int MAX_WATERMARKS = 256;
+
+  private final Supply supply;
+  private final Tally tally;
+  private final long maxBytes;
+  private final Ranges held = new Ranges();
+  private final Ranges wanted = new Ranges();
+  private final TreeMap<Long, byte[]> entries = new TreeMap<>();
+  private final TreeMap<Long, Watermark> watermarks = new TreeMap<>();
+
+  private Mark mark;
+  private long bytes;
+  private boolean broken;
+
+  /**
+   * Nothing is stored past here: the furthest that a subscription has started or reached. So a
+   * region never has more than its parent, which is what lets a parent rule out a loop.
+   */
+  private long guard;
+
+  Reassembly(Supply supply, Tally tally, long maxBytes) {
+    this.supply = supply;
+    this.tally = tally;
+    this.maxBytes = maxBytes;
+    this.mark = supply.mark();
+    this.guard = start();
+    wanted.add(start(), Offsets.END);
+  }
+
+  /** False once the lane has changed some other way, or the pieces were of another history. */
+  boolean fitsLane() {
+    return !broken && mark.equals(supply.mark());
+  }
+
+  /** Whether something before the guard is still to be stored. */
+  boolean isUnfinished() {
+    return Offsets.position(guard) > mark.position() + 1;
+  }
+
+  /** Leaves out the entry that is next and not yet whole, so that no size of entry can block it. */
+  long heldBytesBefore(long offset) {
+    long sum = bytes;
+    for (byte[] entry : entries.tailMap(Offsets.position(Offsets.roundUp(offset))).values()) {
+      sum -= entry.length;
+    }
+    byte[] next = entries.get(mark.position() + 1);
+    return next == null || isWhole(mark.position() + 1) ? sum : Math.max(0, sum - next.length);
+  }
+
+  void add(Piece piece) {
+    long position = Offsets.position(piece.offset());
+    int from = Offsets.inEntry(piece.offset());
+    int fresh = 0;
+    for (var gap : held.gaps(Math.max(piece.offset(), start()), piece.offset() + piece.length())) {
+      fresh += (int) (gap.until() - gap.from());
+    }
+    tally.receivedPiece(piece.length(), piece.length() - fresh);
+    if (from == 0 && fresh == 0) tally.receivedAgain(Entry.eventCountOf(piece.source()));
+    if (fresh == 0) return;
+
+    byte[] entry = entries.get(position);
+    if (entry == null) {
+      if (bytes > maxBytes && position > mark.position() + 1) return; // As good as lost.
+      entry = new byte[piece.entryBytes()];
+      entries.put(position, entry);
+      bytes += entry.length;
+      // No source will send the offsets past the entry's end.
+      hold(Offsets.startOf(position) + entry.length, Offsets.startOf(position + 1));
+    }
+    broken |= entry.length != piece.entryBytes();
+    if (broken) return;
+    System.arraycopy(piece.source(), piece.start(), entry, from, piece.length());
+    hold(piece.offset(), piece.offset() + piece.length());
+  }
+
+  /** A source owes these no longer. Those that have not arrived are wanted again. */
+  void release(long from, long until) {
+    for (var gap : held.gaps(Math.max(from, start()), until)) wanted.add(gap.from(), gap.until());
+  }
+
+  /** Whether the rest of the lane is wanted, because no subscription is open. */
+  boolean wantsTail() {
+    var last = wanted.last();
+    return last != null && last.until() == Offsets.END;
+  }
+
+  /** Gives the rest of the lane to a new subscription, and returns where that starts. */
+  long takeTail() {
+    var tail = wanted.last();
+    long from = tail == null ? guard : Math.max(guard, tail.from());
+    wanted.remove(from, Offsets.END);
+    reached(from);
+    return from;
+  }
+
+  /** The first offset that is wanted though a subscription has passed it, or the end. */
+  long firstHole() {
+    var first = wanted.first();
+    return first != null && first.from() < guard ? first.from() : Offsets.END;
+  }
+
+  /** Gives the first wanted ranges before an offset to a source. */
+  List<Range> takeHoles(long before, int maxRanges) {
+    var holes = new ArrayList<Range>();
+    long until = Math.min(before, guard);
+    for (var hole = wanted.first();
+        hole != null && hole.from() < until && holes.size() < maxRanges;
+        hole = wanted.first()) {
+      holes.add(new Range(hole.from(), Math.min(until, hole.until())));
+      wanted.remove(hole.from(), holes.getLast().until());
+    }
+    return holes;
+  }
+
+  void reached(long offset) {
+    guard = Math.max(guard, offset);
+  }
+
+  /**
+   * @param watermark with its time on this replica's clock
+   */
+  void add(Watermark watermark) {
+    if (watermarks.size() >= MAX_WATERMARKS) watermarks.pollLastEntry();
+    watermarks.put(watermark.mark().position(), watermark);
+  }
+
+  /** Moves whole entries into the log, as far as that has room. */
+  void store() {
+    var lane = supply.lane();
+    for (long position = mark.position() + 1;
+        !broken && position < Offsets.position(guard) && isWhole(position);
+        position++) {
+      if (!lane.log().canAppend()) break;
+      byte[] whole = entries.remove(position);
+      var entry = whole == null ? null : Entry.read(ByteBuffer.wrap(whole)).orElse(null);
+      if (entry == null || !entry.follows(lane.committed())) {
+        broken = true;
+        break;
+      }
+      bytes -= entry.sizeBytes();
+      lane.adopt(entry);
+      tally.assembled(entry);
+      mark = entry.mark();
+      held.remove(0, start());
+    }
+    vouch();
+  }
+
+  /** A watermark counts only for the history that it was made of. */
+  private void vouch() {
+    while (!watermarks.isEmpty() && watermarks.firstKey() <= mark.position()) {
+      var watermark = watermarks.pollFirstEntry().getValue();
+      long position = watermark.mark().position();
+      var own = supply.lane().log().recent(position);
+      if (own.isPresent() && own.get().mark().equals(watermark.mark())) {
+        supply.vouch(new Timeline.Point(position, watermark.asOfNanos()));
+      }
+    }
+  }
+
+  private void hold(long from, long until) {
+    held.add(from, until);
+    wanted.remove(from, until);
+  }
+
+  private boolean isWhole(long position) {
+    var first = held.first();
+    return first != null
+        && first.from() <= Offsets.startOf(position)
+        && first.until() >= Offsets.startOf(position + 1);
+  }
+
+  private long start() {
+    return Offsets.startOf(mark.position() + 1);
+  }
+}

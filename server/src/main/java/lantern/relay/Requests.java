@@ -1,0 +1,85 @@
+package lantern.relay;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import lantern.log.Entry;
+import lantern.relay.WanMessage.Request;
+import lantern.relay.WanMessage.Served;
+import org.jspecify.annotations.Nullable;
+
+/** The ranges that one puller has requested of this replica, in the order in which they go. */
+final class Requests {
+  /** A request past this counts as served, and is made again. */
+  private static final int MAX_RANGES = 16_384;
+
+  private record Wanted(long number, long from, long until) {}
+
+  private final EntryCursor entries;
+  private final Deque<Wanted> queue = new ArrayDeque<>();
+  private int series;
+  private long lastNumber;
+  private long next;
+  private long toldThrough;
+
+  Requests(EntryCursor entries) {
+    this.entries = entries;
+  }
+
+  boolean isEmpty() {
+    return queue.isEmpty();
+  }
+
+  long next() {
+    return next;
+  }
+
+  long until() {
+    return queue.getFirst().until;
+  }
+
+  void add(Request request) {
+    if (request.series() != series) {
+      clear();
+      series = request.series();
+      lastNumber = 0;
+    }
+    if (request.number() <= lastNumber || lastNumber == 0) toldThrough = 0;
+    if (request.number() <= lastNumber) return;
+    lastNumber = request.number();
+    if (queue.size() > MAX_RANGES) return;
+    if (queue.isEmpty()) next = 0;
+    for (var range : request.ranges())
+      queue.add(new Wanted(lastNumber, range.from(), range.until()));
+  }
+
+  void clear() {
+    queue.clear();
+    entries.release();
+  }
+
+  /** The entry that holds the next byte wanted. What this log lacks is passed over. */
+  @Nullable Entry due(long nowNanos) {
+    for (; !queue.isEmpty(); queue.removeFirst(), next = 0) {
+      next = Math.max(next, queue.getFirst().from);
+      while (next < until() && entries.holds(Offsets.position(next))) {
+        var entry = entries.get(Offsets.position(next), nowNanos);
+        if (entry == null || Offsets.inEntry(next) < entry.sizeBytes()) return entry;
+        next = Offsets.roundUp(next);
+      }
+    }
+    entries.release();
+    return null;
+  }
+
+  void pass(Entry entry, int bytes) {
+    next = Offsets.after(next, bytes, entry.sizeBytes());
+  }
+
+  /** What the puller has not been told, or has shown that it did not hear. */
+  @Nullable Served news() {
+    long through = queue.isEmpty() ? lastNumber : queue.getFirst().number - 1;
+    if (through <= toldThrough) return null;
+    toldThrough = through;
+    return new Served(series, through);
+  }
+}

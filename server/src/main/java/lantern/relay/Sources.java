@@ -1,0 +1,161 @@
+package lantern.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import lantern.cluster.LaneId;
+import lantern.cluster.Region;
+import lantern.cluster.ReplicaId;
+import lantern.relay.WanMessage.Advert;
+import lantern.wan.WanLink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the replica that serves a lane in each other region, and keeps in touch with it. While that
+ * one is silent, outvoted or unfed, it asks others there. Any replica of the home serves, so there
+ * it always keeps a second at hand.
+ */
+final class Sources {
+  /** Adverts differ by this much through their ages and the links' lengths alone. */
+  private static final long NOISE_NANOS = 2 * Beats.POLL_NANOS;
+
+  /** Who is polled in one region. */
+  private static final class Search {
+    final List<ReplicaId> preference;
+    ReplicaId puller;
+    @Nullable ReplicaId scout;
+    long scoutUntilNanos;
+
+    Search(List<ReplicaId> preference) {
+      this.preference = preference;
+      this.puller = preference.getFirst();
+    }
+  }
+
+  private final Context context;
+  private final LaneId lane;
+  private final WanCodec codec;
+  private final Map<Region, Search> searches = new LinkedHashMap<>();
+  private final Map<ReplicaId, Source> polled = new LinkedHashMap<>();
+  private long graceNanos;
+
+  Sources(Context context, LaneId lane, WanCodec codec) {
+    this.context = context;
+    this.lane = lane;
+    this.codec = codec;
+    for (var region : context.topology().regions()) {
+      if (region.equals(context.region())) continue;
+      searches.put(region, new Search(context.topology().succession(region, lane)));
+    }
+  }
+
+  Collection<Source> all() {
+    return polled.values();
+  }
+
+  @Nullable Source on(WanLink link) {
+    return polled.get(link.peer());
+  }
+
+  /** The link to the replica that serves the lane best in its home. */
+  WanLink homeLink() {
+    return context.wan().link(search(lane.home()).puller);
+  }
+
+  long silentAtNanos(Source source, long nowNanos) {
+    return source.silentAtNanos(nowNanos) + (source.advert() == null ? 0 : graceNanos);
+  }
+
+  boolean isHeard(Source source, long nowNanos) {
+    return nowNanos < silentAtNanos(source, nowNanos);
+  }
+
+  /** Its advert, if it is heard and would serve this puller. */
+  @Nullable Advert offer(Source source, long nowNanos) {
+    var advert = source.advert();
+    return advert != null && advert.serves() && isHeard(source, nowNanos) ? advert : null;
+  }
+
+  /** How much older its copy is than the newest on offer, by the lane's clock, beyond the noise. */
+  long behindNanos(Source source, long nowNanos) {
+    var own = source.advert();
+    if (own == null || (source.isHome() && Supply.isFed(own.unfedNanos()))) return 0;
+    long aheadMillis = 0;
+    for (var other : polled.values()) {
+      var advert = offer(other, nowNanos);
+      if (advert != null && advert.epoch().equals(own.epoch())) {
+        aheadMillis = Math.max(aheadMillis, other.clockMillis() - source.clockMillis());
+      }
+    }
+    return Math.max(
+        0, MILLISECONDS.toNanos(Math.min(aheadMillis, Integer.MAX_VALUE)) - NOISE_NANOS);
+  }
+
+  void receive(WanLink link, Advert advert, long nowNanos) {
+    var source = on(link);
+    if (source != null) source.receive(advert, nowNanos);
+    var search = search(link.region());
+    var named = advert.puller();
+    if (named == null || !search.preference.contains(named)) return;
+    var present = polled.get(search.puller);
+    var known = present != null && isHeard(present, nowNanos) ? present.advert() : null;
+    boolean knowsBetter =
+        known == null
+            || link.peer().equals(search.puller)
+            || advert.side().beats(known.side())
+            || (Supply.isFed(advert.unfedNanos()) && !Supply.isFed(known.unfedNanos()));
+    if (knowsBetter) search.puller = named;
+  }
+
+  /** Silence proves little while this replica is itself paused or busy. */
+  void allowFor(long graceNanos) {
+    this.graceNanos = graceNanos;
+  }
+
+  /** Chooses whom to poll, and returns those that are new. */
+  List<Source> tend(long nowNanos) {
+    var ids = new ArrayList<ReplicaId>();
+    searches.forEach((region, search) -> choose(region, search, ids, nowNanos));
+    polled.entrySet().removeIf(it -> !ids.contains(it.getKey()) && !it.getValue().owesAnything());
+    var added = new ArrayList<Source>(0);
+    for (var id : ids) {
+      if (polled.containsKey(id)) continue;
+      var link = context.wan().link(id);
+      added.add(new Source(link, codec, link.region().equals(lane.home()), context.random()));
+      polled.put(id, added.getLast());
+    }
+    return added;
+  }
+
+  private void choose(Region region, Search search, List<ReplicaId> ids, long nowNanos) {
+    ids.add(search.puller);
+    var preference = search.preference;
+    boolean found = isSound(search.puller, nowNanos);
+    if (preference.size() == 1 || (found && !region.equals(lane.home()))) return;
+    ids.add(preference.get(preference.getFirst().equals(search.puller) ? 1 : 0));
+    if (found) return;
+    // Those that failed together may stand together in the order, so the scout is drawn.
+    if (search.scout == null
+        || (nowNanos >= search.scoutUntilNanos && !isSound(search.scout, nowNanos))) {
+      search.scout = preference.get(context.random().nextInt(preference.size()));
+      long roundTripNanos = context.wan().link(search.scout).roundTripNanos();
+      search.scoutUntilNanos = nowNanos + roundTripNanos + Beats.POLL_NANOS;
+    }
+    ids.add(search.scout);
+  }
+
+  private boolean isSound(ReplicaId id, long nowNanos) {
+    var source = polled.get(id);
+    var advert = source == null ? null : offer(source, nowNanos);
+    return advert != null && advert.side().isMajority() && Supply.isFed(advert.unfedNanos());
+  }
+
+  private Search search(Region region) {
+    return Objects.requireNonNull(searches.get(region));
+  }
+}
