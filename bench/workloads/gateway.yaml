@@ -1,5 +1,5 @@
 # One gateway's share of the full load: 11,000 viewers and about 19,000 deliveries a second.
-topics: 750000
+topics: 520000
 viewers: {count: 11000, topics_each: 6, skew: 0.6}
 publish: {rate: 150000, skew: 0.6, array: 500, linger_ms: 2, connections: 64}
 payloads:   # 400 bytes on average
