@@ -12,6 +12,7 @@ import lantern.cluster.Topology;
 import lantern.replay.Replayer;
 import lantern.replay.View;
 import lantern.topic.Cursor;
+import lantern.topic.TapQueue;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;

@@ -25,6 +25,7 @@ import lantern.meter.Usage;
 import lantern.replay.View;
 import lantern.topic.Cursor;
 import lantern.topic.KeyDigest;
+import lantern.topic.TapQueue;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Change;
 import org.jspecify.annotations.Nullable;

@@ -27,6 +27,7 @@ import lantern.disk.Workers;
 import lantern.log.LaneIndex;
 import lantern.meter.Usage;
 import lantern.replay.Replayer;
+import lantern.topic.TapQueue;
 import lantern.topic.Topics;
 import lantern.topic.Topics.Change;
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lantern.batch.Batch;
 import lantern.batch.TopicDigest;
+import lantern.topic.TapQueue;
 import lantern.topic.Topic;
 
 /** Which taps watch which of a lane's topics. Safe on any thread. */

@@ -14,6 +14,7 @@ import lantern.cluster.Region;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
 import lantern.topic.Event;
+import lantern.topic.TapQueue;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
 import lantern.topic.Topics.Change;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class Mirror {
   /** A client that waits for a head for this many sweeps is told to try again. */
   private static final int PATIENCE_SWEEPS = 3;
+
+  private static final int TAP_MAX_BYTES = 8 << 20;
 
   private static final class Watch {
     final Topic topic;
@@ -154,10 +157,8 @@ final class Mirror {
     if (watch == null) return Optional.empty();
     var head = reply.head();
     boolean isSameEpoch = head.epoch().equals(watch.epoch);
-    // Epochs have no order, so a replica that is behind may be the one with the older history.
-    if (watch.isStale
-        && !isSameEpoch
-        && !from.isCurrentAt(watch.topic.home(), watch.epochSeenNanos)) {
+    if (!isSameEpoch && !isNewEpochCredible(watch, from)) {
+      setStale(watch, true);
       refuse(watch.id);
       return Optional.empty();
     }
@@ -204,11 +205,7 @@ final class Mirror {
 
   /** Hands the taps what has changed. */
   synchronized void flush() {
-    for (var tap : taps) {
-      if (tap.changes.isEmpty()) continue;
-      tap.sink.accept(tap.changes);
-      tap.changes = new ArrayList<>();
-    }
+    for (var tap : taps) tap.changes.flush();
   }
 
   /** Drops the topics that nobody has used since the last sweep. */
@@ -227,6 +224,15 @@ final class Mirror {
         refused.remove(watch);
       }
     }
+  }
+
+  /**
+   * Epochs have no order, and a replica that is behind, or is fetching a lane again, may be in an
+   * older one. So it must be asked anew, and have heard the home since the present epoch began.
+   */
+  private static boolean isNewEpochCredible(Watch watch, Contact from) {
+    return watch.epoch == null
+        || (watch.isStale && from.isCurrentAt(watch.topic.home(), watch.epochSeenNanos));
   }
 
   private void unwatch(Watch watch) {
@@ -251,11 +257,15 @@ final class Mirror {
   }
 
   private final class Tap implements Topics.Tap {
-    final Consumer<List<Change>> sink;
-    List<Change> changes = new ArrayList<>();
+    final TapQueue changes;
 
     Tap(Consumer<List<Change>> sink) {
-      this.sink = sink;
+      this.changes = new TapQueue(sink, TAP_MAX_BYTES);
+    }
+
+    @Override
+    public void taken(List<Change> list) {
+      changes.taken(list);
     }
 
     @Override

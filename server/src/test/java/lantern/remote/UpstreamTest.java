@@ -61,7 +61,7 @@ class UpstreamTest {
     rig.run(10);
     first.topics.loseHistory();
     first.topics.publish(BOARD, 1);
-    rig.run(100);
+    rig.run(1100);
     var renewed = first.topics.headOf(BOARD);
     rig.changes.clear();
     first.kill();
@@ -75,6 +75,17 @@ class UpstreamTest {
     second.topics.publish(BOARD, 2);
     rig.run(1100);
     assertEquals(List.of(new Change.Jumped(BOARD, second.topics.headOf(BOARD))), rig.changes);
+  }
+
+  @Test
+  void norDoesOneThatPassesThroughAnotherWhileItFetchesALaneAgain() {
+    second.kill();
+    rig.run(100);
+    first.stalledAtNanos = OptionalLong.of(0);
+    first.topics.loseHistory();
+    rig.run(3000);
+
+    assertEquals(List.of(), rig.changes);
   }
 
   @Test

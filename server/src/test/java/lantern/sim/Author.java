@@ -43,8 +43,8 @@ final class Author {
   }
 
   /** One attempt. There is no answer if the replica dies first. */
-  void publish(Machine via, List<Draft> drafts, Consumer<List<Outcome>> answer) {
-    var process = via.process;
+  void publish(Host via, List<Draft> drafts, Consumer<List<Outcome>> answer) {
+    var process = via.running();
     if (process == null) return;
     long askedAtNanos = world.time.nowNanos();
     var answers = new ArrayList<List<Outcome>>();
@@ -60,7 +60,7 @@ final class Author {
     process.input(
         () -> {
           drafts.forEach(world.judge::asked);
-          process.replica.publish(drafts, process.nowNanos(), judged, process.nowNanos());
+          process.publish(drafts, process.nowNanos(), judged);
         });
     world.time.after(
         SECONDS.toNanos(5),
@@ -115,7 +115,7 @@ final class Author {
     if (world.random.nextInt(10) == 0)
       world.time.after(world.random.nextLong(MILLISECONDS.toNanos(300)), retry);
     publish(
-        world.any(world.machines),
+        world.any(world.hosts()),
         drafts,
         outcomes -> {
           if (outcomes.stream().anyMatch(Outcome.Unknown.class::isInstance)) retry.run();

@@ -1,19 +1,21 @@
 package lantern.sim;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Consumer;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
-import lantern.delivery.Delivery;
 import lantern.disk.Disk;
 import lantern.index.Indexes;
 import lantern.log.Lane;
+import lantern.peer.Endpoint;
+import lantern.peer.Service;
+import lantern.publish.Draft;
+import lantern.publish.Outcome;
+import lantern.remote.Fitness;
+import lantern.remote.GatewayService;
 import lantern.replica.Controls.Change;
 import lantern.replica.Replica;
 import lantern.replica.ReplicaReport;
@@ -21,10 +23,7 @@ import lantern.topic.Freshness;
 import lantern.topic.Topics;
 
 /** One run of the production cores on a machine, driven as the server drives them. */
-final class Instance {
-  private static final long TURN_NANOS = MICROSECONDS.toNanos(100);
-  private static final long NEVER = Long.MAX_VALUE;
-
+final class Instance extends Program {
   final Machine machine;
   final Replica replica;
   final DatagramSocket socket;
@@ -32,21 +31,13 @@ final class Instance {
   final Indexes indexes;
   final Topics topics;
   final List<Lane> lanes = new ArrayList<>();
-  final Set<Wires.End> ends = new LinkedHashSet<>();
 
-  private final World world;
-  private final List<Runnable> unread = new ArrayList<>();
-  private Delivery delivery;
-  private long turnAtNanos = NEVER;
-  private boolean ended;
-  private int pauses;
-
-  /** When it was last frozen, or its clock last jumped. */
-  long disturbedAtNanos = -1;
+  /** Started when the first gateway calls. */
+  private GatewayService gateways;
 
   Instance(Machine machine) throws IOException {
+    super(machine);
     this.machine = machine;
-    this.world = machine.world;
     this.socket = new DatagramSocket(world, this);
     world.acting = machine;
     var workers = new SteppedWorkers(this);
@@ -83,10 +74,6 @@ final class Instance {
     workers.isOpen = true;
   }
 
-  long nowNanos() {
-    return machine.nowNanos();
-  }
-
   Lane lane(LaneId id) {
     return lanes.stream().filter(lane -> lane.id().equals(id)).findFirst().orElseThrow();
   }
@@ -118,60 +105,9 @@ final class Instance {
     return replica.change(change, nowNanos());
   }
 
+  @Override
   Freshness.Standing standing(Region home) {
     return replica.standing(home, nowNanos());
-  }
-
-  /** Started with its first client, since most replicas of a run never have one. */
-  Delivery delivery() {
-    if (delivery == null) {
-      delivery = new Delivery(topics, this::standing, 2000, this::wake, nowNanos());
-    }
-    return delivery;
-  }
-
-  /** Runs something on the core thread, now or when the process thaws. A turn follows. */
-  void input(Runnable input) {
-    if (ended) return;
-    if (pauses > 0) {
-      unread.add(input);
-    } else {
-      world.acting = machine;
-      input.run();
-      wake();
-    }
-  }
-
-  /** Runs a worker's step, now or when the process thaws. */
-  void whenAwake(Runnable step) {
-    if (ended) return;
-    if (pauses > 0) unread.add(() -> world.time.after(0, () -> whenAwake(step)));
-    else step.run();
-  }
-
-  void pause() {
-    pauses++;
-    disturbedAtNanos = world.time.nowNanos();
-  }
-
-  /** The timers may fire before the sockets are read, or after. */
-  void resume() {
-    disturbedAtNanos = world.time.nowNanos();
-    if (--pauses > 0 || ended) return;
-    turnAtNanos = NEVER;
-    if (world.random.nextBoolean()) turn();
-    var waiting = List.copyOf(unread);
-    unread.clear();
-    waiting.forEach(this::input);
-    wake();
-  }
-
-  boolean isPaused() {
-    return pauses > 0;
-  }
-
-  boolean hasEnded() {
-    return ended;
   }
 
   void end() {
@@ -180,29 +116,48 @@ final class Instance {
     machine.disk.volume.closeFiles();
   }
 
-  private void wake() {
-    planTurn(world.time.nowNanos() + TURN_NANOS);
+  @Override
+  Topics topics() {
+    return topics;
   }
 
-  private void planTurn(long atNanos) {
-    if (atNanos >= turnAtNanos) return;
-    turnAtNanos = atNanos;
-    world.time.at(
-        atNanos,
-        () -> {
-          if (turnAtNanos == atNanos && !ended && pauses == 0) turn();
-        });
+  @Override
+  boolean isReady() {
+    return replica.notReady(nowNanos()).isEmpty();
   }
 
-  private void turn() {
-    world.acting = machine;
-    turnAtNanos = NEVER;
-    long nowNanos = nowNanos();
-    long waitNanos = replica.turn(nowNanos) - nowNanos;
+  @Override
+  void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {
+    replica.publish(drafts, askedAtNanos, answer, nowNanos());
+  }
+
+  @Override
+  Endpoint endpoint(Service service) {
+    if (service != Service.GATEWAY) return replica.endpoint(service);
+    if (gateways == null) {
+      var source =
+          new GatewayService.Source(
+              world.topology,
+              topics,
+              this::standing,
+              this::publish,
+              () -> Fitness.of(isReady(), replica.isSick(nowNanos())),
+              () -> gateways.attached().size());
+      gateways = new GatewayService(source, 1000, this::wake, nowNanos());
+    }
+    return gateways;
+  }
+
+  @Override
+  long work(long nowNanos) {
+    long nextNanos = replica.turn(nowNanos);
     disk.flush();
     indexes.flush();
-    if (delivery != null && delivery.work(nowNanos)) waitNanos = 0;
-    planTurn(world.time.nowNanos() + Math.max(waitNanos, 0) + TURN_NANOS);
+    return gateways == null ? nextNanos : Math.min(nextNanos, gateways.turn(nowNanos));
+  }
+
+  @Override
+  void turned() {
     for (var watcher : world.watchers) {
       if (!ended) watcher.turned(this);
     }

@@ -244,6 +244,19 @@ final class Judge implements Watcher, AutoCloseable {
     return newest(topic).head(topic);
   }
 
+  /** Whether a reader at that number has all of the topic that had committed by then. */
+  boolean isComplete(Topic topic, long seq, long asOfNanos) {
+    return historyIsLost
+        || !world.settings.steadyClocks()
+        || lostHomes.contains(topic.home())
+        || seq >= head(topic)
+        || newest(topic)
+                    .committedAtNanos
+                    .get((int) newest(topic).event(topic, seq + 1).position() - 1)
+                + SLACK_NANOS / 10
+            >= asOfNanos;
+  }
+
   boolean hasExpired(Topic topic, long seq) {
     return newest(topic).hasExpired(topic, seq);
   }
@@ -252,6 +265,11 @@ final class Judge implements Watcher, AutoCloseable {
     var truth = epochs(laneOf(topic)).get(epoch);
     require(truth != null, "a cursor has an epoch of its lane");
     return truth;
+  }
+
+  boolean isEarlier(Topic topic, Epoch one, Epoch other) {
+    var inOrder = List.copyOf(epochs(laneOf(topic)).keySet());
+    return inOrder.indexOf(one) < inOrder.indexOf(other);
   }
 
   Truth newest(Topic topic) {

@@ -8,22 +8,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import lantern.cluster.LaneId;
-import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.disk.SimulatedDisk;
 import lantern.log.Room;
 
 /** A replica's host: a disk, a clock, and the process when one runs. */
-final class Machine {
+final class Machine extends Host {
   private static final long USUAL_SYNC_NANOS = MICROSECONDS.toNanos(800);
 
   /** A copy of a disk. */
   record Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {}
 
-  final int number;
-  final ReplicaId id;
-  final Region region;
-  final World world;
   final SimulatedDisk disk;
 
   /** Those of the process that runs, or that ran last. */
@@ -46,39 +41,18 @@ final class Machine {
   /** It is new or has lost data, and has not yet been confirmed in every lane. */
   boolean diskIsBad = true;
 
-  private final long driftPerMillion;
   private final List<Runnable> waitingForDisk = new ArrayList<>();
   private int diskHangs;
-  private long clockOffsetNanos;
-  private boolean off;
 
   Machine(World world, int number, ReplicaId id) {
-    this.world = world;
-    this.number = number;
-    this.id = id;
-    this.region = world.topology.regionOf(id);
-    this.driftPerMillion = world.random.nextLong(-200, 200);
-    resetClock();
+    super(world, number, id, world.topology.regionOf(id));
     this.disk = new SimulatedDisk(world.random.split(), world.settings.tinyDisks());
     disk.volume.claimedFree = free -> Math.min(free, claimedFreeBytes());
   }
 
-  long nowNanos() {
-    long trueNanos = world.time.nowNanos();
-    return clockOffsetNanos + trueNanos + trueNanos * driftPerMillion / 1_000_000;
-  }
-
-  long toTrueNanos(long localNanos) {
-    return world.time.nowNanos()
-        + Math.round((localNanos - nowNanos()) / (1 + driftPerMillion / 1e6));
-  }
-
-  void jumpClock(long forwardNanos) {
-    clockOffsetNanos += forwardNanos;
-  }
-
-  boolean isOff() {
-    return off;
+  @Override
+  Program running() {
+    return process;
   }
 
   boolean isUp() {
@@ -185,14 +159,5 @@ final class Machine {
       case SHORT -> 2L << 30;
       case FULL -> 1 << 20;
     };
-  }
-
-  private void resetClock() {
-    clockOffsetNanos = world.random.nextLong(-1L << 50, 1L << 50);
-  }
-
-  @Override
-  public String toString() {
-    return id.name();
   }
 }

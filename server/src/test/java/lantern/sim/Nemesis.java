@@ -120,6 +120,7 @@ final class Nemesis implements Watcher {
     world.trace(fault + " at " + victim);
     world.count("faults");
     inflict(fault, victim);
+    if (!world.gateways.isEmpty() && world.random.nextBoolean()) harass(world.any(world.gateways));
     world.time.after((long) (meanGapNanos * world.random.nextExponential()), this::strike);
   }
 
@@ -141,11 +142,7 @@ final class Nemesis implements Watcher {
       case OLD_DISK -> rollBack(victim);
       case OLD_DISK_AFTER_A_VOTE -> doomedAfterTerm.put(victim, termsOf(victim));
       case DRAIN -> drain(victim.process);
-      case PAUSE -> {
-        var process = victim.process;
-        if (process != null) process.pause();
-        if (process != null) later(process::resume);
-      }
+      case PAUSE -> pause(victim.process);
       case SLOW_DISK -> later(disks.slowDown(victim));
       case FULL_DISK -> later(disks.runShort(victim));
       case CLOCK_JUMP -> {
@@ -185,6 +182,38 @@ final class Nemesis implements Watcher {
       }
       case READER_MOVES -> world.any(world.viewers).disconnect();
     }
+  }
+
+  /** Hits a gateway, its links, or the very replica that it uses. */
+  private void harass(GatewayHost gateway) {
+    var self = List.of(gateway);
+    var replicas = some(world.in(gateway.region));
+    switch (world.random.nextInt(8)) {
+      case 0 -> later(gateway.kill(world.random.nextBoolean())::start);
+      case 1 -> pause(gateway.running());
+      case 2 -> later(world.cut(self, replicas));
+      case 3 ->
+          later(
+              world.random.nextBoolean()
+                  ? world.cutOneWay(self, replicas)
+                  : world.cutOneWay(replicas, self));
+      case 4 -> {
+        long extraNanos = MILLISECONDS.toNanos(world.random.nextInt(10, 1200));
+        var paths = replicas.stream().map(from -> world.wires.path(from, gateway)).toList();
+        paths.forEach(path -> path.extraNanos += extraNanos);
+        later(() -> paths.forEach(path -> path.extraNanos -= extraNanos));
+      }
+      default -> {
+        var fault = world.any(List.of(Fault.KILL, Fault.PAUSE, Fault.DRAIN, Fault.ISOLATION));
+        if (gateway.upstream() instanceof Machine used) inflict(fault, used);
+      }
+    }
+  }
+
+  private void pause(Program process) {
+    if (process == null) return;
+    process.pause();
+    later(process::resume);
   }
 
   @Override

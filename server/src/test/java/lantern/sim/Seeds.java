@@ -22,7 +22,7 @@ public final class Seeds {
 
   private Seeds() {}
 
-  /** Throws if a promise breaks, and otherwise says what happened. */
+  /** Throws if a promise breaks, and otherwise says what happened. Every fourth has gateways. */
   static Map<String, Long> run(long seed, boolean large) {
     var random = new SplittableRandom(seed);
     var settings = large ? Settings.draw(List.of(40, 3), random) : Settings.draw(random);
@@ -36,9 +36,12 @@ public final class Seeds {
     showProductLog(world);
     try {
       world.machines.forEach(Machine::start);
-      for (int i = 0; i < 3; i++) {
+      for (int i = 0; seed % 4 == 0 && i < 3; i++)
+        world.addGateway(world.any(world.topology.regions()));
+      for (int i = 0; i < 3 + world.gateways.size(); i++) {
         world.view(
-            world.topics.stream().filter(_ -> world.random.nextBoolean()).toList(), world.machines);
+            world.topics.stream().filter(_ -> world.random.nextBoolean()).toList(),
+            i < 3 ? world.hosts() : world.gateways);
       }
       world.author.fields = world.any(List.of(0, 0, 0, 0, 0, 0, 2, 2, 2, 40));
       world.author.start(MILLISECONDS.toNanos(world.any(List.of(30, 100, 300))));

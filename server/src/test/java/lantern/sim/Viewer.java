@@ -23,20 +23,22 @@ final class Viewer implements Outlet {
   final List<Frame.Reset> resets = new ArrayList<>();
   final Map<Region, Frame.Status> statuses = new HashMap<>();
 
+  int connections;
+
   private final World world;
   private final List<Topic> topics;
-  private final List<Machine> gateways;
+  private final List<? extends Host> hosts;
   private final Map<Topic, Cursor> cursors = new HashMap<>();
   private final Set<Topic> subscribed = new HashSet<>();
-  private Instance process;
+  private Program process;
   private Session session;
   private boolean stalled;
   private int framesThisTurn;
 
-  Viewer(World world, List<Topic> topics, List<Machine> gateways) {
+  Viewer(World world, List<Topic> topics, List<? extends Host> hosts) {
     this.world = world;
     this.topics = topics;
-    this.gateways = gateways;
+    this.hosts = hosts;
     keepConnected();
   }
 
@@ -67,14 +69,29 @@ final class Viewer implements Outlet {
     if (!stalled && current != null) process.input(current::resume);
   }
 
+  /** The topics that it is subscribed to on that process. */
+  List<Topic> topicsOn(Program program) {
+    return program.equals(process)
+        ? topics.stream().filter(subscribed::contains).toList()
+        : List.of();
+  }
+
+  private void checkLag(Region home, long millis) {
+    long asOfNanos = process.host.toTrueNanos(process.nowNanos() - MILLISECONDS.toNanos(millis));
+    for (var topic : topicsOn(process)) {
+      Judge.require(
+          !topic.home().equals(home) || world.judge.isComplete(topic, seq(topic), asOfNanos),
+          "a subscriber is never told less lag than it has");
+    }
+  }
+
   private void keepConnected() {
     world.time.after(RETRY_NANOS, this::keepConnected);
     if (process != null && process.hasEnded()) disconnect();
-    var gateway = session == null ? world.any(gateways).process : null;
-    if (gateway == null
-        || gateway.isPaused()
-        || gateway.replica.notReady(gateway.nowNanos()).isPresent()) return;
-    process = gateway;
+    var next = session == null ? world.any(hosts).running() : null;
+    if (next == null || next.isPaused() || !next.isReady()) return;
+    process = next;
+    connections++;
     session = process.delivery().open(this, process.nowNanos());
     topics.forEach(topic -> subscribe(session, topic));
   }
@@ -136,7 +153,14 @@ final class Viewer implements Outlet {
       case Frame.Reset reset -> {
         Judge.require(
             judge.historyIsLost || isJust(reset), "only an expired or a lost cursor is reset");
-        subscribed.add(reset.topic());
+        boolean wasSubscribed = !subscribed.add(reset.topic());
+        Judge.require(
+            judge.historyIsLost
+                || !wasSubscribed
+                || process instanceof Instance
+                || !judge.isEarlier(
+                    reset.topic(), reset.at().epoch(), cursors.get(reset.topic()).epoch()),
+            "a gateway never takes its subscribers back to an earlier epoch");
         cursors.put(reset.topic(), reset.at());
         resets.add(reset);
         world.count("subscribers reset");
@@ -147,7 +171,10 @@ final class Viewer implements Outlet {
         subscribed.remove(topic);
         world.time.after(RETRY_NANOS, () -> subscribe(current, topic));
       }
-      case Frame.Status status -> statuses.put(status.home(), status);
+      case Frame.Status status -> {
+        statuses.put(status.home(), status);
+        status.lagMillis().ifPresent(millis -> checkLag(status.home(), millis));
+      }
       case Frame.Unsubscribed _, Frame.Authed _, Frame.Ping _ -> {}
     }
   }

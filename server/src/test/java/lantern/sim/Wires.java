@@ -48,13 +48,13 @@ final class Wires {
     for (var row : paths) Arrays.setAll(row, _ -> new Path());
   }
 
-  Path path(Machine from, Machine to) {
+  Path path(Host from, Host to) {
     return paths[from.number][to.number];
   }
 
-  Link dial(Instance from, ReplicaId peer, Service service) {
+  Link dial(Program from, ReplicaId peer, Service service) {
     var end = new End(from, world.machine(peer), service);
-    long handshakeNanos = 2 * path(from.machine, end.remote).delayNanos;
+    long handshakeNanos = 2 * path(from.host, end.remote).delayNanos;
     world.time.after(handshakeNanos, () -> end.connect(BACK_OFF_NANOS * 5));
     return end.link;
   }
@@ -63,8 +63,8 @@ final class Wires {
   final class End implements Pipe {
     private record Frame(long dueNanos, byte[] bytes) {}
 
-    final Instance process;
-    final Machine remote;
+    final Program process;
+    final Host remote;
     final Service service;
     final Link link = new Link(this);
     private final Deque<Frame> outgoing = new ArrayDeque<>();
@@ -74,7 +74,7 @@ final class Wires {
     private long backOffNanos = BACK_OFF_NANOS;
     private boolean closed;
 
-    End(Instance process, Machine remote, Service service) {
+    End(Program process, Host remote, Service service) {
       this.process = process;
       this.remote = remote;
       this.service = service;
@@ -84,14 +84,14 @@ final class Wires {
 
     private void connect(long retryNanos) {
       if (closed) return;
-      if (path(process.machine, remote).cuts + path(remote, process.machine).cuts > 0
-          || path(process.machine, remote).hasStaleName
+      if (path(process.host, remote).cuts + path(remote, process.host).cuts > 0
+          || path(process.host, remote).hasStaleName
           || remote.isOff()) {
         world.time.after(retryNanos, () -> connect(2 * retryNanos));
-      } else if (remote.process == null) {
+      } else if (remote.running() == null) {
         process.input(this::reset);
       } else {
-        other = new End(remote.process, process.machine, service);
+        other = new End(remote.running(), process.host, service);
         other.other = this;
         process.input(
             () -> {
@@ -111,22 +111,22 @@ final class Wires {
       if (closed) return;
       byte[] frame = Arrays.copyOf(head, head.length + body.length);
       System.arraycopy(body, 0, frame, head.length, body.length);
-      world.watchers.forEach(
-          watcher ->
-              watcher.sent(process.machine, remote, service, frame, other != null && other.closed));
+      if (process.host instanceof Machine from && remote instanceof Machine to)
+        world.watchers.forEach(
+            watcher -> watcher.sent(from, to, service, frame, other != null && other.closed));
       transmit(frame);
     }
 
     /** An empty frame stands for the end of the connection. */
     private void transmit(byte[] bytes) {
       outgoingBytes += bytes.length;
-      var bottleneck = path(process.machine, remote).bottleneck;
+      var bottleneck = path(process.host, remote).bottleneck;
       if (bottleneck == null) travel(bytes);
       else world.time.after(bottleneck.enqueue(bytes.length), () -> travel(bytes));
     }
 
     private void travel(byte[] bytes) {
-      var path = path(process.machine, remote);
+      var path = path(process.host, remote);
       long delayNanos =
           path.delayNanos + path.extraNanos + world.random.nextLong(MICROSECONDS.toNanos(200));
       if (path.loss > 0 && world.random.nextDouble() < path.loss) {
@@ -138,7 +138,7 @@ final class Wires {
 
     private void arrive() {
       if (outgoing.isEmpty()) return;
-      if (path(process.machine, remote).cuts > 0 || remote.isOff()) {
+      if (path(process.host, remote).cuts > 0 || remote.isOff()) {
         if (other.closed && closed) return;
         world.time.after(backOffNanos, this::arrive);
         backOffNanos *= 2;
@@ -153,19 +153,20 @@ final class Wires {
       }
       if (!outgoing.isEmpty()) world.time.at(outgoing.peek().dueNanos, this::arrive);
       if (!other.closed) other.process.input(() -> arrived.forEach(other::read));
-      else if (!closed) world.time.after(path(remote, process.machine).delayNanos, this::refused);
+      else if (!closed) world.time.after(path(remote, process.host).delayNanos, this::refused);
     }
 
     private void refused() {
-      if (path(remote, process.machine).cuts == 0) process.input(this::reset);
+      if (path(remote, process.host).cuts == 0) process.input(this::reset);
     }
 
     private void read(byte[] frame) {
       if (frame.length == 0) reset();
       if (closed) return;
       heardAtNanos = process.nowNanos();
-      world.watchers.forEach(watcher -> watcher.received(remote, process.machine, service, frame));
-      link.deliver(frame, process.replica.endpoint(service), heardAtNanos);
+      if (remote instanceof Machine from && process.host instanceof Machine to)
+        world.watchers.forEach(watcher -> watcher.received(from, to, service, frame));
+      link.deliver(frame, process.endpoint(service), heardAtNanos);
     }
 
     @Override

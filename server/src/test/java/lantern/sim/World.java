@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
@@ -27,6 +28,7 @@ final class World implements AutoCloseable {
   static final boolean TRACING = Boolean.getBoolean("trace");
 
   private static final int TOPICS_PER_LANE = 2;
+  private static final int MAX_GATEWAYS = 12;
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
   final Settings settings;
@@ -38,6 +40,7 @@ final class World implements AutoCloseable {
   final Wires wires;
   final RelayJudge relayJudge;
   final List<Machine> machines = new ArrayList<>();
+  final List<GatewayHost> gateways = new ArrayList<>();
   final List<Topic> topics = new ArrayList<>();
 
   /** For the processes that start from now on. */
@@ -50,7 +53,7 @@ final class World implements AutoCloseable {
   final Map<String, Long> counts = new TreeMap<>();
 
   /** Whose code is running, for the trace. */
-  Machine acting;
+  Host acting;
 
   private final Map<ReplicaId, Machine> byId = new LinkedHashMap<>();
 
@@ -70,7 +73,7 @@ final class World implements AutoCloseable {
         .values()
         .forEach(ids -> ids.forEach(id -> machines.add(new Machine(this, machines.size(), id))));
     machines.forEach(machine -> byId.put(machine.id, machine));
-    this.wires = new Wires(this, machines.size());
+    this.wires = new Wires(this, machines.size() + MAX_GATEWAYS);
     layWires();
     topology.lanes().forEach(lane -> topics.addAll(topicsOf(lane)));
     this.relayJudge = new RelayJudge(this);
@@ -143,20 +146,36 @@ final class World implements AutoCloseable {
     counts.merge(what, 1L, Long::sum);
   }
 
-  Viewer view(List<Topic> watched, List<Machine> gateways) {
-    viewers.add(new Viewer(this, watched, gateways));
+  /** Starts one, which no replica knows of. */
+  GatewayHost addGateway(Region region) {
+    var gateway = new GatewayHost(this, machines.size() + gateways.size(), region);
+    for (var machine : in(region)) {
+      wires.path(gateway, machine).delayNanos = MICROSECONDS.toNanos(300);
+      wires.path(machine, gateway).delayNanos = MICROSECONDS.toNanos(300);
+    }
+    gateways.add(gateway);
+    return gateway.start();
+  }
+
+  /** Where clients may connect. */
+  List<Host> hosts() {
+    return Stream.<Host>concat(machines.stream(), gateways.stream()).toList();
+  }
+
+  Viewer view(List<Topic> watched, List<? extends Host> hosts) {
+    viewers.add(new Viewer(this, watched, hosts));
     return viewers.getLast();
   }
 
   /** Silently drops what one side sends to the other, until the result is run. */
-  Runnable cutOneWay(List<Machine> from, List<Machine> to) {
+  Runnable cutOneWay(List<? extends Host> from, List<? extends Host> to) {
     var cut = new ArrayList<Wires.Path>();
     from.forEach(a -> to.forEach(b -> cut.add(wires.path(a, b))));
     cut.forEach(path -> path.cuts++);
     return () -> cut.forEach(path -> path.cuts--);
   }
 
-  Runnable cut(List<Machine> one, List<Machine> other) {
+  Runnable cut(List<? extends Host> one, List<? extends Host> other) {
     Runnable there = cutOneWay(one, other);
     Runnable back = cutOneWay(other, one);
     return () -> {
@@ -170,11 +189,11 @@ final class World implements AutoCloseable {
   }
 
   /** Publishes one event, and runs until it is answered. */
-  Outcome publish(Machine via, Topic topic) {
+  Outcome publish(Host via, Topic topic) {
     return publish(via, List.of(author.draft(topic))).getFirst();
   }
 
-  List<Outcome> publish(Machine via, List<Draft> drafts) {
+  List<Outcome> publish(Host via, List<Draft> drafts) {
     var answers = new ArrayList<Outcome>();
     author.publish(via, drafts, answers::addAll);
     time.run(PATIENCE.toNanos(), () -> !answers.isEmpty());
@@ -199,7 +218,15 @@ final class World implements AutoCloseable {
   /** With no fault left in force: starts every machine, and requires everyone to catch up. */
   World settle() {
     machines.forEach(Machine::start);
+    gateways.forEach(GatewayHost::start);
     requireProgress(machines);
+    long sinceNanos = time.nowNanos();
+    for (var gateway : gateways) {
+      runUntil("every gateway is level", () -> isFreshSince(gateway, sinceNanos));
+      runUntil(
+          "a publish is stored through any gateway",
+          () -> publish(gateway, any(topics)) instanceof Outcome.Stored);
+    }
     runUntil(
         "every subscriber has every event",
         () -> judge.historyIsLost || viewers.stream().allMatch(Viewer::hasEverything));
@@ -226,6 +253,7 @@ final class World implements AutoCloseable {
   /** Frees what the processes hold outside the heap. */
   @Override
   public void close() {
+    gateways.forEach(gateway -> gateway.kill(true));
     machines.forEach(Machine::kill);
     judge.close();
   }
@@ -241,13 +269,13 @@ final class World implements AutoCloseable {
                         && (group.confirmed() || !group.voters().contains(machine.id)));
   }
 
-  private boolean isFreshSince(Machine machine, long sinceNanos) {
+  private boolean isFreshSince(Host host, long sinceNanos) {
     return topology.regions().stream()
-        .map(machine.process::standing)
+        .map(host.running()::standing)
         .allMatch(
             standing ->
                 !standing.cutOff()
                     && standing.asOfNanos().isPresent()
-                    && machine.toTrueNanos(standing.asOfNanos().getAsLong()) > sinceNanos);
+                    && host.toTrueNanos(standing.asOfNanos().getAsLong()) > sinceNanos);
   }
 }

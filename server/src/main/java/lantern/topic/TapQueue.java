@@ -1,12 +1,10 @@
-package lantern.index;
+package lantern.topic;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
 import lantern.topic.Topics.Change;
 
 /**
@@ -14,7 +12,7 @@ import lantern.topic.Topics.Change;
  * is told only where each topic's head has got to, and its readers replay the rest from the log.
  * Safe on any thread.
  */
-final class TapQueue {
+public final class TapQueue {
   private static final int CHANGE_OVERHEAD_BYTES = 96;
 
   private final Consumer<List<Change>> sink;
@@ -23,16 +21,16 @@ final class TapQueue {
   private List<Change> gathered = new ArrayList<>();
   private long untakenBytes;
 
-  TapQueue(Consumer<List<Change>> sink, long maxBytes) {
+  public TapQueue(Consumer<List<Change>> sink, long maxBytes) {
     this.sink = sink;
     this.maxBytes = maxBytes;
   }
 
-  synchronized boolean hasRoom() {
+  public synchronized boolean hasRoom() {
     return untakenBytes < maxBytes;
   }
 
-  synchronized void add(Change change) {
+  public synchronized void add(Change change) {
     if (hasRoom()) {
       gathered.add(change);
       untakenBytes += bytesOf(change);
@@ -45,7 +43,7 @@ final class TapQueue {
     }
   }
 
-  synchronized void flush() {
+  public synchronized void flush() {
     if (gathered.isEmpty()) return;
     var changes = gathered;
     gathered = new ArrayList<>();
@@ -53,7 +51,7 @@ final class TapQueue {
   }
 
   /** A tap that has taken all that it was given has heard of every entry that was flushed. */
-  synchronized void taken(List<Change> changes) {
+  public synchronized void taken(List<Change> changes) {
     for (var change : changes) untakenBytes -= bytesOf(change);
     if (skippedThrough.isEmpty()) return;
     if (hasRoom()) {

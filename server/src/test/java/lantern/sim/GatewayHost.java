@@ -1,0 +1,127 @@
+package lantern.sim;
+
+import java.util.List;
+import java.util.function.Consumer;
+import lantern.cluster.Region;
+import lantern.cluster.ReplicaId;
+import lantern.peer.Endpoint;
+import lantern.peer.Service;
+import lantern.publish.Draft;
+import lantern.publish.Outcome;
+import lantern.remote.Census;
+import lantern.remote.Upstream;
+import lantern.remote.UpstreamReport;
+import lantern.topic.Freshness;
+import lantern.topic.Topics;
+
+/** A gateway's host. It has no disk. */
+final class GatewayHost extends Host {
+  private Run process;
+
+  GatewayHost(World world, int number, Region region) {
+    super(world, number, new ReplicaId(region + "-gateway-" + number), region);
+  }
+
+  @Override
+  Program running() {
+    return process;
+  }
+
+  GatewayHost start() {
+    off = false;
+    if (process == null) process = new Run(this);
+    return this;
+  }
+
+  /**
+   * @param silently its replicas do not see their connections close
+   */
+  GatewayHost kill(boolean silently) {
+    if (process == null) return this;
+    List.copyOf(process.ends).forEach(silently ? Wires.End::reset : Wires.End::close);
+    process
+        .report()
+        .moves()
+        .forEach((why, n) -> world.counts.merge("gateway moves: " + why, n, Long::sum));
+    process.ended = true;
+    process = null;
+    off = silently;
+    return this;
+  }
+
+  UpstreamReport report() {
+    return process.report();
+  }
+
+  /** The replica that it uses, or null. */
+  Machine upstream() {
+    return process == null ? null : report().replica().map(world::machine).orElse(null);
+  }
+
+  private static final class Run extends Program {
+    private final Upstream upstream;
+
+    Run(GatewayHost host) {
+      super(host);
+      upstream =
+          new Upstream(
+              world.topology,
+              host.region,
+              (peer, service) -> world.wires.dial(this, peer, service),
+              () -> new Census("", "", 0, 0, 0, 0, 0, 0),
+              1000,
+              this::wake,
+              world.random.split(),
+              nowNanos());
+      wake();
+    }
+
+    UpstreamReport report() {
+      return upstream.report(nowNanos());
+    }
+
+    @Override
+    Topics topics() {
+      return upstream;
+    }
+
+    @Override
+    Freshness.Standing standing(Region home) {
+      return upstream.of(home);
+    }
+
+    @Override
+    boolean isReady() {
+      return upstream.isReady();
+    }
+
+    @Override
+    void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {
+      upstream.publish(drafts, askedAtNanos, answer);
+    }
+
+    @Override
+    Endpoint endpoint(Service service) {
+      return upstream;
+    }
+
+    @Override
+    long work(long nowNanos) {
+      return upstream.turn(nowNanos);
+    }
+
+    @Override
+    void turned() {
+      for (var viewer : world.viewers) {
+        for (var topic : viewer.topicsOn(this)) {
+          var asOfNanos = standing(topic.home()).asOfNanos();
+          if (asOfNanos.isEmpty()) continue;
+          long seq = upstream.head(topic).orElseThrow().seq();
+          Judge.require(
+              world.judge.isComplete(topic, seq, host.toTrueNanos(asOfNanos.getAsLong())),
+              "a gateway never claims less lag than it has");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package lantern.sim;
+
+import lantern.cluster.Region;
+import lantern.cluster.ReplicaId;
+
+/** A place on the network, with a clock of its own. */
+abstract class Host {
+  final int number;
+  final ReplicaId id;
+  final Region region;
+  final World world;
+
+  /** It has no power, so what is sent to it meets silence. */
+  boolean off;
+
+  private final long driftPerMillion;
+  private long clockOffsetNanos;
+
+  Host(World world, int number, ReplicaId id, Region region) {
+    this.world = world;
+    this.number = number;
+    this.id = id;
+    this.region = region;
+    this.driftPerMillion = world.random.nextLong(-200, 200);
+    resetClock();
+  }
+
+  /** Null while down. */
+  abstract Program running();
+
+  long nowNanos() {
+    long trueNanos = world.time.nowNanos();
+    return clockOffsetNanos + trueNanos + trueNanos * driftPerMillion / 1_000_000;
+  }
+
+  long toTrueNanos(long localNanos) {
+    return world.time.nowNanos()
+        + Math.round((localNanos - nowNanos()) / (1 + driftPerMillion / 1e6));
+  }
+
+  void jumpClock(long forwardNanos) {
+    clockOffsetNanos += forwardNanos;
+  }
+
+  boolean isOff() {
+    return off;
+  }
+
+  final void resetClock() {
+    clockOffsetNanos = world.random.nextLong(-1L << 50, 1L << 50);
+  }
+
+  @Override
+  public String toString() {
+    return id.name();
+  }
+}

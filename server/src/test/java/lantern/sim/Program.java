@@ -1,0 +1,137 @@
+package lantern.sim;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import lantern.cluster.Region;
+import lantern.delivery.Delivery;
+import lantern.peer.Endpoint;
+import lantern.peer.Service;
+import lantern.publish.Draft;
+import lantern.publish.Outcome;
+import lantern.topic.Freshness;
+import lantern.topic.Topics;
+
+/** One run of a replica or a gateway: it takes turns, serves clients, and can be frozen. */
+abstract class Program {
+  private static final long TURN_NANOS = MICROSECONDS.toNanos(100);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  final Host host;
+  final World world;
+  final Set<Wires.End> ends = new LinkedHashSet<>();
+  boolean ended;
+
+  /** When it was last frozen, or its clock last jumped. */
+  long disturbedAtNanos = -1;
+
+  private final List<Runnable> unread = new ArrayList<>();
+  private Delivery delivery;
+  private long turnAtNanos = NEVER;
+  private int pauses;
+
+  Program(Host host) {
+    this.host = host;
+    this.world = host.world;
+  }
+
+  abstract Topics topics();
+
+  abstract Freshness.Standing standing(Region home);
+
+  abstract boolean isReady();
+
+  abstract void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer);
+
+  abstract Endpoint endpoint(Service service);
+
+  /** Gives its cores a turn, and returns the latest time for the next. */
+  abstract long work(long nowNanos);
+
+  /** Lets the judges look. */
+  abstract void turned();
+
+  long nowNanos() {
+    return host.nowNanos();
+  }
+
+  /** Started with its first client, since most replicas of a run never have one. */
+  Delivery delivery() {
+    if (delivery == null) {
+      delivery = new Delivery(topics(), this::standing, 2000, this::wake, nowNanos());
+    }
+    return delivery;
+  }
+
+  /** Runs something on the core thread, now or when the process thaws. A turn follows. */
+  void input(Runnable input) {
+    if (ended) return;
+    if (pauses > 0) {
+      unread.add(input);
+    } else {
+      world.acting = host;
+      input.run();
+      wake();
+    }
+  }
+
+  /** Runs a worker's step, now or when the process thaws. */
+  void whenAwake(Runnable step) {
+    if (ended) return;
+    if (pauses > 0) unread.add(() -> world.time.after(0, () -> whenAwake(step)));
+    else step.run();
+  }
+
+  void pause() {
+    pauses++;
+    disturbedAtNanos = world.time.nowNanos();
+  }
+
+  /** The timers may fire before the sockets are read, or after. */
+  void resume() {
+    disturbedAtNanos = world.time.nowNanos();
+    if (--pauses > 0 || ended) return;
+    turnAtNanos = NEVER;
+    if (world.random.nextBoolean()) turn();
+    var waiting = List.copyOf(unread);
+    unread.clear();
+    waiting.forEach(this::input);
+    wake();
+  }
+
+  boolean isPaused() {
+    return pauses > 0;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  void wake() {
+    planTurn(world.time.nowNanos() + TURN_NANOS);
+  }
+
+  private void planTurn(long atNanos) {
+    if (atNanos >= turnAtNanos) return;
+    turnAtNanos = atNanos;
+    world.time.at(
+        atNanos,
+        () -> {
+          if (turnAtNanos == atNanos && !ended && pauses == 0) turn();
+        });
+  }
+
+  private void turn() {
+    world.acting = host;
+    turnAtNanos = NEVER;
+    long nowNanos = nowNanos();
+    long waitNanos = work(nowNanos) - nowNanos;
+    if (delivery != null && delivery.work(nowNanos)) waitNanos = 0;
+    planTurn(world.time.nowNanos() + Math.max(waitNanos, 0) + TURN_NANOS);
+    turned();
+  }
+}
