@@ -10,6 +10,7 @@ import lantern.consensus.Message.Ask;
 import lantern.consensus.Roster.Seat;
 import lantern.log.Entry;
 import lantern.log.Mark;
+import lantern.peer.Link;
 import lantern.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
@@ -22,22 +23,22 @@ import org.jspecify.annotations.Nullable;
  * entry, the recovery starts a new epoch.
  */
 final class Candidate implements Role {
-  static final long POLL_NANOS = MILLISECONDS.toNanos(100);
-
-  /** The vote waits for two fsyncs in a row, so slow disks need longer. */
-  private static final long VOTE_NANOS = MILLISECONDS.toNanos(1500);
+  /**
+   * Time for two slow fsyncs in a row. A round that cannot be won ends as soon as that is known.
+   */
+  static final long ROUND_NANOS = MILLISECONDS.toNanos(1500);
 
   private static final System.Logger LOG = System.getLogger(Candidate.class.getName());
 
   private final Group group;
   private final Entry last;
-  private final long round;
+  private final Ask ask;
   private final Stage stage;
   private final Map<ReplicaId, Voter> granted = new TreeMap<>();
+  private final Map<ReplicaId, Link> awaited = new TreeMap<>();
   private final long giveUpAtNanos;
   private long highestTerm;
-  private int refusals;
-  private boolean asked;
+  private boolean refused;
 
   private sealed interface Stage {
     record Poll() implements Stage {}
@@ -51,8 +52,13 @@ final class Candidate implements Role {
     this.group = group;
     this.stage = stage;
     this.last = group.log.last();
-    this.round = group.host.random.nextLong();
-    this.giveUpAtNanos = nowNanos + (stage instanceof Stage.Poll ? 3 * POLL_NANOS : VOTE_NANOS);
+    int turn =
+        group.preferred().size() + (group.host.willingToLead ? 0 : group.roster().seats().size());
+    long round = group.host.random.nextLong();
+    this.ask =
+        new Ask(
+            group.term(), stage instanceof Stage.Poll, round, last.term(), last.position(), turn);
+    this.giveUpAtNanos = nowNanos + ROUND_NANOS;
     this.highestTerm = group.term();
   }
 
@@ -82,11 +88,17 @@ final class Candidate implements Role {
     return false;
   }
 
+  /** Of two that poll at once, the one with the older log or the later turn gives way. */
+  boolean yieldsTo(Ask other) {
+    return stage instanceof Stage.Poll && other.outranks(ask);
+  }
+
   void receive(ReplicaId from, Answer answer, long nowNanos) {
-    if (answer.round() != round) return;
+    if (answer.round() != ask.round()) return;
     highestTerm = Math.max(highestTerm, answer.term());
     if (answer.granted()) granted.put(from, answer.voter());
-    else refusals++;
+    else refused = true;
+    awaited.remove(from);
     decide(nowNanos);
   }
 
@@ -94,16 +106,23 @@ final class Candidate implements Role {
   public void advance(long nowNanos) {
     if (nowNanos > giveUpAtNanos || group.log.last().chain() != last.chain()) {
       group.stepDown(nowNanos);
+    } else if (awaited.entrySet().removeIf(it -> !isAlive(it.getValue(), nowNanos))) {
+      decide(nowNanos);
     }
+  }
+
+  private boolean isAlive(Link link, long nowNanos) {
+    return link.isUp() && group.host.health.isHeard(link.peer(), nowNanos);
   }
 
   @Override
   public void speak(long nowNanos) {
-    if (asked || !group.log.isBallotSynced()) return;
-    asked = true;
-    var ask =
-        new Ask(group.term(), stage instanceof Stage.Poll, round, last.term(), last.position());
-    group.host.neighbours.forEach(id -> group.send(id, ask, nowNanos));
+    if (!granted.isEmpty() || !group.log.isBallotSynced()) return;
+    for (var id : group.host.neighbours) {
+      var link = group.host.mesh.link(id);
+      if (link != null) awaited.put(id, link);
+      group.send(id, ask, nowNanos);
+    }
     granted.put(group.host.self, group.voter());
     decide(nowNanos);
   }
@@ -114,8 +133,8 @@ final class Candidate implements Role {
     long confirmed = granted.keySet().stream().filter(this::counts).count();
     boolean majority = confirmed >= roster.majority();
     if (!majority && !isRecovery()) {
-      long reached = group.everyone().stream().filter(group.host::reaches).count();
-      if (granted.size() + refusals >= reached) group.stepDown(nowNanos);
+      boolean hopeless = refused && confirmed + awaited.size() < roster.majority();
+      if (hopeless || awaited.isEmpty()) group.stepDown(nowNanos);
     } else if (!majority && !areMostSuspect() && !group.host.witnesses.ask(nowNanos)) {
       group.stepDown(nowNanos);
     } else if (stage instanceof Stage.Poll) {

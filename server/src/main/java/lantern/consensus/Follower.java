@@ -6,6 +6,7 @@ import lantern.cluster.ReplicaId;
 import lantern.consensus.Message.Ack;
 import lantern.consensus.Message.Answer;
 import lantern.consensus.Message.Append;
+import lantern.consensus.Message.Ask;
 import lantern.consensus.Message.Dispute;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
@@ -22,17 +23,23 @@ final class Follower implements Role {
 
   private static final long ACK_EVERY_NANOS = MILLISECONDS.toNanos(150);
   private static final long STAGGER_NANOS = MILLISECONDS.toNanos(30);
+  private static final int STAGGERED = 2;
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
 
   private record Vote(ReplicaId candidate, Answer answer) {}
 
   private final Group group;
   private final LaneLog log;
+  private final Polls polls;
 
   private @Nullable Link leader;
   private long heardAtNanos;
   private long standAtNanos;
   private long staggerNanos = -1;
   private @Nullable Vote unsentVote;
+
+  /** Until then the candidate that it voted for may still win, so it helps no other. */
+  private long votedUntilNanos;
 
   /** Our log is known to be the leader's through here. */
   private long matchedThrough;
@@ -47,7 +54,9 @@ final class Follower implements Role {
   Follower(Group group, long nowNanos) {
     this.group = group;
     this.log = group.log;
-    giveWay(nowNanos);
+    this.polls = new Polls(group);
+    this.standAtNanos = nowNanos + RETRY_NANOS;
+    this.votedUntilNanos = nowNanos;
   }
 
   @Override
@@ -136,34 +145,31 @@ final class Follower implements Role {
     unsentVote = new Vote(candidate, answer);
   }
 
-  /** Leaves another candidate the time to win. */
-  void giveWay(long nowNanos) {
-    standAtNanos = nowNanos + Candidate.POLL_NANOS;
+  void polledBy(ReplicaId candidate, Ask ask, long nowNanos) {
+    polls.add(candidate, ask, nowNanos);
   }
 
   @Override
   public void advance(long nowNanos) {
     if (leader != null && leader(nowNanos) == null) {
       leader = null;
-      standAtNanos = Math.max(standAtNanos, nowNanos);
+      standAtNanos = nowNanos;
+      votedUntilNanos = nowNanos;
     }
-    if (unsentVote != null) standAtNanos = nowNanos + LEADER_SILENT_NANOS;
-    if (leader != null || nowNanos < standAtNanos) return;
-    if (staggerNanos < 0) staggerNanos = drawStaggerNanos();
+    if (unsentVote != null) votedUntilNanos = nowNanos + LEADER_SILENT_NANOS;
+    if (leader != null || nowNanos < votedUntilNanos) return;
+    if (polls.answer(nowNanos)) standAtNanos = nowNanos + LEADER_SILENT_NANOS;
+    if (staggerNanos < 0) staggerNanos = drawStaggerNanos(nowNanos);
     if (nowNanos < standAtNanos + staggerNanos) return;
     if (Candidate.mayStand(group)) group.become(Candidate.polling(group, nowNanos));
-    else giveWay(nowNanos);
+    else standAtNanos = nowNanos + RETRY_NANOS;
   }
 
-  /** The heirs that are still there stand in turn, so that votes are seldom split. */
-  private long drawStaggerNanos() {
+  /** The first few stand in turn, which saves messages. Ranks settle it when more stand at once. */
+  private long drawStaggerNanos(long nowNanos) {
     var host = group.host;
-    long ahead =
-        host.topology.succession(group.roster().ids(), group.lane.id()).stream()
-            .takeWhile(id -> !id.equals(host.self))
-            .filter(host::reaches)
-            .count();
-    long turns = ahead + (host.willingToLead ? 0 : 3);
+    long ahead = group.preferred().stream().filter(id -> host.health.isHeard(id, nowNanos)).count();
+    long turns = Math.min(ahead, STAGGERED) + (host.willingToLead ? 0 : STAGGERED + 1);
     return turns * STAGGER_NANOS + host.random.nextLong(STAGGER_NANOS / 2);
   }
 

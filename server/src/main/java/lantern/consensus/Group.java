@@ -1,5 +1,6 @@
 package lantern.consensus;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -80,17 +81,19 @@ final class Group {
 
   /** Entering a term spends the vote in it, so a term is all that a vote needs stored. */
   private void answer(ReplicaId candidate, Ask ask, long nowNanos) {
-    boolean asNew =
-        ask.lastTerm() > last.term()
-            || (ask.lastTerm() == last.term() && ask.lastPosition() >= last.position());
-    boolean granted = asNew && (ask.poll() ? role.leader(nowNanos) == null : ask.term() > term());
-    if (granted && !ask.poll()) {
+    if (ask.poll() && role instanceof Candidate rival && rival.yieldsTo(ask)) stepDown(nowNanos);
+    if (ask.poll() && role instanceof Follower follower) {
+      follower.polledBy(candidate, ask, nowNanos);
+    } else if (!ask.poll() && ask.isAsNewAs(last) && ask.term() > term()) {
       var vote = new Answer(ask.term(), ask.round(), voter(), true);
       follow(ask.term(), nowNanos).voteOnceSynced(candidate, vote);
     } else {
-      if (granted && role instanceof Follower follower) follower.giveWay(nowNanos);
-      send(candidate, new Answer(term(), ask.round(), voter(), granted), nowNanos);
+      refuse(candidate, ask, nowNanos);
     }
+  }
+
+  void refuse(ReplicaId candidate, Ask ask, long nowNanos) {
+    send(candidate, new Answer(term(), ask.round(), voter(), false), nowNanos);
   }
 
   /** Notices what happened to the log, here or in a catch-up from a neighbour. */
@@ -156,6 +159,13 @@ final class Group {
 
   void send(ReplicaId to, Message message, long nowNanos) {
     host.mesh.send(to, encoder.encode(message), nowNanos);
+  }
+
+  /** The voters that come before this replica for the lane. */
+  List<ReplicaId> preferred() {
+    return host.topology.succession(roster.ids(), lane.id()).stream()
+        .takeWhile(id -> !id.equals(host.self))
+        .toList();
   }
 
   Role role() {

@@ -42,6 +42,7 @@ final class Leader implements Role, Pen {
 
   private Entry written;
   private long writtenAtNanos;
+  private long committedAtNanos;
   private OptionalLong asOfNanos = OptionalLong.empty();
   private long reviewAtNanos;
   private Room room = Room.PLENTY;
@@ -58,6 +59,7 @@ final class Leader implements Role, Pen {
     this.handover = new Handover(group, streams, nowNanos);
     this.disputes = new Disputes(group.lane);
     this.electedAtNanos = nowNanos;
+    this.committedAtNanos = nowNanos;
     this.reviewAtNanos = nowNanos;
     this.written = log.last();
     this.clockZeroNanos = group.grewAtNanos() - MILLISECONDS.toNanos(written.clockMillis());
@@ -108,7 +110,7 @@ final class Leader implements Role, Pen {
       group.stepDown(nowNanos);
       return;
     }
-    commit();
+    commit(nowNanos);
     if (nowNanos >= reviewAtNanos) review(nowNanos);
     if (!group.role().equals(this) || !mayWrite()) return;
     if (disputes.isUpheld()) {
@@ -147,10 +149,11 @@ final class Leader implements Role, Pen {
     return NANOSECONDS.toMillis(nowNanos - clockZeroNanos);
   }
 
-  private void commit() {
+  private void commit(long nowNanos) {
     if (!isCommitted()
         && group.roster().reachedByMajority(this::syncedThrough) >= written.position()) {
       log.commit(written.position());
+      committedAtNanos = nowNanos;
     }
     if (isCommitted()) {
       asOfNanos = OptionalLong.of(writtenAtNanos);
@@ -278,8 +281,12 @@ final class Leader implements Role, Pen {
     return isCommitted() && !handover.isUnderWay() && log.canAppend();
   }
 
-  /** On a common beat, so that one replica's lanes share packets and fsyncs. */
+  /**
+   * On a common beat, so that one replica's lanes share packets and fsyncs. The wait counts from
+   * the last commit, or slow commits would leave no room for a batch between two pulses.
+   */
   private long pulseAtNanos() {
-    return Math.ceilDiv(writtenAtNanos + PULSE_NANOS / 2, PULSE_NANOS) * PULSE_NANOS;
+    long waitNanos = batchWaits ? 3 * PULSE_NANOS : PULSE_NANOS / 2;
+    return Math.ceilDiv(committedAtNanos + waitNanos, PULSE_NANOS) * PULSE_NANOS;
   }
 }

@@ -46,9 +46,24 @@ sealed interface Message {
       boolean willingToLead)
       implements Message {}
 
-  /** From a candidate. A poll asks what the vote would be, and changes nothing. */
-  record Ask(long term, boolean poll, long round, long lastTerm, long lastPosition)
-      implements Message {}
+  /**
+   * From a candidate. A poll asks what the vote would be, and changes nothing.
+   *
+   * @param turn among candidates with the same log, the lowest should win
+   */
+  record Ask(long term, boolean poll, long round, long lastTerm, long lastPosition, long turn)
+      implements Message {
+    boolean isAsNewAs(Entry last) {
+      return lastTerm > last.term() || (lastTerm == last.term() && lastPosition >= last.position());
+    }
+
+    boolean outranks(Ask other) {
+      if (lastTerm != other.lastTerm) return lastTerm > other.lastTerm;
+      return lastPosition != other.lastPosition
+          ? lastPosition > other.lastPosition
+          : turn < other.turn;
+    }
+  }
 
   record Answer(long term, long round, Voter voter, boolean granted) implements Message {}
 
@@ -74,7 +89,7 @@ sealed interface Message {
       }
       case Ask m -> {
         out.number(2).number(m.term).flag(m.poll).int64(m.round);
-        out.number(m.lastTerm).number(m.lastPosition);
+        out.number(m.lastTerm).number(m.lastPosition).number(m.turn);
       }
       case Answer m -> {
         m.voter.write(out.number(3).number(m.term).int64(m.round));
@@ -108,7 +123,7 @@ sealed interface Message {
               in.count(),
               in.choice(Room.values()),
               in.flag());
-      case 2 -> new Ask(in.count(), in.flag(), in.int64(), in.count(), in.count());
+      case 2 -> new Ask(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
       case 3 -> new Answer(in.count(), in.int64(), Voter.read(in), in.flag());
       case 4 -> new TakeOver(in.count());
       default -> new Dispute(in.mark());

@@ -49,7 +49,7 @@ class ElectionTest {
 
   @Test
   void aVoteIsSentOnlyOnceItIsSyncedAndNeverAgain() {
-    var ask = new Ask(1, false, 7, 0, 0);
+    var ask = new Ask(1, false, 7, 0, 0, 0);
     a.receive(b.link, ask, 0);
     a.speak(0);
     assertTrue(b.frames.isEmpty());

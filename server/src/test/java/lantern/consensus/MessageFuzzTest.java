@@ -20,7 +20,7 @@ class MessageFuzzTest {
     return Stream.<Message>of(
             new Message.Append(1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2),
             new Message.Ack(1, new Voter(2, 3), true, 4, 3, Room.SHORT, true),
-            new Message.Ask(2, true, -9, 1, 300),
+            new Message.Ask(2, true, -9, 1, 300, 2),
             new Message.Answer(2, -9, new Voter(2, 0), true),
             new Message.TakeOver(2),
             new Message.Dispute(entry.mark()))

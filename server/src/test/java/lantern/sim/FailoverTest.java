@@ -7,15 +7,18 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lantern.consensus.GroupReport;
 import lantern.publish.Outcome;
 import lantern.replica.Controls.Change;
+import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
 
 /** Leaders that die, freeze or leave. All times are simulated. */
@@ -72,6 +75,34 @@ class FailoverTest {
       var took = Duration.ofNanos(world.time.nowNanos() - failedAtNanos);
       assertTrue(took.compareTo(ofMillis(650)) <= 0, "took " + took);
     }
+  }
+
+  /** Every survivor's vote is needed, and a commit takes longer than the time between pulses. */
+  @Test
+  void aBareMajorityOfBusyReplicasPublishesAgainSoonAfterTheRestLosePower() {
+    for (int seed = 0; seed < 3; seed++) {
+      var world = World.running(Settings.of(15).withLanes(8), seed).runFor(ofSeconds(3));
+      for (var busy : world.machines) {
+        busy.syncNanos = ofMillis(world.random.nextInt(1, 41)).toNanos();
+        long queueNanos = ofMillis(world.random.nextInt(50)).toNanos();
+        world.machines.forEach(from -> world.wires.path(from, busy).extraNanos = queueNanos);
+      }
+      world.runFor(ofSeconds(1)).machines.subList(0, 7).forEach(Machine::cutPower);
+      var unstored = new HashSet<>(world.topics);
+      world.topics.forEach(topic -> insist(world.machines.getLast(), topic, unstored));
+      var took = world.runUntil("every lane stores again", unstored::isEmpty);
+      assertTrue(took.compareTo(ofMillis(1300)) <= 0, "took " + took);
+    }
+  }
+
+  private static void insist(Machine via, Topic topic, Set<Topic> unstored) {
+    via.world.author.publish(
+        via,
+        List.of(via.world.author.draft(topic)),
+        outcomes -> {
+          if (outcomes.getFirst() instanceof Outcome.Stored) unstored.remove(topic);
+          else via.world.time.after(ofMillis(5).toNanos(), () -> insist(via, topic, unstored));
+        });
   }
 
   @Test
