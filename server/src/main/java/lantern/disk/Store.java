@@ -150,7 +150,8 @@ final class Store {
   boolean write() {
     Room before = room();
     if (writerRounds % 2 == 0) health.attempt("measure the free space", space::check);
-    long bytes = write(writerRounds++ % ROUNDS_PER_SWEEP == 0 || health.isFailing());
+    boolean isSweep = writerRounds++ % ROUNDS_PER_SWEEP == 0;
+    long bytes = write(isSweep || isBudgetSpent() || health.isFailing());
     loader.age();
     if (room() != before) wakes.core.run();
     return bytes >= BUSY_ROUND_BYTES;

@@ -87,7 +87,7 @@ final class Instance extends Program {
     for (var lane : lanes) {
       var log = lane.log();
       world.trace(
-          "%s holds %s of epoch %s from %d, committed %d, expired %d, applied %d, whole at %d, damaged at %d"
+          "%s holds %s of epoch %s from %d, committed %d, expired %d, applied %d, whole at %d, damaged at %d%s"
               .formatted(
                   machine,
                   lane.id(),
@@ -97,7 +97,8 @@ final class Instance extends Program {
                   log.last().expiredThrough(),
                   lane.index().appliedThrough(),
                   lane.index().wholeAtPosition(),
-                  log.damagedPosition().orElse(0)));
+                  log.damagedPosition().orElse(0),
+                  log.canAppend() ? "" : ", held back"));
     }
   }
 

@@ -232,11 +232,12 @@ final class Judge implements Watcher, AutoCloseable {
         continue;
       var committedAt = newest(lane.id()).committedAtNanos;
       int applied = (int) lane.index().appliedThrough();
+      if (applied >= committedAt.size()) continue;
+      long claimedNanos = process.machine.toTrueNanos(lane.asOfNanos().getAsLong());
+      if (committedAt.get(applied) + SLACK_NANOS / 10 >= claimedNanos) continue;
       require(
-          applied >= committedAt.size()
-              || committedAt.get(applied) + SLACK_NANOS / 10
-                  >= process.machine.toTrueNanos(lane.asOfNanos().getAsLong()),
-          "a replica never claims less lag than it has");
+          false,
+          "a replica never claims less lag than it has: " + lane.id() + " at " + process.machine);
     }
   }
 
