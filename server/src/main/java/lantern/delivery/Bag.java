@@ -1,6 +1,6 @@
 package lantern.delivery;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 
 /** A set that costs one reference a member, because each member remembers its own place. */
 final class Bag<T extends Bag.Member> {
@@ -9,26 +9,29 @@ final class Bag<T extends Bag.Member> {
     private int place;
   }
 
-  private final ArrayList<T> members = new ArrayList<>(2);
+  private Member[] members = new Member[2];
+  private int size;
 
   void add(T member) {
-    ((Member) member).place = members.size();
-    members.add(member);
+    if (size == members.length) members = Arrays.copyOf(members, size + size / 2);
+    ((Member) member).place = size;
+    members[size++] = member;
   }
 
   /** The last member takes its place. */
   void remove(Member member) {
-    T last = members.removeLast();
-    if (member.place == members.size()) return;
-    ((Member) last).place = member.place;
-    members.set(member.place, last);
+    Member last = members[--size];
+    last.place = member.place;
+    members[member.place] = last;
+    members[size] = null;
   }
 
   int size() {
-    return members.size();
+    return size;
   }
 
+  @SuppressWarnings("unchecked") // Only add stores members.
   T get(int place) {
-    return members.get(place);
+    return (T) members[place];
   }
 }

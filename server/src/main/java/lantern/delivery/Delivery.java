@@ -47,11 +47,13 @@ public final class Delivery {
   private final Runnable wake;
   private final Inbox inbox;
   private final Tails tails;
+  private final Linger linger = new Linger();
   private final ArrayDeque<Session> live = new ArrayDeque<>();
   private final ArrayDeque<Session> catchingUp = new ArrayDeque<>();
   private long nowNanos;
   private long nextTickNanos;
   private int ticks;
+  private long liveTurns;
 
   /**
    * @param tailsBytes recent events kept for sessions that await a turn; the rest are read again
@@ -87,13 +89,40 @@ public final class Delivery {
     this.nowNanos = nowNanos;
     if (nowNanos - nextTickNanos >= 0) tick();
     else takeNews();
+    linger.release(live, LIVE_TURNS, nowNanos);
+    liveTurns += Math.min(live.size(), LIVE_TURNS);
     giveTurns(live, LIVE_TURNS);
     int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
     giveTurns(catchingUp, others);
     tails.fitBudget(nowNanos);
     narrowReplays.start(others);
     broadReplays.start(others);
-    return !isIdle() || narrowReplays.canStart() || broadReplays.canStart();
+    return !isIdle()
+        || linger.hasDue(nowNanos)
+        || narrowReplays.canStart()
+        || broadReplays.canStart();
+  }
+
+  /**
+   * Lets live events wait for others to share their write.
+   *
+   * @param maxNanos by when they should all have been sent; 0 for no wait
+   * @param turnNanos about how long one write takes
+   */
+  public void setLinger(long maxNanos, long turnNanos) {
+    linger.set(maxNanos, turnNanos);
+  }
+
+  /** If so, the owner must call {@link #work} again within milliseconds. */
+  public boolean isLingering() {
+    return !linger.isEmpty();
+  }
+
+  /** How many turns sessions with only live events have had since the last call. */
+  public long takeLiveTurns() {
+    long turns = liveTurns;
+    liveTurns = 0;
+    return turns;
   }
 
   public Tally tally() {
@@ -107,6 +136,12 @@ public final class Delivery {
   void enqueue(Session session, boolean isLive) {
     if (isIdle()) wake.run();
     (isLive ? live : catchingUp).addLast(session);
+  }
+
+  /** For a session that was up to date until this call to {@link #work}. */
+  void enqueueForNews(Session session) {
+    if (linger.isOn()) linger.add(session, nowNanos);
+    else enqueue(session, true);
   }
 
   private boolean isIdle() {
@@ -126,7 +161,8 @@ public final class Delivery {
     // Keeps to the grid, so that an owner who calls once a tick, a little early or late, misses
     // none.
     nextTickNanos += ((nowNanos - nextTickNanos) / TICK.toNanos() + 1) * TICK.toNanos();
-    tails.age(isIdle(), nowNanos);
+    boolean idle = isIdle() && linger.isEmpty();
+    if (idle || ticks == 0) tails.age(idle, nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
     narrowReplays.retryPostponed();
     ahead.removeIf(subscription -> subscription.judgeAhead(topics));

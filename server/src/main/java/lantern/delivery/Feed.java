@@ -22,6 +22,9 @@ final class Feed extends Bag.Member {
   /** Subscriptions that are short of the head. Without any, the tail is of no use. */
   int behind;
 
+  /** See {@link Frame.Published#opening}. */
+  byte @Nullable [] opening;
+
   private final Tails tails;
   private Epoch epoch;
   private long head;

@@ -81,6 +81,7 @@ final class Feeds {
   void announce() {
     for (Feed feed : moved) {
       feed.moved = false;
+      if (feed.behind == feed.subscriptions.size()) continue;
       for (int i = 0; i < feed.subscriptions.size(); i++) feed.subscriptions.get(i).stir();
     }
     moved.clear();
@@ -108,7 +109,7 @@ final class Feeds {
     if (!epoch.equals(feed.epoch()) || event.seq() != feed.head() + 1) {
       feed.jump(epoch, event.seq() - 1);
     }
-    feed.append(new Frame.Published(event, nowNanos));
+    feed.append(new Frame.Published(feed, event, nowNanos));
   }
 
   /** False for a change that was already on its way when the topic was watched. */

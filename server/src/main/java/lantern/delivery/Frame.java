@@ -26,25 +26,39 @@ public sealed interface Frame {
 
   record Ping() implements Frame {}
 
-  /** One event. Its subscribers share this object, and with it the work of encoding. */
+  /**
+   * One event, which its subscribers share. It repeats what a write needs of the event, because by
+   * then each object on the way is a cache miss.
+   */
   final class Published implements Frame {
-    private final Event event;
+    private final Feed feed;
+    private final long seq;
+    private final byte[] data;
     final long arrivedNanos;
-    private byte @Nullable [] opening;
 
-    Published(Event event, long arrivedNanos) {
-      this.event = event;
+    Published(Feed feed, Event event, long arrivedNanos) {
+      this.feed = feed;
+      this.seq = event.seq();
+      this.data = event.data();
       this.arrivedNanos = arrivedNanos;
     }
 
-    public Event event() {
-      return event;
+    public Topic topic() {
+      return feed.topic;
     }
 
-    /** The text that goes before the event's data, encoded for the first subscriber to ask. */
-    public byte[] opening(Function<Event, byte[]> encoder) {
-      if (opening == null) opening = encoder.apply(event);
-      return opening;
+    public long seq() {
+      return seq;
+    }
+
+    public byte[] data() {
+      return data;
+    }
+
+    /** The text that starts every event of its topic, encoded for the first subscriber to ask. */
+    public byte[] opening(Function<Topic, byte[]> encoder) {
+      if (feed.opening == null) feed.opening = encoder.apply(feed.topic);
+      return feed.opening;
     }
   }
 

@@ -33,6 +33,7 @@ public final class Session extends Bag.Member {
   }
 
   final Paging paging;
+  long lingersSinceNanos;
 
   private final Delivery delivery;
   private final Bag<Session> round;
@@ -195,6 +196,14 @@ public final class Session extends Bag.Member {
     }
     blocked = true;
     delivery.counts.laggards++;
+  }
+
+  void enqueueForNews(Subscription subscription) {
+    addDue(subscription);
+    if (awaitsTurn || !canSend()) return;
+    awaitsTurn = true;
+    if (isLive()) delivery.enqueueForNews(this);
+    else delivery.enqueue(this, false);
   }
 
   void enqueue(Subscription subscription) {
@@ -362,6 +371,10 @@ public final class Session extends Bag.Member {
   private void askForTurn() {
     if (awaitsTurn || !canSend()) return;
     awaitsTurn = true;
-    delivery.enqueue(this, requests == null && paging.isIdle());
+    delivery.enqueue(this, isLive());
+  }
+
+  private boolean isLive() {
+    return requests == null && paging.isIdle();
   }
 }

@@ -90,7 +90,8 @@ final class Subscription extends Bag.Member {
     completeAsOfNanos = milestoneNanos = feed.home.asOfNanos();
     milestoneSeq = seq;
     feed.behind++;
-    becomeDue();
+    state = State.DUE;
+    session.enqueueForNews(this);
   }
 
   /** Sends what the outlet has room for, and arranges for the rest. */
@@ -212,7 +213,7 @@ final class Subscription extends Bag.Member {
         if (events.isEmpty()) return postpone(nowNanos);
         int next = (int) (seq + 1 - events.getFirst().seq());
         while (next < events.size() && session.hasRoom()) {
-          send(new Frame.Published(events.get(next++), nowNanos));
+          send(new Frame.Published(feed, events.get(next++), nowNanos));
         }
         if (next < events.size()) return true;
         pageBytes = Math.min(PAGE_MAX_BYTES, pageBytes * 2);
@@ -245,7 +246,7 @@ final class Subscription extends Bag.Member {
   }
 
   private void send(Frame.Published frame) {
-    check(frame.event().seq() == seq + 1, "a subscriber's events have no gap and no repeat");
+    check(frame.seq() == seq + 1, "a subscriber's events have no gap and no repeat");
     seq++;
     session.deliver(frame);
   }

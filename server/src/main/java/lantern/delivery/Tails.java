@@ -24,7 +24,7 @@ final class Tails {
   }
 
   void count(Frame.Published frame, int sign) {
-    bytes += (long) sign * (frame.event().data().length + FRAME_OVERHEAD_BYTES);
+    bytes += (long) sign * (frame.data().length + FRAME_OVERHEAD_BYTES);
   }
 
   /**

@@ -106,8 +106,8 @@ final class EventStream extends Subscriber {
     announceIfLarge(json);
     switch (frame) {
       case Frame.Published published -> {
-        int i = topics.indexOf(published.event().topic());
-        cursors[i] = (epochs[i] + published.event().seq()).getBytes(ISO_8859_1);
+        int i = topics.indexOf(published.topic());
+        cursors[i] = (epochs[i] + published.seq()).getBytes(ISO_8859_1);
       }
       case Frame.Subscribed subscribed -> moveTo(subscribed.topic(), subscribed.at());
       case Frame.Reset reset -> moveTo(reset.topic(), reset.at());

@@ -8,20 +8,20 @@ import lantern.delivery.ErrorCode;
 import lantern.delivery.Frame;
 import lantern.gateway.wire.Wire;
 import lantern.topic.Cursor;
-import lantern.topic.Event;
 import lantern.topic.Topic;
 
 /**
- * A frame's JSON text, in three parts, so that an event's data goes to each socket straight from
- * the array that the log gave. Any other frame has no data.
+ * A frame's JSON text, in parts, so that an event's data goes to each socket straight from the
+ * array that the log gave. Any other frame is all opening.
  */
-record FrameJson(byte[] opening, byte[] data) {
+record FrameJson(byte[] opening, long seq, byte[] data) {
+  private static final byte[] DATA_NAME = ",\"data\":".getBytes(UTF_8);
   private static final byte[] NO_DATA = {};
 
   static FrameJson of(Frame frame) {
     return switch (frame) {
       case Frame.Published published ->
-          new FrameJson(published.opening(FrameJson::opening), published.event().data());
+          new FrameJson(published.opening(FrameJson::opening), published.seq(), published.data());
       case Frame.Subscribed(Topic topic, Cursor at, long head) ->
           withoutData(positioned("subscribed", topic, at).member("head", head));
       case Frame.Reset(Topic topic, Cursor at, Frame.Reason reason) ->
@@ -51,24 +51,29 @@ record FrameJson(byte[] opening, byte[] data) {
   }
 
   int length() {
-    return opening.length + data.length + 1;
+    return opening.length + (isEvent() ? Wire.digits(seq) + DATA_NAME.length + data.length : 0) + 1;
   }
 
   void writeTo(Wire wire) {
     wire.put(opening);
-    wire.put(data);
+    if (isEvent()) {
+      wire.putDecimal(seq);
+      wire.put(DATA_NAME);
+      wire.put(data);
+    }
     wire.put('}');
   }
 
-  /** One concatenation, since this is done for every event. */
-  private static byte[] opening(Event event) {
-    String topic = JsonWriter.escape(event.topic().name());
-    return ("{\"type\":\"event\",\"topic\":\"" + topic + "\",\"seq\":" + event.seq() + ",\"data\":")
-        .getBytes(UTF_8);
+  private boolean isEvent() {
+    return seq > 0;
+  }
+
+  private static byte[] opening(Topic topic) {
+    return typed("event").member("topic", topic.name()).name("seq").toBytes();
   }
 
   private static FrameJson withoutData(JsonWriter json) {
-    return new FrameJson(json.toBytes(), NO_DATA);
+    return new FrameJson(json.toBytes(), 0, NO_DATA);
   }
 
   private static JsonWriter positioned(String type, Topic topic, Cursor at) {

@@ -3,6 +3,7 @@ package lantern.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -12,6 +13,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,13 +85,20 @@ public final class Gateway implements AutoCloseable {
     this.admission = new Admission(limits, parts.region(), parts.ready(), parts.meters());
     this.spill = new SpillFile(parts.spillFile(), parts.diskHasRoom());
     int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    var pressure =
+        new Pressure(
+            Runtime.getRuntime().availableProcessors(),
+            system::getProcessCpuTime,
+            System.nanoTime());
     var threads = new DefaultThreadFactory("gateway");
     this.loops = new MultiThreadIoEventLoopGroup(count, threads, transport.handlers());
     for (int i = 0; i < count; i++) {
       EventLoop loop = loops.next();
       Publisher publisher =
           i < limits.shards() ? parts.publisher() : new Pacer(parts.publisher(), loop);
-      shards.add(new Shard(loop, parts, publisher, limits, admission, publishResults, spill));
+      shards.add(
+          new Shard(loop, parts, publisher, limits, admission, publishResults, spill, pressure));
     }
     this.listener = transport.newListener();
   }

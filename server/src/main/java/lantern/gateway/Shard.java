@@ -1,5 +1,6 @@
 package lantern.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -26,6 +27,9 @@ final class Shard {
   private static final int TLS_STARTS_AT_A_TIME = 4;
   private static final long LOBBY_MAX_NANOS = SECONDS.toNanos(10);
 
+  /** Waking costs as much as a few writes, so sessions that linger are served in small groups. */
+  private static final long NAP_NANOS = MILLISECONDS.toNanos(2);
+
   private record Arrival(Channel channel, Shard publishers, long atNanos) {}
 
   final EventLoop loop;
@@ -44,6 +48,8 @@ final class Shard {
   private final ArrayDeque<Arrival> lobby = new ArrayDeque<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Runnable work = this::work;
+  private final Pressure pressure;
+  private boolean hasAlarm;
   private volatile Tally tally = Tally.ZERO;
 
   Shard(
@@ -53,8 +59,10 @@ final class Shard {
       Limits limits,
       Admission admission,
       Counters results,
-      SpillFile spill) {
+      SpillFile spill,
+      Pressure pressure) {
     this.loop = loop;
+    this.pressure = pressure;
     this.parts = parts;
     this.admission = admission;
     this.subscribers = new Subscribers(admission, parts.wallClock());
@@ -102,7 +110,10 @@ final class Shard {
   }
 
   private void tick() {
-    freezes.noteRunning(System.nanoTime());
+    long nowNanos = System.nanoTime();
+    freezes.noteRunning(nowNanos);
+    delivery.setLinger(
+        pressure.lingerNanos(delivery.takeLiveTurns(), nowNanos), Pressure.WRITE_NANOS);
     tally = delivery.tally();
     wake();
   }
@@ -118,12 +129,24 @@ final class Shard {
       // The loop runs a plain task at once, and a scheduled one only after it has polled the
       // sockets.
       if ((more || !lobby.isEmpty()) && !woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
+      else if (delivery.isLingering()) nap();
     } catch (RuntimeException | Error broken) {
       // The loop would swallow it, and leave subscribers waiting on a core in an unknown state.
       System.getLogger(Shard.class.getName()).log(Level.ERROR, "delivery has failed", broken);
       Thread thread = Thread.currentThread();
       thread.getUncaughtExceptionHandler().uncaughtException(thread, broken);
     }
+  }
+
+  private void nap() {
+    if (hasAlarm) return;
+    hasAlarm = true;
+    Runnable ring =
+        () -> {
+          hasAlarm = false;
+          wake();
+        };
+    loop.schedule(ring, NAP_NANOS, NANOSECONDS);
   }
 
   private void startArrivals(long nowNanos) {

@@ -1,5 +1,6 @@
 package lantern.delivery;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -277,6 +278,29 @@ class DeliveryTest {
     var modest = small.reader();
     modest.session.subscribe(BOARD, FIRST);
     assertTrue(modest.take().contains("1"));
+  }
+
+  @Test
+  void eventsThatLingerShareAWriteAndLeaveOnTime() {
+    var reader = scene.following(BOARD);
+    int writes = reader.writes;
+    scene.delivery.setLinger(MILLISECONDS.toNanos(200), 0);
+    topics.publish(BOARD, 1);
+    scene.pass(100);
+    topics.publish(BOARD, 1);
+    assertEquals(List.of(), reader.take());
+    scene.pass(100);
+    assertEquals(List.of("1", "2"), reader.take());
+    assertEquals(writes + 1, reader.writes);
+    assertEquals(0, topics.reads());
+  }
+
+  @Test
+  void aCrowdStartsEarlyEnoughForItsLastToBeOnTime() {
+    var crowd = Stream.generate(() -> scene.following(BOARD)).limit(300).toList();
+    scene.delivery.setLinger(MILLISECONDS.toNanos(200), MILLISECONDS.toNanos(1));
+    topics.publish(BOARD, 1);
+    assertEquals(100, crowd.stream().filter(reader -> !reader.take().isEmpty()).count());
   }
 
   @Test

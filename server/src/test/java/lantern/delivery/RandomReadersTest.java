@@ -57,6 +57,7 @@ class RandomReadersTest {
           else if (random.nextBoolean()) scene.topics.expireAll(topic);
         }
         case 13, 14, 15 -> scene.topics.publish(topic, random.nextInt(25));
+        case 16 -> scene.delivery.setLinger(random.nextInt(3) * 60_000_000L, 0);
         default -> scene.step();
       }
     }
@@ -100,7 +101,7 @@ class RandomReadersTest {
     void check(Frame frame) {
       switch (frame) {
         case Frame.Published published -> {
-          Event event = published.event();
+          Event event = new Event(published.topic(), published.seq(), published.data());
           Cursor cursor = cursors.get(event.topic());
           assertNotNull(cursor, "an event came while not subscribed");
           assertEquals(Long.toString(cursor.seq() + 1), new String(event.data(), UTF_8));

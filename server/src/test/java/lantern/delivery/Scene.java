@@ -130,7 +130,7 @@ final class Scene {
 
   private static String describe(Frame frame) {
     return switch (frame) {
-      case Frame.Published published -> Long.toString(published.event().seq());
+      case Frame.Published published -> Long.toString(published.seq());
       case Frame.Subscribed subscribed ->
           "subscribed " + subscribed.at().seq() + " of " + subscribed.head();
       case Frame.Reset reset -> reset.reason() + " " + reset.at().seq();

@@ -133,8 +133,7 @@ final class Viewer implements Outlet {
             subscribed.add(topic) && at.seq() == seq(topic), "a subscription starts at its cursor");
         cursors.put(topic, at);
       }
-      case Frame.Published published -> {
-        var event = published.event();
+      case Frame.Published event -> {
         var topic = event.topic();
         Judge.require(
             subscribed.contains(topic) && event.seq() == seq(topic) + 1,

@@ -1,5 +1,7 @@
 package lantern.gateway.wire;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -75,6 +77,26 @@ public final class Wire {
   public void put(int oneByte) {
     if (fits(1)) staged.put((byte) oneByte);
     else put(new byte[] {(byte) oneByte});
+  }
+
+  /** For a number that is not negative. */
+  public void putDecimal(long number) {
+    int digits = digits(number);
+    if (!fits(digits)) {
+      put(Long.toString(number).getBytes(US_ASCII));
+      return;
+    }
+    int start = staged.position();
+    long rest = number;
+    for (int i = digits - 1; i >= 0; i--, rest /= 10)
+      staged.put(start + i, (byte) ('0' + rest % 10));
+    staged.position(start + digits);
+  }
+
+  public static int digits(long number) {
+    int digits = 1;
+    for (long rest = number; rest >= 10; rest /= 10) digits++;
+    return digits;
   }
 
   /** False if some bytes have to wait. */
