@@ -28,7 +28,7 @@ export class FakeHome {
 
   constructor(t: TestContext) {
     t.mock.method(globalThis, 'fetch', async (url: string, init: RequestInit) => {
-      const body = init.body as string;
+      const body = new TextDecoder().decode(init.body as Uint8Array);
       const signal = init.signal as AbortSignal;
       const token = (init.headers as Record<string, string>).authorization;
       const call = { url, atMs: Date.now(), token, body, signal, drafts: JSON.parse(body) };

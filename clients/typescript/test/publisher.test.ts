@@ -44,6 +44,13 @@ test('after a lost answer, retries on the next replica with the same key', async
   notEqual(home.calls[0]?.url, home.calls[1]?.url);
 });
 
+test('small and large events share a request, each intact', async (t) => {
+  const { publisher, home } = scene(t);
+  const texts = [1, 5_000, 9_000, 2, 3, 3_000].map((length) => 'é😀x'.repeat(length));
+  await Promise.all(texts.map((text) => publisher.publish('lisbon/a', text)));
+  deepEqual([home.calls.length, home.stored('lisbon/a')], [1, texts]);
+});
+
 test('half of a surrogate pair survives being sent as UTF-8', async (t) => {
   const { publisher, home } = scene(t);
   await publisher.publishJson('lisbon/a', '"😀\ud83d"');

@@ -2,6 +2,7 @@ import { backoffMs } from '../backoff.ts';
 import { type Moment, plus } from '../clock.ts';
 import { LanternError } from '../error.ts';
 import type { Position } from '../subscription.ts';
+import type { Encoded } from './body.ts';
 
 /** Proof that an event is on the disks of a majority of its home. */
 export interface Receipt extends Position {
@@ -21,10 +22,8 @@ export interface Reply {
   readonly retryAfterMs?: number;
 }
 
-export interface Pending {
-  /** The event as it goes on the wire, key included, so that every attempt is the same. */
-  readonly json: string;
-  readonly bytes: number;
+/** It is encoded with its key, so that every attempt is the same. */
+export interface Pending extends Encoded {
   readonly deadline: Moment;
   /** An attempt may have been stored, so no later refusal can show that it was not. */
   inDoubt: boolean;

@@ -3,6 +3,7 @@ import { now, plus } from '../clock.ts';
 import { LanternError } from '../error.ts';
 import type { Token } from '../tokens.ts';
 import { BATCH_MAX_BYTES, Backlog, type Batch, type Receipt } from './backlog.ts';
+import { encode } from './body.ts';
 import type { Route } from './route.ts';
 import { Sender } from './sender.ts';
 
@@ -98,17 +99,17 @@ export class Publisher {
 
   #enqueue(topic: string, member: string, { key, seq }: PublishOptions = {}): Promise<Receipt> {
     if (seq !== undefined && !Number.isSafeInteger(seq)) throw new TypeError(`${seq} is not a seq`);
-    const homeName = topic.split('/', 1)[0] as string;
-    const fields = JSON.stringify({
-      topic,
-      key: key ?? this.#keyPrefix + (this.#keys++).toString(36),
-      seq,
-    });
-    const json = `${fields.slice(0, -1)},${member}}`;
-    const bytes = utf8Length(json) + ','.length;
-    const cost = bytes + EVENT_OVERHEAD_BYTES;
-    if (bytes > BATCH_MAX_BYTES)
+    const homeName = topic.slice(0, topic.indexOf('/') + 1);
+    const name = JSON.stringify(key ?? this.#keyPrefix + (this.#keys++).toString(36));
+    const number = seq === undefined ? '' : `"seq":${seq},`;
+    const text = `{"topic":${JSON.stringify(topic)},"key":${name},${number}${member}},`;
+    // The length alone may show that it is too large, which spares encoding it.
+    const encoded = text.length > BATCH_MAX_BYTES ? undefined : encode(text);
+    if (!encoded || encoded.bytes > BATCH_MAX_BYTES) {
       throw new LanternError('too_large', `${topic}: data is over 256 KiB`);
+    }
+    const { content, bytes } = encoded;
+    const cost = bytes + EVENT_OVERHEAD_BYTES;
     if (this.#pendingBytes + cost > this.#maxPendingBytes) {
       throw new LanternError(
         'queue_full',
@@ -119,7 +120,7 @@ export class Publisher {
     return new Promise((resolve, reject) => {
       const home = this.#home(homeName);
       home.backlog.add(topic, {
-        json,
+        content,
         bytes,
         deadline: plus(now(), this.#timeoutMs),
         inDoubt: false,
@@ -186,18 +187,4 @@ export class Publisher {
 /** UTF-8 has no form for half of a surrogate pair, and `fetch` would send U+FFFD in its place. */
 function escapeHalfPairs(json: string): string {
   return `${json}`.replace(/\p{Cs}/gu, (half) => JSON.stringify(half).slice(1, -1));
-}
-
-const encoder = new TextEncoder();
-const scratch = new Uint8Array(16_384);
-
-/** Encodes into one small buffer, since a fresh one for each event costs more than the count. */
-function utf8Length(text: string): number {
-  let bytes = 0;
-  for (let at = 0; at < text.length; ) {
-    const { read, written } = encoder.encodeInto(text.slice(at), scratch);
-    at += read;
-    bytes += written;
-  }
-  return bytes;
 }

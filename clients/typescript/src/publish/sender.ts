@@ -3,6 +3,7 @@ import { steadyMs } from '../clock.ts';
 import type { LanternError } from '../error.ts';
 import { type Token, Tokens } from '../tokens.ts';
 import { type Failure, PASSING_ERRORS, type Pending, type Reply } from './backlog.ts';
+import { requestBody } from './body.ts';
 import { Route } from './route.ts';
 
 /** Far more than a cluster has. Misspelt topics could name any number. */
@@ -56,7 +57,8 @@ export class Sender {
     } catch (error) {
       return { results: { error: 'no_token', message: (error as LanternError).message } };
     }
-    const bytes = events.reduce((sum, event) => sum + event.bytes, 0);
+    const body = requestBody(events);
+    const bytes = body.length;
     const startMs = steadyMs();
     const request = new AbortController();
     const timer = setTimeout(() => request.abort('it took too long'), route.timeoutMs(bytes));
@@ -64,7 +66,7 @@ export class Sender {
       const response = await fetch(url, {
         method: 'POST',
         headers,
-        body: `[${events.map(({ json }) => json).join(',')}]`,
+        body,
         signal: request.signal,
       });
       route.answered(bytes, steadyMs() - startMs);
