@@ -130,9 +130,9 @@ public final class Health implements Endpoint {
     return vitals.sickness();
   }
 
-  /** It is sick, and it is too late for the neighbours to say that they stalled with it. */
+  /** It is sick, no neighbour has said that it stalled too, and there is one to do its work. */
   public boolean isSick(long nowNanos) {
-    return vitals.isSurelySick(nowNanos);
+    return heard > 0 && vitals.isSurelySick(nowNanos);
   }
 
   public boolean isDiskHung() {

@@ -6,6 +6,7 @@ import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.VIRGINIA;
 import static lantern.sim.RoutingTest.assertBelow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,6 +14,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import lantern.consensus.GroupReport;
 import lantern.health.Stall;
+import lantern.publish.Outcome;
 import org.junit.jupiter.api.Test;
 
 /** Duties follow health: who leads and pulls while replicas stall, alone or together. */
@@ -92,6 +94,20 @@ class HealthTest {
     assertEquals(terms, terms());
     assertEquals(pulled, region.stream().map(HealthTest::duties).toList());
     assertEquals(0, world.relayJudge.secondCopies());
+  }
+
+  @Test
+  void aRegionsOnlyReplicaTakesPublishesFromElsewhereAfterAStall() {
+    var small = World.running(Settings.of(1, 1), 1);
+    var only = small.machines.getFirst();
+    only.process.pause();
+    small.runFor(ofMillis(400));
+    only.process.resume();
+
+    var outcome =
+        small.runFor(ofSeconds(1)).publish(small.machines.getLast(), small.topics.getFirst());
+
+    assertInstanceOf(Outcome.Stored.class, outcome);
   }
 
   @Test
