@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Map;
 import java.util.TreeMap;
 import lantern.cluster.ReplicaId;
-import lantern.consensus.Message.Answer;
-import lantern.consensus.Message.Ask;
-import lantern.consensus.Roster.Seat;
+import lantern.consensus.Configuration.Voter;
+import lantern.consensus.Message.RequestVote;
+import lantern.consensus.Message.RequestVoteReply;
 import lantern.log.Entry;
 import lantern.log.Mark;
 import lantern.peer.Link;
@@ -15,12 +15,12 @@ import lantern.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands for election in two rounds: a poll, which disturbs nobody, and then the vote.
+ * Stands for election in two rounds: a pre-vote, which disturbs nobody, and then the vote.
  *
- * <p>A majority of confirmed seats elects. Failing that, a recovery does: every replica, with the
- * same boot in both rounds, accepts this log as at least as new as its own. All those boots were
- * then alive at once, so the newest surviving copy is among them. If even that may lack a committed
- * entry, the recovery starts a new epoch.
+ * <p>A majority of confirmed voters elects. Failing that, a recovery does: every replica, with the
+ * same incarnation in both rounds, accepts this log as at least as new as its own. All those
+ * incarnations were then alive at once, so the newest surviving copy is among them. If even that
+ * may lack a committed entry, the recovery starts a new epoch.
  */
 final class Candidate implements Role {
   /**
@@ -32,18 +32,18 @@ final class Candidate implements Role {
 
   private final Group group;
   private final Entry last;
-  private final Ask ask;
+  private final RequestVote request;
   private final Stage stage;
-  private final Map<ReplicaId, Voter> granted = new TreeMap<>();
+  private final Map<ReplicaId, Incarnation> granted = new TreeMap<>();
   private final Map<ReplicaId, Link> awaited = new TreeMap<>();
   private final long giveUpAtNanos;
   private long highestTerm;
   private boolean refused;
 
   private sealed interface Stage {
-    record Poll() implements Stage {}
+    record PreVote() implements Stage {}
 
-    record Vote(Map<ReplicaId, Voter> polled) implements Stage {}
+    record Vote(Map<ReplicaId, Incarnation> preVoted) implements Stage {}
 
     record Handover() implements Stage {}
   }
@@ -53,29 +53,36 @@ final class Candidate implements Role {
     this.stage = stage;
     this.last = group.log.last();
     int turn =
-        group.preferred().size() + (group.host.willingToLead ? 0 : group.roster().seats().size());
+        group.preferred().size()
+            + (group.host.willingToLead ? 0 : group.configuration().voters().size());
     long round = group.host.random.nextLong();
-    this.ask =
-        new Ask(
-            group.term(), stage instanceof Stage.Poll, round, last.term(), last.position(), turn);
+    this.request =
+        new RequestVote(
+            group.term(),
+            stage instanceof Stage.PreVote,
+            round,
+            last.term(),
+            last.position(),
+            turn);
     this.giveUpAtNanos = nowNanos + ROUND_NANOS;
     this.highestTerm = group.term();
   }
 
-  static Candidate polling(Group group, long nowNanos) {
-    return new Candidate(group, new Stage.Poll(), nowNanos);
+  static Candidate preVoting(Group group, long nowNanos) {
+    return new Candidate(group, new Stage.PreVote(), nowNanos);
   }
 
-  /** The leader asked for this, so there is no poll. */
-  static Candidate heir(Group group, long nowNanos) {
+  /** The leader asked for this, so there is no pre-vote. */
+  static Candidate transferTarget(Group group, long nowNanos) {
     group.enter(group.term() + 1);
     return new Candidate(group, new Stage.Handover(), nowNanos);
   }
 
-  /** Even one with no seat stands, since it may hold the newest log. It then hands over. */
+  /** Even a non-voter stands, since it may hold the newest log. It then hands over. */
   static boolean mayStand(Group group) {
-    var roster = group.roster();
-    return roster.ids().stream().filter(group.host::reaches).count() >= roster.majority();
+    var configuration = group.configuration();
+    return configuration.ids().stream().filter(group.host::reaches).count()
+        >= configuration.majority();
   }
 
   @Override
@@ -88,15 +95,15 @@ final class Candidate implements Role {
     return false;
   }
 
-  /** Of two that poll at once, the one with the older log or the later turn gives way. */
-  boolean yieldsTo(Ask other) {
-    return stage instanceof Stage.Poll && other.outranks(ask);
+  /** Of two pre-candidates, the one with the older log or the later turn gives way. */
+  boolean yieldsTo(RequestVote other) {
+    return stage instanceof Stage.PreVote && other.outranks(request);
   }
 
-  void receive(ReplicaId from, Answer answer, long nowNanos) {
-    if (answer.round() != ask.round()) return;
-    highestTerm = Math.max(highestTerm, answer.term());
-    if (answer.granted()) granted.put(from, answer.voter());
+  void receive(ReplicaId from, RequestVoteReply reply, long nowNanos) {
+    if (reply.round() != request.round()) return;
+    highestTerm = Math.max(highestTerm, reply.term());
+    if (reply.granted()) granted.put(from, reply.incarnation());
     else refused = true;
     awaited.remove(from);
     decide(nowNanos);
@@ -117,27 +124,27 @@ final class Candidate implements Role {
 
   @Override
   public void speak(long nowNanos) {
-    if (!granted.isEmpty() || !group.log.isBallotSynced()) return;
+    if (!granted.isEmpty() || !group.log.isHardStateSynced()) return;
     for (var id : group.host.neighbours) {
       var link = group.host.mesh.link(id);
       if (link != null) awaited.put(id, link);
-      group.send(id, ask, nowNanos);
+      group.send(id, request, nowNanos);
     }
-    granted.put(group.host.self, group.voter());
+    granted.put(group.host.self, group.incarnation());
     decide(nowNanos);
   }
 
   private void decide(long nowNanos) {
     if (group.log.last().chain() != last.chain()) return;
-    var roster = group.roster();
+    var configuration = group.configuration();
     long confirmed = granted.keySet().stream().filter(this::counts).count();
-    boolean majority = confirmed >= roster.majority();
+    boolean majority = confirmed >= configuration.majority();
     if (!majority && !isRecovery()) {
-      boolean hopeless = refused && confirmed + awaited.size() < roster.majority();
+      boolean hopeless = refused && confirmed + awaited.size() < configuration.majority();
       if (hopeless || awaited.isEmpty()) group.stepDown(nowNanos);
     } else if (!majority && !areMostSuspect() && !group.host.witnesses.ask(nowNanos)) {
       group.stepDown(nowNanos);
-    } else if (stage instanceof Stage.Poll) {
+    } else if (stage instanceof Stage.PreVote) {
       group.enter(highestTerm + 1);
       group.become(new Candidate(group, new Stage.Vote(granted), nowNanos));
     } else if (!majority && group.lane.index().wholeAtPosition() > last.position()) {
@@ -151,7 +158,7 @@ final class Candidate implements Role {
     } else {
       if (stage instanceof Stage.Vote) group.countElection();
       if (majority) Leader.start(group, nowNanos);
-      else Leader.recover(group, recovered(roster), recoveredEpoch(), nowNanos);
+      else Leader.recover(group, recovered(configuration), recoveredEpoch(), nowNanos);
     }
   }
 
@@ -173,10 +180,13 @@ final class Candidate implements Role {
 
   /** Whether an entry could have been committed by voters that have all lost it, or are gone. */
   private boolean areMostSuspect() {
-    var roster = group.roster();
+    var configuration = group.configuration();
     long suspects =
-        roster.ids().stream().map(granted::get).filter(it -> it == null || it.isSuspect()).count();
-    return suspects >= roster.majority();
+        configuration.ids().stream()
+            .map(granted::get)
+            .filter(it -> it == null || it.isSuspect())
+            .count();
+    return suspects >= configuration.majority();
   }
 
   private boolean lacks(Mark mark) {
@@ -185,33 +195,36 @@ final class Candidate implements Role {
   }
 
   private boolean counts(ReplicaId id) {
-    return group.roster().counts(id, granted.getOrDefault(id, Voter.UNKNOWN));
+    return group.configuration().counts(id, granted.getOrDefault(id, Incarnation.UNKNOWN));
   }
 
   private boolean isRecovery() {
     var everyone = group.everyone();
     return granted.keySet().containsAll(everyone)
         && switch (stage) {
-          case Stage.Poll _ -> true;
-          case Stage.Vote(var polled) ->
-              everyone.stream().allMatch(id -> bootOf(polled, id) == bootOf(granted, id));
+          case Stage.PreVote _ -> true;
+          case Stage.Vote(var preVoted) ->
+              everyone.stream()
+                  .allMatch(id -> incarnationOf(preVoted, id) == incarnationOf(granted, id));
           case Stage.Handover _ -> false;
         };
   }
 
-  /** Seats every boot that took part. Those vouched gone lose their seats until they join again. */
-  private Roster recovered(Roster old) {
-    var roster = old;
+  /** Admits every incarnation that took part. Those vouched gone must join again. */
+  private Configuration recovered(Configuration old) {
+    var configuration = old;
     for (var id : old.ids()) {
-      if (!granted.containsKey(id)) roster = roster.with(id, Seat.VACANT);
+      if (!granted.containsKey(id)) configuration = configuration.with(id, Voter.VACANT);
       else if (!counts(id)) {
-        roster = roster.with(id, new Seat(bootOf(granted, id), group.host.drawName(), true));
+        configuration =
+            configuration.with(
+                id, new Voter(incarnationOf(granted, id), group.host.drawName(), true));
       }
     }
-    return roster;
+    return configuration;
   }
 
-  private static long bootOf(Map<ReplicaId, Voter> voters, ReplicaId id) {
-    return voters.getOrDefault(id, Voter.UNKNOWN).boot();
+  private static long incarnationOf(Map<ReplicaId, Incarnation> voters, ReplicaId id) {
+    return voters.getOrDefault(id, Incarnation.UNKNOWN).id();
   }
 }

@@ -67,8 +67,8 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   /**
-   * The first half of a turn: commits, elections and roster changes. Batches are written between
-   * this and {@link #turn}, which sends.
+   * The first half of a turn: commits, elections and configuration changes. Batches are written
+   * between this and {@link #turn}, which sends.
    *
    * @param serving the replica is ready and not stopping
    */
@@ -104,7 +104,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   @Override
-  public Optional<? extends Pen> pen(int lane) {
+  public Optional<? extends Appender> pen(int lane) {
     return groups.get(lane).asLeader();
   }
 
@@ -143,12 +143,13 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     for (var group : groups) {
       boolean led = group.role().leader(nowNanos) != null;
       boolean keepsUp = !(group.role() instanceof Follower follower) || follower.isInStep();
-      boolean seated = group.isConfirmed() || !group.roster().has(host.self);
+      boolean joined = group.isConfirmed() || !group.configuration().has(host.self);
       boolean waitedEnough = nowNanos - startedAtNanos > LEADERLESS_START_NANOS;
-      if (led && !(keepsUp && seated && group.lane.asOfNanos().isPresent())) {
+      if (led && !(keepsUp && joined && group.lane.asOfNanos().isPresent())) {
         return Optional.of("catching up with the leader of lane " + group.lane.id());
       }
-      boolean mayBeRolledBack = group.voter().isSuspect() && group.roster().has(host.self);
+      boolean mayBeRolledBack =
+          group.incarnation().isSuspect() && group.configuration().has(host.self);
       if (!led && (!waitedEnough || group.log.committedThrough() == 0 || mayBeRolledBack)) {
         return Optional.of(trouble(group));
       }
@@ -182,13 +183,13 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
               + " was started with");
     }
     if (id.equals(host.self)) leavingUntilNanos = nowNanos;
-    return inLedLanes(seating -> seating.add(id, nowNanos));
+    return inLedLanes(membership -> membership.add(id, nowNanos));
   }
 
   /** Gives the reason if the change is refused. */
   public Optional<String> removeVoter(ReplicaId id, long nowNanos) {
     if (id.equals(host.self)) leavingUntilNanos = nowNanos + ORDER_NANOS;
-    return inLedLanes(seating -> seating.remove(id, nowNanos));
+    return inLedLanes(membership -> membership.remove(id, nowNanos));
   }
 
   /** Lets a recovery go ahead without these replicas. Gives the reason if that is refused. */
@@ -197,8 +198,9 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       if (host.reaches(id)) return Optional.of(id + " is running, so it is not gone");
     }
     for (var group : groups) {
-      var roster = group.roster();
-      if (roster.ids().stream().filter(id -> !gone.contains(id)).count() < roster.majority()) {
+      var configuration = group.configuration();
+      if (configuration.ids().stream().filter(id -> !gone.contains(id)).count()
+          < configuration.majority()) {
         return Optional.of(
             "the rest are not a majority; start the lost replicas on empty folders instead");
       }
@@ -218,10 +220,12 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         group.lane.id().number(),
         group.term(),
         leader,
-        group.roster().ids(),
+        group.configuration().ids(),
         group.isConfirmed(),
         group.hasMetAll(),
-        group.isConfirmed() && group.roster().seats().size() > 2 && !group.role().isSpare(nowNanos),
+        group.isConfirmed()
+            && group.configuration().voters().size() > 2
+            && !group.role().isSpare(nowNanos),
         group.log.committedThrough(),
         group.elections(),
         leader == null ? trouble(group) : null);
@@ -229,12 +233,12 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
 
   private String trouble(Group group) {
     var away = group.everyone().stream().filter(id -> !host.reaches(id)).toList();
-    var roster = group.roster();
+    var configuration = group.configuration();
     if (away.isEmpty()) return "electing a leader";
     if (group.log.last().position() == 0) {
       return "this disk is empty, and a region forms only with all its replicas up; start " + away;
     }
-    if (roster.ids().stream().filter(host::reaches).count() < roster.majority()) {
+    if (configuration.ids().stream().filter(host::reaches).count() < configuration.majority()) {
       return "no majority: start or reconnect " + away;
     }
     return "too few replicas can prove that their disks are current, so all must take part; start "
@@ -242,10 +246,10 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         + ", on empty folders if need be, or declare them gone with `lantern vouch`";
   }
 
-  private Optional<String> inLedLanes(Function<Seating, Optional<String>> change) {
+  private Optional<String> inLedLanes(Function<Membership, Optional<String>> change) {
     return groups.stream()
         .flatMap(group -> group.asLeader().stream())
-        .flatMap(leader -> change.apply(leader.seating()).stream())
+        .flatMap(leader -> change.apply(leader.membership()).stream())
         .findFirst();
   }
 }

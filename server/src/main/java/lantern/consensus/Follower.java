@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import lantern.cluster.ReplicaId;
 import lantern.consensus.Message.Ack;
-import lantern.consensus.Message.Answer;
 import lantern.consensus.Message.Append;
-import lantern.consensus.Message.Ask;
 import lantern.consensus.Message.Dispute;
+import lantern.consensus.Message.RequestVote;
+import lantern.consensus.Message.RequestVoteReply;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
 import lantern.peer.Link;
@@ -26,11 +26,11 @@ final class Follower implements Role {
   private static final int STAGGERED = 2;
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
 
-  private record Vote(ReplicaId candidate, Answer answer) {}
+  private record Vote(ReplicaId candidate, RequestVoteReply reply) {}
 
   private final Group group;
   private final LaneLog log;
-  private final Polls polls;
+  private final PreVotes preVotes;
 
   private @Nullable Link leader;
   private long heardAtNanos;
@@ -54,7 +54,7 @@ final class Follower implements Role {
   Follower(Group group, long nowNanos) {
     this.group = group;
     this.log = group.log;
-    this.polls = new Polls(group);
+    this.preVotes = new PreVotes(group);
     this.standAtNanos = nowNanos + RETRY_NANOS;
     this.votedUntilNanos = nowNanos;
   }
@@ -68,7 +68,7 @@ final class Follower implements Role {
 
   @Override
   public boolean isSpare(long nowNanos) {
-    return others >= group.roster().majority() && leader(nowNanos) != null;
+    return others >= group.configuration().majority() && leader(nowNanos) != null;
   }
 
   boolean wantsCatchUp() {
@@ -141,12 +141,12 @@ final class Follower implements Role {
     return append.previousPosition() == ours.position() && append.previousChain() != ours.chain();
   }
 
-  void voteOnceSynced(ReplicaId candidate, Answer answer) {
-    unsentVote = new Vote(candidate, answer);
+  void voteOnceSynced(ReplicaId candidate, RequestVoteReply reply) {
+    unsentVote = new Vote(candidate, reply);
   }
 
-  void polledBy(ReplicaId candidate, Ask ask, long nowNanos) {
-    polls.add(candidate, ask, nowNanos);
+  void preVoteAskedBy(ReplicaId candidate, RequestVote request, long nowNanos) {
+    preVotes.add(candidate, request, nowNanos);
   }
 
   @Override
@@ -158,10 +158,10 @@ final class Follower implements Role {
     }
     if (unsentVote != null) votedUntilNanos = nowNanos + LEADER_SILENT_NANOS;
     if (leader != null || nowNanos < votedUntilNanos) return;
-    if (polls.answer(nowNanos)) standAtNanos = nowNanos + LEADER_SILENT_NANOS;
+    if (preVotes.answer(nowNanos)) standAtNanos = nowNanos + LEADER_SILENT_NANOS;
     if (staggerNanos < 0) staggerNanos = drawStaggerNanos(nowNanos);
     if (nowNanos < standAtNanos + staggerNanos) return;
-    if (Candidate.mayStand(group)) group.become(Candidate.polling(group, nowNanos));
+    if (Candidate.mayStand(group)) group.become(Candidate.preVoting(group, nowNanos));
     else standAtNanos = nowNanos + RETRY_NANOS;
   }
 
@@ -175,13 +175,13 @@ final class Follower implements Role {
 
   @Override
   public void speak(long nowNanos) {
-    if (unsentVote != null && log.isBallotSynced()) {
-      group.send(unsentVote.candidate, unsentVote.answer, nowNanos);
+    if (unsentVote != null && log.isHardStateSynced()) {
+      group.send(unsentVote.candidate, unsentVote.reply, nowNanos);
       unsentVote = null;
     }
     if (leader == null) return;
     staggerNanos = -1;
-    long synced = log.isBallotSynced() ? Math.min(matchedThrough, log.syncedThrough()) : 0;
+    long synced = log.isHardStateSynced() ? Math.min(matchedThrough, log.syncedThrough()) : 0;
     boolean news = acked == null || acked.inStep() != inStep || acked.syncedThrough() != synced;
     boolean overdue = unanswered && nowNanos - ackedAtNanos >= ACK_EVERY_NANOS;
     boolean nearlyThere = unanswered && !inStep && !mustCatchUp && log.canAppend();
@@ -192,7 +192,7 @@ final class Follower implements Role {
     acked =
         new Ack(
             group.term(),
-            group.voter(),
+            group.incarnation(),
             inStep,
             next,
             synced,

@@ -35,7 +35,7 @@ final class FollowerStream {
   /** After a refusal only empty appends are sent, until one fits. */
   private boolean flowing = true;
 
-  private Ack ack = new Ack(0, Voter.UNKNOWN, false, 1, 0, Room.PLENTY, false);
+  private Ack ack = new Ack(0, Incarnation.UNKNOWN, false, 1, 0, Room.PLENTY, false);
   private long heardAtNanos;
   private long fitSinceNanos;
   private int others;

@@ -6,19 +6,21 @@ import java.util.Set;
 import java.util.TreeSet;
 import lantern.cluster.ReplicaId;
 import lantern.consensus.Message.Ack;
-import lantern.consensus.Message.Answer;
 import lantern.consensus.Message.Append;
-import lantern.consensus.Message.Ask;
 import lantern.consensus.Message.Dispute;
-import lantern.consensus.Message.TakeOver;
-import lantern.log.Ballot;
+import lantern.consensus.Message.RequestVote;
+import lantern.consensus.Message.RequestVoteReply;
+import lantern.consensus.Message.TimeoutNow;
 import lantern.log.Entry;
+import lantern.log.HardState;
 import lantern.log.Lane;
 import lantern.log.LaneLog;
 import lantern.peer.Encoder;
 import lantern.peer.Link;
 
-/** This replica's part in one lane's Raft group: its term, its vote, its seat and its role. */
+/**
+ * This replica's part in one lane's Raft group: its term, its vote, its join token and its role.
+ */
 final class Group {
   final Host host;
   final Lane lane;
@@ -26,8 +28,8 @@ final class Group {
 
   private final Encoder<Message> encoder;
   private Role role;
-  private Roster roster;
-  private Entry rosterEntry = Entry.NONE;
+  private Configuration configuration;
+  private Entry configurationEntry = Entry.NONE;
   private Entry last = Entry.NONE;
   private long grewAtNanos;
   private long elections;
@@ -38,7 +40,7 @@ final class Group {
     this.lane = lane;
     this.log = lane.log();
     this.encoder = new Encoder<>(message -> message.encode(lane.id().number()));
-    this.roster = seed();
+    this.configuration = seed();
     this.grewAtNanos = nowNanos;
     this.role = new Follower(this, nowNanos);
     refresh(nowNanos);
@@ -55,13 +57,13 @@ final class Group {
           leader.receive(link.peer(), ack, nowNanos);
         }
       }
-      case Ask ask -> answer(link.peer(), ask, nowNanos);
-      case Answer answer -> {
-        if (role instanceof Candidate candidate) candidate.receive(link.peer(), answer, nowNanos);
+      case RequestVote request -> answer(link.peer(), request, nowNanos);
+      case RequestVoteReply reply -> {
+        if (role instanceof Candidate candidate) candidate.receive(link.peer(), reply, nowNanos);
       }
-      case TakeOver takeOver -> {
-        if (takeOver.term() == term() && role instanceof Follower)
-          role = Candidate.heir(this, nowNanos);
+      case TimeoutNow timeoutNow -> {
+        if (timeoutNow.term() == term() && role instanceof Follower)
+          role = Candidate.transferTarget(this, nowNanos);
       }
       case Dispute dispute -> {
         if (role instanceof Leader leader) leader.dispute(dispute.theirs());
@@ -80,56 +82,59 @@ final class Group {
   }
 
   /** Entering a term spends the vote in it, so a term is all that a vote needs stored. */
-  private void answer(ReplicaId candidate, Ask ask, long nowNanos) {
-    if (ask.poll() && role instanceof Candidate rival && rival.yieldsTo(ask)) stepDown(nowNanos);
-    if (ask.poll() && role instanceof Follower follower) {
-      follower.polledBy(candidate, ask, nowNanos);
-    } else if (!ask.poll() && ask.isAsNewAs(last) && ask.term() > term()) {
-      var vote = new Answer(ask.term(), ask.round(), voter(), true);
-      follow(ask.term(), nowNanos).voteOnceSynced(candidate, vote);
+  private void answer(ReplicaId candidate, RequestVote request, long nowNanos) {
+    if (request.preVote() && role instanceof Candidate rival && rival.yieldsTo(request))
+      stepDown(nowNanos);
+    if (request.preVote() && role instanceof Follower follower) {
+      follower.preVoteAskedBy(candidate, request, nowNanos);
+    } else if (!request.preVote() && request.isAsNewAs(last) && request.term() > term()) {
+      var vote = new RequestVoteReply(request.term(), request.round(), incarnation(), true);
+      follow(request.term(), nowNanos).voteOnceSynced(candidate, vote);
     } else {
-      refuse(candidate, ask, nowNanos);
+      refuse(candidate, request, nowNanos);
     }
   }
 
-  void refuse(ReplicaId candidate, Ask ask, long nowNanos) {
-    send(candidate, new Answer(term(), ask.round(), voter(), false), nowNanos);
+  void refuse(ReplicaId candidate, RequestVote request, long nowNanos) {
+    send(candidate, new RequestVoteReply(term(), request.round(), incarnation(), false), nowNanos);
   }
 
   /** Notices what happened to the log, here or in a catch-up from a neighbour. */
   void refresh(long nowNanos) {
-    if (log.ballot().boot() == 0) {
-      var found = log.last().position() == 0 ? log.ballot().suspect() : log.ballot();
-      log.store(new Ballot(term(), host.drawName(), found.ticket()));
+    if (log.hardState().incarnation() == 0) {
+      var found = log.last().position() == 0 ? log.hardState().suspect() : log.hardState();
+      log.store(new HardState(term(), host.drawName(), found.joinToken()));
       role = new Follower(this, nowNanos);
     }
     if (log.last().chain() != last.chain()) {
       last = log.last();
       grewAtNanos = nowNanos;
-      readRoster();
+      readConfiguration();
       if (last.term() > term()) follow(last.term(), nowNanos);
     }
-    takeSeat();
+    takeJoinToken();
   }
 
-  private void readRoster() {
-    var entry = last.position() == 0 ? Entry.NONE : log.rosterAt(last.position()).orElseThrow();
-    if (entry.chain() == rosterEntry.chain()) return;
-    rosterEntry = entry;
-    roster = entry.position() == 0 ? seed() : Roster.decode(entry);
+  private void readConfiguration() {
+    var entry =
+        last.position() == 0 ? Entry.NONE : log.configurationAt(last.position()).orElseThrow();
+    if (entry.chain() == configurationEntry.chain()) return;
+    configurationEntry = entry;
+    configuration = entry.position() == 0 ? seed() : Configuration.decode(entry);
   }
 
-  private boolean isRosterCommitted() {
-    return rosterEntry.position() <= log.committedThrough();
+  private boolean isConfigurationCommitted() {
+    return configurationEntry.position() <= log.committedThrough();
   }
 
-  private void takeSeat() {
-    var ballot = log.ballot();
-    var seat = roster.seat(host.self).orElse(Roster.Seat.VACANT);
-    if (seat.boot() != ballot.boot() || seat.ticket() == ballot.ticket()) return;
+  private void takeJoinToken() {
+    var hardState = log.hardState();
+    var voter = configuration.voter(host.self).orElse(Configuration.Voter.VACANT);
+    if (voter.incarnation() != hardState.incarnation()
+        || voter.joinToken() == hardState.joinToken()) return;
     boolean headsAreSafe = lane.index().durableThrough() >= log.firstPosition() - 1;
-    if (headsAreSafe && (seat.trusted() || isRosterCommitted())) {
-      log.store(new Ballot(ballot.term(), ballot.boot(), seat.ticket()));
+    if (headsAreSafe && (voter.trusted() || isConfigurationCommitted())) {
+      log.store(new HardState(hardState.term(), hardState.incarnation(), voter.joinToken()));
     }
   }
 
@@ -150,7 +155,8 @@ final class Group {
   }
 
   void enter(long term) {
-    if (term > term()) log.store(new Ballot(term, log.ballot().boot(), log.ballot().ticket()));
+    if (term > term())
+      log.store(new HardState(term, log.hardState().incarnation(), log.hardState().joinToken()));
   }
 
   void countElection() {
@@ -163,7 +169,7 @@ final class Group {
 
   /** The voters that come before this replica for the lane. */
   List<ReplicaId> preferred() {
-    return host.topology.succession(roster.ids(), lane.id()).stream()
+    return host.topology.succession(configuration.ids(), lane.id()).stream()
         .takeWhile(id -> !id.equals(host.self))
         .toList();
   }
@@ -177,26 +183,26 @@ final class Group {
   }
 
   long term() {
-    return log.ballot().term();
+    return log.hardState().term();
   }
 
-  Voter voter() {
-    return new Voter(log.ballot().boot(), log.ballot().ticket());
+  Incarnation incarnation() {
+    return new Incarnation(log.hardState().incarnation(), log.hardState().joinToken());
   }
 
-  Roster roster() {
-    return roster;
+  Configuration configuration() {
+    return configuration;
   }
 
   boolean isConfirmed() {
-    return roster.counts(host.self, voter());
+    return configuration.counts(host.self, incarnation());
   }
 
   /** Takes the leader's count of the other voters that work. */
   void meet(int others) {
-    if (hasMetAll || others + 1 < roster.majority()) return;
+    if (hasMetAll || others + 1 < configuration.majority()) return;
     hasMetAll =
-        roster.ids().stream().filter(id -> !id.equals(host.self) && host.reaches(id)).count()
+        configuration.ids().stream().filter(id -> !id.equals(host.self) && host.reaches(id)).count()
             >= others;
   }
 
@@ -225,23 +231,23 @@ final class Group {
   }
 
   /**
-   * Who must take part in a recovery. An old roster may lack a replica that holds a newer one, so
-   * those in the config file are asked too.
+   * Who must take part in a recovery. An old configuration may lack a replica that holds a newer
+   * one, so those in the config file are asked too.
    */
   Set<ReplicaId> everyone() {
-    var everyone = new TreeSet<>(roster.ids());
+    var everyone = new TreeSet<>(configuration.ids());
     everyone.addAll(host.neighbours);
     host.gone.forEach(everyone::remove);
     everyone.add(host.self);
     return everyone;
   }
 
-  private Roster seed() {
-    return Roster.seed(host.topology.replicas(lane.id().home()));
+  private Configuration seed() {
+    return Configuration.seed(host.topology.replicas(lane.id().home()));
   }
 
   /** Tells a leader of an earlier term that it is over. */
   private Ack refusal() {
-    return new Ack(term(), voter(), false, 1, 0, host.room.get(), false);
+    return new Ack(term(), incarnation(), false, 1, 0, host.room.get(), false);
   }
 }

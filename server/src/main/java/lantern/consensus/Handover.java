@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
 import lantern.cluster.ReplicaId;
-import lantern.consensus.Message.TakeOver;
+import lantern.consensus.Message.TimeoutNow;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a lane on without an election: when its leader must go, or a preferred one is back. */
@@ -57,18 +57,18 @@ final class Handover {
     var stream = target == null ? null : streams.get(target);
     if (target == null || stream == null || told) return;
     told = stream.ack().syncedThrough() == group.log.last().position();
-    if (told) group.send(target, new TakeOver(group.term()), nowNanos);
+    if (told) group.send(target, new TimeoutNow(group.term()), nowNanos);
   }
 
   private @Nullable ReplicaId chooseTarget(long nowNanos) {
-    boolean staying = host.willingToLead && group.roster().has(host.self);
-    int round = group.lane.id().number() / group.roster().ids().size();
+    boolean staying = host.willingToLead && group.configuration().has(host.self);
+    int round = group.lane.id().number() / group.configuration().ids().size();
     long steadyNanos = staying ? STEADY_NANOS + round * BETWEEN_LANES_NANOS : 0;
-    for (var id : host.topology.succession(group.roster().ids(), group.lane.id())) {
+    for (var id : host.topology.succession(group.configuration().ids(), group.lane.id())) {
       if (staying && id.equals(host.self)) return null;
       var stream = streams.get(id);
       if (stream != null
-          && group.roster().counts(id, stream.ack().voter())
+          && group.configuration().counts(id, stream.ack().incarnation())
           && stream.ack().syncedThrough() >= group.log.committedThrough() - 2
           && stream.steadyNanos(nowNanos) >= steadyNanos) {
         return id;

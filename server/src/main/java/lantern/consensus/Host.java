@@ -52,7 +52,7 @@ final class Host {
     return id.equals(self) || mesh.link(id) != null;
   }
 
-  /** For boots, tickets and epochs: never 0, and in practice never the same twice. */
+  /** For incarnations, join tokens and epochs: never 0, and in practice never the same twice. */
   long drawName() {
     return random.nextLong(1, Long.MAX_VALUE);
   }

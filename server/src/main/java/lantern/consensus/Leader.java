@@ -19,12 +19,12 @@ import lantern.topic.Epoch;
 
 /**
  * Writes the lane, one entry at a time: the next is written when the last has committed. Load then
- * makes batches larger, whoever numbers events sees only committed state, and rosters change one at
- * a time.
+ * makes batches larger, whoever numbers events sees only committed state, and configurations change
+ * one at a time.
  */
-final class Leader implements Role, Pen {
+final class Leader implements Role, Appender {
   private static final System.Logger LOG = System.getLogger(Leader.class.getName());
-  private static final long PULSE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long NO_OP_NANOS = MILLISECONDS.toNanos(100);
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(20);
   private static final long FIRST_REVIEW_NANOS = MILLISECONDS.toNanos(800);
 
@@ -32,7 +32,7 @@ final class Leader implements Role, Pen {
   private final Host host;
   private final LaneLog log;
   private final Map<ReplicaId, FollowerStream> streams = new TreeMap<>();
-  private final Seating seating;
+  private final Membership membership;
   private final Handover handover;
   private final Disputes disputes;
   private final long electedAtNanos;
@@ -55,7 +55,7 @@ final class Leader implements Role, Pen {
     this.host = group.host;
     this.log = group.log;
     host.neighbours.forEach(id -> streams.put(id, new FollowerStream(group, id, nowNanos)));
-    this.seating = new Seating(group, streams);
+    this.membership = new Membership(group, streams);
     this.handover = new Handover(group, streams, nowNanos);
     this.disputes = new Disputes(group.lane);
     this.electedAtNanos = nowNanos;
@@ -69,15 +69,15 @@ final class Leader implements Role, Pen {
   static void start(Group group, long nowNanos) {
     var leader = new Leader(group, nowNanos);
     group.become(leader);
-    leader.pulse(leader.written.epoch(), nowNanos);
+    leader.noOp(leader.written.epoch(), nowNanos);
   }
 
-  /** One entry seats the voters and sets the epoch, so nothing commits under the wrong one. */
-  static void recover(Group group, Roster roster, Epoch epoch, long nowNanos) {
+  /** One entry admits the voters and sets the epoch, so nothing commits under the wrong one. */
+  static void recover(Group group, Configuration configuration, Epoch epoch, long nowNanos) {
     LOG.log(System.Logger.Level.INFO, "lane {0} formed with all its replicas", group.lane.id());
     var leader = new Leader(group, nowNanos);
     group.become(leader);
-    leader.seat(roster, epoch, nowNanos);
+    leader.reconfigure(configuration, epoch, nowNanos);
   }
 
   @Override
@@ -99,8 +99,8 @@ final class Leader implements Role, Pen {
     disputes.add(theirs);
   }
 
-  Seating seating() {
-    return seating;
+  Membership membership() {
+    return membership;
   }
 
   @Override
@@ -118,31 +118,31 @@ final class Leader implements Role, Pen {
           System.Logger.Level.WARNING,
           "lane {0} lost history that others hold; it starts a new epoch",
           group.lane.id());
-      pulse(new Epoch(host.drawName()), nowNanos);
+      noOp(new Epoch(host.drawName()), nowNanos);
     } else {
-      seating
-          .nextRoster(nowNanos)
+      membership
+          .nextConfiguration(nowNanos)
           .or(() -> withNewAbsences(nowNanos))
-          .ifPresent(roster -> seat(roster, written.epoch(), nowNanos));
+          .ifPresent(configuration -> reconfigure(configuration, written.epoch(), nowNanos));
     }
   }
 
   @Override
   public void speak(long nowNanos) {
     if (!ownsLog()) return;
-    if (mayWrite() && nowNanos >= pulseAtNanos()) pulse(written.epoch(), nowNanos);
+    if (mayWrite() && nowNanos >= noOpAtNanos()) noOp(written.epoch(), nowNanos);
     streams.values().forEach(stream -> stream.speak(asOfNanos, !batchWaits, nowNanos));
     if (isCommitted()) handover.speak(nowNanos);
   }
 
-  private Optional<Roster> withNewAbsences(long nowNanos) {
-    var roster = group.roster();
+  private Optional<Configuration> withNewAbsences(long nowNanos) {
+    var configuration = group.configuration();
     var absences =
         host.retention.absences(
-            group.lane.id().number(), roster.absences(), clockMillis(nowNanos), nowNanos);
-    return absences.equals(roster.absences())
+            group.lane.id().number(), configuration.absences(), clockMillis(nowNanos), nowNanos);
+    return absences.equals(configuration.absences())
         ? Optional.empty()
-        : Optional.of(roster.with(absences));
+        : Optional.of(configuration.with(absences));
   }
 
   private long clockMillis(long nowNanos) {
@@ -151,7 +151,7 @@ final class Leader implements Role, Pen {
 
   private void commit(long nowNanos) {
     if (!isCommitted()
-        && group.roster().reachedByMajority(this::syncedThrough) >= written.position()) {
+        && group.configuration().reachedByMajority(this::syncedThrough) >= written.position()) {
       log.commit(written.position());
       committedAtNanos = nowNanos;
     }
@@ -163,46 +163,46 @@ final class Leader implements Role, Pen {
 
   private long syncedThrough(ReplicaId id) {
     if (id.equals(host.self)) {
-      return group.isConfirmed() && log.isBallotSynced() ? log.syncedThrough() : 0;
+      return group.isConfirmed() && log.isHardStateSynced() ? log.syncedThrough() : 0;
     }
     var stream = streams.get(id);
-    return stream != null && group.roster().counts(id, stream.ack().voter())
+    return stream != null && group.configuration().counts(id, stream.ack().incarnation())
         ? stream.ack().syncedThrough()
         : 0;
   }
 
   private void review(long nowNanos) {
     reviewAtNanos = nowNanos + REVIEW_NANOS;
-    var roster = group.roster();
-    boolean heard = roster.reachedByMajority(id -> seating.isPresent(id, nowNanos));
+    var configuration = group.configuration();
+    boolean heard = configuration.reachedByMajority(id -> membership.isPresent(id, nowNanos));
     if (!heard && nowNanos - electedAtNanos > FIRST_REVIEW_NANOS) {
       group.stepDown(nowNanos);
       return;
     }
-    long roomy = roster.ids().stream().filter(id -> roomOf(id) == Room.PLENTY).count();
-    long notFull = roster.ids().stream().filter(id -> roomOf(id) != Room.FULL).count();
+    long roomy = configuration.ids().stream().filter(id -> roomOf(id) == Room.PLENTY).count();
+    long notFull = configuration.ids().stream().filter(id -> roomOf(id) != Room.FULL).count();
     room =
-        notFull < roster.majority()
+        notFull < configuration.majority()
             ? Room.FULL
-            : roomy < roster.majority() ? Room.SHORT : Room.PLENTY;
+            : roomy < configuration.majority() ? Room.SHORT : Room.PLENTY;
     var heardRooms =
-        roster.ids().stream().filter(id -> isHeard(id, nowNanos)).map(this::roomOf).toList();
-    mostAreShort = RegionRoom.of(heardRooms, roster.seats().size()).mostAreShort();
+        configuration.ids().stream().filter(id -> isHeard(id, nowNanos)).map(this::roomOf).toList();
+    mostAreShort = RegionRoom.of(heardRooms, configuration.voters().size()).mostAreShort();
     reviewSpares(nowNanos);
     handover.review(nowNanos);
   }
 
   private void reviewSpares(long nowNanos) {
-    var roster = group.roster();
-    int working = (int) roster.ids().stream().filter(id -> isWorking(id, nowNanos)).count();
-    isSpare = working > roster.majority();
+    var configuration = group.configuration();
+    int working = (int) configuration.ids().stream().filter(id -> isWorking(id, nowNanos)).count();
+    isSpare = working > configuration.majority();
     group.meet(working - 1);
     streams.forEach((id, stream) -> stream.setOthers(working - (isWorking(id, nowNanos) ? 1 : 0)));
   }
 
   private boolean isWorking(ReplicaId id, long nowNanos) {
     var stream = streams.get(id);
-    return seating.isPresent(id, nowNanos) && (stream == null || stream.isFit(nowNanos));
+    return membership.isPresent(id, nowNanos) && (stream == null || stream.isFit(nowNanos));
   }
 
   private boolean isHeard(ReplicaId id, long nowNanos) {
@@ -232,7 +232,7 @@ final class Leader implements Role, Pen {
   @Override
   public Entry write(int eventCount, byte[] body, long nowNanos) {
     check(isReady(), "events are numbered from committed state");
-    var kind = eventCount == 0 ? Entry.Kind.PULSE : Entry.Kind.BATCH;
+    var kind = eventCount == 0 ? Entry.Kind.NO_OP : Entry.Kind.BATCH;
     return append(kind, written.epoch(), eventCount, body, nowNanos);
   }
 
@@ -241,17 +241,17 @@ final class Leader implements Role, Pen {
     batchWaits = true;
   }
 
-  private void pulse(Epoch epoch, long nowNanos) {
-    append(Entry.Kind.PULSE, epoch, 0, new byte[0], nowNanos);
+  private void noOp(Epoch epoch, long nowNanos) {
+    append(Entry.Kind.NO_OP, epoch, 0, new byte[0], nowNanos);
   }
 
-  private void seat(Roster roster, Epoch epoch, long nowNanos) {
-    append(Entry.Kind.ROSTER, epoch, 0, roster.encode(), nowNanos);
+  private void reconfigure(Configuration configuration, Epoch epoch, long nowNanos) {
+    append(Entry.Kind.CONFIGURATION, epoch, 0, configuration.encode(), nowNanos);
   }
 
   private Entry append(Entry.Kind kind, Epoch epoch, int eventCount, byte[] body, long nowNanos) {
     long clockMillis = clockMillis(nowNanos);
-    var absences = group.roster().absences();
+    var absences = group.configuration().absences();
     var limits = host.retention.limits(group.lane, absences, clockMillis, mostAreShort, nowNanos);
     var stamp =
         new Entry.Stamp(
@@ -283,10 +283,10 @@ final class Leader implements Role, Pen {
 
   /**
    * On a common beat, so that one replica's lanes share packets and fsyncs. The wait counts from
-   * the last commit, or slow commits would leave no room for a batch between two pulses.
+   * the last commit, or slow commits would leave no room for a batch between two no-op entries.
    */
-  private long pulseAtNanos() {
-    long waitNanos = batchWaits ? 3 * PULSE_NANOS : PULSE_NANOS / 2;
-    return Math.ceilDiv(committedAtNanos + waitNanos, PULSE_NANOS) * PULSE_NANOS;
+  private long noOpAtNanos() {
+    long waitNanos = batchWaits ? 3 * NO_OP_NANOS : NO_OP_NANOS / 2;
+    return Math.ceilDiv(committedAtNanos + waitNanos, NO_OP_NANOS) * NO_OP_NANOS;
   }
 }

@@ -38,7 +38,7 @@ sealed interface Message {
    */
   record Ack(
       long term,
-      Voter voter,
+      Incarnation incarnation,
       boolean inStep,
       long nextPosition,
       long syncedThrough,
@@ -47,17 +47,18 @@ sealed interface Message {
       implements Message {}
 
   /**
-   * From a candidate. A poll asks what the vote would be, and changes nothing.
+   * From a candidate. A pre-vote asks what the vote would be, and changes nothing.
    *
    * @param turn among candidates with the same log, the lowest should win
    */
-  record Ask(long term, boolean poll, long round, long lastTerm, long lastPosition, long turn)
+  record RequestVote(
+      long term, boolean preVote, long round, long lastTerm, long lastPosition, long turn)
       implements Message {
     boolean isAsNewAs(Entry last) {
       return lastTerm > last.term() || (lastTerm == last.term() && lastPosition >= last.position());
     }
 
-    boolean outranks(Ask other) {
+    boolean outranks(RequestVote other) {
       if (lastTerm != other.lastTerm) return lastTerm > other.lastTerm;
       return lastPosition != other.lastPosition
           ? lastPosition > other.lastPosition
@@ -65,10 +66,11 @@ sealed interface Message {
     }
   }
 
-  record Answer(long term, long round, Voter voter, boolean granted) implements Message {}
+  record RequestVoteReply(long term, long round, Incarnation incarnation, boolean granted)
+      implements Message {}
 
-  /** From a leader whose heir has its whole log: stand now. */
-  record TakeOver(long term) implements Message {}
+  /** From a leader whose transfer target has its whole log: stand now. */
+  record TimeoutNow(long term) implements Message {}
 
   /** To the leader: someone holds this as committed, and it may not be in the lane. */
   record Dispute(Mark theirs) implements Message {}
@@ -83,19 +85,19 @@ sealed interface Message {
         out.flag(m.catchUp).number(m.others);
       }
       case Ack m -> {
-        m.voter.write(out.number(1).number(m.term));
+        m.incarnation.write(out.number(1).number(m.term));
         out.flag(m.inStep).number(m.nextPosition).number(m.syncedThrough);
         out.choice(m.room).flag(m.willingToLead);
       }
-      case Ask m -> {
-        out.number(2).number(m.term).flag(m.poll).int64(m.round);
+      case RequestVote m -> {
+        out.number(2).number(m.term).flag(m.preVote).int64(m.round);
         out.number(m.lastTerm).number(m.lastPosition).number(m.turn);
       }
-      case Answer m -> {
-        m.voter.write(out.number(3).number(m.term).int64(m.round));
+      case RequestVoteReply m -> {
+        m.incarnation.write(out.number(3).number(m.term).int64(m.round));
         out.flag(m.granted);
       }
-      case TakeOver m -> out.number(4).number(m.term);
+      case TimeoutNow m -> out.number(4).number(m.term);
       case Dispute(Mark mark) -> out.number(5).mark(mark);
     }
     return out.toBytes();
@@ -117,15 +119,16 @@ sealed interface Message {
       case 1 ->
           new Ack(
               in.count(),
-              Voter.read(in),
+              Incarnation.read(in),
               in.flag(),
               in.count(),
               in.count(),
               in.choice(Room.values()),
               in.flag());
-      case 2 -> new Ask(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
-      case 3 -> new Answer(in.count(), in.int64(), Voter.read(in), in.flag());
-      case 4 -> new TakeOver(in.count());
+      case 2 ->
+          new RequestVote(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
+      case 3 -> new RequestVoteReply(in.count(), in.int64(), Incarnation.read(in), in.flag());
+      case 4 -> new TimeoutNow(in.count());
       default -> new Dispute(in.mark());
     };
   }

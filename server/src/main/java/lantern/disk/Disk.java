@@ -170,7 +170,7 @@ public final class Disk implements AutoCloseable {
   }
 
   private boolean renewOrigin() {
-    return !store.areBallotsSynced()
+    return !store.areHardStatesSynced()
         || host.health.attempt(
             "stamp the folder", () -> origin.renewIfDue(host.workers.nanoTime()));
   }

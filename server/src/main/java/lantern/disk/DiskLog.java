@@ -12,8 +12,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
-import lantern.log.Ballot;
 import lantern.log.Entry;
+import lantern.log.HardState;
 import lantern.log.LaneLog;
 import lantern.topic.Epoch;
 
@@ -37,12 +37,12 @@ final class DiskLog implements LaneLog {
   private final Helpers helpers;
   private final Tail tail = new Tail();
   private final WalProgress wal = new WalProgress();
-  private final NavigableMap<Long, Entry> rosters = new TreeMap<>();
+  private final NavigableMap<Long, Entry> configurations = new TreeMap<>();
   private final List<Segments> dropped = new ArrayList<>();
   private Segments onDisk;
   private long firstPosition;
   private long committedThrough;
-  private Ballot ballot;
+  private HardState hardState;
   private List<Entry> repairs = List.of();
   private volatile boolean isChanged = true;
 
@@ -54,8 +54,8 @@ final class DiskLog implements LaneLog {
     firstPosition = found.firstPosition();
     onDisk.holdFrom(firstPosition);
     committedThrough = found.committedThrough();
-    ballot = found.ballot();
-    found.rosters().forEach(this::addIfRoster);
+    hardState = found.hardState();
+    found.configurations().forEach(this::addIfConfiguration);
     found.tail().forEach(this::add);
   }
 
@@ -129,8 +129,8 @@ final class DiskLog implements LaneLog {
   }
 
   @Override
-  public synchronized Optional<Entry> rosterAt(long position) {
-    return Optional.ofNullable(rosters.floorEntry(position)).map(Map.Entry::getValue);
+  public synchronized Optional<Entry> configurationAt(long position) {
+    return Optional.ofNullable(configurations.floorEntry(position)).map(Map.Entry::getValue);
   }
 
   @Override
@@ -179,29 +179,29 @@ final class DiskLog implements LaneLog {
   }
 
   @Override
-  public synchronized void startAt(Entry first, Entry roster) {
+  public synchronized void startAt(Entry first, Entry configuration) {
     check(tail.last().position() == 0, "only an empty log starts anew");
     startGeneration(first.position());
-    addIfRoster(roster);
+    addIfConfiguration(configuration);
     add(first);
     committedThrough = first.position();
   }
 
   @Override
-  public synchronized Ballot ballot() {
-    return ballot;
+  public synchronized HardState hardState() {
+    return hardState;
   }
 
   @Override
-  public synchronized void store(Ballot ballot) {
-    this.ballot = ballot;
-    wal.dropBallot();
+  public synchronized void store(HardState hardState) {
+    this.hardState = hardState;
+    wal.dropHardState();
     isChanged = true;
   }
 
   @Override
-  public synchronized boolean isBallotSynced() {
-    return wal.isBallotSynced();
+  public synchronized boolean isHardStateSynced() {
+    return wal.isHardStateSynced();
   }
 
   @Override
@@ -258,11 +258,11 @@ final class DiskLog implements LaneLog {
         new WalRecord(
             number,
             onDisk.generation(),
-            ballot,
+            hardState,
             firstPosition,
             committedThrough,
             from,
-            standsAlone ? List.copyOf(rosters.headMap(from).values()) : List.of(),
+            standsAlone ? List.copyOf(configurations.headMap(from).values()) : List.of(),
             tail.slice(from, tail.last().position(), Integer.MAX_VALUE));
     wal.take(change);
     isChanged = false;
@@ -297,18 +297,18 @@ final class DiskLog implements LaneLog {
     long bytes = 0;
     while (target.writtenThrough() < through) {
       List<Entry> entries;
-      List<Entry> rosterBefore;
+      List<Entry> configurationBefore;
       synchronized (this) {
         if (target != onDisk) break;
         entries = tail.slice(target.writtenThrough() + 1, through, WRITE_MAX_BYTES);
-        rosterBefore = rosterAt(target.writtenThrough()).stream().toList();
+        configurationBefore = configurationAt(target.writtenThrough()).stream().toList();
       }
-      boolean isIdle = entries.stream().allMatch(entry -> entry.kind() == Entry.Kind.PULSE);
+      boolean isIdle = entries.stream().allMatch(entry -> entry.kind() == Entry.Kind.NO_OP);
       if (isIdle && !evenNoOps && entries.getLast().position() == through) break;
-      target.append(entries, rosterBefore);
+      target.append(entries, configurationBefore);
       bytes += Envelope.sizeBytes(entries);
     }
-    forgetRosters(target, Math.min(first, target.writtenThrough()));
+    forgetConfigurations(target, Math.min(first, target.writtenThrough()));
     return bytes;
   }
 
@@ -349,9 +349,9 @@ final class DiskLog implements LaneLog {
     return tail.slice(of.durableThrough() + 1, of.writtenThrough(), Integer.MAX_VALUE);
   }
 
-  private synchronized void forgetRosters(Segments of, long beforePosition) {
-    Long inForce = rosters.floorKey(beforePosition);
-    if (of == onDisk && inForce != null) rosters.headMap(inForce).clear();
+  private synchronized void forgetConfigurations(Segments of, long beforePosition) {
+    Long inForce = configurations.floorKey(beforePosition);
+    if (of == onDisk && inForce != null) configurations.headMap(inForce).clear();
   }
 
   private Optional<Read> readMemory(long fromPosition, int maxBytes) {
@@ -370,17 +370,17 @@ final class DiskLog implements LaneLog {
 
   private void add(Entry entry) {
     tail.add(entry);
-    addIfRoster(entry);
+    addIfConfiguration(entry);
     isChanged = true;
   }
 
-  private void addIfRoster(Entry entry) {
-    if (entry.kind() == Entry.Kind.ROSTER) rosters.put(entry.position(), entry);
+  private void addIfConfiguration(Entry entry) {
+    if (entry.kind() == Entry.Kind.CONFIGURATION) configurations.put(entry.position(), entry);
   }
 
   private void dropAfter(long position) {
     tail.dropAfter(position);
-    rosters.tailMap(position, false).clear();
+    configurations.tailMap(position, false).clear();
     wal.dropAfter(position);
     isChanged = true;
   }

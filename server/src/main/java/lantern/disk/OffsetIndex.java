@@ -9,8 +9,8 @@ import java.util.OptionalLong;
 import lantern.log.Entry;
 
 /**
- * What is known of a segment without reading it: where each entry starts, the rosters, and samples
- * of the lane's time. It can always be rebuilt from the segment. Any thread.
+ * What is known of a segment without reading it: where each entry starts, the configurations, and
+ * samples of the lane's time. It can always be rebuilt from the segment. Any thread.
  */
 final class OffsetIndex {
   private static final int SAMPLE_EVERY_MILLIS = 500;
@@ -18,7 +18,7 @@ final class OffsetIndex {
   private record Sample(long clockMillis, long reachedThrough) {}
 
   private final long firstPosition;
-  private final List<Entry> rosters;
+  private final List<Entry> configurations;
   private final List<Sample> samples = new ArrayList<>();
 
   /** One more than there are entries: the last is where the next would start. */
@@ -27,12 +27,12 @@ final class OffsetIndex {
   private int count;
 
   /**
-   * @param rosters the one in force before the first entry, if any
+   * @param configurations the one in force before the first entry, if any
    */
-  OffsetIndex(long firstPosition, int firstOffset, List<Entry> rosters) {
+  OffsetIndex(long firstPosition, int firstOffset, List<Entry> configurations) {
     this.firstPosition = firstPosition;
     this.offsets = new int[] {firstOffset};
-    this.rosters = new ArrayList<>(rosters);
+    this.configurations = new ArrayList<>(configurations);
   }
 
   static OffsetIndex decode(ByteBuffer in) {
@@ -50,9 +50,9 @@ final class OffsetIndex {
     int longs = 1 + 2 * samples.size();
     int ints = 2 + count + 1;
     return Envelope.wrap(
-        longs * Long.BYTES + ints * Integer.BYTES + Envelope.sizeBytes(rosters),
+        longs * Long.BYTES + ints * Integer.BYTES + Envelope.sizeBytes(configurations),
         out -> {
-          Envelope.put(out.putLong(firstPosition).putInt(rosters.size()), rosters);
+          Envelope.put(out.putLong(firstPosition).putInt(configurations.size()), configurations);
           out.putInt(samples.size());
           samples.forEach(it -> out.putLong(it.clockMillis).putLong(it.reachedThrough));
           out.asIntBuffer().put(offsets, 0, count + 1);
@@ -77,14 +77,14 @@ final class OffsetIndex {
     return firstPosition + Search.count(count, i -> offsets[i + 1] <= offset) - 1;
   }
 
-  synchronized List<Entry> rosters() {
-    return List.copyOf(rosters);
+  synchronized List<Entry> configurations() {
+    return List.copyOf(configurations);
   }
 
-  /** The roster in force before a position, if there is one. */
-  synchronized List<Entry> rosterBefore(long position) {
-    return rosters.stream()
-        .filter(roster -> roster.position() < position)
+  /** The configuration in force before a position, if there is one. */
+  synchronized List<Entry> configurationBefore(long position) {
+    return configurations.stream()
+        .filter(configuration -> configuration.position() < position)
         .max(Comparator.comparingLong(Entry::position))
         .stream()
         .toList();
@@ -100,7 +100,7 @@ final class OffsetIndex {
         || entry.clockMillis() - samples.getLast().clockMillis >= SAMPLE_EVERY_MILLIS) {
       samples.add(new Sample(entry.clockMillis(), entry.reachedThrough()));
     }
-    addIfRoster(entry);
+    addIfConfiguration(entry);
     addUnread(entry.sizeBytes());
   }
 
@@ -111,7 +111,7 @@ final class OffsetIndex {
     count++;
   }
 
-  synchronized void addIfRoster(Entry entry) {
-    if (entry.kind() == Entry.Kind.ROSTER) rosters.add(entry);
+  synchronized void addIfConfiguration(Entry entry) {
+    if (entry.kind() == Entry.Kind.CONFIGURATION) configurations.add(entry);
   }
 }

@@ -6,8 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import lantern.disk.Segments.Context;
-import lantern.log.Ballot;
 import lantern.log.Entry;
+import lantern.log.HardState;
 
 /**
  * A lane as it is found on opening: its segments, joined to what the write-ahead log says of it.
@@ -16,10 +16,10 @@ import lantern.log.Entry;
  */
 record RecoveredLane(
     Segments onDisk,
-    Ballot ballot,
+    HardState hardState,
     long firstPosition,
     long committedThrough,
-    List<Entry> rosters,
+    List<Entry> configurations,
     List<Entry> tail) {
 
   /**
@@ -48,7 +48,8 @@ record RecoveredLane(
     if (current.isPresent() && covers(current.get(), scan)) {
       return fromWal(context, scan, current.get(), isProven);
     }
-    return fromSegments(context, scan, newest, logged.map(WalRecord::ballot).orElse(Ballot.NONE));
+    return fromSegments(
+        context, scan, newest, logged.map(WalRecord::hardState).orElse(HardState.NONE));
   }
 
   private static List<SegmentName> keepWanted(
@@ -104,38 +105,41 @@ record RecoveredLane(
     Entry last = tail.isEmpty() ? Entry.NONE : tail.getLast();
     long committed = Math.max(logged.committedThrough(), last.committedThrough());
     committed = Math.clamp(Math.max(committed, scan.lastPosition()), 0, last.position());
-    Ballot ballot =
-        isProven && isWhole ? logged.ballot() : raised(logged.ballot(), last).unproven();
-    return new RecoveredLane(onDisk, ballot, first, committed, logged.rosters(), tail);
+    HardState hardState =
+        isProven && isWhole ? logged.hardState() : raised(logged.hardState(), last).unproven();
+    return new RecoveredLane(onDisk, hardState, first, committed, logged.configurations(), tail);
   }
 
   /**
    * In the home this means that the write-ahead log has lost frames, or that there never were any.
    */
   private static RecoveredLane fromSegments(
-      Context context, SegmentScan scan, long generation, Ballot ballot) throws IOException {
+      Context context, SegmentScan scan, long generation, HardState hardState) throws IOException {
     Optional<Entry> last = scan.last();
-    var rosters = new ArrayList<Entry>();
-    for (Segment segment : scan.segments()) rosters.addAll(segment.map().rosters());
-    // No repair brings back a header's roster. A vote needs one, as does a copy of a trimmed log.
-    if (last.isEmpty() || (rosters.isEmpty() && (context.isHome() || scan.firstPosition() > 1))) {
+    var configurations = new ArrayList<Entry>();
+    for (Segment segment : scan.segments()) configurations.addAll(segment.map().configurations());
+    // No repair brings back a header's configuration. A vote needs one, as does a copy of a trimmed
+    // log.
+    if (last.isEmpty()
+        || (configurations.isEmpty() && (context.isHome() || scan.firstPosition() > 1))) {
       for (Segment segment : scan.segments().reversed()) {
         Segment.delete(context.volume(), segment.name());
       }
       var onDisk = new Segments(context, generation + 1, List.of(), 0, 0);
-      Ballot kept = ballot.equals(Ballot.NONE) ? ballot : ballot.suspect();
+      HardState kept = hardState.equals(HardState.NONE) ? hardState : hardState.suspect();
       return new RecoveredLane(onDisk, kept, 1, 0, List.of(), List.of());
     }
     if (context.isHome()) context.volume().syncNames();
     long through = last.get().position();
     var onDisk = new Segments(context, generation, scan.segments(), through, through);
-    long oldestRoster = rosters.stream().mapToLong(Entry::position).min().orElse(1);
-    long first = Math.max(scan.firstPosition(), oldestRoster);
-    Ballot kept = context.isHome() ? raised(ballot, last.get()).suspect() : Ballot.NONE;
-    return new RecoveredLane(onDisk, kept, first, through, rosters, List.of(last.get()));
+    long oldestConfiguration = configurations.stream().mapToLong(Entry::position).min().orElse(1);
+    long first = Math.max(scan.firstPosition(), oldestConfiguration);
+    HardState kept = context.isHome() ? raised(hardState, last.get()).suspect() : HardState.NONE;
+    return new RecoveredLane(onDisk, kept, first, through, configurations, List.of(last.get()));
   }
 
-  private static Ballot raised(Ballot ballot, Entry last) {
-    return new Ballot(Math.max(ballot.term(), last.term()), ballot.boot(), ballot.ticket());
+  private static HardState raised(HardState hardState, Entry last) {
+    return new HardState(
+        Math.max(hardState.term(), last.term()), hardState.incarnation(), hardState.joinToken());
   }
 }

@@ -9,12 +9,12 @@ import java.util.Optional;
 import lantern.log.Entry;
 
 /**
- * One file of a lane's committed entries, end to end, after a header with the roster then in force.
- * A position's bytes and place never change, so any part may safely be written twice.
+ * One file of a lane's committed entries, end to end, after a header with the configuration then in
+ * force. A position's bytes and place never change, so any part may safely be written twice.
  */
 final class Segment {
-  /** The header starts with the length of its roster, which is 0 if there is none. */
-  static final int ROSTER_OFFSET = Integer.BYTES;
+  /** The header starts with the length of its configuration, which is 0 if there is none. */
+  static final int CONFIGURATION_OFFSET = Integer.BYTES;
 
   private static final int COPY_BYTES = 512 << 10;
 
@@ -32,9 +32,9 @@ final class Segment {
     this.isSealed = isSealed;
   }
 
-  static Segment create(Volume volume, SegmentName name, List<Entry> rosterBefore) {
-    int offset = ROSTER_OFFSET + Envelope.sizeBytes(rosterBefore);
-    var map = new OffsetIndex(name.firstPosition(), offset, rosterBefore);
+  static Segment create(Volume volume, SegmentName name, List<Entry> configurationBefore) {
+    int offset = CONFIGURATION_OFFSET + Envelope.sizeBytes(configurationBefore);
+    var map = new OffsetIndex(name.firstPosition(), offset, configurationBefore);
     return new Segment(volume, name, map, false);
   }
 
@@ -169,7 +169,7 @@ final class Segment {
     } else {
       if (map.offsetOf(position + 1) - map.offsetOf(position) != entry.sizeBytes()) return false;
       write(List.of(entry));
-      map.addIfRoster(entry);
+      map.addIfConfiguration(entry);
     }
     isSealed = false;
     return true;
@@ -189,8 +189,8 @@ final class Segment {
     int headerBytes = entries.getFirst().position() == firstPosition() ? offset : 0;
     var out = ByteBuffer.allocate(headerBytes + Envelope.sizeBytes(entries));
     if (headerBytes > 0) {
-      out.putInt(headerBytes - ROSTER_OFFSET);
-      Envelope.put(out, map.rosterBefore(firstPosition()));
+      out.putInt(headerBytes - CONFIGURATION_OFFSET);
+      Envelope.put(out, map.configurationBefore(firstPosition()));
     }
     Envelope.put(out.position(headerBytes), entries);
     volume.write(file, offset - headerBytes, out.flip());

@@ -125,14 +125,15 @@ final class SegmentScan {
   private OffsetIndex scan(SegmentName name, long endPosition) throws IOException {
     ByteBuffer in = readOrNothing(name.logFile());
     long position = name.firstPosition();
-    int claimed = in.remaining() < Segment.ROSTER_OFFSET ? 0 : in.getInt();
-    List<Entry> roster =
+    int claimed = in.remaining() < Segment.CONFIGURATION_OFFSET ? 0 : in.getInt();
+    List<Entry> configuration =
         Entry.read(in.duplicate()).filter(it -> it.position() < name.firstPosition()).stream()
             .toList();
-    boolean isHeaderWhole = claimed == Envelope.sizeBytes(roster);
-    boolean isClaimUsable = roster.isEmpty() && claimed > 0 && claimed <= Entry.MAX_BYTES;
-    int rosterBytes = isClaimUsable ? claimed : Envelope.sizeBytes(roster);
-    var map = new OffsetIndex(position, Segment.ROSTER_OFFSET + rosterBytes, roster);
+    boolean isHeaderWhole = claimed == Envelope.sizeBytes(configuration);
+    boolean isClaimUsable = configuration.isEmpty() && claimed > 0 && claimed <= Entry.MAX_BYTES;
+    int configurationBytes = isClaimUsable ? claimed : Envelope.sizeBytes(configuration);
+    var map =
+        new OffsetIndex(position, Segment.CONFIGURATION_OFFSET + configurationBytes, configuration);
     if (!isHeaderWhole && position > trustedThrough) return map;
 
     in.position(Math.min(map.offsetOf(position), in.limit()));

@@ -98,7 +98,7 @@ final class Segments {
    * Writes the next entries. A segment whose start has been trimmed is closed early, so that a
    * quiet lane's expired events are deleted too.
    */
-  void append(List<Entry> entries, List<Entry> rosterBefore) throws IOException {
+  void append(List<Entry> entries, List<Entry> configurationBefore) throws IOException {
     long position = entries.getFirst().position();
     synchronized (writeLock) {
       if (segments.isEmpty() || !takes(segments.getLast(), position)) {
@@ -106,7 +106,7 @@ final class Segments {
         // maintainer is stuck, the home is held back by its backlog, but the rest must let files
         // go.
         if (!context.isHome && countUnsealed() >= MAX_OPEN_UNSEALED) release(segments.getLast());
-        add(position, rosterBefore);
+        add(position, configurationBefore);
       }
       hasNewFile |= segments.getLast().firstPosition() == position;
       segments.getLast().append(entries);
@@ -230,7 +230,8 @@ final class Segments {
       if (entry.position() <= end) return applyRepair(segment, entry);
       if (end >= firstHeld) return false;
       // Its place is lost behind damage that nobody can repair, so the rest gets a new file.
-      add(entry.position(), segment.map().rosterBefore(entry.position())).append(List.of(entry));
+      add(entry.position(), segment.map().configurationBefore(entry.position()))
+          .append(List.of(entry));
       return true;
     }
   }
@@ -244,9 +245,9 @@ final class Segments {
     return segment.applyRepair(entry);
   }
 
-  private Segment add(long position, List<Entry> rosterBefore) {
+  private Segment add(long position, List<Entry> configurationBefore) {
     var name = new SegmentName(context.lane, generation, position);
-    var added = Segment.create(context.volume, name, rosterBefore);
+    var added = Segment.create(context.volume, name, configurationBefore);
     segments =
         Stream.concat(segments.stream(), Stream.of(added))
             .sorted(Comparator.comparingLong(Segment::firstPosition))

@@ -106,11 +106,11 @@ final class Store {
     if (homeLanes.stream().anyMatch(lane -> lane.last().position() > 0)) {
       DiskHealth.LOG.log(WARNING, "This replica must catch up before it votes: {0}", reason);
     }
-    for (DiskLog lane : homeLanes) lane.store(lane.ballot().suspect());
+    for (DiskLog lane : homeLanes) lane.store(lane.hardState().suspect());
   }
 
-  boolean areBallotsSynced() {
-    return homeLanes.stream().allMatch(DiskLog::isBallotSynced);
+  boolean areHardStatesSynced() {
+    return homeLanes.stream().allMatch(DiskLog::isHardStateSynced);
   }
 
   /** The core's round. */

@@ -8,11 +8,11 @@ package lantern.disk;
 final class WalProgress {
   private long takenGeneration = -1;
   private long takenThrough;
-  private boolean isBallotTaken;
+  private boolean isHardStateTaken;
   private long syncedGeneration = -1;
   private long syncedFirst;
   private long syncedThrough;
-  private boolean isBallotSynced;
+  private boolean isHardStateSynced;
 
   boolean hasTaken(long generation) {
     return takenGeneration == generation;
@@ -34,14 +34,14 @@ final class WalProgress {
     return syncedThrough;
   }
 
-  boolean isBallotSynced() {
-    return isBallotSynced;
+  boolean isHardStateSynced() {
+    return isHardStateSynced;
   }
 
   void take(WalRecord change) {
     takenGeneration = change.generation();
     takenThrough = change.lastPosition();
-    isBallotTaken = true;
+    isHardStateTaken = true;
   }
 
   /** The change that was taken last is durable. */
@@ -49,7 +49,7 @@ final class WalProgress {
     syncedGeneration = change.generation();
     syncedFirst = change.firstPosition();
     syncedThrough = takenThrough;
-    isBallotSynced = isBallotTaken;
+    isHardStateSynced = isHardStateTaken;
   }
 
   void dropAfter(long position) {
@@ -57,8 +57,8 @@ final class WalProgress {
     syncedThrough = Math.min(syncedThrough, position);
   }
 
-  void dropBallot() {
-    isBallotTaken = false;
-    isBallotSynced = false;
+  void dropHardState() {
+    isHardStateTaken = false;
+    isHardStateSynced = false;
   }
 }

@@ -2,8 +2,8 @@ package lantern.disk;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import lantern.log.Ballot;
 import lantern.log.Entry;
+import lantern.log.HardState;
 
 /**
  * What the write-ahead log says about a home lane: its state at one moment, less what was said
@@ -12,16 +12,16 @@ import lantern.log.Entry;
  * @param generation rises whenever the lane drops all its entries
  * @param fromPosition the entries replace all from here on. In a generation's first change in a
  *     file, those before it are safe in segments.
- * @param rosters those before {@code fromPosition}; only in such a first change
+ * @param configurations those before {@code fromPosition}; only in such a first change
  */
 record WalRecord(
     int lane,
     long generation,
-    Ballot ballot,
+    HardState hardState,
     long firstPosition,
     long committedThrough,
     long fromPosition,
-    List<Entry> rosters,
+    List<Entry> configurations,
     List<Entry> entries) {
   private static final int FIXED_BYTES = 3 * Integer.BYTES + 7 * Long.BYTES;
 
@@ -29,7 +29,7 @@ record WalRecord(
     return new WalRecord(
         in.getInt(),
         in.getLong(),
-        new Ballot(in.getLong(), in.getLong(), in.getLong()),
+        new HardState(in.getLong(), in.getLong(), in.getLong()),
         in.getLong(),
         in.getLong(),
         in.getLong(),
@@ -39,14 +39,14 @@ record WalRecord(
 
   void encode(ByteBuffer out) {
     out.putInt(lane).putLong(generation);
-    out.putLong(ballot.term()).putLong(ballot.boot()).putLong(ballot.ticket());
+    out.putLong(hardState.term()).putLong(hardState.incarnation()).putLong(hardState.joinToken());
     out.putLong(firstPosition).putLong(committedThrough).putLong(fromPosition);
-    Envelope.put(out.putInt(rosters.size()), rosters);
+    Envelope.put(out.putInt(configurations.size()), configurations);
     Envelope.put(out.putInt(entries.size()), entries);
   }
 
   int sizeBytes() {
-    return FIXED_BYTES + Envelope.sizeBytes(rosters) + Envelope.sizeBytes(entries);
+    return FIXED_BYTES + Envelope.sizeBytes(configurations) + Envelope.sizeBytes(entries);
   }
 
   long lastPosition() {
@@ -61,11 +61,11 @@ record WalRecord(
     return new WalRecord(
         lane,
         generation,
-        next.ballot,
+        next.hardState,
         next.firstPosition,
         next.committedThrough,
         fromPosition,
-        rosters,
+        configurations,
         entries);
   }
 }

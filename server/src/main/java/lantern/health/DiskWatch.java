@@ -34,7 +34,7 @@ final class DiskWatch {
     for (int lane = 0; lane < awaitedThrough.length; lane++) {
       var log = synced.get(lane);
       long through = Math.min(awaitedThrough[lane], log.last().position());
-      if (log.syncedThrough() < through || !log.isBallotSynced()) return false;
+      if (log.syncedThrough() < through || !log.isHardStateSynced()) return false;
     }
     for (int lane = 0; lane < awaitedThrough.length; lane++) {
       awaitedThrough[lane] = synced.get(lane).last().position();

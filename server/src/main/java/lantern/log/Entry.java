@@ -13,11 +13,11 @@ public final class Entry {
   /** What the body holds. The order is part of the format. */
   public enum Kind {
     /** Nothing: it lets positions and the lane's clock advance when nobody publishes. */
-    PULSE,
+    NO_OP,
     /** Events. */
     BATCH,
     /** The lane's voters. */
-    ROSTER
+    CONFIGURATION
   }
 
   /**

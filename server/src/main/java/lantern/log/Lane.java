@@ -69,9 +69,10 @@ public final class Lane {
   }
 
   /** Replaces the lane with another replica's heads and the oldest entry that it holds. */
-  public void install(LaneIndex.Import heads, long wholeAtPosition, Entry first, Entry roster) {
+  public void install(
+      LaneIndex.Import heads, long wholeAtPosition, Entry first, Entry configuration) {
     dropLog();
-    log.startAt(first, roster);
+    log.startAt(first, configuration);
     heads.finish(first.position(), wholeAtPosition);
   }
 
@@ -79,8 +80,8 @@ public final class Lane {
     log.commit(throughPosition);
   }
 
-  public void store(Ballot ballot) {
-    log.store(ballot);
+  public void store(HardState hardState) {
+    log.store(hardState);
   }
 
   /** See {@link LaneLog#repair}. */
@@ -201,7 +202,7 @@ public final class Lane {
 
   /** A voter that drops entries is no better than one with a new disk, so it must join again. */
   private void dropLog() {
-    if (!log.ballot().equals(Ballot.NONE)) log.store(log.ballot().suspect());
+    if (!log.hardState().equals(HardState.NONE)) log.store(log.hardState().suspect());
     log.clear();
     applying = List.of();
     nextTrim = Entry.NONE;

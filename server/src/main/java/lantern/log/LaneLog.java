@@ -42,8 +42,10 @@ public interface LaneLog {
     record Trimmed() implements Read {}
   }
 
-  /** The newest roster at or before a held position, though it may itself have been trimmed. */
-  Optional<Entry> rosterAt(long position);
+  /**
+   * The newest configuration at or before a held position, though it may itself have been trimmed.
+   */
+  Optional<Entry> configurationAt(long position);
 
   /**
    * The {@link Entry#reachedThrough} of an entry written at most a second before this lane time and
@@ -65,21 +67,21 @@ public interface LaneLog {
   /** Allows the entries before a committed position to be deleted. */
   void trimBefore(long position);
 
-  /** Drops every entry, and keeps the ballot. */
+  /** Drops every entry, and keeps the hard state. */
   void clear();
 
-  /** Starts an empty log at a committed entry, given the roster in force there. */
-  void startAt(Entry first, Entry roster);
+  /** Starts an empty log at a committed entry, given the configuration in force there. */
+  void startAt(Entry first, Entry configuration);
 
   /**
-   * The stored ballot. If the log cannot prove on opening that it holds all that it ever reported
-   * as synced, its boot and ticket are 0.
+   * The stored hard state. If the log cannot prove on opening that it holds all that it ever
+   * reported as synced, its incarnation and join token are 0.
    */
-  Ballot ballot();
+  HardState hardState();
 
-  void store(Ballot ballot);
+  void store(HardState hardState);
 
-  boolean isBallotSynced();
+  boolean isHardStateSynced();
 
   /** The first position of a committed stretch that a read found damaged. */
   OptionalLong damagedPosition();

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import lantern.consensus.Pen;
+import lantern.consensus.Appender;
 import lantern.fairness.FairQueue;
 import lantern.fairness.FairQueue.Place;
 import lantern.log.Entry;
@@ -107,9 +107,9 @@ final class Sequencer {
   }
 
   /** Refuses what has waited too long, or cannot be written for lack of space. */
-  void shed(Pen pen, long nowNanos) {
+  void shed(Appender appender, long nowNanos) {
     if (!hasWaiting() && !isPreparing()) return;
-    boolean isFull = pen.room() == Room.FULL;
+    boolean isFull = appender.room() == Room.FULL;
     boolean isStuck = isFull && !lane.log().canAppend();
     if (!isStuck && nowNanos <= firstDeadlineNanos) return;
     Predicate<Parcel> isLate = parcel -> nowNanos + PREPARE_NANOS > parcel.deadlineNanos;
@@ -121,9 +121,9 @@ final class Sequencer {
     }
   }
 
-  /** Call it when the pen is ready, and nothing is being prepared. */
-  void prepare(Pen pen, long nowNanos) {
-    limits.throttle().update(pen.room(), waiting.size() > BACKLOG_BYTES, nowNanos);
+  /** Call it when the appender is ready, and nothing is being prepared. */
+  void prepare(Appender appender, long nowNanos) {
+    limits.throttle().update(appender.room(), waiting.size() > BACKLOG_BYTES, nowNanos);
     limits.keys().update(nowNanos);
     limits.topics().update(nowNanos);
     var places = waiting.take(BATCH_BYTES, PROJECT_BATCH_BYTES);
@@ -136,8 +136,8 @@ final class Sequencer {
   }
 
   /** Call it after {@link #shed}, so that no parcel is written after its deadline. */
-  void writeIfPrepared(Pen pen, long nowNanos) {
-    if (preparing == null || !preparing.batch.isDone() || !pen.isReady()) return;
+  void writeIfPrepared(Appender appender, long nowNanos) {
+    if (preparing == null || !preparing.batch.isDone() || !appender.isReady()) return;
     var parcels = parcelsIn(preparing.places);
     var batch = preparing.batch.result().orElse(null);
     if (batch == null) abandonBatch();
@@ -147,7 +147,7 @@ final class Sequencer {
       // The lane was replaced under it, so its position will never tell.
       written.parcels.forEach(parcel -> parcel.answerAll(new Outcome.Unknown()));
     }
-    var entry = pen.write(batch.eventCount(), batch.body(), nowNanos);
+    var entry = appender.write(batch.eventCount(), batch.body(), nowNanos);
     written = new Written(parcels, batch.outcomes(), entry);
   }
 

@@ -52,26 +52,26 @@ final class Sequencers {
     for (int lane = 0; lane < sequencers.size(); lane++) {
       var sequencer = sequencers.get(lane);
       sequencer.settle();
-      var pen = leaders.pen(lane).orElse(null);
-      if (pen == null) {
+      var appender = leaders.pen(lane).orElse(null);
+      if (appender == null) {
         sequencer.giveBack();
         continue;
       }
-      sequencer.shed(pen, nowNanos);
-      sequencer.writeIfPrepared(pen, nowNanos);
+      sequencer.shed(appender, nowNanos);
+      sequencer.writeIfPrepared(appender, nowNanos);
       if (sequencer.isPreparing()) {
-        pen.expectBatch();
-      } else if (sequencer.hasWaiting() && pen.isReady()) {
+        appender.expectBatch();
+      } else if (sequencer.hasWaiting() && appender.isReady()) {
         if (due || sequencer.hasFullBatch()) {
-          sequencer.prepare(pen, nowNanos);
-          pen.expectBatch();
+          sequencer.prepare(appender, nowNanos);
+          appender.expectBatch();
           writeAtNanos = nowNanos + gapNanos;
         } else {
-          if (soon) pen.expectBatch();
+          if (soon) appender.expectBatch();
           batchWaits = true;
         }
       } else if (soon && sequencer.hasWaiting() && sequencer.isBeingApplied()) {
-        pen.expectBatch();
+        appender.expectBatch();
       }
     }
     return batchWaits ? writeAtNanos : Long.MAX_VALUE;

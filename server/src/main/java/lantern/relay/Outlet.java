@@ -173,7 +173,7 @@ final class Outlet {
     if (read instanceof Read.Pending) return false;
     if (!(read instanceof Read.Entries(var entries)) || entries.isEmpty()) return lose(nowNanos);
     var first = entries.getFirst();
-    var roster = log.rosterAt(first.position());
+    var roster = log.configurationAt(first.position());
     if (roster.isEmpty()) return lose(nowNanos);
     new Message.Install(supply.id(), installing.wholeAtPosition, first, roster.get())
         .sendOn(link, nowNanos);

@@ -185,7 +185,7 @@ final class BatchTest {
   private static Entry entryOf(byte[] body, long clockMillis) {
     var stamp = new Entry.Stamp(new Epoch(1), 1, clockMillis, 0, 0, 0);
     boolean carries = body[1] == Batch.CARRIES_DICTIONARY;
-    var before = carries ? Entry.NONE : Entry.NONE.next(Entry.Kind.PULSE, stamp, 0, new byte[0]);
+    var before = carries ? Entry.NONE : Entry.NONE.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]);
     return before.next(Entry.Kind.BATCH, stamp, 1, body);
   }
 }

@@ -15,8 +15,8 @@ import java.util.SplittableRandom;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
-import lantern.consensus.Message.Answer;
-import lantern.consensus.Message.Ask;
+import lantern.consensus.Message.RequestVote;
+import lantern.consensus.Message.RequestVoteReply;
 import lantern.health.Health;
 import lantern.log.Lane;
 import lantern.log.LaneIndex;
@@ -36,50 +36,57 @@ class ElectionTest {
   private final Group a = group();
 
   @Test
-  void aRecoveryElectsWithTheBootsThatWerePolled() {
-    recoverWithBoots(2, 2);
+  void aRecoveryElectsWithTheIncarnationsThatWerePolled() {
+    recoverWithIncarnations(2, 2);
     assertTrue(a.asLeader().isPresent());
   }
 
   @Test
-  void aVoteFromABootThatWasNotPolledDoesNotCompleteARecovery() {
-    recoverWithBoots(2, 4);
+  void aVoteFromAnIncarnationThatWasNotPolledDoesNotCompleteARecovery() {
+    recoverWithIncarnations(2, 4);
     assertFalse(a.asLeader().isPresent());
   }
 
   @Test
   void aVoteIsSentOnlyOnceItIsSyncedAndNeverAgain() {
-    var ask = new Ask(1, false, 7, 0, 0, 0);
-    a.receive(b.link, ask, 0);
+    var request = new RequestVote(1, false, 7, 0, 0, 0);
+    a.receive(b.link, request, 0);
     a.speak(0);
     assertTrue(b.frames.isEmpty());
     log.sync();
     a.speak(0);
-    assertTrue(assertInstanceOf(Answer.class, sentTo(b)).granted());
-    a.receive(b.link, ask, 0);
-    assertFalse(assertInstanceOf(Answer.class, sentTo(b)).granted());
+    assertTrue(assertInstanceOf(RequestVoteReply.class, sentTo(b)).granted());
+    a.receive(b.link, request, 0);
+    assertFalse(assertInstanceOf(RequestVoteReply.class, sentTo(b)).granted());
   }
 
   @Test
-  void aReplicaThatDropsItsLaneIsANewBoot() {
-    recoverWithBoots(2, 2);
-    var before = a.voter();
+  void aReplicaThatDropsItsLaneIsANewIncarnation() {
+    recoverWithIncarnations(2, 2);
+    var before = a.incarnation();
     assertTrue(a.isConfirmed());
     a.lane.clear();
     a.advance(NOW);
-    assertNotEquals(before.boot(), a.voter().boot());
-    assertTrue(a.voter().isSuspect());
+    assertNotEquals(before.id(), a.incarnation().id());
+    assertTrue(a.incarnation().isSuspect());
     assertFalse(a.asLeader().isPresent());
   }
 
-  private void recoverWithBoots(long polledBoot, long votingBoot) {
+  private void recoverWithIncarnations(long preVotingIncarnation, long votingIncarnation) {
     a.advance(NOW);
-    for (long boot : List.of(polledBoot, votingBoot)) {
+    for (long incarnation : List.of(preVotingIncarnation, votingIncarnation)) {
       log.sync();
       a.speak(NOW);
-      var ask = assertInstanceOf(Ask.class, sentTo(b));
-      a.receive(b.link, new Answer(ask.term(), ask.round(), new Voter(boot, 0), true), NOW);
-      a.receive(c.link, new Answer(ask.term(), ask.round(), new Voter(3, 0), true), NOW);
+      var request = assertInstanceOf(RequestVote.class, sentTo(b));
+      a.receive(
+          b.link,
+          new RequestVoteReply(
+              request.term(), request.round(), new Incarnation(incarnation, 0), true),
+          NOW);
+      a.receive(
+          c.link,
+          new RequestVoteReply(request.term(), request.round(), new Incarnation(3, 0), true),
+          NOW);
     }
   }
 

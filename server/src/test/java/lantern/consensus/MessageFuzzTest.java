@@ -19,10 +19,10 @@ class MessageFuzzTest {
             Entry.Kind.BATCH, new Entry.Stamp(new Epoch(5), 1, 2, 0, 0, 0), 1, new byte[9]);
     return Stream.<Message>of(
             new Message.Append(1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2),
-            new Message.Ack(1, new Voter(2, 3), true, 4, 3, Room.SHORT, true),
-            new Message.Ask(2, true, -9, 1, 300, 2),
-            new Message.Answer(2, -9, new Voter(2, 0), true),
-            new Message.TakeOver(2),
+            new Message.Ack(1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true),
+            new Message.RequestVote(2, true, -9, 1, 300, 2),
+            new Message.RequestVoteReply(2, -9, new Incarnation(2, 0), true),
+            new Message.TimeoutNow(2),
             new Message.Dispute(entry.mark()))
         .map(message -> message.encode(0));
   }

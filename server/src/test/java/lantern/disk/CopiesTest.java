@@ -20,7 +20,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
-import lantern.log.Ballot;
+import lantern.log.HardState;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +31,7 @@ class CopiesTest {
   private static final ReplicaId SELF = new ReplicaId("lisbon-1");
   private static final Topology TOPOLOGY =
       new Topology(new LinkedHashMap<>(Map.of(Machine.HOME, List.of(SELF))), 1);
-  private static final Ballot JOINED = new Ballot(3, 11, 5);
+  private static final HardState JOINED = new HardState(3, 11, 5);
 
   @TempDir Path temporary;
   private Path folder;
@@ -58,11 +58,11 @@ class CopiesTest {
     copy(backup, folder);
     for (int reboots = 0; reboots < 2; reboots++) {
       reboot();
-      assertEquals(JOINED.suspect(), ballotOnOpening());
+      assertEquals(JOINED.suspect(), hardStateOnOpening());
     }
     acknowledgeAnEntry();
     reboot();
-    assertEquals(JOINED.unproven(), ballotOnOpening());
+    assertEquals(JOINED.unproven(), hardStateOnOpening());
   }
 
   @Test
@@ -70,7 +70,7 @@ class CopiesTest {
     acknowledgeAnEntry();
     copy(backup, folder);
     reboot();
-    assertEquals(JOINED.suspect(), ballotOnOpening());
+    assertEquals(JOINED.suspect(), hardStateOnOpening());
   }
 
   @Test
@@ -82,13 +82,13 @@ class CopiesTest {
     delete(folder);
     copy(backup, folder);
     Files.write(marker, marked);
-    assertEquals(JOINED.suspect(), ballotOnOpening());
+    assertEquals(JOINED.suspect(), hardStateOnOpening());
   }
 
   @Test
   void soIsOneThatAnOperatorCallsRestored() throws IOException {
     Path note = Files.createFile(folder.resolve("lanes").resolve(Origin.RESTORED));
-    assertEquals(JOINED.suspect(), ballotOnOpening());
+    assertEquals(JOINED.suspect(), hardStateOnOpening());
     assertFalse(Files.exists(note));
   }
 
@@ -96,7 +96,7 @@ class CopiesTest {
   void aRenamedFolderIsNoCopy() throws IOException {
     reboot();
     folder = Files.move(folder, temporary.resolve("elsewhere"));
-    assertEquals(JOINED.unproven(), ballotOnOpening());
+    assertEquals(JOINED.unproven(), hardStateOnOpening());
   }
 
   @Test
@@ -165,7 +165,7 @@ class CopiesTest {
     machine.store.syncWal();
     assertEquals(0, log.syncedThrough());
     machine.settle();
-    assertEquals(JOINED.suspect(), log.ballot());
+    assertEquals(JOINED.suspect(), log.hardState());
     assertEquals(1, log.syncedThrough());
   }
 
@@ -185,10 +185,10 @@ class CopiesTest {
     }
   }
 
-  private Ballot ballotOnOpening() throws IOException {
+  private HardState hardStateOnOpening() throws IOException {
     try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
       assertTrue(disk.log(Machine.FIRST).last().position() > 0, "it keeps its entries");
-      return disk.log(Machine.FIRST).ballot();
+      return disk.log(Machine.FIRST).hardState();
     }
   }
 

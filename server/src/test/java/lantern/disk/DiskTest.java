@@ -23,8 +23,8 @@ import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
-import lantern.log.Ballot;
 import lantern.log.Entry;
+import lantern.log.HardState;
 import lantern.log.LaneLog;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DiskTest {
   private static final ReplicaId SELF = new ReplicaId("lisbon-1");
   private static final Topology TOPOLOGY = topology("lisbon-1", "lisbon-2", "sydney-1");
-  private static final Ballot CONFIRMED = new Ballot(3, 11, 5);
+  private static final HardState CONFIRMED = new HardState(3, 11, 5);
 
   @TempDir Path folder;
   private final Semaphore wakes = new Semaphore(0);
@@ -102,18 +102,18 @@ class DiskTest {
   }
 
   @Test
-  void aRestartKeepsTheBootAndARebootDoesNot() throws Exception {
+  void aRestartKeepsTheIncarnationAndARebootDoesNot() throws Exception {
     assumeTrue(Files.isDirectory(Disk.MEMORY), "needs memory-backed storage");
     try (Disk disk = open()) {
       disk.log(Machine.FIRST).store(CONFIRMED);
-      await(disk, disk.log(Machine.FIRST)::isBallotSynced);
+      await(disk, disk.log(Machine.FIRST)::isHardStateSynced);
     }
     try (Disk disk = open()) {
-      assertEquals(CONFIRMED, disk.log(Machine.FIRST).ballot());
+      assertEquals(CONFIRMED, disk.log(Machine.FIRST).hardState());
     }
     reboot();
     try (Disk disk = open()) {
-      assertEquals(new Ballot(3, 0, 0), disk.log(Machine.FIRST).ballot());
+      assertEquals(new HardState(3, 0, 0), disk.log(Machine.FIRST).hardState());
     }
   }
 

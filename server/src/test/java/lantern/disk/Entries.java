@@ -21,11 +21,11 @@ final class Entries {
     long position = previous.position();
     byte[] body = new byte[bodyBytes];
     new SplittableRandom(position).nextBytes(body);
-    var kind = position == 0 ? Entry.Kind.ROSTER : Entry.Kind.BATCH;
+    var kind = position == 0 ? Entry.Kind.CONFIGURATION : Entry.Kind.BATCH;
     var stamp =
         new Entry.Stamp(
             new Epoch(7), 1, previous.clockMillis() + laterMillis, position, position, 0);
-    return previous.next(bodyBytes == 0 ? Entry.Kind.PULSE : kind, stamp, 0, body);
+    return previous.next(bodyBytes == 0 ? Entry.Kind.NO_OP : kind, stamp, 0, body);
   }
 
   static List<Entry> add(LaneLog log, int count, int bodyBytes) {

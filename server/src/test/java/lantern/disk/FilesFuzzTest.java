@@ -14,8 +14,8 @@ import java.util.SplittableRandom;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import lantern.cluster.LaneId;
-import lantern.log.Ballot;
 import lantern.log.Entry;
+import lantern.log.HardState;
 import lantern.log.LaneLog.Read;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -61,7 +61,7 @@ class FilesFuzzTest {
 
     for (LaneId lane : Machine.LANES) {
       DiskLog log = machine.store.lane(lane);
-      assertEquals(0, log.ballot().boot());
+      assertEquals(0, log.hardState().incarnation());
       assertTrue(log.recent(log.committedThrough()).isPresent());
       for (long position = log.firstPosition(); position <= log.committedThrough(); position++) {
         if (log.readWaiting(position, 0) instanceof Read.Entries(var entries)) {
@@ -95,7 +95,7 @@ class FilesFuzzTest {
 
   private static Map<String, byte[]> folder() {
     var machine = new Machine(new SplittableRandom(2));
-    machine.store.lane(Machine.FIRST).store(new Ballot(1, 2, 3));
+    machine.store.lane(Machine.FIRST).store(new HardState(1, 2, 3));
     for (int i = 0; i < 40; i++) {
       for (LaneId lane : Machine.LANES) Entries.add(machine.store.lane(lane), 1, 100);
       TRUTH.add(machine.store.lane(Machine.FIRST).last());

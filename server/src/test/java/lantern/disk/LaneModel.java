@@ -17,8 +17,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import lantern.cluster.LaneId;
-import lantern.log.Ballot;
 import lantern.log.Entry;
+import lantern.log.HardState;
 import lantern.log.LaneLog;
 import lantern.log.LaneLog.Read;
 import lantern.log.MemoryLog;
@@ -33,7 +33,7 @@ final class LaneModel {
     DAMAGE
   }
 
-  private record State(Ballot ballot, Entry last, long first, long committed) {}
+  private record State(HardState hardState, Entry last, long first, long committed) {}
 
   private final Machine machine;
   private final LaneId id;
@@ -73,9 +73,9 @@ final class LaneModel {
       long before = random.nextLong(committed + 1);
       apply(log -> log.trimBefore(before));
     } else if (dice < 199 && isHome) {
-      long term = Math.max(expected.ballot().term(), expected.last().term()) + 1;
-      var ballot = new Ballot(term, random.nextLong(1, 99), random.nextLong(1, 99));
-      apply(log -> log.store(ballot));
+      long term = Math.max(expected.hardState().term(), expected.last().term()) + 1;
+      var hardState = new HardState(term, random.nextLong(1, 99), random.nextLong(1, 99));
+      apply(log -> log.store(hardState));
     } else if (dice == 199) {
       apply(LaneLog::clear);
       if (random.nextBoolean()) install();
@@ -88,7 +88,7 @@ final class LaneModel {
     assertEquals(expected.firstPosition(), log.firstPosition());
     assertEquals(expected.last().chain(), log.last().chain());
     assertEquals(expected.committedThrough(), log.committedThrough());
-    assertEquals(expected.ballot(), log.ballot());
+    assertEquals(expected.hardState(), log.hardState());
     long position = expected.last().position();
     for (; log.recent(position).isPresent(); position--) {
       assertEquals(chain(expected.recent(position)), chain(log.recent(position)));
@@ -97,7 +97,8 @@ final class LaneModel {
     assertTrue(position < 0 || log.recent(0).isEmpty(), "what is in memory has no gap");
     assertTrue(log.syncedThrough() <= log.last().position());
 
-    if (log.isBallotSynced()) allowed.removeIf(state -> !state.ballot.equals(log.ballot()));
+    if (log.isHardStateSynced())
+      allowed.removeIf(state -> !state.hardState.equals(log.hardState()));
     Optional<Entry> synced = expected.recent(log.syncedThrough());
     while (synced.isPresent() && !descends(allowed.getFirst().last, synced.get())) {
       allowed.removeFirst();
@@ -110,7 +111,7 @@ final class LaneModel {
     checkRead(from, random.nextInt(3) * random.nextInt(2_000), random.nextBoolean());
     if (!mayBeDamaged) {
       long held = Math.max(from, expected.firstPosition());
-      assertEquals(chain(expected.rosterAt(held)), chain(log().rosterAt(held)));
+      assertEquals(chain(expected.configurationAt(held)), chain(log().configurationAt(held)));
       checkReached(expected.recent(held).map(Entry::clockMillis).orElse(0L));
     }
   }
@@ -130,13 +131,14 @@ final class LaneModel {
     assertTrue(log.committedThrough() >= log.last().committedThrough());
     mayBeDamaged |= fault == Fault.DAMAGE;
     if (isHome) {
-      boolean keptBoot = log.ballot().boot() != 0;
-      assertFalse(keptBoot && fault == Fault.POWER_LOSS, "a reboot proves nothing");
-      if (keptBoot || fault != Fault.DAMAGE) {
-        boolean mustProve = keptBoot || (fault == Fault.KILL && !mayBeDamaged);
+      boolean keptIncarnation = log.hardState().incarnation() != 0;
+      assertFalse(keptIncarnation && fault == Fault.POWER_LOSS, "a reboot proves nothing");
+      if (keptIncarnation || fault != Fault.DAMAGE) {
+        boolean mustProve = keptIncarnation || (fault == Fault.KILL && !mayBeDamaged);
         assertTrue(
             allowed.stream().anyMatch(state -> isAt(state, mustProve)),
-            () -> id + " is back at " + log.last() + " with " + log.ballot() + ", not " + allowed);
+            () ->
+                id + " is back at " + log.last() + " with " + log.hardState() + ", not " + allowed);
       }
     }
     rebuildExpected();
@@ -146,9 +148,9 @@ final class LaneModel {
 
   private boolean isAt(State state, boolean isProven) {
     DiskLog log = log();
-    long term = Math.max(state.ballot.term(), state.last.term());
-    boolean lostBoot = !isProven && log.ballot().equals(new Ballot(term, 0, 0));
-    return (lostBoot || log.ballot().equals(state.ballot))
+    long term = Math.max(state.hardState.term(), state.last.term());
+    boolean lostIncarnation = !isProven && log.hardState().equals(new HardState(term, 0, 0));
+    return (lostIncarnation || log.hardState().equals(state.hardState))
         && log.last().chain() == state.last.chain()
         && (log.firstPosition() == state.first || (mayBeDamaged && !isProven))
         && log.committedThrough() >= state.committed;
@@ -193,7 +195,7 @@ final class LaneModel {
       var stamp = new Entry.Stamp(new Epoch(2), 1, 0, 0, 0, 0);
       Entry stranger = Entry.NONE;
       while (stranger.position() < damaged) {
-        stranger = stranger.next(Entry.Kind.PULSE, stamp, 0, new byte[0]);
+        stranger = stranger.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]);
       }
       if (random.nextInt(4) == 0) log().repair(stranger.epoch(), List.of(stranger));
       else log().repair(expected.last().epoch(), entries);
@@ -216,7 +218,7 @@ final class LaneModel {
     Entry first = Entry.NONE;
     for (int i = random.nextInt(1, 30); i > 0; i--) first = make(first, 0);
     Entry start = first;
-    apply(log -> log.startAt(start, rosterOf(start)));
+    apply(log -> log.startAt(start, configurationOf(start)));
   }
 
   private void apply(Consumer<LaneLog> change) {
@@ -231,7 +233,7 @@ final class LaneModel {
     while (committedChains.add(committed.chain())) committed = parent(committed);
     allowed.add(
         new State(
-            expected.ballot(),
+            expected.hardState(),
             expected.last(),
             expected.firstPosition(),
             expected.committedThrough()));
@@ -244,22 +246,24 @@ final class LaneModel {
       entry = parent(entry);
     }
     expected = new MemoryLog().keepRecent(Integer.MAX_VALUE);
-    expected.store(log().ballot());
-    if (log().firstPosition() > 1) expected.startAt(held.getFirst(), rosterOf(held.removeFirst()));
+    expected.store(log().hardState());
+    if (log().firstPosition() > 1)
+      expected.startAt(held.getFirst(), configurationOf(held.removeFirst()));
     held.forEach(expected::append);
     expected.commit(log().committedThrough());
   }
 
   private Entry make(Entry previous, long committed) {
     int dice = random.nextInt(20);
-    var kind = dice == 0 ? Entry.Kind.ROSTER : dice < 6 ? Entry.Kind.PULSE : Entry.Kind.BATCH;
-    byte[] body = new byte[kind == Entry.Kind.PULSE ? 0 : random.nextInt(300)];
+    var kind =
+        dice == 0 ? Entry.Kind.CONFIGURATION : dice < 6 ? Entry.Kind.NO_OP : Entry.Kind.BATCH;
+    byte[] body = new byte[kind == Entry.Kind.NO_OP ? 0 : random.nextInt(300)];
     random.nextBytes(body);
     long clockMillis = previous.clockMillis() + random.nextInt(1, 300);
     var stamp =
         new Entry.Stamp(
             new Epoch(1),
-            expected.ballot().term(),
+            expected.hardState().term(),
             clockMillis,
             committed,
             previous.position(),
@@ -269,10 +273,10 @@ final class LaneModel {
     return entry;
   }
 
-  private Entry rosterOf(Entry entry) {
-    return entry.position() == 0 || entry.kind() == Entry.Kind.ROSTER
+  private Entry configurationOf(Entry entry) {
+    return entry.position() == 0 || entry.kind() == Entry.Kind.CONFIGURATION
         ? entry
-        : rosterOf(parent(entry));
+        : configurationOf(parent(entry));
   }
 
   private boolean descends(Entry entry, Entry ancestor) {

@@ -18,8 +18,8 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.index.IndexLimits;
 import lantern.index.Indexes;
-import lantern.log.Ballot;
 import lantern.log.Entry;
+import lantern.log.HardState;
 import lantern.log.Lane;
 import lantern.log.LaneIndex.Numbered;
 import lantern.topic.Epoch;
@@ -35,7 +35,7 @@ public final class SampleFolder implements AutoCloseable {
   static final Region HOME = new Region("lisbon");
   static final Topology TOPOLOGY = topology();
   static final Epoch EPOCH = new Epoch(0x5A3F1E);
-  static final Ballot BALLOT = new Ballot(4, 77, 1);
+  static final HardState HARD_STATE = new HardState(4, 77, 1);
 
   /** Their events have expired and been deleted, so only the index remembers their numbers. */
   static final List<Topic> EXPIRED = topics("lisbon/acme/old", "sydney/acme/old");
@@ -107,7 +107,7 @@ public final class SampleFolder implements AutoCloseable {
       }
     }
     Lane home = laneOf(RETAINED.getFirst());
-    home.log().store(BALLOT);
+    home.log().store(HARD_STATE);
     home.put(next(home, List.of(), 1, 0));
   }
 
@@ -138,7 +138,7 @@ public final class SampleFolder implements AutoCloseable {
     long expired = Math.max(expiredThrough, last.expiredThrough());
     long clockMillis = last.clockMillis() + laterMillis;
     var stamp = new Entry.Stamp(EPOCH, 4, clockMillis, last.position(), last.position(), expired);
-    if (events.isEmpty()) return last.next(Entry.Kind.PULSE, stamp, 0, new byte[0]);
+    if (events.isEmpty()) return last.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]);
     return last.next(Entry.Kind.BATCH, stamp, events.size(), lane.index().encode(events));
   }
 

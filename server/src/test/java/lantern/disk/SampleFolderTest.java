@@ -52,8 +52,8 @@ class SampleFolderTest {
       Lane home = sample.laneOf(own);
       assertEquals(OptionalLong.of(700), home.index().seqOfKey(SampleFolder.key(own, 700)));
       // The sample is copied, which only a folder of format 1 cannot show.
-      var stored = SampleFolder.BALLOT;
-      assertEquals(format == 1 ? stored.unproven() : stored.suspect(), home.log().ballot());
+      var stored = SampleFolder.HARD_STATE;
+      assertEquals(format == 1 ? stored.unproven() : stored.suspect(), home.log().hardState());
       assertEquals(home.log().committedThrough() + 1, home.log().last().position());
       assertEquals(0, sample.disk.report().damagedReads());
     }

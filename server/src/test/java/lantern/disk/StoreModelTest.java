@@ -91,7 +91,7 @@ class StoreModelTest {
       for (LaneId id : List.of(Machine.FIRST, Machine.SECOND)) {
         DiskLog log = machine.store.lane(id);
         assertEquals(log.last().position(), log.syncedThrough());
-        assertTrue(log.isBallotSynced() && log.canAppend());
+        assertTrue(log.isHardStateSynced() && log.canAppend());
       }
     }
 

@@ -15,15 +15,15 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import lantern.cluster.LaneId;
-import lantern.log.Ballot;
 import lantern.log.Entry;
+import lantern.log.HardState;
 import lantern.log.LaneLog.Read;
 import lantern.log.Room;
 import org.junit.jupiter.api.Test;
 
 class StoreTest {
-  private static final Ballot CONFIRMED = new Ballot(3, 11, 5);
-  private static final Ballot SUSPECT = new Ballot(3, 0, Ballot.SUSPECT);
+  private static final HardState CONFIRMED = new HardState(3, 11, 5);
+  private static final HardState SUSPECT = new HardState(3, 0, HardState.SUSPECT);
   private static final long MIB = 1 << 20;
 
   private final Machine machine = new Machine(new SplittableRandom(1));
@@ -58,13 +58,13 @@ class StoreTest {
     Map<String, byte[]> backup = volume.copy();
     fill(FIRST, 1);
     machine.start();
-    assertEquals(CONFIRMED, log(FIRST).ballot());
+    assertEquals(CONFIRMED, log(FIRST).hardState());
 
     volume.restore(backup);
     machine.start();
-    assertEquals(SUSPECT, log(FIRST).ballot());
+    assertEquals(SUSPECT, log(FIRST).hardState());
     machine.start();
-    assertEquals(SUSPECT, log(FIRST).ballot());
+    assertEquals(SUSPECT, log(FIRST).hardState());
   }
 
   @Test
@@ -76,7 +76,7 @@ class StoreTest {
     volume.replace("journal-b", wal);
     machine.start();
     machine.start();
-    assertEquals(Ballot.NONE.suspect(), log(FIRST).ballot());
+    assertEquals(HardState.NONE.suspect(), log(FIRST).hardState());
   }
 
   @Test
@@ -85,7 +85,7 @@ class StoreTest {
     List<Entry> entries = fill(FIRST, 40);
     WriteAheadLog.FILES.forEach(volume::unlink);
     machine.start();
-    assertEquals(0, log(FIRST).ballot().boot());
+    assertEquals(0, log(FIRST).hardState().incarnation());
     assertEquals(Entries.chains(entries), Entries.chains(readAll(FIRST)));
   }
 
@@ -93,7 +93,7 @@ class StoreTest {
   void aFlippedBitInAnOldSegmentCostsOneEntryUntilItIsRepaired() {
     List<Entry> entries = fill(REMOTE, 60);
     byte[] segment = volume.copy().get("sydney.0.1.1.log");
-    segment[Segment.ROSTER_OFFSET + 2 * entries.getFirst().sizeBytes() + 99] ^= 1;
+    segment[Segment.CONFIGURATION_OFFSET + 2 * entries.getFirst().sizeBytes() + 99] ^= 1;
     volume.replace("sydney.0.1.1.log", segment);
     machine.start();
 
@@ -125,28 +125,28 @@ class StoreTest {
   }
 
   @Test
-  void aLogStartsWhereItsRosterIsKnown() {
+  void aLogStartsWhereItsConfigurationIsKnown() {
     fill(REMOTE, 12);
     Entry last = log(REMOTE).last();
     var stamp = new Entry.Stamp(last.epoch(), 1, last.clockMillis(), 12, 12, 0);
-    log(REMOTE).append(last.next(Entry.Kind.ROSTER, stamp, 0, new byte[200]));
+    log(REMOTE).append(last.next(Entry.Kind.CONFIGURATION, stamp, 0, new byte[200]));
     fill(REMOTE, 30);
     log(REMOTE).trimBefore(10);
     machine.settle();
 
-    damageRoster("sydney.0.1.9");
+    damageConfiguration("sydney.0.1.9");
     machine.start();
 
-    assertTrue(log(REMOTE).rosterAt(log(REMOTE).firstPosition()).isPresent());
+    assertTrue(log(REMOTE).configurationAt(log(REMOTE).firstPosition()).isPresent());
     assertEquals(43, readAll(REMOTE).getLast().position());
   }
 
   @Test
-  void aLogWithNoRosterLeftIsDropped() {
+  void aLogWithNoConfigurationLeftIsDropped() {
     fill(FIRST, 30);
     log(FIRST).trimBefore(10);
     machine.settle();
-    damageRoster("lisbon.0.1.9");
+    damageConfiguration("lisbon.0.1.9");
     machine.start();
     machine.settle();
 
@@ -196,7 +196,7 @@ class StoreTest {
     assertEquals(Room.FULL, machine.store.room());
     log(FIRST).store(CONFIRMED);
     machine.settle();
-    assertTrue(log(FIRST).isBallotSynced(), "the reserve makes room for an election");
+    assertTrue(log(FIRST).isHardStateSynced(), "the reserve makes room for an election");
 
     while (log(FIRST).canAppend()) entries.addAll(fill(FIRST, 1));
     assertTrue(log(FIRST).syncedThrough() < entries.size());
@@ -226,7 +226,7 @@ class StoreTest {
     log(FIRST).store(CONFIRMED);
     fill(FIRST, 3);
     assertEquals(0, log(FIRST).syncedThrough());
-    assertFalse(log(FIRST).isBallotSynced());
+    assertFalse(log(FIRST).isHardStateSynced());
     assertEquals(Room.FULL, machine.store.room());
   }
 
@@ -284,9 +284,9 @@ class StoreTest {
     return entries;
   }
 
-  private void damageRoster(String segment) {
+  private void damageConfiguration(String segment) {
     byte[] bytes = volume.copy().get(segment + ".log");
-    bytes[Segment.ROSTER_OFFSET + 99] ^= 1;
+    bytes[Segment.CONFIGURATION_OFFSET + 99] ^= 1;
     volume.replace(segment + ".log", bytes);
     volume.unlink(segment + ".map");
   }

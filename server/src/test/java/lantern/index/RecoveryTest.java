@@ -85,7 +85,7 @@ final class RecoveryTest {
     restartOn(shorter);
     while (rig.index().appliedThrough() > 0) {
       assertEquals(Optional.empty(), rig.topics().head(BOARD));
-      rig.pulseAfter(Duration.ofSeconds(1));
+      rig.noOpAfter(Duration.ofSeconds(1));
     }
     rig.applyAll();
     assertEquals(0, rig.log.committedThrough());
@@ -95,7 +95,7 @@ final class RecoveryTest {
   void aLogThatHasItsStartReplacesTheFilesOfAnotherHistory() {
     MemoryLog fork = rig.log.copy();
     for (int i = 0; i < 4; i++) rig.publish(BOARD, "2");
-    rig.pulseAfter(Duration.ofMinutes(2));
+    rig.noOpAfter(Duration.ofMinutes(2));
     rig.indexes.tend();
     try (var other = new Rig(folder.resolve("other"))) {
       other.close();
@@ -124,7 +124,7 @@ final class RecoveryTest {
   @Test
   void aRunThatIsCutShortIsRebuilt() throws IOException {
     publishToTopics(2_000);
-    rig.pulseAfter(Duration.ofMinutes(2));
+    rig.noOpAfter(Duration.ofMinutes(2));
     rig.indexes.tend();
     Files.write(rig.files(".run").getFirst(), new byte[0]);
     assertInstanceOf(Page.Unavailable.class, rig.read(BOARD, 0));
@@ -237,11 +237,11 @@ final class RecoveryTest {
   void aLostStartIsNoticedThoughTheEndIsLostToo() {
     loseUnexpiredStart();
     MemoryLog shorter = rig.log.copy();
-    rig.pulseAfter(Duration.ofSeconds(1));
+    rig.noOpAfter(Duration.ofSeconds(1));
     rig.indexes.tend();
     for (int i = 0; i < 2; i++) {
       for (int batch = 0; batch < 3; batch++) publishToTopics(50_000);
-      rig.pulseAfter(Duration.ofSeconds(20));
+      rig.noOpAfter(Duration.ofSeconds(20));
       rig.indexes.tend();
     }
     var rest = entriesFrom(shorter.committedThrough() + 1);
@@ -268,9 +268,9 @@ final class RecoveryTest {
   private void loseUnexpiredStart() {
     rig.expireAll();
     var lost = rig.publish(BOARD, "2");
-    for (int i = 0; i < 2; i++) rig.pulseAfter(Duration.ofSeconds(5));
+    for (int i = 0; i < 2; i++) rig.noOpAfter(Duration.ofSeconds(5));
     rig.expiredThrough = lost.position() - 1;
-    rig.pulseAfter(Duration.ofSeconds(1));
+    rig.noOpAfter(Duration.ofSeconds(1));
     rig.indexes.tend();
     rig.locked(() -> rig.log.trimBefore(lost.position() + 1));
   }
@@ -288,9 +288,9 @@ final class RecoveryTest {
   /** Leaves no checkpoint from before now, and trims nothing more. */
   private void checkpointTwice() {
     for (int i = 0; i < 2; i++) {
-      rig.pulseAfter(Duration.ofSeconds(1));
+      rig.noOpAfter(Duration.ofSeconds(1));
       rig.expiredThrough = rig.log.committedThrough();
-      rig.pulseAfter(Duration.ofSeconds(5));
+      rig.noOpAfter(Duration.ofSeconds(5));
       rig.indexes.tend();
     }
   }

@@ -67,7 +67,7 @@ final class ReplayTest {
   @Test
   void cursorsThatCameInTimeDoNotExpireWhileTheyWait() throws InterruptedException {
     rig.publish(BOARD, "1");
-    for (int i = 0; i < 2; i++) rig.pulseAfter(Duration.ofMinutes(4));
+    for (int i = 0; i < 2; i++) rig.noOpAfter(Duration.ofMinutes(4));
     rig.indexes.tend();
     var read = new Topics.Read(BOARD, new Cursor(rig.epoch, 0), 1, 1, false);
     var stalled = new Semaphore(0);
@@ -87,7 +87,7 @@ final class ReplayTest {
 
     rig.expiredThrough = rig.log.committedThrough();
     for (int i = 0; i < 4; i++) {
-      rig.pulseAfter(Duration.ofSeconds(30));
+      rig.noOpAfter(Duration.ofSeconds(30));
       rig.indexes.tend();
     }
     mayGoOn.release();
@@ -174,7 +174,7 @@ final class ReplayTest {
     long seq = rig.index().lastSeq(BOARD);
     rig.publish(BOARD, edit(0));
     for (int i = 0; i < 4; i++) {
-      rig.pulseAfter(Duration.ofMinutes(1));
+      rig.noOpAfter(Duration.ofMinutes(1));
       rig.indexes.tend();
     }
     rig.restart();
@@ -209,7 +209,7 @@ final class ReplayTest {
   void aDictionaryThatOnlyExpiredEventsNeedIsNotMissed() {
     loseDictionaryOfLastEvent();
     rig.expiredThrough = rig.log.committedThrough();
-    rig.pulseAfter(Duration.ofSeconds(1));
+    rig.noOpAfter(Duration.ofSeconds(1));
 
     rig.restart();
 
@@ -231,7 +231,7 @@ final class ReplayTest {
   private void loseDictionaryOfLastEvent() {
     long carrier = publishUntilADictionaryIsCarried().position();
     rig.expiredThrough = carrier;
-    rig.pulseAfter(Duration.ofSeconds(6));
+    rig.noOpAfter(Duration.ofSeconds(6));
     rig.indexes.tend();
     rig.publish(BOARD, edit(0));
     rig.locked(() -> rig.log.trimBefore(carrier + 1));

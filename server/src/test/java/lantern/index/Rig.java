@@ -123,12 +123,12 @@ final class Rig implements AutoCloseable {
     return events;
   }
 
-  /** Leads the lane: commits a batch, or a pulse if there is no event. */
+  /** Leads the lane: commits a batch, or a no-op entry if there is no event. */
   Entry commit(List<LaneIndex.Numbered> events) {
     var stamp = new Entry.Stamp(epoch, 1, clockMillis, log.committedThrough(), 0, expiredThrough);
     var entry =
         events.isEmpty()
-            ? log.last().next(Entry.Kind.PULSE, stamp, 0, new byte[0])
+            ? log.last().next(Entry.Kind.NO_OP, stamp, 0, new byte[0])
             : log.last().next(Entry.Kind.BATCH, stamp, events.size(), index().encode(events));
     take(entry);
     return entry;
@@ -138,7 +138,7 @@ final class Rig implements AutoCloseable {
     return commit(number(List.of(new Draft(topic, null, data))));
   }
 
-  void pulseAfter(Duration time) {
+  void noOpAfter(Duration time) {
     clockMillis += time.toMillis();
     commit(List.of());
   }
@@ -147,7 +147,7 @@ final class Rig implements AutoCloseable {
   void expireAll() {
     expiredThrough = log.committedThrough();
     for (int i = 0; i < 4; i++) {
-      pulseAfter(Duration.ofMinutes(1));
+      noOpAfter(Duration.ofMinutes(1));
       indexes.tend();
     }
   }

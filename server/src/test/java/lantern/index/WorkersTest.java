@@ -49,7 +49,7 @@ final class WorkersTest {
   }
 
   @Test
-  void preparedWorkOutlivesAPulseButNotAnEventOrANewEpoch() {
+  void preparedWorkOutlivesANoOpButNotAnEventOrANewEpoch() {
     try (var rig = new Rig(folder)) {
       rig.publish(BOARD, "1");
       var first = rig.index().prepare(() -> rig.index().lastSeq(BOARD));

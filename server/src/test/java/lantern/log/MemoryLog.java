@@ -18,7 +18,7 @@ public final class MemoryLog implements LaneLog {
   private State shown = new State();
   private State durable = new State();
   private long syncedThrough;
-  private boolean isBallotSynced = true;
+  private boolean isHardStateSynced = true;
   private int recentEntries = 64;
   private BooleanSupplier isLoaded;
 
@@ -42,7 +42,7 @@ public final class MemoryLog implements LaneLog {
     unsynced.forEach(change -> change.accept(durable));
     unsynced.clear();
     syncedThrough = durable.last().position();
-    isBallotSynced = true;
+    isHardStateSynced = true;
   }
 
   /** Keeps a random number of the oldest unsynced changes, and loses the rest. */
@@ -60,13 +60,13 @@ public final class MemoryLog implements LaneLog {
     copy.shown = shown.copy();
     copy.durable = durable.copy();
     copy.syncedThrough = syncedThrough;
-    copy.isBallotSynced = isBallotSynced;
+    copy.isHardStateSynced = isHardStateSynced;
     return copy;
   }
 
   /** Does what opening does to a log that cannot prove itself. Call it after {@link #crash}. */
-  public void forgetBoot() {
-    store(new Ballot(ballot().term(), 0, 0));
+  public void forgetIncarnation() {
+    store(new HardState(hardState().term(), 0, 0));
     sync();
   }
 
@@ -118,8 +118,9 @@ public final class MemoryLog implements LaneLog {
   }
 
   @Override
-  public Optional<Entry> rosterAt(long position) {
-    return Optional.ofNullable(shown.rosters.floorEntry(position)).map(found -> found.getValue());
+  public Optional<Entry> configurationAt(long position) {
+    return Optional.ofNullable(shown.configurations.floorEntry(position))
+        .map(found -> found.getValue());
   }
 
   @Override
@@ -153,7 +154,7 @@ public final class MemoryLog implements LaneLog {
     change(
         state -> {
           while (state.last().position() > position) state.entries.removeLast();
-          state.rosters.tailMap(position, false).clear();
+          state.configurations.tailMap(position, false).clear();
         });
   }
 
@@ -176,36 +177,37 @@ public final class MemoryLog implements LaneLog {
     change(
         state -> {
           state.entries.clear();
-          state.rosters.clear();
+          state.configurations.clear();
           state.committed = 0;
         });
   }
 
   @Override
-  public void startAt(Entry first, Entry roster) {
+  public void startAt(Entry first, Entry configuration) {
     check(shown.entries.isEmpty(), "only an empty log starts anew");
     change(
         state -> {
-          if (roster.kind() == Entry.Kind.ROSTER) state.rosters.put(roster.position(), roster);
+          if (configuration.kind() == Entry.Kind.CONFIGURATION)
+            state.configurations.put(configuration.position(), configuration);
           state.add(first);
           state.committed = first.position();
         });
   }
 
   @Override
-  public Ballot ballot() {
-    return shown.ballot;
+  public HardState hardState() {
+    return shown.hardState;
   }
 
   @Override
-  public void store(Ballot ballot) {
-    isBallotSynced = false;
-    change(state -> state.ballot = ballot);
+  public void store(HardState hardState) {
+    isHardStateSynced = false;
+    change(state -> state.hardState = hardState);
   }
 
   @Override
-  public boolean isBallotSynced() {
-    return isBallotSynced;
+  public boolean isHardStateSynced() {
+    return isHardStateSynced;
   }
 
   @Override
@@ -224,9 +226,9 @@ public final class MemoryLog implements LaneLog {
 
   private static final class State {
     final List<Entry> entries = new ArrayList<>();
-    final TreeMap<Long, Entry> rosters = new TreeMap<>();
+    final TreeMap<Long, Entry> configurations = new TreeMap<>();
     long committed;
-    Ballot ballot = Ballot.NONE;
+    HardState hardState = HardState.NONE;
 
     long first() {
       return entries.isEmpty() ? 1 : entries.getFirst().position();
@@ -242,15 +244,15 @@ public final class MemoryLog implements LaneLog {
 
     void add(Entry entry) {
       entries.add(entry);
-      if (entry.kind() == Entry.Kind.ROSTER) rosters.put(entry.position(), entry);
+      if (entry.kind() == Entry.Kind.CONFIGURATION) configurations.put(entry.position(), entry);
     }
 
     State copy() {
       var copy = new State();
       copy.entries.addAll(entries);
-      copy.rosters.putAll(rosters);
+      copy.configurations.putAll(configurations);
       copy.committed = committed;
-      copy.ballot = ballot;
+      copy.hardState = hardState;
       return copy;
     }
   }

@@ -69,7 +69,7 @@ class BadDiskTest {
     Runnable mendE = world.cut(List.of(e), List.of(a, d));
 
     // A stands, and its request reaches B at once but D only much later.
-    world.time.run(ofSeconds(2).toNanos(), () -> a.logs.get(lane).ballot().term() > term);
+    world.time.run(ofSeconds(2).toNanos(), () -> a.logs.get(lane).hardState().term() > term);
     world.wires.path(a, d).extraNanos = ofMillis(1100).toNanos();
     world.runFor(ofMillis(10));
     assertEquals(term + 1, world.group(b, lane).term());
@@ -104,7 +104,7 @@ class BadDiskTest {
     // C hands over to A, whose request reaches B at once, D much later, and C and E never.
     a.start();
     assertTrue(
-        world.time.run(ofSeconds(10).toNanos(), () -> a.logs.get(lane).ballot().term() > term));
+        world.time.run(ofSeconds(10).toNanos(), () -> a.logs.get(lane).hardState().term() > term));
     Runnable mendA = world.cut(List.of(c, e), List.of(a, d));
     world.wires.path(a, d).extraNanos = ofMillis(1100).toNanos();
     world.runFor(ofMillis(10));

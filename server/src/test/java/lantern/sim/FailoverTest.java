@@ -77,7 +77,9 @@ class FailoverTest {
     }
   }
 
-  /** Every survivor's vote is needed, and a commit takes longer than the time between pulses. */
+  /**
+   * Every survivor's vote is needed, and a commit takes longer than the time between no-op entries.
+   */
   @Test
   void aBareMajorityOfBusyReplicasPublishesAgainSoonAfterTheRestLosePower() {
     for (int seed = 0; seed < 3; seed++) {

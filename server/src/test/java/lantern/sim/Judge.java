@@ -108,7 +108,8 @@ final class Judge implements Watcher, AutoCloseable {
     for (var event : batches.eventsOf(entry)) checkIsNew(truth, Batches.name(event.data()));
     record(truth, entry);
     committedIn.put(entry.chain(), truth);
-    // An inherited entry commits under the roster that follows it, which may have one seat less.
+    // An inherited entry commits under the configuration that follows it, which may have one seat
+    // less.
     int voters = truth.voters - (world.settings.changesVoters() ? 1 : 0);
     require(
         syncedBy.getOrDefault(entry.chain(), new BitSet()).cardinality() > voters / 2,
@@ -116,19 +117,21 @@ final class Judge implements Watcher, AutoCloseable {
     if (entry.expiredThrough() > previous.expiredThrough())
       checkExpiry(lane, truth, entry.expiredThrough());
     boolean newTerm = entry.term() != previous.term();
-    if (entry.kind() != Entry.Kind.ROSTER) {
+    if (entry.kind() != Entry.Kind.CONFIGURATION) {
       if (newTerm) world.count("leaders elected, or handed a lane");
     } else if (previous.position() > 0) {
       world.count(
           newTerm
               ? "recoveries with all replicas"
-              : votersBefore != truth.voters ? "voters added or removed" : "joins of new boots");
+              : votersBefore != truth.voters
+                  ? "voters added or removed"
+                  : "joins of new incarnations");
     }
   }
 
   private void record(Truth truth, Entry entry) {
     long nowNanos = world.time.nowNanos();
-    if (entry.kind() == Entry.Kind.ROSTER) truth.voters = seats(entry);
+    if (entry.kind() == Entry.Kind.CONFIGURATION) truth.voters = seats(entry);
     truth.entries.add(entry);
     truth.committedAtNanos.add(nowNanos);
     for (var event : batches.eventsOf(entry)) {
@@ -299,9 +302,11 @@ final class Judge implements Watcher, AutoCloseable {
     return world.settings.retention().retention().toNanos();
   }
 
-  private static int seats(Entry roster) {
+  private static int seats(Entry configuration) {
     int seats = 0;
-    for (var in = new WireReader(roster.body()); in.hasMore() && !in.text().isEmpty(); seats++) {
+    for (var in = new WireReader(configuration.body());
+        in.hasMore() && !in.text().isEmpty();
+        seats++) {
       in.int64();
       in.int64();
       in.flag();

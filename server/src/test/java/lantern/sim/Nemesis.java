@@ -219,7 +219,7 @@ final class Nemesis implements Watcher {
   @Override
   public void turned(Instance process) {
     var machine = process.machine;
-    if (machine.diskIsBad && holdsItsSeats(machine)) machine.diskIsBad = false;
+    if (machine.diskIsBad && hasJoined(machine)) machine.diskIsBad = false;
     Long term = active ? doomedAfterTerm.get(machine) : null;
     if (term != null && termsOf(machine) > term && homeLogs(machine).allMatch(Nemesis::isSynced)) {
       doomedAfterTerm.remove(machine);
@@ -228,16 +228,17 @@ final class Nemesis implements Watcher {
     }
   }
 
-  private boolean holdsItsSeats(Machine machine) {
-    return homeLogs(machine).allMatch(log -> log.ballot().ticket() > 0 && log.isBallotSynced());
+  private boolean hasJoined(Machine machine) {
+    return homeLogs(machine)
+        .allMatch(log -> log.hardState().joinToken() > 0 && log.isHardStateSynced());
   }
 
   private long termsOf(Machine machine) {
-    return homeLogs(machine).mapToLong(log -> log.ballot().term()).sum();
+    return homeLogs(machine).mapToLong(log -> log.hardState().term()).sum();
   }
 
   private static boolean isSynced(LaneLog log) {
-    return log.isBallotSynced() && log.syncedThrough() == log.last().position();
+    return log.isHardStateSynced() && log.syncedThrough() == log.last().position();
   }
 
   private Stream<WatchedLog> homeLogs(Machine machine) {

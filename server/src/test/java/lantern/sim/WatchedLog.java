@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import lantern.cluster.LaneId;
-import lantern.log.Ballot;
 import lantern.log.Entry;
+import lantern.log.HardState;
 import lantern.log.LaneLog;
 import lantern.topic.Epoch;
 
@@ -63,12 +63,12 @@ final class WatchedLog implements LaneLog {
   }
 
   @Override
-  public void startAt(Entry first, Entry roster) {
+  public void startAt(Entry first, Entry configuration) {
     machine.world.count("lanes copied whole, past trimmed entries");
     wasDropped = false;
     shownSyncedThrough = first.position();
     judge.committed(machine, lane, first);
-    log.startAt(first, roster);
+    log.startAt(first, configuration);
   }
 
   @Override
@@ -108,8 +108,8 @@ final class WatchedLog implements LaneLog {
   }
 
   @Override
-  public Optional<Entry> rosterAt(long position) {
-    return log.rosterAt(position);
+  public Optional<Entry> configurationAt(long position) {
+    return log.configurationAt(position);
   }
 
   @Override
@@ -128,18 +128,18 @@ final class WatchedLog implements LaneLog {
   }
 
   @Override
-  public Ballot ballot() {
-    return log.ballot();
+  public HardState hardState() {
+    return log.hardState();
   }
 
   @Override
-  public void store(Ballot ballot) {
-    log.store(ballot);
+  public void store(HardState hardState) {
+    log.store(hardState);
   }
 
   @Override
-  public boolean isBallotSynced() {
-    return log.isBallotSynced();
+  public boolean isHardStateSynced() {
+    return log.isHardStateSynced();
   }
 
   @Override

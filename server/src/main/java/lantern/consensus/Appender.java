@@ -4,7 +4,7 @@ import lantern.log.Entry;
 import lantern.log.Room;
 
 /** The right to write a lane, for the current turn only. */
-public interface Pen {
+public interface Appender {
   /** All that was written has committed and been applied, so the index says what comes next. */
   boolean isReady();
 

@@ -1,0 +1,32 @@
+package lantern.log;
+
+/**
+ * What a replica must remember about a home lane, besides its entries, in order to vote.
+ *
+ * @param term the latest term known. Its vote in that term is spent.
+ * @param incarnation names one unbroken life of this lane on this disk; 0 when a new one must be
+ *     drawn
+ * @param joinToken the join that confirmed this incarnation. Until then 0, or {@link #SUSPECT}.
+ */
+public record HardState(long term, long incarnation, long joinToken) {
+  public static final HardState NONE = new HardState(0, 0, 0);
+
+  /**
+   * The join token of a log that is known to be a copy, empty or cut short, and so may lack entries
+   * that it once acknowledged. It outlasts restarts and reboots, until the replica joins again.
+   */
+  public static final long SUSPECT = -1;
+
+  public boolean isSuspect() {
+    return joinToken == SUSPECT;
+  }
+
+  /** After a reboot: nothing proves the log current, and nothing new speaks against it. */
+  public HardState unproven() {
+    return new HardState(term, 0, isSuspect() ? SUSPECT : 0);
+  }
+
+  public HardState suspect() {
+    return new HardState(term, 0, SUSPECT);
+  }
+}
