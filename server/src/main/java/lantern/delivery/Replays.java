@@ -46,12 +46,19 @@ final class Replays {
   /** Counts a page until it is released. False if it had better be read again later. */
   boolean hold(Topics.Page page) {
     boolean room = heldBytes < heldMaxBytes;
-    heldBytes += page.heapBytes();
+    count(page, 1);
     return room;
   }
 
   void release(Topics.Page page) {
-    heldBytes -= page.heapBytes();
+    count(page, -1);
+  }
+
+  /** A short page may be waiting for its session's other pages, so it must not hold those back. */
+  private void count(Topics.Page page, int sign) {
+    long bytes = page.heapBytes();
+    heldBytes += sign * bytes;
+    if (bytes >= Subscription.PAGE_MIN_BYTES) topics.backlog(sign * bytes);
   }
 
   /** For a read that brought nothing: asking again at once would only spin. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * from the feed's tail or from a page of the log, so there is no seam between replay and live.
  */
 final class Subscription extends Bag.Member {
-  private static final int PAGE_MIN_BYTES = 16 * 1024;
+  static final int PAGE_MIN_BYTES = 16 * 1024;
   private static final int PAGE_MAX_BYTES = 128 * 1024;
   private static final int PAGE_MAX_EVENTS = 1000;
   private static final long ANSWER_WITHIN_NANOS = SECONDS.toNanos(5);

@@ -27,6 +27,12 @@ public interface Topics {
     return true;
   }
 
+  /**
+   * Says that pages of this many more bytes, or fewer, wait only for the reader to send them. While
+   * many do, further answers may be held back.
+   */
+  default void backlog(long moreBytes) {}
+
   /** Opens a live feed. {@code sink} is called on one thread at a time and must not block. */
   Tap tap(Consumer<List<Change>> sink);
 
