@@ -12,7 +12,7 @@ These were compared on paper; only the last was built.
 | | Why not |
 |---|---|
 | Follow the relay tree backwards | The tree follows spare capacity in the other direction, and only a lane's porter knows it: one more hop in every region |
-| Path vectors | After a home dies, regions try each other's stale paths in turn. With four 200 ms hops that hunt outlasts the 2 s. |
+| Path vectors alone | After a home dies, regions try each other's stale paths in turn. With four 200 ms hops that hunt outlasts the 2 s. |
 | Send a copy down every path | "One attempt is stored at most once" would need an id for each attempt in the log |
 | Follow the freshest sighting (chosen) | |
 
@@ -24,10 +24,33 @@ Each replica has two partners in every other region, so that one can stop or die
 dial another. One of them keeps changing while that region's home lanes look dead, to find the
 majority side of a split.
 
-## Left as it is
+## When the link fails under it
 
-A publish that is out when its link fails gets 504, even with a key. Retrying for the caller would
-be safe, but would answer a first attempt with `duplicate: true`.
+Sightings found a way round a cut, but not round a full or lossy link, where they still arrive: with
+8 Mbit/s offered to a link capped at 3, 69 to 100% of publishes failed. And one that was out on a
+TCP link when it failed could only get 504, since a second copy might be stored too.
+
+| Option | Verdict |
+|---|---|
+| A reliable link for each hop, as before | The hop owns what is in it, so a cut still costs a 504 |
+| Name each attempt, and remember the names at the home | On paper. Each copy needs its deadline converted at each hop, and each name must be kept until no copy can arrive, which a clock that jumps makes unknowable |
+| One stream from end to end, whose segments take any route (chosen) | Its memory of what it has taken is one number. It is a `Pipe`, so deadlines cross it as they cross any link |
+
+The price is that a lost segment holds up the publishes behind it for a round trip, which parity
+makes rare, and more code: the routes are now path vectors as well as sightings. Sightings still
+decide when a home is given up, so the hunt for a path cannot outlast the 2 s.
+
+| In the simulator, 8 Mbit/s over 200 ms, four seeds | Failed | Slowest answer |
+|---|---|---|
+| Cut | none | 1.25 s |
+| Cut one way | none | 1.0 to 1.25 s |
+| Capped at 3 Mbit/s, with a free detour | none | 1.1 s |
+| The only link loses 2% | none | 1.0 s |
+| Both paths capped at 6 Mbit/s | up to 3%, with 429, as the caps are found | 3.0 s |
+
+I tried giving a deadline back half the round trip that changing clocks takes from it, to reach
+homes up to 2.2 s away. The simulator then wrote a publish later than 3 s after it was sent, on a
+path that was slow in one direction only. The rule was worth more than the reach.
 
 ## A leader that falls silent
 
@@ -43,5 +66,5 @@ led after 0.5 s. Its caller could not retry meanwhile, so that was the outage it
 
 Only the last was built. In the simulator, from a freeze to the stored retry took 1,505 ms before.
 It now takes under 650 for a freeze, a power cut and an isolation, on five seeds each. A publish
-from another region that was sent to the frozen replica itself still waits 1.5 s: on a long link,
-one lost packet is over half a second of silence.
+from another region that was sent to the frozen replica itself still waits for its tunnel to be
+given up, since until then the silence may be a cut with a way round.

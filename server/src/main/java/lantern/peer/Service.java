@@ -6,7 +6,6 @@ public enum Service {
   CONTROL,
   /** Publishes and copies of lanes, inside a region. */
   BULK,
-  PUBLISH,
   RELAY,
 
   /** What a home that recovers asks of the other regions. */

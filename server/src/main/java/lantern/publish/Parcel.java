@@ -23,9 +23,7 @@ final class Parcel {
   /** No leader writes it after this, so it cannot land long after its caller gave up. */
   final long deadlineNanos;
 
-  /** How many more replicas may pass it on. */
-  final int hopsLeft;
-
+  private final boolean forLeaderOnly;
   private final BiConsumer<Parcel, List<Outcome>> caller;
   private boolean answered;
 
@@ -33,12 +31,12 @@ final class Parcel {
       LaneId lane,
       List<Draft> drafts,
       long deadlineNanos,
-      int hopsLeft,
+      boolean forLeaderOnly,
       BiConsumer<Parcel, List<Outcome>> caller) {
     this.lane = lane;
     this.drafts = drafts;
     this.deadlineNanos = deadlineNanos;
-    this.hopsLeft = hopsLeft;
+    this.forLeaderOnly = forLeaderOnly;
     this.caller = caller;
     long size = 0;
     for (var draft : drafts) size += sizeBytes(draft);
@@ -63,7 +61,7 @@ final class Parcel {
 
   /** A neighbour took this replica for the leader, and looks further itself if it is not. */
   boolean isForLeaderOnly() {
-    return hopsLeft == 0;
+    return forLeaderOnly;
   }
 
   boolean isAnswered() {

@@ -3,216 +3,206 @@ package lantern.publish;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
-import lantern.peer.Link;
-import lantern.peer.Network;
-import lantern.peer.Service;
-import lantern.publish.Message.Reach;
-import lantern.publish.Message.Sighting;
-import org.jspecify.annotations.Nullable;
+import lantern.publish.Packet.Offer;
+import lantern.publish.Packet.Reach;
+import lantern.wan.Priority;
+import lantern.wan.Wan;
+import lantern.wan.WanLink;
 
 /**
- * Finds a way to each other home. This replica keeps two partners in every other region, and each
- * tells it when it last knew each home to be committing. A publish follows the freshest sighting.
- * Sightings only age as they travel, so that leads towards the home, and a home that falls silent
- * is given up everywhere at the same moment.
+ * Finds the routes to each home, by path vectors. The replicas that this one watches offer their
+ * best way to each home, and say when they last knew it to be committing. That time only ages as it
+ * travels, so a home that falls silent is given up everywhere at the same moment.
  */
 final class Paths {
   /** Just inside the promise that an unreachable home is refused at once from 2 s on. */
-  private static final long GIVEN_UP_NANOS = MILLISECONDS.toNanos(1900);
+  static final long GIVEN_UP_NANOS = MILLISECONDS.toNanos(1900);
 
-  private static final long TELL_NANOS = MILLISECONDS.toNanos(100);
-  private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(400);
-  private static final long DOUBTFUL_NANOS = MILLISECONDS.toNanos(400);
-  private static final long DEAD_NANOS = MILLISECONDS.toNanos(1500);
-  private static final long REDIAL_NANOS = MILLISECONDS.toNanos(200);
+  static final long TELL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** The direct way is taken unless another's sighting is this much fresher. */
-  private static final long DETOUR_NANOS = MILLISECONDS.toNanos(400);
+  /** How often a watch is renewed, and a tunnel shows that it is alive. */
+  static final long BEAT_NANOS = 4 * TELL_NANOS;
 
-  private static final int QUEUED_MAX_BYTES = 4 << 20;
+  private static final long SILENT_NANOS = 3 * TELL_NANOS;
 
-  private static final class Partner {
-    final Region region;
+  /** What a lost segment costs, and so what it is worth to avoid a full or lossy link. */
+  private static final long STRAIN_NANOS = MILLISECONDS.toNanos(400);
 
-    /** The spare keeps looking while its region's home lanes seem to be down. */
-    final boolean spare;
+  private static final Comparator<Route> BEST_FIRST =
+      Comparator.comparingLong(
+          route ->
+              route.roundTripNanos()
+                  + route.hops().size() * TELL_NANOS / 2
+                  + (route.strained() ? STRAIN_NANOS : 0));
 
-    final Map<Region, Long> sightedAtNanos = new HashMap<>();
-    @Nullable Link link;
-    long dialledAtNanos;
-    boolean watching;
-    boolean leaving;
+  private record Heard(Reach reach, long atNanos) {}
 
-    Partner(Region region, boolean spare, long dialledAtNanos) {
-      this.region = region;
-      this.spare = spare;
-      this.dialledAtNanos = dialledAtNanos;
-    }
-  }
+  /**
+   * @param patienceNanos how old it may grow; longer if it came by a very long path
+   */
+  private record Sighting(long atNanos, long patienceNanos) {}
 
+  private final Region region;
   private final Topology topology;
-  private final Network network;
-  private final RandomGenerator random;
-  private final List<Partner> partners = new ArrayList<>();
-  private final List<Link> watchers = new ArrayList<>();
-  private final Map<Region, Long> sightedAtNanos = new LinkedHashMap<>();
-  private final long startedAtNanos;
-  private long tellAtNanos;
-  private boolean leaving;
-  private boolean isSick;
+  private final Wan wan;
+  private final Map<WanLink, Heard> heard = new LinkedHashMap<>();
+  private final Map<WanLink, Long> watchedAtNanos = new LinkedHashMap<>();
+  private final Map<Region, Sighting> sightings = new HashMap<>();
+  private final Sighting atStart;
 
-  Paths(ReplicaId self, Topology topology, Network network, RandomGenerator random, long nowNanos) {
+  Paths(Region region, Topology topology, Wan wan, long nowNanos) {
+    this.region = region;
     this.topology = topology;
-    this.network = network;
-    this.random = random;
-    this.startedAtNanos = nowNanos;
-    this.tellAtNanos = nowNanos;
-    for (var region : topology.regions()) {
-      if (region.equals(topology.regionOf(self))) continue;
-      partners.add(new Partner(region, false, nowNanos - REDIAL_NANOS));
-      if (topology.replicas(region).size() > 1)
-        partners.add(new Partner(region, true, nowNanos - REDIAL_NANOS));
-    }
+    this.wan = wan;
+    this.atStart = new Sighting(nowNanos, GIVEN_UP_NANOS);
   }
 
-  void sighted(Region home, long atNanos) {
-    sightedAtNanos.merge(home, atNanos, Math::max);
+  void sightedOwnHome(long atNanos) {
+    sighted(region, atNanos, 0);
+  }
+
+  private void sighted(Region home, long atNanos, long roundTripNanos) {
+    long patienceNanos = Math.max(GIVEN_UP_NANOS, (GIVEN_UP_NANOS + roundTripNanos) / 2);
+    var known = sightings.get(home);
+    // The same sighting comes back by longer ways, a little blurred by their clocks.
+    if (known == null
+        || atNanos - known.atNanos > (roundTripNanos > GIVEN_UP_NANOS ? TELL_NANOS : 0))
+      sightings.put(home, new Sighting(atNanos, patienceNanos));
+  }
+
+  long unseenNanos(Region home, long nowNanos) {
+    return nowNanos - sightings.getOrDefault(home, atStart).atNanos;
   }
 
   /** The home has shown no life for so long that a publish should not wait for it. */
   boolean isGivenUp(Region home, long nowNanos) {
-    return nowNanos - sightedAtNanos.getOrDefault(home, startedAtNanos) > GIVEN_UP_NANOS;
+    return unseenNanos(home, nowNanos) > sightings.getOrDefault(home, atStart).patienceNanos;
   }
 
-  /** Some way to every other region has been tried for long enough, or has worked. */
+  /** Every other region has been heard of, or has had time enough. */
   boolean hasLookedAround(long nowNanos) {
-    return nowNanos - startedAtNanos > DEAD_NANOS + GIVEN_UP_NANOS
-        || partners.stream().allMatch(partner -> sightedAtNanos.containsKey(partner.region));
+    return nowNanos - atStart.atNanos > 2 * GIVEN_UP_NANOS
+        || topology.regions().stream()
+            .allMatch(home -> home.equals(region) || sightings.containsKey(home));
   }
 
-  /** The link to send on now, if any is working. */
-  Optional<Link> towards(Region home, long nowNanos) {
-    Link best = null;
-    long bestNanos = Long.MIN_VALUE;
-    for (var partner : partners) {
-      var link = partner.link;
-      Long sighted = partner.sightedAtNanos.get(home);
-      if (link == null || sighted == null || partner.leaving || !link.isUp()) continue;
-      if (nowNanos - sighted > GIVEN_UP_NANOS || link.silenceNanos(nowNanos) > DOUBTFUL_NANOS)
-        continue;
-      if (link.queuedBytes() > QUEUED_MAX_BYTES) continue;
-      // Staying with the first partner lets publishes share packets.
-      long score =
-          sighted
-              + (partner.region.equals(home) ? DETOUR_NANOS : 0)
-              + (partner.spare ? 0 : 2 * TELL_NANOS);
-      if (score > bestNanos) {
-        best = link;
-        bestNanos = score;
-      }
-    }
-    return Optional.ofNullable(best);
+  void watch(ReplicaId peer, long nowNanos) {
+    wan.link(peer).send(Wan.User.PUBLISH, Priority.CONTROL, new Packet.Watch().encode(), nowNanos);
   }
 
-  void watchedBy(Link link, long nowNanos) {
-    if (!watchers.contains(link)) watchers.add(link);
-    tell(List.of(link), nowNanos);
+  void watchedBy(WanLink link, long nowNanos) {
+    watchedAtNanos.put(link, nowNanos);
   }
 
-  void receive(Link link, Reach reach) {
-    for (var partner : partners) {
-      if (!link.equals(partner.link)) continue;
-      partner.leaving = reach.leaving();
-      for (var sighting : reach.sightings()) {
-        if (!topology.has(sighting.home())) continue;
-        long atNanos = link.toLocalNanos(sighting.atNanos()) + link.roundTripNanos() / 2;
-        partner.sightedAtNanos.put(sighting.home(), atNanos);
-        if (partners.stream().anyMatch(other -> other.region.equals(sighting.home()))) {
-          sighted(sighting.home(), atNanos);
-        }
-      }
+  void receive(WanLink link, Reach reach, long nowNanos) {
+    heard.put(link, new Heard(reach, nowNanos));
+    // The bounds on the peer's clock are a round trip apart, and the middle is the best guess.
+    long blurNanos = nowNanos - link.toLocalNanos(link.toPeerNanos(nowNanos));
+    for (var offer : reach.offers()) {
+      if (!topology.has(offer.home()) || offer.home().equals(region)) continue;
+      sighted(
+          offer.home(),
+          link.toLocalNanos(offer.seenAtNanos()) + blurNanos / 2,
+          link.roundTripNanos() + offer.roundTripNanos());
     }
   }
 
-  /** Asks the other regions to send nothing new through this replica. */
-  void leave(long nowNanos) {
-    leaving = true;
-    tell(watchers, nowNanos);
+  /** Whether the link to a watched replica works both ways. */
+  boolean hears(ReplicaId peer, long nowNanos) {
+    return heard.get(wan.link(peer)) instanceof Heard last
+        && nowNanos - last.atNanos < SILENT_NANOS;
   }
 
-  /** A sick replica asks the same, for as long as that lasts. */
-  void noteSick(boolean isSick) {
-    this.isSick = isSick;
-  }
-
-  boolean isWatched() {
-    return !watchers.isEmpty();
+  /** The working routes to a replica, the best first. With none, only the direct link is left. */
+  List<Route> routesTo(ReplicaId peer, long nowNanos) {
+    var routes = new ArrayList<Route>();
+    if (hears(peer, nowNanos)) routes.add(Route.direct(wan.link(peer)));
+    for (var detour : detours(topology.regionOf(peer), nowNanos)) {
+      var hops = new ArrayList<>(detour.hops());
+      hops.add(peer);
+      routes.add(new Route(hops, detour.link(), detour.roundTripNanos(), detour.strained()));
+    }
+    routes.sort(BEST_FIRST);
+    return routes.isEmpty() ? List.of(Route.direct(wan.link(peer))) : routes;
   }
 
   /**
-   * @param busy whether answers are still due on a link
+   * One through each other region, since its replicas share their links. The hops stop short of the
+   * home, any of whose replicas may be the last.
    */
-  void tend(Predicate<Link> busy, long nowNanos) {
-    partners.forEach(partner -> tend(partner, busy, nowNanos));
-    if (nowNanos < tellAtNanos) return;
-    tellAtNanos = nowNanos + TELL_NANOS - TELL_NANOS / 10;
-    for (var link : watchers) {
-      if (link.silenceNanos(nowNanos) > 2 * DEAD_NANOS) link.close();
+  private List<Route> detours(Region home, long nowNanos) {
+    var byFirstRegion = new LinkedHashMap<Region, Route>();
+    heard.forEach(
+        (link, last) -> {
+          if (link.region().equals(home) || nowNanos - last.atNanos >= SILENT_NANOS) return;
+          for (var offer : last.reach.offers()) {
+            if (!offer.home().equals(home) || !offer.transits().stream().allMatch(this::isFar))
+              continue;
+            var hops = new ArrayList<>(List.of(link.peer()));
+            hops.addAll(offer.transits());
+            var route =
+                new Route(
+                    hops,
+                    link,
+                    link.roundTripNanos() + offer.roundTripNanos(),
+                    offer.strained() || Route.isStrained(link));
+            byFirstRegion.merge(link.region(), route, Paths::unlessWorse);
+          }
+        });
+    return List.copyOf(byFirstRegion.values());
+  }
+
+  /** Keeps to one of two routes that differ only by chance. */
+  private static Route unlessWorse(Route kept, Route other) {
+    return kept.hops().size() > other.hops().size() || (kept.strained() && !other.strained())
+        ? other
+        : kept;
+  }
+
+  private boolean isFar(ReplicaId id) {
+    return topology.has(id) && !topology.regionOf(id).equals(region);
+  }
+
+  /**
+   * Call it every {@link #TELL_NANOS}.
+   *
+   * @param takesTransit false while this replica is stopping or sick
+   * @param isStrained whether its own links into a region are full or lossy
+   */
+  void tell(boolean takesTransit, Predicate<Region> isStrained, long nowNanos) {
+    heard.values().removeIf(last -> nowNanos - last.atNanos > GIVEN_UP_NANOS);
+    watchedAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > 2 * BEAT_NANOS + TELL_NANOS);
+    if (watchedAtNanos.isEmpty()) return;
+    var offers = new ArrayList<Offer>();
+    for (var home : topology.regions()) {
+      if (!(sightings.get(home) instanceof Sighting seen)) continue;
+      if (home.equals(region)) offers.add(new Offer(home, seen.atNanos, List.of(), 0, false));
+      if (home.equals(region) || !takesTransit) continue;
+      var routes = new ArrayList<>(detours(home, nowNanos));
+      for (var link : heard.keySet()) {
+        if (link.region().equals(home) && hears(link.peer(), nowNanos))
+          routes.add(new Route(List.of(), link, link.roundTripNanos(), isStrained.test(home)));
+      }
+      routes.stream()
+          .min(BEST_FIRST)
+          .map(
+              best ->
+                  new Offer(
+                      home, seen.atNanos, best.hops(), best.roundTripNanos(), best.strained()))
+          .ifPresent(offers::add);
     }
-    watchers.removeIf(Link::isClosed);
-    tell(watchers, nowNanos);
-  }
-
-  private void tend(Partner partner, Predicate<Link> busy, long nowNanos) {
-    var link = partner.link;
-    if (link == null || link.isClosed()) {
-      if (nowNanos - partner.dialledAtNanos >= REDIAL_NANOS) dial(partner, nowNanos);
-    } else if (link.silenceNanos(nowNanos) > DEAD_NANOS) {
-      link.close();
-    } else if ((partner.leaving || isAstray(partner, nowNanos)) && !busy.test(link)) {
-      link.close();
-    } else if (link.isUp() && !partner.watching) {
-      partner.watching = true;
-      link.send(new Message.Watch().encode(), nowNanos);
-    } else {
-      link.keepAlive(KEEP_ALIVE_NANOS, nowNanos);
+    for (var link : watchedAtNanos.keySet()) {
+      var wanted = offers.stream().filter(offer -> !offer.home().equals(link.region())).toList();
+      link.send(Wan.User.PUBLISH, Priority.CONTROL, new Reach(wanted).encode(), nowNanos);
     }
-  }
-
-  /** It may be on the wrong side of a split region, so another replica there is worth a try. */
-  private static boolean isAstray(Partner partner, long nowNanos) {
-    long sighted = partner.sightedAtNanos.getOrDefault(partner.region, partner.dialledAtNanos);
-    return partner.spare
-        && nowNanos - Math.max(sighted, partner.dialledAtNanos + DEAD_NANOS) > DEAD_NANOS;
-  }
-
-  private void dial(Partner partner, long nowNanos) {
-    var choices = new ArrayList<>(topology.replicas(partner.region));
-    for (var other : partners) {
-      if (other.link != null && choices.size() > 1) choices.remove(other.link.peer());
-    }
-    partner.link = network.dial(choices.get(random.nextInt(choices.size())), Service.PUBLISH);
-    partner.dialledAtNanos = nowNanos;
-    partner.sightedAtNanos.clear();
-    partner.watching = false;
-    partner.leaving = false;
-  }
-
-  private void tell(List<Link> links, long nowNanos) {
-    if (links.isEmpty()) return;
-    var sightings = new ArrayList<Sighting>();
-    sightedAtNanos.forEach((home, atNanos) -> sightings.add(new Sighting(home, atNanos)));
-    byte[] message = new Reach(sightings, leaving || isSick).encode();
-    links.forEach(link -> link.send(message, nowNanos));
   }
 }

@@ -23,11 +23,12 @@ import lantern.log.Room;
 import lantern.peer.Channel;
 import lantern.peer.Endpoint;
 import lantern.peer.Link;
-import lantern.peer.Network;
 import lantern.peer.WireReader;
 import lantern.publish.Message.Forward;
 import lantern.publish.Message.Reply;
+import lantern.publish.Message.Status;
 import lantern.publish.Outcome.Refused;
+import lantern.wan.Wan;
 
 /** Moves each parcel one step: to the sequencer here, to its leader, or towards its home. */
 public final class Publishing implements Endpoint {
@@ -52,6 +53,7 @@ public final class Publishing implements Endpoint {
   private final Supplier<Room> room;
   private final Channel mesh;
   private final Health health;
+  private final Partners partners;
   private final Paths paths;
   private final Sequencers sequencers;
 
@@ -63,13 +65,14 @@ public final class Publishing implements Endpoint {
   private long nextId;
   private long tickAtNanos;
   private long retryAtNanos;
+  private boolean leaving;
 
   public Publishing(
       ReplicaId self,
       Topology topology,
       List<Lane> homeLanes,
       Leaders leaders,
-      Network network,
+      Wan wan,
       Health health,
       Supplier<Room> room,
       RandomGenerator random,
@@ -81,7 +84,8 @@ public final class Publishing implements Endpoint {
     this.room = room;
     this.mesh = health.publishes();
     this.health = health;
-    this.paths = new Paths(self, topology, network, random, nowNanos);
+    this.partners = new Partners(self, topology, wan, this, random, nowNanos);
+    this.paths = partners.paths;
     this.sequencers =
         new Sequencers(
             homeLanes, leaders, topology.replicas(region).size(), this::takeBack, nowNanos);
@@ -97,19 +101,13 @@ public final class Publishing implements Endpoint {
         topology,
         answer,
         (part, partAnswer) ->
-            accept(
-                part,
-                askedAtNanos + WRITE_WITHIN_NANOS,
-                topology.regions().size() + 1,
-                partAnswer,
-                nowNanos));
+            accept(part, askedAtNanos + WRITE_WITHIN_NANOS, false, partAnswer, nowNanos));
   }
 
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
     switch (Message.decode(in)) {
-      case Message.Watch _ -> paths.watchedBy(link, nowNanos);
-      case Message.Reach reach -> paths.receive(link, reach);
+      case Status status -> partners.receive(link, status);
       case Forward forward -> receive(link, forward, nowNanos);
       case Reply reply -> receive(link, reply);
     }
@@ -117,14 +115,15 @@ public final class Publishing implements Endpoint {
 
   private void receive(Link link, Forward forward, long nowNanos) {
     var drafts = forward.drafts();
-    if (drafts.stream().map(draft -> draft.topic().lane(topology)).distinct().count() != 1) {
-      throw new WireReader.Malformed("a parcel is not of one lane");
+    if (drafts.stream().map(draft -> draft.topic().lane(topology)).distinct().count() != 1
+        || !drafts.getFirst().topic().lane(topology).home().equals(region)) {
+      throw new WireReader.Malformed("a parcel is not of one lane of this home");
     }
     long deadlineNanos = Math.min(forward.deadlineNanos(), nowNanos + WRITE_WITHIN_NANOS);
     accept(
         drafts,
         deadlineNanos,
-        forward.hopsLeft(),
+        topology.regionOf(link.peer()).equals(region),
         outcomes -> replies.add(new Due(link, new Reply(forward.id(), outcomes))),
         nowNanos);
   }
@@ -144,7 +143,7 @@ public final class Publishing implements Endpoint {
   private void accept(
       List<Draft> drafts,
       long deadlineNanos,
-      int hopsLeft,
+      boolean forLeaderOnly,
       Consumer<List<Outcome>> caller,
       long nowNanos) {
     LaneId lane = drafts.getFirst().topic().lane(topology);
@@ -153,7 +152,7 @@ public final class Publishing implements Endpoint {
             lane,
             drafts,
             deadlineNanos,
-            hopsLeft,
+            forLeaderOnly,
             (done, outcomes) -> {
               if (inHand.remove(done)) inHandBytes.giveBack(done.project, done.sizeBytes);
               caller.accept(outcomes);
@@ -171,25 +170,39 @@ public final class Publishing implements Endpoint {
     if (nowNanos > parcel.deadlineNanos) {
       parcel.answerAll(Refused.HOME_UNREACHABLE);
     } else if (!home.equals(region)) {
-      var link = parcel.hopsLeft > 1 ? paths.towards(home, nowNanos).orElse(null) : null;
-      if (link != null) forward(parcel, link, parcel.hopsLeft - 1, nowNanos);
-      else hold(parcel, parcel.hopsLeft <= 1 || paths.isGivenUp(home, nowNanos));
+      sendHome(parcel, nowNanos);
     } else if (leaders.pen(parcel.lane.number()).isPresent()) {
       sequencers.add(parcel);
     } else if (parcel.isForLeaderOnly()) {
       takeBack(parcel);
     } else {
       var link = leaders.leader(parcel.lane.number(), nowNanos).map(mesh::link).orElse(null);
-      if (link != null) forward(parcel, link, 0, nowNanos);
+      if (link != null) forward(parcel, link, nowNanos);
       else hold(parcel, paths.isGivenUp(home, nowNanos));
     }
   }
 
-  private void forward(Parcel parcel, Link link, int hopsLeft, long nowNanos) {
+  private void sendHome(Parcel parcel, long nowNanos) {
+    var home = parcel.lane.home();
+    var tunnel = partners.towards(home, nowNanos);
+    if (tunnel == null) {
+      hold(parcel, paths.isGivenUp(home, nowNanos));
+    } else if (tunnel.route().roundTripNanos() > WRITE_WITHIN_NANOS + ANSWER_WITHIN_NANOS) {
+      parcel.answerAll(Refused.HOME_UNREACHABLE);
+    } else if (!tunnel.isBackedUp(nowNanos)) {
+      forward(parcel, tunnel.link, nowNanos);
+    } else if (parcel.deadlineNanos - nowNanos > WRITE_WITHIN_NANOS * 2 / 3) {
+      held.add(parcel);
+    } else {
+      parcel.answerAll(Refused.OVERLOADED);
+    }
+  }
+
+  private void forward(Parcel parcel, Link link, long nowNanos) {
     long id = nextId++;
     sent.put(id, new Sent(parcel, link));
     long deadlineNanos = link.toPeerNanos(parcel.deadlineNanos);
-    link.send(new Forward(id, deadlineNanos, hopsLeft, parcel.drafts).encode(), nowNanos);
+    link.send(new Forward(id, deadlineNanos, parcel.drafts).encode(), nowNanos);
   }
 
   /** An election or a reroute is worth waiting for; a home that is gone is not. */
@@ -219,14 +232,16 @@ public final class Publishing implements Endpoint {
     for (var due : replies) due.link.send(due.reply.encode(), nowNanos);
     replies.clear();
     long next = held.isEmpty() ? tickAtNanos : Math.min(tickAtNanos, retryAtNanos);
-    return Math.min(next, writeAtNanos);
+    return Math.min(Math.min(next, writeAtNanos), partners.pump(nowNanos));
   }
 
   private void tick(long nowNanos) {
     tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
-    paths.noteSick(health.isSick(nowNanos));
-    homeLanes.forEach(lane -> lane.asOfNanos().ifPresent(at -> paths.sighted(region, at)));
-    paths.tend(link -> sent.values().stream().anyMatch(one -> one.link.equals(link)), nowNanos);
+    homeLanes.forEach(lane -> lane.asOfNanos().ifPresent(paths::sightedOwnHome));
+    partners.tick(
+        leaving || health.isSick(nowNanos),
+        link -> sent.values().stream().anyMatch(one -> one.link.equals(link)),
+        nowNanos);
     for (var one : sent.values()) {
       if (isLost(one, nowNanos)) one.parcel.answerAll(new Outcome.Unknown());
     }
@@ -260,12 +275,12 @@ public final class Publishing implements Endpoint {
     return paths.isGivenUp(home, nowNanos);
   }
 
-  public void drain(long nowNanos) {
-    paths.leave(nowNanos);
+  public void drain() {
+    leaving = true;
   }
 
   /** Stopping now would leave no publish without its answer. */
   public boolean isDrained() {
-    return inHand.isEmpty() && !paths.isWatched();
+    return inHand.isEmpty() && !partners.isInUse();
   }
 }

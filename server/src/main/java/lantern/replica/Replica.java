@@ -89,8 +89,7 @@ public final class Replica {
         new Consensus(
             self, topology, homeLanes, retention, health, witnesses, room, random, nowNanos);
     publishing =
-        new Publishing(
-            self, topology, homeLanes, consensus, network, health, room, random, nowNanos);
+        new Publishing(self, topology, homeLanes, consensus, wan, health, room, random, nowNanos);
     relay =
         new Relay(self, topology, byId, consensus, network, wan, health, room, random, nowNanos);
     health.consensus().deliverTo(consensus);
@@ -102,7 +101,6 @@ public final class Replica {
     return switch (service) {
       case CONTROL -> health.control();
       case BULK -> health.bulk();
-      case PUBLISH -> publishing;
       case RELAY -> relay;
       case RECOVERY -> witnesses;
       case GATEWAY -> throw new IllegalArgumentException("gateways have threads of their own");
@@ -200,7 +198,7 @@ public final class Replica {
   /** Starts handing every duty to other replicas. */
   public void drain(long nowNanos) {
     phase = new Phase.Draining(nowNanos);
-    publishing.drain(nowNanos);
+    publishing.drain();
     relay.drain(nowNanos);
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -123,7 +124,7 @@ final class Path {
 
     @Override
     public void deliver(ReplicaId from, byte[] datagram) {
-      received.add(ByteBuffer.wrap(datagram).getInt());
+      received.add(ByteBuffer.wrap(Arrays.copyOf(datagram, Integer.BYTES)).getInt());
     }
   }
 

@@ -40,8 +40,7 @@ class SessionsFuzzTest {
     path.b.sessions.receivePacket(packet, path.nowNanos());
     assertEquals(before, path.b.received);
 
-    if (!Signal.isCarried(bytes))
-      path.b.sessions.receiveFrame(path.b.ends.getFirst(), bytes, path.nowNanos());
+    path.b.sessions.receiveFrame(path.b.ends.getFirst(), bytes, path.nowNanos());
     path.run(200);
   }
 

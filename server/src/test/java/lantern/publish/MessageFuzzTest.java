@@ -6,7 +6,6 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import lantern.cluster.Region;
 import lantern.peer.WireReader;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
@@ -20,8 +19,8 @@ class MessageFuzzTest {
             Topic.parse("lisbon/a").orElseThrow(), new byte[9], new byte[2], OptionalLong.of(7));
     var stored = new Outcome.Stored(new Cursor(new Epoch(5), 7), true);
     return Stream.<Message>of(
-            new Message.Reach(List.of(new Message.Sighting(new Region("lisbon"), -4)), true),
-            new Message.Forward(1, -4, 3, List.of(draft)),
+            Message.Status.LEAVING,
+            new Message.Forward(1, -4, List.of(draft)),
             new Message.Reply(
                 1,
                 List.of(
