@@ -147,13 +147,7 @@ final class Candidate implements Role {
     } else if (stage instanceof Stage.PreVote) {
       group.enter(highestTerm + 1);
       group.become(new Candidate(group, new Stage.Vote(granted), nowNanos));
-    } else if (!majority && group.lane.index().wholeAtPosition() > last.position()) {
-      // The newest log left is a copy that was never finished, so the rest of it is lost for good.
-      LOG.log(
-          System.Logger.Level.WARNING,
-          "lane {0} has no whole copy left; it starts again",
-          group.lane.id());
-      group.lane.clear();
+    } else if (!majority && group.lane.dropIfUnfinished()) {
       group.refresh(nowNanos);
     } else {
       if (stage instanceof Stage.Vote) group.countElection();

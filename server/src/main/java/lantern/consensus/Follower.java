@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies the leader's entries, and stands for election when the leader falls silent. */
 final class Follower implements Role {
-  private static final System.Logger LOG = System.getLogger(Follower.class.getName());
 
   /** Four missed heartbeats. */
   private static final long LEADER_SILENT_NANOS = MILLISECONDS.toNanos(450);
@@ -87,19 +86,15 @@ final class Follower implements Role {
     others = append.others();
     group.meet(others);
     if (hasOtherHistory(append)) {
-      LOG.log(
-          System.Logger.Level.WARNING,
-          "lane {0} holds a history that its leader does not; fetching it again",
-          group.lane.id());
       group.send(link.peer(), new Dispute(group.lane.committed().mark()), nowNanos);
-      group.lane.clear();
+      group.lane.yieldToOtherHistory();
       return;
     }
     inStep = log.canAppend() && copy(append);
     mustCatchUp = append.catchUp() && !inStep;
     long committed = Math.min(append.committedThrough(), matchedThrough);
     if (committed > log.committedThrough() && committed <= log.last().position())
-      log.commit(committed);
+      group.lane.commit(committed);
     append
         .asOfNanos()
         .ifPresent(asOf -> group.lane.vouch(append.committedThrough(), link.toLocalNanos(asOf)));

@@ -103,7 +103,7 @@ final class Group {
   void refresh(long nowNanos) {
     if (log.hardState().incarnation() == 0) {
       var found = log.last().position() == 0 ? log.hardState().suspect() : log.hardState();
-      log.store(new HardState(term(), host.drawName(), found.joinToken()));
+      lane.store(new HardState(term(), host.drawName(), found.joinToken()));
       role = new Follower(this, nowNanos);
     }
     if (log.last().chain() != last.chain()) {
@@ -134,7 +134,7 @@ final class Group {
         || voter.joinToken() == hardState.joinToken()) return;
     boolean headsAreSafe = lane.index().durableThrough() >= log.firstPosition() - 1;
     if (headsAreSafe && (voter.trusted() || isConfigurationCommitted())) {
-      log.store(new HardState(hardState.term(), hardState.incarnation(), voter.joinToken()));
+      lane.store(new HardState(hardState.term(), hardState.incarnation(), voter.joinToken()));
     }
   }
 
@@ -156,7 +156,7 @@ final class Group {
 
   void enter(long term) {
     if (term > term())
-      log.store(new HardState(term, log.hardState().incarnation(), log.hardState().joinToken()));
+      lane.store(new HardState(term, log.hardState().incarnation(), log.hardState().joinToken()));
   }
 
   void countElection() {

@@ -152,7 +152,7 @@ final class Leader implements Role, Appender {
   private void commit(long nowNanos) {
     if (!isCommitted()
         && group.configuration().reachedByMajority(this::syncedThrough) >= written.position()) {
-      log.commit(written.position());
+      group.lane.commit(written.position());
       committedAtNanos = nowNanos;
     }
     if (isCommitted()) {
@@ -263,7 +263,7 @@ final class Leader implements Role, Appender {
             limits.expiredThrough());
     written = written.next(kind, stamp, eventCount, body);
     writtenAtNanos = nowNanos;
-    log.append(written);
+    group.lane.put(written);
     group.refresh(nowNanos);
     return written;
   }

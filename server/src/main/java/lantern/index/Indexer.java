@@ -377,7 +377,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     LOG.log(System.Logger.Level.WARNING, why + "; starting over", shelf.lane());
     var fresh = shelf.newHistory(new Heads(), 0);
     // Until it is level again its heads are old ones, and a good cursor would seem to lie ahead.
-    fresh.notWholeBefore(unfit.appliedThrough());
+    fresh.notWholeBefore(shelf.log().committedThrough());
     replace(fresh);
   }
 

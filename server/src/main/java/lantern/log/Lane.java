@@ -22,6 +22,7 @@ public final class Lane {
   private final LaneLog log;
   private final LaneIndex index;
   private OptionalLong asOfNanos = OptionalLong.empty();
+  private long asOfPosition;
   private long vouchedThrough;
   private OptionalLong vouchedAsOfNanos = OptionalLong.empty();
   private Entry nextTrim = Entry.NONE;
@@ -89,11 +90,6 @@ public final class Lane {
     log.repair(history, entries);
   }
 
-  public void clear() {
-    dropLog();
-    index.clear();
-  }
-
   /** Takes proof that what has committed here is not the home's history. */
   public void yieldToOtherHistory() {
     if (log.last().position() > 0) drop("it holds a history that the home does not");
@@ -135,7 +131,13 @@ public final class Lane {
 
   /** A local time such that all the home had committed before it has been applied here. */
   public OptionalLong asOfNanos() {
-    return asOfNanos;
+    // An index that has started over has applied less than it had.
+    return index.isWhole() ? asOfNanos : OptionalLong.empty();
+  }
+
+  /** All that the home had committed before {@link #asOfNanos} lies at or before this position. */
+  public long asOfPosition() {
+    return asOfPosition;
   }
 
   /** Subscribers can see all but the latest moment of what has committed. */
@@ -167,6 +169,7 @@ public final class Lane {
         && index.appliedThrough() >= vouchedThrough
         && index.isWhole()) {
       long vouched = vouchedAsOfNanos.getAsLong();
+      asOfPosition = Math.max(asOfPosition, vouchedThrough);
       asOfNanos = OptionalLong.of(Math.max(vouched, asOfNanos.orElse(vouched)));
       vouchedAsOfNanos = OptionalLong.empty();
     }
@@ -206,6 +209,7 @@ public final class Lane {
     log.clear();
     applying = List.of();
     nextTrim = Entry.NONE;
+    asOfPosition = 0;
     asOfNanos = OptionalLong.empty();
     vouchedAsOfNanos = OptionalLong.empty();
   }

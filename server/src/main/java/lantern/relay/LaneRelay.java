@@ -168,6 +168,10 @@ final class LaneRelay implements Children.Host {
     return dueNanos;
   }
 
+  Repair repair() {
+    return repair;
+  }
+
   void tend(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     peers = Peers.of(context.self(), supply.id(), neighbourhood.heard());

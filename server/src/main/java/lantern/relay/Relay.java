@@ -126,6 +126,7 @@ public final class Relay implements Endpoint, Wan.Listener {
   @Override
   public long turn(long nowNanos) {
     if (nowNanos >= tendAtNanos || context.neighbourhood().hasNews()) tend(nowNanos);
+    for (var lane : lanes) lane.repair().turn(nowNanos);
     for (var lane : homeLanes) if (lane.hasGrown()) stirred.add(lane);
     if (nowNanos >= lanesDueNanos) {
       lanesDueNanos = Long.MAX_VALUE;

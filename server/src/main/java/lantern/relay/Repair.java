@@ -96,35 +96,41 @@ final class Repair {
     if (log.damagedPosition().equals(damaged)) from.close();
   }
 
+  /** Now and then: looks for damage, and dials the next donor if there is any. */
   void tend(long nowNanos) {
-    if (!loading.isEmpty()) {
-      loading
-          .values()
-          .removeIf(it -> !it.link.isUp() || nowNanos > it.untilNanos || tryToAnswer(it, nowNanos));
-    }
-    var damaged = log.damagedPosition();
-    if (damaged.isPresent() && damaged.getAsLong() != wantedPosition) {
-      askAtNanos = nowNanos;
-      giveUpAtNanos = nowNanos + PATIENCE_NANOS;
-    }
-    wantedPosition = damaged.orElse(0);
+    boolean isDamaged = log.damagedPosition().isPresent();
     // Damage is found a stretch at a time, so a donor that has helped is kept for the next.
     if (link != null && (nowNanos > giveUpAtNanos || link.isClosed() || !isOurs())) {
       link.close();
       link = null;
     }
-    if (link == null && damaged.isEmpty()) nextDonor = 0;
-    if (damaged.isEmpty() || donors.isEmpty() || nowNanos < askAtNanos) return;
-    if (link == null) {
-      link = context.network().dial(donors.get(nextDonor), Service.RELAY);
-      nextDonor = (nextDonor + 1) % donors.size();
-      epoch = supply.mark().epoch();
-      giveUpAtNanos = nowNanos + PATIENCE_NANOS;
+    if (link != null || donors.isEmpty()) return;
+    if (!isDamaged) {
+      nextDonor = 0;
+      return;
     }
-    if (link.isUp()) {
-      askAtNanos = nowNanos + ASK_AGAIN_NANOS + link.roundTripNanos();
-      new Fetch(supply.id(), supply.mark(), wantedPosition).sendOn(link, nowNanos);
+    link = context.network().dial(donors.get(nextDonor), Service.RELAY);
+    nextDonor = (nextDonor + 1) % donors.size();
+    epoch = supply.mark().epoch();
+    wantedPosition = 0;
+    giveUpAtNanos = nowNanos + PATIENCE_NANOS;
+  }
+
+  /** On every turn, so that a repair keeps pace with the disks at both ends. */
+  void turn(long nowNanos) {
+    if (!loading.isEmpty()) {
+      loading
+          .values()
+          .removeIf(it -> !it.link.isUp() || nowNanos > it.untilNanos || tryToAnswer(it, nowNanos));
     }
+    if (link == null || !link.isUp()) return;
+    long position = log.damagedPosition().orElse(0);
+    boolean isNew = position != wantedPosition;
+    wantedPosition = position;
+    if (position == 0 || (!isNew && nowNanos < askAtNanos)) return;
+    if (isNew) giveUpAtNanos = nowNanos + PATIENCE_NANOS;
+    askAtNanos = nowNanos + ASK_AGAIN_NANOS + link.roundTripNanos();
+    new Fetch(supply.id(), supply.mark(), position).sendOn(link, nowNanos);
   }
 
   private boolean isOurs() {

@@ -116,7 +116,7 @@ final class Supply {
     var newest = timeline.newest();
     if (newest != null && (asOf.isEmpty() || newest.position() > position())) timeline.clear();
     if (asOf.isEmpty()) return;
-    timeline.add(new Timeline.Point(lane.index().appliedThrough(), asOf.getAsLong()));
+    timeline.add(new Timeline.Point(lane.asOfPosition(), asOf.getAsLong()));
     fedAt(asOf.getAsLong());
   }
 

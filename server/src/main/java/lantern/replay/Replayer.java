@@ -27,7 +27,10 @@ import lantern.topic.Topics.Read;
  * first, by lane and by rank in turn. The second has threads of both kinds.
  */
 public final class Replayer implements AutoCloseable {
-  private static final int MAX_WAITING_READS = 250_000;
+  /** One that waits takes about 400 bytes. */
+  private static final long MAX_WAITING_READS =
+      Math.min(250_000, Runtime.getRuntime().maxMemory() / 2048);
+
   private static final Duration RECENT = Duration.ofSeconds(60);
 
   /** A lane's window fits in the page cache where the whole log does not, so it pays to stay. */

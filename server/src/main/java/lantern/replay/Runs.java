@@ -28,6 +28,10 @@ public final class Runs {
 
   private static final int MIN_QUIET_RUNS = 4;
   private static final int MAX_QUIET_RUNS = 16;
+
+  /** Each takes up to 4 MiB. While the disk takes no more, the log must stand in for the rest. */
+  private static final int MAX_UNSTORED_RUNS = 4;
+
   private static final int REBUILD_READ_BYTES = 1 << 20;
 
   private final Volume folder;
@@ -82,6 +86,7 @@ public final class Runs {
       var next = new OpenRun(entry, run == null ? 0 : run.count());
       growing = next;
       edit(list -> list.add(next));
+      forgetOldestUnstored();
       run = next;
     }
     run.add(entry, batch);
@@ -119,16 +124,16 @@ public final class Runs {
     for (var run : runs) {
       if (run.equals(growing)) return;
       if (run.span().last().position() < log.firstPosition()) {
-        edit(list -> list.remove(run));
+        edit(list -> list.removeIf(it -> isSame(it, run)));
         if (run instanceof StoredRun stored) delete(stored);
       } else if (run instanceof OpenRun full) {
-        store(full);
+        store(full, full);
       } else if (run instanceof StoredRun stored && stored.isDamaged()) {
         var rebuilt = rebuild(stored.span());
         if (rebuilt.isEmpty()) continue;
-        LOG.log(System.Logger.Level.WARNING, "Rebuilt the damaged {0}", stored);
-        edit(list -> list.set(list.indexOf(run), rebuilt.get()));
         delete(stored);
+        store(rebuilt.get(), stored);
+        LOG.log(System.Logger.Level.WARNING, "Rebuilt {0} from the log", stored);
       }
     }
   }
@@ -155,9 +160,26 @@ public final class Runs {
     return log;
   }
 
-  private void store(OpenRun full) throws IOException {
-    var stored = StoredRun.write(full, folder);
-    edit(list -> list.set(list.indexOf(full), stored));
+  /** The run serves reads from memory if the disk will not take it. */
+  private void store(OpenRun full, Run inPlaceOf) throws IOException {
+    replace(inPlaceOf, full);
+    forgetOldestUnstored();
+    replace(full, StoredRun.write(full, folder));
+  }
+
+  private void forgetOldestUnstored() {
+    var unstored = runs.stream().filter(OpenRun.class::isInstance).toList();
+    if (unstored.size() <= MAX_UNSTORED_RUNS + 1) return;
+    replace(unstored.getFirst(), StoredRun.unwritten(unstored.getFirst(), folder));
+  }
+
+  private void replace(Run old, Run next) {
+    edit(list -> list.replaceAll(it -> isSame(it, old) ? next : it));
+  }
+
+  /** A run that is rebuilt may start later, but ends where it did. */
+  private static boolean isSame(Run one, Run other) {
+    return one.span().last().position() == other.span().last().position();
   }
 
   /** Empty if the log cannot give those entries now. */

@@ -67,6 +67,13 @@ final class StoredRun implements Run {
     return run;
   }
 
+  /** Stands for a run that had to leave memory before it was written, until it is rebuilt. */
+  static StoredRun unwritten(Run full, Volume folder) {
+    var run = new StoredRun(folder, full.span().firstPosition() + SUFFIX, full.span(), 0);
+    run.isDamaged = true;
+    return run;
+  }
+
   static StoredRun write(OpenRun full, Volume folder) throws IOException {
     long[] words = full.words();
     long[] order = new long[full.count()];
@@ -128,6 +135,7 @@ final class StoredRun implements Run {
   @Override
   public void scan(TopicDigest topic, RunFiles files, Predicate<Posting> wantsMore)
       throws IOException {
+    if (isDamaged && count == 0) throw new IOException(this + " is yet to be rebuilt");
     int rank = rankOf(topic.high());
     scanBlocks(
         Math.max(0, fencesBelow(rank) - 1),

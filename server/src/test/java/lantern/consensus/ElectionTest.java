@@ -65,7 +65,7 @@ class ElectionTest {
     recoverWithIncarnations(2, 2);
     var before = a.incarnation();
     assertTrue(a.isConfirmed());
-    a.lane.clear();
+    a.lane.yieldToOtherHistory();
     a.advance(NOW);
     assertNotEquals(before.id(), a.incarnation().id());
     assertTrue(a.incarnation().isSuspect());

@@ -148,7 +148,7 @@ final class ModelTest {
   }
 
   private void clear() {
-    follower.locked(follower.lane::clear);
+    follower.locked(follower.lane::yieldToOtherHistory);
     isClearUnsynced = true;
   }
 

@@ -189,7 +189,7 @@ final class RecoveryTest {
   @Test
   void aCopyOfHeadsThatAreDiscardedMeanwhileIsRefused() {
     var export = rig.index().export();
-    rig.locked(rig.lane::clear);
+    rig.locked(rig.lane::yieldToOtherHistory);
     assertFalse(rig.index().startImport().add(export.next().orElseThrow()));
   }
 

@@ -97,6 +97,20 @@ final class ReplayTest {
   }
 
   @Test
+  void runsThatWaitForTheDiskAreBoundedAndComeBackFromTheLog() {
+    for (int i = 1; i <= 8; i++) {
+      rig.clockMillis += 61_000;
+      rig.publish(BOARD, Integer.toString(i));
+    }
+    assertEquals(List.of("7", "8"), eventsAfter(6));
+    assertInstanceOf(Page.Unavailable.class, rig.read(BOARD, 0));
+
+    rig.indexes.tend();
+
+    assertEquals(8, eventsAfter(0).size());
+  }
+
+  @Test
   void aNewEpochKeepsTheNumbersAndTellsWatchers() {
     rig.publish(BOARD, "1");
     var changes = new ArrayList<Change>();

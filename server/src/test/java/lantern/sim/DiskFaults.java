@@ -34,11 +34,6 @@ final class DiskFaults {
     this.random = world.random;
   }
 
-  /** The relay's judge does not know that a disk can explain one. */
-  void excuseSecondCopies() {
-    world.time.after(0, () -> world.watchers.remove(world.relayJudge));
-  }
-
   Runnable slowDown(Machine victim) {
     long syncNanos = MILLISECONDS.toNanos(random.nextInt(5, random.nextBoolean() ? 400 : 3000));
     long accessNanos = MICROSECONDS.toNanos(random.nextInt(random.nextBoolean() ? 1 : 20_000));
@@ -77,7 +72,6 @@ final class DiskFaults {
     var harms =
         random.nextBoolean() ? List.of(Harm.values()) : List.of(world.any(List.of(Harm.values())));
     victim.wasHarmed = true;
-    excuseSecondCopies();
     for (String file : files) {
       if (random.nextDouble() < share) harm(victim, file, world.any(harms));
     }

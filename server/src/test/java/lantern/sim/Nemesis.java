@@ -100,7 +100,6 @@ final class Nemesis implements Watcher {
     mendLastingCut.run();
     var victim = world.any(world.machines);
     if (world.random.nextInt(3) > 0 || fewestVoters(victim.region) < 3) return;
-    disks.excuseSecondCopies();
     world.settle().trace("a lasting disk fault at " + victim);
     Runnable mend = world.random.nextBoolean() ? victim.hangDisk() : disks.runShort(victim);
     world.runFor(Duration.ofSeconds(5));

@@ -63,6 +63,11 @@ final class RelayJudge implements Watcher {
     return secondCopies;
   }
 
+  /** A replica has dropped a lane, and its region may have to fetch that again. */
+  void noteLoss(Region region) {
+    failedAtNanos[regions.indexOf(region)][regions.indexOf(region)] = world.time.nowNanos();
+  }
+
   /** A cycle can close only at the moment that a replica gains a parent. */
   @Override
   public void turned(Instance process) {

@@ -1,0 +1,149 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import lantern.log.Room;
+import lantern.publish.Outcome;
+import lantern.topic.Cursor;
+import lantern.topic.Topic;
+import lantern.topic.Topics;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Files that are damaged or lost. The auditor fails a test if an event cannot be read back. */
+class DamageTest {
+  private World world;
+  private Topic topic;
+
+  private void begin(Settings settings) {
+    world = World.running(settings.withLanes(1), 1);
+    topic = world.topics.getFirst();
+  }
+
+  @AfterEach
+  void end() {
+    world.close();
+  }
+
+  @Test
+  void aLogThatIsDeletedUnderAReplicaComesBackAtTheSpeedOfTheDisks() {
+    begin(Settings.of(3));
+    world.author.fields = 2_000;
+    for (int i = 0; i < 1_500; i++) {
+      store();
+      world.runFor(ofMillis(10));
+    }
+    var victim = world.runFor(ofSeconds(5)).machines.getLast();
+    var segments = segments(victim);
+    long megabytes =
+        segments.stream().mapToLong(it -> victim.disk.volume.bytesOf(it).length).sum() >> 20;
+    segments.forEach(victim.disk.volume::unlink);
+
+    long startNanos = world.time.nowNanos();
+    Auditor.readEverything(world);
+
+    var took = Duration.ofNanos(world.time.nowNanos() - startNanos);
+    assertTrue(megabytes >= 10 && took.toMillis() < 1_000, megabytes + " MB took " + took);
+  }
+
+  @Test
+  void entriesThatANewEpochKeptAreRepaired() {
+    begin(Settings.of(1, 2));
+    var home = world.machines.getFirst();
+    var before = store();
+    world.runFor(ofSeconds(1)).judge.excuseLoss(home.region);
+    home.restore(home.kill().snapshot());
+    world.settle();
+    assertNotEquals(before.epoch(), store().epoch());
+
+    var victim = world.runFor(ofSeconds(5)).machines.getLast();
+    segments(victim).forEach(file -> victim.disk.volume.replace(file, new byte[0]));
+
+    Auditor.readEverything(world);
+  }
+
+  @Test
+  void badSectorsAreRepairedAndDoNotKeepADiskFailing() {
+    begin(Settings.of(1, 2));
+    for (int i = 0; i < 20; i++) store();
+    var victim = world.runFor(ofSeconds(5)).machines.getLast();
+    for (String file : segments(victim)) {
+      victim.disk.volume.spoilSector(file, victim.disk.volume.bytesOf(file).length / 2);
+    }
+    victim.disk.volume.syncFailureRate = 1;
+    world.author.fields = 400;
+    for (int i = 0; i < 5; i++) store();
+    world.runUntil("its disk fails", () -> victim.process.disk.room() == Room.FULL);
+
+    victim.disk.volume.syncFailureRate = 0;
+
+    world.runUntil("its disk works", () -> victim.process.disk.room() == Room.PLENTY);
+    Auditor.readEverything(world.settle());
+  }
+
+  @Test
+  void aNewFolderWhoseFirstSyncFailedIsNotRefusedAfterAPowerCut() {
+    for (long seed = 1; seed <= 10; seed++) {
+      world = new World(Settings.of(1).withLanes(1), seed);
+      var machine = world.machines.getFirst();
+      machine.disk.volume.syncFailureRate = 1;
+      for (int tries = 0; tries < 3; tries++) machine.start().kill();
+      machine.disk.volume.syncFailureRate = 0;
+      world.settle();
+
+      assertTrue(machine.cutPower().start().isUp());
+    }
+  }
+
+  @Test
+  void aHomesOnlyCopyKeepsWhatIsLeftWhenItsOldestEventsAreLost() {
+    begin(Settings.of(1).withRetention(ofSeconds(60), ofMinutes(30)));
+    world.author.fields = 2_000;
+    var cursors = new ArrayList<Cursor>();
+    for (int i = 0; i < 80; i++) {
+      cursors.add(store());
+      world.runFor(ofSeconds(1));
+    }
+    var machine = world.machines.getFirst().kill();
+    var segments = segments(machine);
+    segments.subList(0, segments.size() - 4).forEach(machine.disk.volume::unlink);
+    world.settle();
+
+    var lost = cursors.get(cursors.size() - 50);
+    assertFalse(world.judge.hasExpired(topic, lost.seq()));
+    assertInstanceOf(Topics.Page.Expired.class, read(machine, lost));
+    assertInstanceOf(Topics.Page.Events.class, read(machine, cursors.get(cursors.size() - 2)));
+    assertEquals(lost.epoch(), store().epoch());
+  }
+
+  private Cursor store() {
+    var outcome = world.publish(world.machines.getFirst(), topic);
+    return assertInstanceOf(Outcome.Stored.class, outcome).cursor();
+  }
+
+  private Topics.Page read(Machine machine, Cursor after) {
+    var pages = new ArrayList<Topics.Page>();
+    machine.process.topics.read(new Topics.Read(topic, after, 1, 1, false), pages::add);
+    world.runFor(ofMillis(100));
+    return pages.getFirst();
+  }
+
+  /** The first lane's, oldest first. */
+  private static List<String> segments(Machine machine) {
+    return machine.disk.volume.paths().stream()
+        .filter(file -> file.startsWith("lanes/lisbon.0.") && file.endsWith(".log"))
+        .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+        .toList();
+  }
+}
