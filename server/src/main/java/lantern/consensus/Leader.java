@@ -174,7 +174,13 @@ final class Leader implements Role, Appender {
   private void review(long nowNanos) {
     reviewAtNanos = nowNanos + REVIEW_NANOS;
     var configuration = group.configuration();
-    boolean heard = configuration.reachedByMajority(id -> membership.isPresent(id, nowNanos));
+    // After a recovery the others may have much to copy, and each election would interrupt that.
+    boolean isNew = asOfNanos.isEmpty();
+    boolean heard =
+        configuration.reachedByMajority(
+            id ->
+                membership.isPresent(id, nowNanos)
+                    || (isNew && membership.isCatchingUp(id, nowNanos)));
     if (!heard && nowNanos - electedAtNanos > FIRST_REVIEW_NANOS) {
       group.stepDown(nowNanos);
       return;

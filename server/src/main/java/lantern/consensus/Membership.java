@@ -48,6 +48,12 @@ final class Membership {
     return group.configuration().counts(id, incarnation(id, nowNanos));
   }
 
+  /** It answers, and will be confirmed as soon as it has caught up. */
+  boolean isCatchingUp(ReplicaId id, long nowNanos) {
+    var voter = group.configuration().voter(id).orElse(Voter.VACANT);
+    return voter.trusted() && voter.incarnation() == incarnation(id, nowNanos).id();
+  }
+
   /** Gives the reason if the change is unsafe. */
   Optional<String> add(ReplicaId id, long nowNanos) {
     if (group.configuration().has(id)) return Optional.empty();

@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -85,7 +86,29 @@ class RestoreTest {
   }
 
   @Test
-  void soDoesAMajorityThatIsEmptyOrVouchedGone() {
+  void theLastCopyKeepsTheLeadWhileTheOthersTakeSecondsToFetchIt() {
+    var usual = Settings.of(3);
+    var tinyDisks = new Settings(usual.replicas(), 1, usual.retention(), true, true, false);
+    world = World.running(tinyDisks, 1).runFor(ofSeconds(60));
+    home = world.in(0);
+    topic = world.topics.getFirst();
+    var kept = store();
+    var lane = topic.lane(world.topology);
+    long electionsBefore = world.group(home.getFirst(), lane).elections();
+    world.judge.historyIsLost = true;
+    home.subList(1, 3).forEach(Machine::wipe);
+    home.forEach(Machine::start);
+    home.forEach(
+        from ->
+            home.forEach(to -> world.wires.path(from, to).extraNanos = ofMillis(170).toNanos()));
+    world.runFor(ofSeconds(15));
+
+    assertEquals(electionsBefore + 1, world.group(home.getFirst(), lane).elections());
+    assertEquals(kept.seq() + 1, firstAcknowledged().seq());
+  }
+
+  @Test
+  void aMajorityThatIsEmptyOrVouchedGoneChangesIt() {
     begin(3);
     var before = store();
     world.judge.historyIsLost = true;
