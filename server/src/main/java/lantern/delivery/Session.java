@@ -314,15 +314,16 @@ public final class Session extends Bag.Member {
           "no room for more subscriptions of this user or project; retry later, or on another replica");
     } else if (delivery.feeds.join(topic).orElse(null)
         instanceof Feeds.Joined(var feed, var head)) {
-      add(feed, start.on(head), head, nowNanos);
+      add(feed, start, head, nowNanos);
     } else {
       outlet.giveBackSubscription(topic);
       refuse(topic, ErrorCode.NOT_READY, "the replica has yet to hear from that home; retry");
     }
   }
 
-  private void add(Feed feed, Cursor at, Cursor head, long nowNanos) {
-    var subscription = new Subscription(this, feed, at, nowNanos);
+  private void add(Feed feed, Start start, Cursor head, long nowNanos) {
+    Cursor at = start.on(head);
+    var subscription = new Subscription(this, feed, at, start instanceof Start.First, nowNanos);
     subscriptions.put(feed.topic, subscription);
     feed.subscriptions.add(subscription);
     delivery.counts.subscriptions++;

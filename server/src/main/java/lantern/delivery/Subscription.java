@@ -34,6 +34,10 @@ final class Subscription extends Bag.Member {
 
   final Feed feed;
   private final Session session;
+
+  /** It asked for the first event, so it has no epoch of its own until it is answered. */
+  private final boolean suitsAnyEpoch;
+
   private long presentedNanos;
 
   /** The link of its session's queue of due subscriptions. */
@@ -62,7 +66,8 @@ final class Subscription extends Bag.Member {
 
   private OptionalLong milestoneNanos = OptionalLong.empty();
 
-  Subscription(Session session, Feed feed, Cursor at, long nowNanos) {
+  Subscription(Session session, Feed feed, Cursor at, boolean suitsAnyEpoch, long nowNanos) {
+    this.suitsAnyEpoch = suitsAnyEpoch;
     this.session = session;
     this.feed = feed;
     this.epoch = at.epoch().equals(feed.epoch()) ? feed.epoch() : at.epoch();
@@ -220,6 +225,10 @@ final class Subscription extends Bag.Member {
       }
       case Page.Expired(Cursor head) -> reset(head, Frame.Reason.EXPIRED);
       case Page.Requested(Cursor head) -> reset(head, Frame.Reason.REQUESTED);
+      case Page.OtherEpoch(Cursor head) when suitsAnyEpoch && !answered -> {
+        epoch = head.epoch();
+        vetted = false;
+      }
       case Page.OtherEpoch(Cursor head) -> reset(head, Frame.Reason.UNKNOWN_CURSOR);
       case Page.Unavailable() -> {
         return postpone(nowNanos);

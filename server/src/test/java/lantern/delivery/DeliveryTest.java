@@ -162,6 +162,20 @@ class DeliveryTest {
   }
 
   @Test
+  void theCursorZeroSuitsAnEpochThatBeginsWhileItWaitsForItsAnswer() {
+    topics.publish(BOARD, 3);
+    topics.refusesReads = true;
+    var reader = scene.reader();
+    reader.session.subscribe(BOARD, FIRST);
+    scene.settle();
+    topics.loseHistory();
+    topics.publish(BOARD, 2);
+    topics.refusesReads = false;
+    scene.pass(200);
+    assertEquals(List.of("subscribed 0 of 2", "1", "2"), reader.take().subList(0, 3));
+  }
+
+  @Test
   void eventsThatPassedNoTapAreRead() {
     var reader = scene.following(BOARD);
     topics.publish(BOARD, 1);

@@ -27,6 +27,7 @@ public final class StoredTopics implements Topics {
   private Epoch epoch = new Epoch(Long.parseLong("k3x9", Character.MAX_RADIX));
   private boolean available = true;
   private boolean holdingReads;
+  boolean refusesReads;
   private final List<Read> reads = new ArrayList<>();
 
   public synchronized Cursor publish(Topic topic, byte[] data) {
@@ -132,7 +133,7 @@ public final class StoredTopics implements Topics {
 
   private Page page(Read read) {
     Cursor head = headOf(read.topic());
-    if (!available) return new Page.Unavailable();
+    if (!available || refusesReads) return new Page.Unavailable();
     if (!read.after().epoch().equals(epoch)) return new Page.OtherEpoch(head);
     if (read.after().seq() < expiredThrough.getOrDefault(read.topic(), 0)) {
       return new Page.Expired(head);
