@@ -69,11 +69,17 @@ final class DigestTable implements AutoCloseable {
 
   /** Starts fetching these digests' slots, so that the cache misses overlap. */
   synchronized <T> void touch(List<T> items, ToLongFunction<T> highOf) {
+    long[] slots = new long[items.size()];
+    int found = 0;
     for (var item : items) {
       long high = highOf.applyAsLong(item);
       int shard = shardOf(high);
-      if (counts[shard] > 0) touched += load(firstSlotOf(shard, high) + VALUE);
+      if (counts[shard] > 0) slots[found++] = firstSlotOf(shard, high);
     }
+    // Nothing else is in this loop, so the processor has many loads under way at once.
+    long sum = 0;
+    for (int i = 0; i < found; i++) sum += load(slots[i] + VALUE);
+    touched = sum;
   }
 
   /** A live entry's number, or 0. */
