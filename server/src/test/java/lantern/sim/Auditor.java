@@ -62,7 +62,11 @@ final class Auditor {
       case Page.Expired _ ->
           require(
               truth.hasExpired(topic, seq + 1), "only an expired cursor is refused: " + machine);
-      case Page.OtherEpoch _, Page.Requested _ -> require(false, "a good cursor is known");
+      case Page.Requested(Cursor head) -> {
+        seq = truth.lastReset(topic, head.seq());
+        require(seq > before, "only a cursor from before a reset is told of it");
+      }
+      case Page.OtherEpoch _ -> require(false, "a good cursor is known");
       case Page.Unavailable _ -> {}
     }
     world.time.after(seq > before ? 0 : RETRY_NANOS, this::readOn);

@@ -22,6 +22,9 @@ final class Author {
   /** About how many fields each event has. With many, lanes come to use dictionaries. */
   int fields;
 
+  /** Whether some of its publishes are resets. */
+  boolean resets;
+
   Author(World world) {
     this.world = world;
   }
@@ -32,6 +35,10 @@ final class Author {
 
   Draft draft(Topic topic, String key, OptionalLong seq) {
     return new Draft(topic, data().getBytes(UTF_8), key == null ? null : key.getBytes(UTF_8), seq);
+  }
+
+  Draft reset(Topic topic, OptionalLong seq) {
+    return Draft.reset(topic, ("reset" + attempts++).getBytes(UTF_8), seq);
   }
 
   private String data() {
@@ -93,7 +100,8 @@ final class Author {
           random.nextInt(8) == 0
               ? OptionalLong.of(world.judge.head(topic) + random.nextInt(1, 3))
               : OptionalLong.empty();
-      drafts.add(draft(topic, key, seq));
+      boolean isReset = resets && random.nextInt(30) == 0;
+      drafts.add(isReset ? reset(topic, seq) : draft(topic, key, seq));
     }
     insist(drafts, 3);
     world.time.after((long) (meanGapNanos * random.nextExponential()), () -> write(meanGapNanos));
@@ -108,7 +116,7 @@ final class Author {
         () ->
             insist(
                 drafts.stream()
-                    .filter(draft -> draft.key() != null)
+                    .filter(draft -> draft.key() != null && !draft.isReset())
                     .map(draft -> draft(draft.topic(), new String(draft.key(), UTF_8), draft.seq()))
                     .toList(),
                 triesLeft - 1);

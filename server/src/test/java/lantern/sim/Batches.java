@@ -12,11 +12,15 @@ import lantern.batch.Dictionary;
 import lantern.batch.TopicDigest;
 import lantern.batch.Unpacker;
 import lantern.log.Entry;
+import lantern.publish.Draft;
 import lantern.topic.Event;
+import lantern.topic.KeyDigest;
 import lantern.topic.Topic;
 
 /** Every entry that a world has written, and the events in it. */
 final class Batches implements AutoCloseable {
+  private static final String RESET = "reset ";
+
   private record Written(Entry entry, List<Event> events) {}
 
   private final Map<TopicDigest, Topic> topics = new HashMap<>();
@@ -27,6 +31,15 @@ final class Batches implements AutoCloseable {
   /** Each attempt has its own data, so the data names it. */
   static String name(byte[] data) {
     return new String(data, ISO_8859_1);
+  }
+
+  /** A reset has no data, so each has a key of its own. */
+  static String name(Draft draft) {
+    return draft.isReset() ? RESET + KeyDigest.of(draft.topic(), draft.key()) : name(draft.data());
+  }
+
+  static boolean isReset(String name) {
+    return name.startsWith(RESET);
   }
 
   /** Batches hold only digests. */
@@ -69,7 +82,13 @@ final class Batches implements AutoCloseable {
     for (var group : batch.groups()) {
       var topic = topics.get(group.topic());
       if (topic == null) continue; // A reset's second group.
-      unpacker.unpack(batch.bytesOf(group), group, dictionary, topic, 0, events::add);
+      if (batch.isReset(group)) {
+        var key = batch.bytesOf(group).position(group.offset() + 1);
+        String name = RESET + new KeyDigest(key.getLong(), key.getInt());
+        events.add(new Event(topic, group.firstSeq(), name.getBytes(ISO_8859_1)));
+      } else {
+        unpacker.unpack(batch.bytesOf(group), group, dictionary, topic, 0, events::add);
+      }
     }
     return events;
   }

@@ -136,9 +136,12 @@ final class Judge implements Watcher, AutoCloseable {
     truth.committedAtNanos.add(nowNanos);
     for (var event : batches.eventsOf(entry)) {
       var events = truth.events(event.topic());
-      require(event.seq() == events.size() + 1, "a topic's numbers have no gap and no repeat");
       String data = Batches.name(event.data());
-      events.add(new Stored(data, attempts.get(data).key, entry.position()));
+      var next = new Stored(data, attempts.get(data).key, entry.position());
+      // A reset also stands for the numbers that it skips.
+      while (Batches.isReset(data) && events.size() + 1 < event.seq()) events.add(next);
+      require(event.seq() == events.size() + 1, "a topic's numbers have no gap and no repeat");
+      events.add(next);
     }
   }
 
@@ -172,7 +175,7 @@ final class Judge implements Watcher, AutoCloseable {
   void asked(Draft draft) {
     batches.learn(draft.topic());
     String key = draft.key() == null ? null : draft.topic() + " " + new String(draft.key(), UTF_8);
-    attempts.put(Batches.name(draft.data()), new Attempt(key, world.time.nowNanos()));
+    attempts.put(Batches.name(draft), new Attempt(key, world.time.nowNanos()));
   }
 
   /** A replica is putting this entry in its log. The first to do so is its leader. */
@@ -188,7 +191,7 @@ final class Judge implements Watcher, AutoCloseable {
 
   void answered(Draft draft, Outcome outcome) {
     if (historyIsLost) return;
-    String data = Batches.name(draft.data());
+    String data = Batches.name(draft);
     switch (outcome) {
       case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
         var event = truth(draft.topic(), cursor.epoch()).event(draft.topic(), cursor.seq());

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import lantern.delivery.Frame;
 import lantern.log.Room;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
@@ -91,6 +93,49 @@ class PublishTest {
     world.runFor(ofSeconds(5));
     lisbon.forEach(machine -> machine.process.resume());
     assertEquals(head, world.runFor(ofSeconds(5)).judge.head(topic));
+  }
+
+  @Test
+  void aResetMovesTheNumbersOnButNeverBack() {
+    var viewer = world.view(List.of(topic), List.of(away.getLast()));
+    world.settle();
+    var outcomes = publish(world.author.reset(topic, OptionalLong.of(100)), draft(topic, null));
+    assertEquals(101, assertInstanceOf(Stored.class, outcomes.getLast()).cursor().seq());
+    assertEquals(
+        List.of(new Outcome.WrongSeq(101)),
+        publish(world.author.reset(topic, OptionalLong.of(101))));
+    world.runUntil("the viewer is told", viewer::hasEverything);
+    assertEquals(
+        List.of(Frame.Reason.REQUESTED), viewer.resets.stream().map(Frame.Reset::reason).toList());
+  }
+
+  @Test
+  void aQuietProjectPassesAnothersBacklog() {
+    var lane = topic.lane(world.topology);
+    var flooded =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> Topic.parse(lane.home() + "/flood/" + i).orElseThrow())
+            .filter(other -> other.lane(world.topology).equals(lane))
+            .limit(700);
+    var leader = world.leaders(lane).getFirst();
+    var flood = new ArrayList<Outcome>();
+    flooded.forEach(
+        other -> {
+          byte[] data = (other + " ".repeat(100_000)).getBytes(UTF_8);
+          world.author.publish(
+              leader, List.of(new Draft(other, data, null, OptionalLong.empty())), flood::addAll);
+        });
+    var storedBefore = new ArrayList<Long>();
+    world.author.publish(
+        leader,
+        List.of(draft(topic, null)),
+        outcomes -> {
+          assertInstanceOf(Stored.class, outcomes.getFirst());
+          storedBefore.add(flood.stream().filter(Stored.class::isInstance).count());
+        });
+    world.runUntil("the quiet project is answered", () -> !storedBefore.isEmpty());
+    assertTrue(storedBefore.getFirst() < 10, storedBefore + " of the flood went first");
+    assertTrue(flood.contains(Refused.OVERLOADED));
   }
 
   @Test

@@ -44,6 +44,7 @@ public final class Seeds {
             i < 3 ? world.hosts() : world.gateways);
       }
       world.author.fields = world.any(List.of(0, 0, 0, 0, 0, 0, 2, 2, 2, 40));
+      world.author.resets = world.random.nextInt(3) == 0;
       world.author.start(MILLISECONDS.toNanos(world.any(List.of(30, 100, 300))));
       var nemesis = new Nemesis(world);
       world.runFor(FAULTS_FOR);

@@ -38,6 +38,13 @@ final class Truth {
     return events(topic).get((int) seq - 1);
   }
 
+  /** The number of the last reset up to this one, or 0. */
+  long lastReset(Topic topic, long throughSeq) {
+    long seq = throughSeq;
+    while (seq > 0 && !Batches.isReset(event(topic, seq).data)) seq--;
+    return seq;
+  }
+
   boolean hasExpired(Topic topic, long seq) {
     return seq <= head(topic) && event(topic, seq).position <= last().expiredThrough();
   }

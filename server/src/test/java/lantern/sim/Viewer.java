@@ -107,9 +107,13 @@ final class Viewer implements Outlet {
   private boolean isJust(Frame.Reset reset) {
     var topic = reset.topic();
     var epoch = cursors.getOrDefault(topic, reset.at()).epoch();
-    return reset.reason() == Frame.Reason.EXPIRED
-        ? world.judge.truth(topic, epoch).hasExpired(topic, seq(topic) + 1)
-        : !epoch.equals(reset.at().epoch());
+    return switch (reset.reason()) {
+      case EXPIRED -> world.judge.truth(topic, epoch).hasExpired(topic, seq(topic) + 1);
+      case UNKNOWN_CURSOR -> !epoch.equals(reset.at().epoch());
+      case REQUESTED ->
+          epoch.equals(reset.at().epoch())
+              && world.judge.truth(topic, epoch).lastReset(topic, reset.at().seq()) > seq(topic);
+    };
   }
 
   @Override
@@ -151,7 +155,7 @@ final class Viewer implements Outlet {
       }
       case Frame.Reset reset -> {
         Judge.require(
-            judge.historyIsLost || isJust(reset), "only an expired or a lost cursor is reset");
+            judge.historyIsLost || isJust(reset), "a cursor is reset only for the reason given");
         boolean wasSubscribed = !subscribed.add(reset.topic());
         Judge.require(
             judge.historyIsLost
