@@ -15,7 +15,8 @@ async function store(events) {
   for (let isRetry = false; ; isRetry = true) {
     const reply = await fetch(`${url}/v1/publish`, { method: 'POST', body });
     const text = await reply.text();
-    if (!isRetry && text.includes('wrong_seq')) throw new Error(`a number is wrong: ${text.slice(0, 200)}`);
+    if (!isRetry && text.includes('wrong_seq'))
+      throw new Error(`a number is wrong: ${text.slice(0, 200)}`);
     if (!/overloaded|unreachable|unknown|not_ready/.test(text)) return;
     await sleep(100);
   }
@@ -41,10 +42,13 @@ async function make() {
     await sleep(5);
   }
   await Promise.all(makers);
-  console.log(`${end} topics, ${Math.round(((end - first) / (performance.now() - began)) * 1000)} new a second`);
+  console.log(
+    `${end} topics, ${Math.round(((end - first) / (performance.now() - began)) * 1000)} new a second`,
+  );
   delays.sort((a, b) => a - b);
   const at = (share) => delays[Math.floor(delays.length * share)]?.toFixed(1);
-  if (delays.length > 0) console.log(`  ${delays.length} publishes to idle ones: p50 ${at(0.5)}, p99 ${at(0.99)} ms`);
+  if (delays.length > 0)
+    console.log(`  ${delays.length} publishes to idle ones: p50 ${at(0.5)}, p99 ${at(0.99)} ms`);
 }
 
 async function check(topics) {

@@ -1,0 +1,29 @@
+# Shed a flood at the door, and let projects take turns
+
+## The problem
+
+Three 2-core replicas were offered 3 million events a second by one project, on 3,000 connections. Goodput fell to 80,000 a second, since every request was parsed, split and passed to the core thread before it was refused. Queues were first come, first served, so a quiet project waited behind the flood, and was refused with it.
+
+## One rule for every limit
+
+A party is refused once it holds eight times what is left, as switches share their buffers. It needs no sorting, eviction or count of parties, and a lone project still gets 8/9. Keys are never given back, so a lane's leader estimates who has lately stored most, in a summary of 256 projects that can only count too low.
+
+Bounding bytes in flight, and not a rate, makes the door clock itself: a flood is let in exactly as fast as it is answered, on any machine.
+
+## How long a queue
+
+Turns at the leader were not enough. One run each, on a busy machine; the last 5 s of 15:
+
+| The flood's bytes in flight, on each replica | Its events a second | The quiet project's p99 | Young collections |
+|---|---|---|---|
+| 28 MiB | 234,000 | 410 ms | 20 to 60 ms |
+| 3.5 MiB | 334,000 | 97 ms | 6 to 12 ms |
+| 1.8 MiB | 311,000 | 105 ms | 6 to 20 ms |
+
+Waiting events are small objects that survive a collection, and every project pays for the pause. But 4 MiB is a tenth of a second of ordinary load, too little to ride out an election or to reach a far home. So a project gets the large share until it fills it, and the small one for as long as it goes on being refused. Measuring queueing delay would also cover far homes, but needs a base delay for each, which a lasting flood hides.
+
+## Refusing cheaply
+
+Looking through a whole body for other projects' topics meant buffering it, about 300 KB of garbage for each refusal. Judging by the first 16 KiB and dropping the rest took the worst p99 of a flood's first 5 s from 1.2 s to 0.5. The price is that a long mixed request which opens with the flood's events is refused whole.
+
+The refusal is sent after a random wait. With a fixed second, the connections would return in waves.
