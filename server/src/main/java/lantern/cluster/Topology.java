@@ -70,7 +70,7 @@ public final class Topology {
     return regions.stream().flatMap(home -> lanes(home).stream()).toList();
   }
 
-  /** The order in which a region's replicas take charge of a lane, as its leader or its porter. */
+  /** The order in which a region's replicas take charge of a lane, as its leader or its puller. */
   public List<ReplicaId> succession(Region region, LaneId lane) {
     return succession(replicas(region), lane);
   }

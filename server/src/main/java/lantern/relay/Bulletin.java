@@ -6,13 +6,13 @@ import lantern.log.Mark;
 import lantern.log.RegionRoom;
 
 /**
- * What a lane's porter said of its region, at {@code atNanos} or a little later.
+ * What a lane's puller said of its region, at {@code atNanos} or a little later.
  *
  * @param disputed the mark is not in the home's history
  */
 record Bulletin(
     Region region,
-    ReplicaId porter,
+    ReplicaId puller,
     Side side,
     Mark mark,
     boolean disputed,
@@ -20,6 +20,6 @@ record Bulletin(
     long atNanos) {
 
   Bulletin at(long nanos) {
-    return new Bulletin(region, porter, side, mark, disputed, room, nanos);
+    return new Bulletin(region, puller, side, mark, disputed, room, nanos);
   }
 }

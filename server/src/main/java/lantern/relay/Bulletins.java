@@ -13,18 +13,18 @@ import lantern.cluster.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest word from each of a lane's porters. It is passed up the tree, so the home hears of a
+ * The latest word from each of a lane's pullers. It is passed up the tree, so the home hears of a
  * region by any path, and down again for a split region, so that its sides hear of each other.
  */
 final class Bulletins {
   private static final long RIVAL_FOR_NANOS = MILLISECONDS.toNanos(2500);
   private static final long KEEP_NANOS = SECONDS.toNanos(10);
 
-  private final Map<ReplicaId, Bulletin> byPorter = new LinkedHashMap<>();
+  private final Map<ReplicaId, Bulletin> byPuller = new LinkedHashMap<>();
 
   void add(Bulletin bulletin) {
-    byPorter.merge(
-        bulletin.porter(), bulletin, (old, next) -> next.atNanos() >= old.atNanos() ? next : old);
+    byPuller.merge(
+        bulletin.puller(), bulletin, (old, next) -> next.atNanos() >= old.atNanos() ? next : old);
   }
 
   void addAll(List<Bulletin> bulletins, LongUnaryOperator toLocalNanos) {
@@ -32,8 +32,8 @@ final class Bulletins {
   }
 
   List<Bulletin> all(long nowNanos) {
-    byPorter.values().removeIf(bulletin -> nowNanos - bulletin.atNanos() > KEEP_NANOS);
-    return List.copyOf(byPorter.values());
+    byPuller.values().removeIf(bulletin -> nowNanos - bulletin.atNanos() > KEEP_NANOS);
+    return List.copyOf(byPuller.values());
   }
 
   /** Only those of regions that may be split. */
@@ -43,15 +43,15 @@ final class Bulletins {
     return all.stream().filter(it -> split.contains(it.region())).toList();
   }
 
-  List<Bulletin> from(ReplicaId porter) {
-    return Stream.ofNullable(byPorter.get(porter)).toList();
+  List<Bulletin> from(ReplicaId puller) {
+    return Stream.ofNullable(byPuller.get(puller)).toList();
   }
 
-  /** Whether another side of this porter's region is the one to feed. */
-  boolean isOutranked(ReplicaId porter, long nowNanos) {
-    var own = byPorter.get(porter);
+  /** Whether another side of this puller's region is the one to feed. */
+  boolean isOutranked(ReplicaId puller, long nowNanos) {
+    var own = byPuller.get(puller);
     if (own == null || own.side().isMajority()) return false;
-    for (var rival : byPorter.values()) {
+    for (var rival : byPuller.values()) {
       if (rival.region().equals(own.region())
           && nowNanos - rival.atNanos() < RIVAL_FOR_NANOS
           && rival.side().beats(own.side())) {
@@ -64,9 +64,9 @@ final class Bulletins {
   /** The newest word from the side of a region that is fed. */
   @Nullable Bulletin of(Region region, long nowNanos) {
     Bulletin newest = null;
-    for (var bulletin : byPorter.values()) {
+    for (var bulletin : byPuller.values()) {
       if (bulletin.region().equals(region)
-          && !isOutranked(bulletin.porter(), nowNanos)
+          && !isOutranked(bulletin.puller(), nowNanos)
           && (newest == null || bulletin.atNanos() > newest.atNanos())) {
         newest = bulletin;
       }

@@ -50,7 +50,7 @@ final class Copier {
     return level && index.isWhole() && index.appliedThrough() >= reachedPosition;
   }
 
-  /** The neighbour that a porter collects from. A longer copy of a lost epoch must not stop it. */
+  /** The neighbour that a puller collects from. A longer copy of a lost epoch must not stop it. */
   @Nullable Peer aheadInEpoch(Peers peers) {
     var own = supply.mark();
     return pick(
@@ -66,10 +66,10 @@ final class Copier {
     return ahead != null ? ahead : present(peers);
   }
 
-  /** The neighbour through which the porter's entries should come. */
+  /** The neighbour through which the puller's entries should come. */
   @Nullable Peer upstream(Peers peers) {
-    var porter = peers.porter();
-    var source = porter == null ? peers.bridge() : porter;
+    var puller = peers.puller();
+    var source = puller == null ? peers.bridge() : puller;
     return source != null && !isShunned(source) ? source : aheadOrPresent(peers);
   }
 
@@ -120,11 +120,11 @@ final class Copier {
             && furthest - position < LEVEL_WITHIN_ENTRIES;
   }
 
-  /** The present source if it will do, or else one that is not busy being the porter. */
+  /** The present source if it will do, or else one that is not busy being the puller. */
   private @Nullable Peer pick(Peers peers, Predicate<Peer> among) {
     var present = present(peers);
     if (present != null && among.test(present)) return present;
-    var idle = peers.best(among.and(peer -> !peer.isPorter()));
+    var idle = peers.best(among.and(peer -> !peer.isPuller()));
     return idle != null ? idle : peers.best(among);
   }
 

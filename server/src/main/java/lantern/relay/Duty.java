@@ -16,8 +16,8 @@ final class Duty {
     FOLLOWER,
     STANDBY,
     READY,
-    PORTER,
-    /** Still the porter, until what it asked for has arrived. */
+    PULLER,
+    /** Still the puller, until what it asked for has arrived. */
     RESIGNING
   }
 
@@ -53,7 +53,7 @@ final class Duty {
     return switch (role) {
       case FOLLOWER, STANDBY -> Claim.NONE;
       case READY -> Claim.READY;
-      case PORTER, RESIGNING -> Claim.PORTER;
+      case PULLER, RESIGNING -> Claim.PULLER;
     };
   }
 
@@ -62,21 +62,21 @@ final class Duty {
    * @param isPulling entries from another region may still arrive
    */
   void review(Peer.Rank own, Peers peers, boolean hasSource, boolean isPulling, long nowNanos) {
-    boolean isNext = !peers.any(peer -> !peer.isPorter() && peer.rank().beats(own));
-    var puller = peers.porter();
+    boolean isNext = !peers.any(peer -> !peer.isPuller() && peer.rank().beats(own));
+    var puller = peers.puller();
     boolean isBest = isNext && (puller == null || own.beats(puller.rank()));
-    boolean unheardPuller = (isBest || role == Role.PORTER) && peers.bridge() != null;
+    boolean unheardPuller = (isBest || role == Role.PULLER) && peers.bridge() != null;
     best.note(isBest, nowNanos);
     warm.note(hasSource, nowNanos);
-    bypassed.note(unheardPuller && role == Role.PORTER, nowNanos);
+    bypassed.note(unheardPuller && role == Role.PULLER, nowNanos);
     role =
         switch (role) {
           case FOLLOWER, STANDBY, READY -> {
             if (!isBest || unheardPuller) yield isNext ? Role.STANDBY : Role.FOLLOWER;
-            if (puller == null) yield Role.PORTER;
+            if (puller == null) yield Role.PULLER;
             yield mayRelieve(puller, nowNanos) ? Role.READY : Role.STANDBY;
           }
-          case PORTER -> isRelieved(own, peers, nowNanos) ? Role.RESIGNING : Role.PORTER;
+          case PULLER -> isRelieved(own, peers, nowNanos) ? Role.RESIGNING : Role.PULLER;
           case RESIGNING -> isPulling ? Role.RESIGNING : Role.FOLLOWER;
         };
   }

@@ -1,5 +1,6 @@
 package lantern.relay;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
@@ -32,6 +33,10 @@ final class LaneRelay implements Children.Host {
   private static final System.Logger LOG = System.getLogger(LaneRelay.class.getName());
   private static final long UNWRITABLE_NANOS = SECONDS.toNanos(1);
   private static final long STRANDED_NANOS = SECONDS.toNanos(3);
+
+  /** Time for a neighbour that has lost the same links to say so. */
+  private static final long STRANDED_ALONE_NANOS = MILLISECONDS.toNanos(150);
+
   private static final long STAND_ASIDE_NANOS = SECONDS.toNanos(10);
 
   private final Context context;
@@ -46,13 +51,17 @@ final class LaneRelay implements Children.Host {
   private final Repair repair;
   private final Streak unwritable = new Streak();
   private final Streak stranded = new Streak();
+  private final Streak strandedAlone = new Streak();
 
   /** Only on the puller of another home's lane, and on its standby. */
   private @Nullable Puller puller;
 
   private Peers peers;
-  private @Nullable ReplicaId porter;
-  private @Nullable ReplicaId fitPorter;
+  private @Nullable ReplicaId pullerId;
+  private @Nullable ReplicaId fitPullerId;
+  private @Nullable ReplicaId lastPullerId;
+  private boolean hasSource;
+  private boolean hasEverHadSource;
   private Fitness fitness = Fitness.BEHIND;
   private boolean leaving;
   private long pulledThrough;
@@ -118,7 +127,7 @@ final class LaneRelay implements Children.Host {
   /** Whether a neighbour has taken over, with all that was pulled here, or none could. */
   boolean isHandedOver(long nowNanos) {
     if (!peers.any(peer -> peer.status().fitness() != Fitness.LEAVING)) return true;
-    return duty.claim() != Claim.PORTER
+    return duty.claim() != Claim.PULLER
         && !children.isAnyActive(nowNanos)
         && peers.any(peer -> peer.status().mark().position() >= pulledThrough);
   }
@@ -193,9 +202,10 @@ final class LaneRelay implements Children.Host {
         supply.id(),
         supply.mark(),
         fitness,
+        hasSource,
         ownTurn,
         duty.claim(),
-        fitPorter,
+        fitPullerId,
         supply.isDisputed(),
         hasNews ? bulletins.all(nowNanos) : List.of());
   }
@@ -204,47 +214,61 @@ final class LaneRelay implements Children.Host {
     copier.measure(peers, nowNanos);
     var oldClaim = duty.claim();
     var oldFitness = fitness;
-    boolean hasSource =
+    boolean hadSource = hasSource;
+    hasSource =
         supply.isHome()
             ? Supply.isFed(supply.unfedNanos(nowNanos))
             : puller != null && puller.hasSource(nowNanos);
-    fitness = assess(hasSource, nowNanos);
+    fitness = assess(nowNanos);
     var rank =
         new Peer.Rank(
             context.neighbourhood().side().isMajority(), fitness, ownTurn, context.self());
     // What cannot be stored here is not worth waiting for.
     boolean isPulling = puller != null && puller.isPulling(nowNanos) && !cannotWrite(nowNanos);
     duty.review(rank, peers, hasSource, isPulling, nowNanos);
-    if (oldClaim == Claim.PORTER && !supply.isHome()) pulledThrough = supply.position();
+    if (oldClaim == Claim.PULLER && !supply.isHome()) pulledThrough = supply.position();
 
-    var other = peers.porter();
-    boolean isPorter = duty.claim() == Claim.PORTER;
-    var newPorter = isPorter ? context.self() : other == null ? null : other.id();
-    var porterFitness = isPorter || other == null ? fitness : other.status().fitness();
-    var newFitPorter = porterFitness == Fitness.FIT ? newPorter : null;
-    if (isPorter && porter != null && context.neighbourhood().silent().contains(porter)) {
+    var other = peers.puller();
+    boolean isPuller = duty.claim() == Claim.PULLER;
+    var newPullerId = isPuller ? context.self() : other == null ? null : other.id();
+    var pullerFitness = isPuller || other == null ? fitness : other.status().fitness();
+    var newFitPullerId = pullerFitness == Fitness.FIT ? newPullerId : null;
+    if (isPuller
+        && oldClaim != Claim.PULLER
+        && lastPullerId != null
+        && peers.get(lastPullerId) == null) {
       LOG.log(
           System.Logger.Level.INFO,
           "lane {0} is taken over from {1}: it went silent",
           supply.id(),
-          porter);
+          lastPullerId);
     }
-    if (!Objects.equals(porter, newPorter)) children.announce();
+    if (newPullerId != null) lastPullerId = isPuller ? null : newPullerId;
+    if (!Objects.equals(pullerId, newPullerId)) children.announce();
     if (duty.claim() != oldClaim
         || fitness != oldFitness
-        || !Objects.equals(fitPorter, newFitPorter)) {
+        || hasSource != hadSource
+        || !Objects.equals(fitPullerId, newFitPullerId)) {
       context.neighbourhood().announce(nowNanos);
     }
-    porter = newPorter;
-    fitPorter = newFitPorter;
+    pullerId = newPullerId;
+    fitPullerId = newFitPullerId;
   }
 
-  /** A replica that finds no source lets its neighbours try: the fault may be its own. */
-  private Fitness assess(boolean hasSource, long nowNanos) {
+  /**
+   * A replica that finds no source lets its neighbours try: the fault may be its own, and surely is
+   * if one of them still has a source.
+   */
+  private Fitness assess(long nowNanos) {
     unwritable.note(!supply.lane().log().canAppend(), nowNanos);
     stranded.note(puller != null && !hasSource, nowNanos);
     if (hasSource) standAsideUntilNanos = nowNanos;
-    if (stranded.hasLasted(STRANDED_NANOS, nowNanos)) {
+    hasEverHadSource = puller != null && (hasEverHadSource || hasSource);
+    boolean lostAlone =
+        hasEverHadSource && !hasSource && peers.any(peer -> peer.status().hasSource());
+    strandedAlone.note(lostAlone, nowNanos);
+    if (stranded.hasLasted(STRANDED_NANOS, nowNanos)
+        || strandedAlone.hasLasted(STRANDED_ALONE_NANOS, nowNanos)) {
       standAsideUntilNanos = nowNanos + STAND_ASIDE_NANOS;
     }
     if (leaving) return Fitness.LEAVING;
@@ -263,23 +287,23 @@ final class LaneRelay implements Children.Host {
   }
 
   /**
-   * A porter collects what its neighbours have before it asks across a link. When a split heals
+   * A puller collects what its neighbours have before it asks across a link. When a split heals
    * there are two for a moment, and the one that is not pulling leaves that to the other.
    */
   private void feed(long nowNanos) {
     boolean isPulling = puller != null && puller.isPulling(nowNanos);
-    boolean hasRival = peers.porter() != null || peers.bridge() != null;
-    boolean inCharge = duty.claim() == Claim.PORTER && (isPulling || !hasRival);
+    boolean hasRival = peers.puller() != null || peers.bridge() != null;
+    boolean inCharge = duty.claim() == Claim.PULLER && (isPulling || !hasRival);
     var source = inCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers);
     if (duty.role() == Role.FOLLOWER) {
       if (puller != null) puller.close(nowNanos);
       puller = null;
     } else {
       if (puller == null) puller = new Puller(context, supply, bulletins, tally, nowNanos);
-      if (duty.role() == Role.PORTER) bulletins.add(ownBulletin(nowNanos));
+      if (duty.role() == Role.PULLER) bulletins.add(ownBulletin(nowNanos));
       boolean mayPull =
           !isOutranked(nowNanos)
-              && duty.role() == Role.PORTER
+              && duty.role() == Role.PULLER
               && inCharge
               && source == null
               && !context.neighbourhood().health().mayBeSplit();
@@ -314,14 +338,14 @@ final class LaneRelay implements Children.Host {
 
   @Override
   public boolean serves(ReplicaId otherPuller, long nowNanos) {
-    return (supply.isHome() || duty.claim() == Claim.PORTER)
+    return (supply.isHome() || duty.claim() == Claim.PULLER)
         && !bulletins.isOutranked(otherPuller, nowNanos);
   }
 
   @Override
   public Advert advert(boolean serves, Head head, long rate, long nowNanos) {
     return new Advert(
-        porter,
+        pullerId,
         serves,
         context.neighbourhood().side(),
         supply.mark().epoch(),

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a replica tells its neighbours about one lane.
  *
+ * @param hasSource it could feed the region now
  * @param turn its place in the succession, by its own config file
- * @param porter the fit porter that it hears directly, if any
+ * @param puller the fit puller that it hears directly, if any
  * @param disputed its mark is not in the home's history
  * @param bulletins in the lane's home, news of the other regions
  */
@@ -18,13 +19,14 @@ record LaneStatus(
     LaneId lane,
     Mark mark,
     Fitness fitness,
+    boolean hasSource,
     int turn,
     Claim claim,
-    @Nullable ReplicaId porter,
+    @Nullable ReplicaId puller,
     boolean disputed,
     List<Bulletin> bulletins) {
 
-  /** How good a porter it would make, best first. The order is part of the peer format. */
+  /** How good a puller it would make, best first. The order is part of the peer format. */
   enum Fitness {
     FIT,
     /** It keeps stalling. */
@@ -39,8 +41,8 @@ record LaneStatus(
   /** The order is part of the peer format. */
   enum Claim {
     NONE,
-    /** It will be the porter as soon as the present one lets go. */
+    /** It will be the puller as soon as the present one lets go. */
     READY,
-    PORTER
+    PULLER
   }
 }

@@ -116,9 +116,9 @@ final class MessageCodec {
   }
 
   private static void write(WireWriter out, LaneStatus status) {
-    write(out, status.lane()).mark(status.mark()).choice(status.fitness());
+    write(out, status.lane()).mark(status.mark()).choice(status.fitness()).flag(status.hasSource());
     out.number(status.turn()).choice(status.claim());
-    write(write(out, status.porter()).flag(status.disputed()), status.bulletins());
+    write(write(out, status.puller()).flag(status.disputed()), status.bulletins());
   }
 
   private static LaneStatus laneStatus(WireReader in) {
@@ -126,6 +126,7 @@ final class MessageCodec {
         lane(in),
         in.mark(),
         in.choice(FITNESSES),
+        in.flag(),
         in.below(Integer.MAX_VALUE),
         in.choice(CLAIMS),
         optionalReplica(in),
@@ -137,7 +138,7 @@ final class MessageCodec {
     return out.list(
         bulletins,
         bulletin -> {
-          out.text(bulletin.region().name()).text(bulletin.porter().name());
+          out.text(bulletin.region().name()).text(bulletin.puller().name());
           write(out, bulletin.side()).mark(bulletin.mark());
           out.flag(bulletin.disputed()).flag(bulletin.room().mostAreShort());
           out.flag(bulletin.room().allAreFull()).int64(bulletin.atNanos());

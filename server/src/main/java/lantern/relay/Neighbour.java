@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
 final class Neighbour {
   private final Link link;
   private final Status status;
-  private final Map<LaneId, LaneStatus> lanes;
+  private final Map<LaneId, Peer> lanes;
 
   Neighbour(Link link, Status status) {
     this.link = link;
     this.status = status;
     this.lanes = HashMap.newHashMap(status.lanes().size());
-    for (var lane : status.lanes()) lanes.put(lane.lane(), lane);
+    for (var lane : status.lanes()) {
+      var rank = new Peer.Rank(status.hearsMajority(), lane.fitness(), lane.turn(), link.peer());
+      lanes.put(lane.lane(), new Peer(link, rank, lane));
+    }
   }
 
   ReplicaId id() {
@@ -30,16 +33,12 @@ final class Neighbour {
     return link;
   }
 
-  boolean hearsMajority() {
-    return status.hearsMajority();
-  }
-
   Room room() {
     return status.room();
   }
 
   /** Null if its config file lacks the lane's home. */
-  @Nullable LaneStatus lane(LaneId lane) {
+  @Nullable Peer in(LaneId lane) {
     return lanes.get(lane);
   }
 }

@@ -22,6 +22,9 @@ final class Neighbourhood {
   private static final long WAIT_FOR_ALL_NANOS = MILLISECONDS.toNanos(600);
   private static final long WAIT_FOR_MAJORITY_NANOS = MILLISECONDS.toNanos(2000);
 
+  /** Among so many, statuses are sent half as often. A change is still told at once. */
+  private static final int MANY = 16;
+
   private final ReplicaId self;
   private final List<ReplicaId> ids;
   private final Health health;
@@ -113,7 +116,7 @@ final class Neighbourhood {
 
   void sendStatusIfDue(Supplier<List<LaneStatus>> lanes, long nowNanos) {
     if (nowNanos < statusAtNanos || ids.isEmpty()) return;
-    statusAtNanos = nowNanos + STATUS_EVERY_NANOS;
+    statusAtNanos = nowNanos + (ids.size() < MANY ? 1 : 2) * STATUS_EVERY_NANOS;
     byte[] status = MessageCodec.write(new Status(side.isMajority(), room.get(), lanes.get()));
     for (var id : ids) health.copies().send(id, status, nowNanos);
   }

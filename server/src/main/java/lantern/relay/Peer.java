@@ -9,11 +9,11 @@ record Peer(Link link, Rank rank, LaneStatus status) {
     return link.peer();
   }
 
-  boolean isPorter() {
-    return status.claim() == LaneStatus.Claim.PORTER;
+  boolean isPuller() {
+    return status.claim() == LaneStatus.Claim.PULLER;
   }
 
-  /** A replica's claim to be the porter. All agree on the order, even if their configs differ. */
+  /** A replica's claim to be the puller. All agree on the order, even if their configs differ. */
   record Rank(boolean hearsMajority, LaneStatus.Fitness fitness, int turn, ReplicaId id) {
     boolean beats(Rank other) {
       if (hearsMajority != other.hearsMajority) return hearsMajority;

@@ -13,11 +13,8 @@ record Peers(ReplicaId self, List<Peer> all) {
   static Peers of(ReplicaId self, LaneId lane, Collection<Neighbour> heard) {
     var all = new ArrayList<Peer>(heard.size());
     for (var neighbour : heard) {
-      var status = neighbour.lane(lane);
-      if (status == null) continue;
-      var rank =
-          new Peer.Rank(neighbour.hearsMajority(), status.fitness(), status.turn(), neighbour.id());
-      all.add(new Peer(neighbour.link(), rank, status));
+      var peer = neighbour.in(lane);
+      if (peer != null) all.add(peer);
     }
     return new Peers(self, all);
   }
@@ -31,30 +28,31 @@ record Peers(ReplicaId self, List<Peer> all) {
   }
 
   boolean any(Predicate<Peer> test) {
-    return best(test) != null;
+    for (var peer : all) if (test.test(peer)) return true;
+    return false;
   }
 
   @Nullable Peer get(ReplicaId id) {
     return best(peer -> peer.id().equals(id));
   }
 
-  @Nullable Peer porter() {
-    return best(Peer::isPorter);
+  @Nullable Peer puller() {
+    return best(Peer::isPuller);
   }
 
   /**
-   * A neighbour that hears a porter which this replica does not. A sick one is slow to notice a
+   * A neighbour that hears a puller which this replica does not. A sick one is slow to notice a
    * death, so its word does not count.
    */
   @Nullable Peer bridge() {
-    var porter = porter();
+    var puller = puller();
     return best(
         peer -> {
-          var named = peer.status().porter();
+          var named = peer.status().puller();
           if (named == null
               || named.equals(self)
               || peer.status().fitness() == LaneStatus.Fitness.SICK) return false;
-          return (porter == null || !named.equals(porter.id())) && get(named) == null;
+          return (puller == null || !named.equals(puller.id())) && get(named) == null;
         });
   }
 }

@@ -22,7 +22,7 @@ public final class Inspection {
   }
 
   public static boolean isPorter(Relay relay, LaneId lane, long nowNanos) {
-    return relay.lane(lane).status(nowNanos).claim() == LaneStatus.Claim.PORTER;
+    return relay.lane(lane).status(nowNanos).claim() == LaneStatus.Claim.PULLER;
   }
 
   /** Some bytes of an entry, on their way between regions. */

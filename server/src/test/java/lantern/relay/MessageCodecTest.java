@@ -36,7 +36,7 @@ class MessageCodecTest {
               Room.FULL,
               List.of(
                   new LaneStatus(
-                      LANE, ENTRY.mark(), Fitness.BEHIND, 4, Claim.READY, ID, false, SEEN))),
+                      LANE, ENTRY.mark(), Fitness.BEHIND, true, 4, Claim.READY, ID, false, SEEN))),
           new Message.Pull(LANE, 1, ENTRY.mark(), 2),
           new Message.Credit(LANE, 1, 2, 3),
           new Message.Stop(LANE, 1),

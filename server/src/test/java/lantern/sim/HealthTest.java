@@ -134,6 +134,15 @@ class HealthTest {
     assertBelow(calm + 650, feeds.worstLagMillis(others, 3));
   }
 
+  @Test
+  void aPullerThatAloneLosesItsWayOutIsReplacedWithinASecond() {
+    long calm = feeds.worstLagMillis(region, 1);
+
+    world.cut(List.of(first), world.in(LISBON));
+
+    assertBelow(calm + 900, feeds.worstLagMillis(region, 5));
+  }
+
   private void stutter(List<Machine> machines, int pauseMillis, int everyMillis, int times) {
     for (int time = 0; time < times; time++) {
       machines.forEach(machine -> machine.process.pause());

@@ -15,11 +15,11 @@ import lantern.log.Entry;
 import org.junit.jupiter.api.Test;
 
 /** Who pulls a lane into a region, and what the others get, while replicas fail. */
-class PorterTest {
+class PullerTest {
   private static final int FEED = 2_000;
 
   @Test
-  void anHeirTakesOverFromAFrozenPorter() {
+  void aStandbyTakesOverFromAFrozenPuller() {
     var feeds = new Feeds(Settings.of(1, 3)).load(FEED);
     var region = feeds.world.in(VIRGINIA);
     region.getFirst().process.pause();
@@ -85,7 +85,7 @@ class PorterTest {
   }
 
   @Test
-  void aPorterWithNoWayOutOfTheRegionStandsAside() {
+  void aPullerWithNoWayOutOfTheRegionStandsAside() {
     var feeds = new Feeds(Settings.of(1, 3));
     var region = feeds.world.in(VIRGINIA);
     feeds.world.cut(region.subList(0, 2), feeds.world.in(LISBON));
@@ -94,7 +94,7 @@ class PorterTest {
   }
 
   @Test
-  void aReplicaThatCannotHearThePorterIsFedThroughAnother() {
+  void aReplicaThatCannotHearThePullerIsFedThroughAnother() {
     var feeds = new Feeds(Settings.of(1, 3)).load(FEED);
     var region = feeds.world.in(VIRGINIA);
     feeds.world.cut(region.subList(0, 1), region.subList(1, 2));
