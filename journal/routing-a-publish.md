@@ -48,6 +48,9 @@ decide when a home is given up, so the hunt for a path cannot outlast the 2 s.
 | The only link loses 2% | none | 1.0 s |
 | Both paths capped at 6 Mbit/s | up to 3%, with 429, as the caps are found | 3.0 s |
 
+On real processes, with 1,500-byte packets on a shared machine and one run each, none failed either.
+The slowest answers were 1.4 s for the cut, 1.2 s for the cap and 1.0 s for the loss; 0.4 s is usual.
+
 I tried giving a deadline back half the round trip that changing clocks takes from it, to reach
 homes up to 2.2 s away. The simulator then wrote a publish later than 3 s after it was sent, on a
 path that was slow in one direction only. The rule was worth more than the reach.

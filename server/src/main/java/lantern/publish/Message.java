@@ -10,9 +10,12 @@ sealed interface Message {
   enum Status implements Message {
     /** It has lately seen its own home commit. */
     IN_TOUCH,
+
+    /** It is in touch, but should be used only if no other will do. */
+    SICK,
     OUT_OF_TOUCH,
 
-    /** It is stopping or sick, so send it nothing new. */
+    /** It is stopping, so send it nothing new. */
     LEAVING
   }
 

@@ -100,10 +100,15 @@ final class Partners {
   /** The tunnel to publish through now, if any is working. */
   @Nullable Tunnel towards(Region home, long nowNanos) {
     if (paths.isGivenUp(home, nowNanos)) return null;
+    var healthy = towards(home, Status.IN_TOUCH, nowNanos);
+    return healthy != null ? healthy : towards(home, Status.SICK, nowNanos);
+  }
+
+  private @Nullable Tunnel towards(Region home, Status status, long nowNanos) {
     Tunnel unheard = null;
     for (var partner : partners) {
       var tunnel = partner.tunnel;
-      if (!partner.region.equals(home) || partner.status != Status.IN_TOUCH) continue;
+      if (!partner.region.equals(home) || partner.status != status) continue;
       if (tunnel == null || !tunnel.link.isUp()) continue;
       if (paths.hears(tunnel.peer(), nowNanos)) return tunnel;
       // Its link may be cut, or it may be dead. Only word from it by another route tells which.
@@ -123,19 +128,19 @@ final class Partners {
   /**
    * Call it every few tens of milliseconds.
    *
-   * @param leaving this replica is stopping or sick, and should be sent nothing new
+   * @param leaving this replica is stopping, and should be sent nothing new
    * @param busy whether answers are still due on a link
    */
-  void tick(boolean leaving, Predicate<Link> busy, long nowNanos) {
+  void tick(boolean leaving, boolean sick, Predicate<Link> busy, long nowNanos) {
     boolean beats = nowNanos >= beatAtNanos;
     if (beats) beatAtNanos = nowNanos + BEAT_NANOS - TELL_NANOS / 10;
     partners.forEach(partner -> tend(partner, beats, busy, nowNanos));
-    var status =
-        paths.unseenNanos(region, nowNanos) < BEAT_NANOS ? Status.IN_TOUCH : Status.OUT_OF_TOUCH;
+    var inTouch = sick ? Status.SICK : Status.IN_TOUCH;
+    var status = paths.unseenNanos(region, nowNanos) < BEAT_NANOS ? inTouch : Status.OUT_OF_TOUCH;
     tell(leaving ? Status.LEAVING : status, beats, nowNanos);
     if (nowNanos >= tellAtNanos) {
       tellAtNanos = nowNanos + TELL_NANOS - TELL_NANOS / 10;
-      paths.tell(!leaving, tunnels::isStrained, nowNanos);
+      paths.tell(!leaving, sick, tunnels::isStrained, nowNanos);
     }
     tunnels.tick(nowNanos);
   }
@@ -158,8 +163,9 @@ final class Partners {
       return;
     }
     if (partner.status == Status.IN_TOUCH || !tunnel.link.isUp()) partner.inTouchAtNanos = nowNanos;
-    // It may be on the wrong side of a split region, so another replica there is worth a try.
-    boolean isAstray = partner.spare && nowNanos - partner.inTouchAtNanos > GIVEN_UP_NANOS;
+    // It may be sick, or on the wrong side of a split region, so another is worth a try.
+    boolean isSpared = partner.spare || towards(partner.region, Status.IN_TOUCH, nowNanos) != null;
+    boolean isAstray = isSpared && nowNanos - partner.inTouchAtNanos > GIVEN_UP_NANOS;
     if ((partner.status == Status.LEAVING || isAstray) && !busy.test(tunnel.link)) tunnel.close();
     tunnel.use(paths.routesTo(tunnel.peer(), nowNanos));
     if (!beats) return;

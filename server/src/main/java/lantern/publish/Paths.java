@@ -175,10 +175,11 @@ final class Paths {
   /**
    * Call it every {@link #TELL_NANOS}.
    *
-   * @param takesTransit false while this replica is stopping or sick
+   * @param takesTransit false while this replica is stopping
+   * @param sick makes its offers count as strained
    * @param isStrained whether its own links into a region are full or lossy
    */
-  void tell(boolean takesTransit, Predicate<Region> isStrained, long nowNanos) {
+  void tell(boolean takesTransit, boolean sick, Predicate<Region> isStrained, long nowNanos) {
     heard.values().removeIf(last -> nowNanos - last.atNanos > GIVEN_UP_NANOS);
     watchedAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > 2 * BEAT_NANOS + TELL_NANOS);
     if (watchedAtNanos.isEmpty()) return;
@@ -197,7 +198,11 @@ final class Paths {
           .map(
               best ->
                   new Offer(
-                      home, seen.atNanos, best.hops(), best.roundTripNanos(), best.strained()))
+                      home,
+                      seen.atNanos,
+                      best.hops(),
+                      best.roundTripNanos(),
+                      sick || best.strained()))
           .ifPresent(offers::add);
     }
     for (var link : watchedAtNanos.keySet()) {

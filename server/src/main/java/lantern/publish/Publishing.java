@@ -239,7 +239,8 @@ public final class Publishing implements Endpoint {
     tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
     homeLanes.forEach(lane -> lane.asOfNanos().ifPresent(paths::sightedOwnHome));
     partners.tick(
-        leaving || health.isSick(nowNanos),
+        leaving,
+        health.isSick(nowNanos),
         link -> sent.values().stream().anyMatch(one -> one.link.equals(link)),
         nowNanos);
     for (var one : sent.values()) {

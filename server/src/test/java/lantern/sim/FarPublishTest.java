@@ -153,6 +153,17 @@ class FarPublishTest {
   }
 
   @Test
+  void aSickReplicaIsUsedIfNoOtherCanBeReached() {
+    start(Settings.of(3, 1));
+    var sick = home.getFirst();
+    sick.hangDisk();
+    world.cut(home.subList(1, 3), far);
+    world.runFor(ofSeconds(10));
+    assertTrue(sick.process.replica.isSick(sick.nowNanos()));
+    assertInstanceOf(Outcome.Stored.class, world.publish(far.getFirst(), world.topics.getFirst()));
+  }
+
+  @Test
   void aChainOfLinksIsEnough() {
     start(Settings.of(1, 1, 1, 1, 1));
     for (int a = 0; a < 5; a++) {
