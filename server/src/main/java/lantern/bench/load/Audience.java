@@ -41,7 +41,7 @@ final class Audience extends Crew {
   private double switchesDue;
 
   Audience(Setting setting, boolean restless, SplittableRandom random) {
-    super(setting, TICK_MICROS, random);
+    super(setting, TICK_MICROS, setting.plan().workload().viewers().poll(), random);
     this.restless = restless;
     List<Site> sites = setting.plan().sites();
     pairs =

@@ -1,5 +1,8 @@
 package lantern.bench.load;
 
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.IntSupplier;
+import java.util.concurrent.locks.LockSupport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -38,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract sealed class Crew implements AutoCloseable permits Publishers, Audience {
   static final long MICROS_A_SECOND = 1_000_000;
+  private static final long POLL_NANOS = 200_000;
   private static final int CONNECT_TIMEOUT_MS = 5000;
 
   /**
@@ -62,7 +66,7 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
   final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   Tally tally = new Tally();
 
-  private final EventLoopGroup thread = new MultiThreadIoEventLoopGroup(1, Sockets.ioHandler());
+  private final EventLoopGroup thread;
   private final List<Phase> phases;
   private final long tickMicros;
   private volatile long startMicros = Long.MAX_VALUE;
@@ -70,7 +74,9 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
   private long lastTickMicros;
   private long cpuNanos;
 
-  Crew(Setting setting, long tickMicros, SplittableRandom random) {
+  Crew(Setting setting, long tickMicros, boolean polls, SplittableRandom random) {
+    var handlers = polls && Epoll.isAvailable() ? EpollIoHandler.newFactory(0, () -> Crew::poll) : Sockets.ioHandler();
+    this.thread = new MultiThreadIoEventLoopGroup(1, handlers);
     this.setting = setting;
     this.workload = setting.plan().workload();
     this.catalog = setting.plan().catalog();
@@ -177,6 +183,13 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
     var tokens = setting.credentials().tokens();
     if (tokens != null) headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + tokens.get());
     return headers;
+  }
+
+  private static int poll(IntSupplier readySockets, boolean hasTasks) throws Exception {
+    int ready = readySockets.get();
+    if (ready > 0 || hasTasks) return ready;
+    LockSupport.parkNanos(POLL_NANOS);
+    return readySockets.get();
   }
 
   private void turn() {

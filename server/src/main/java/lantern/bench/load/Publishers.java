@@ -45,7 +45,7 @@ final class Publishers extends Crew {
   private final Int2LongOpenHashMap ledger = new Int2LongOpenHashMap();
 
   Publishers(Setting setting, SplittableRandom random) {
-    super(setting, TICK_MICROS, random);
+    super(setting, TICK_MICROS, false, random);
     payloads = new Payloads(workload, random.split());
     for (Share share : setting.shares()) {
       Site site = setting.plan().sites().get(share.site());

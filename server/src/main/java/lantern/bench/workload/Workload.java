@@ -30,6 +30,8 @@ public record Workload(
   /**
    * @param skew the Zipf exponent of the topics' popularity; 0 deals them out evenly
    * @param switchesPerS how many viewers swap one of their topics for another
+   * @param poll their thread never sleeps on its sockets, so a server on this machine does not pay
+   *     for waking it
    */
   public record Viewers(
       int count,
@@ -37,7 +39,8 @@ public record Workload(
       double skew,
       double sseShare,
       double reconnectsPerS,
-      double switchesPerS) {
+      double switchesPerS,
+      boolean poll) {
     public Viewers {
       require(count >= 0 && topicsEach >= 1, "viewers need count >= 0 and topics_each >= 1");
     }
