@@ -77,6 +77,7 @@ public final class Gateway implements AutoCloseable {
   private final Counters publishResults = Publishes.newResults();
   private final SpillFile spill;
   private final EventLoopGroup loops;
+  private final EventLoopGroup publisherLoops;
   private final List<Shard> shards = new ArrayList<>();
   private final ServerSocketChannel listener;
 
@@ -92,9 +93,13 @@ public final class Gateway implements AutoCloseable {
             system::getProcessCpuTime,
             System.nanoTime());
     var threads = new DefaultThreadFactory("gateway");
-    this.loops = new MultiThreadIoEventLoopGroup(count, threads, transport.handlers());
+    this.loops =
+        new MultiThreadIoEventLoopGroup(limits.shards(), threads, transport.forSubscribers());
+    this.publisherLoops =
+        new MultiThreadIoEventLoopGroup(
+            count - limits.shards(), threads, transport.forPublishers());
     for (int i = 0; i < count; i++) {
-      EventLoop loop = loops.next();
+      EventLoop loop = (i < limits.shards() ? loops : publisherLoops).next();
       Publisher publisher =
           i < limits.shards() ? parts.publisher() : new Pacer(parts.publisher(), loop);
       shards.add(
@@ -179,6 +184,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    publisherLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     spill.close();
   }
 

@@ -22,8 +22,8 @@ final class Pressure {
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(90);
 
   // Shares of all the processors.
-  private static final double SHORT = 0.85;
-  private static final double SPARE = 0.75;
+  private static final double SHORT = 0.94;
+  private static final double SPARE = 0.88;
 
   private final int processors;
   private final LongSupplier processCpuNanos;
@@ -47,7 +47,7 @@ final class Pressure {
     long usedNanos = processCpuNanos.getAsLong() - cpuNanos;
     double busy = usedNanos / capacityNanos;
     if (busy < SPARE) lingerNanos -= STEP_NANOS;
-    if (busy > SHORT) lingerNanos += 3 * STEP_NANOS;
+    if (busy > SHORT) lingerNanos += STEP_NANOS;
     double worth = Math.min(1, writes * WRITE_NANOS / capacityNanos / WRITES_DOMINATE);
     lingerNanos = Math.clamp(lingerNanos, 0, (long) (worth * LINGER_MAX_NANOS));
     cpuNanos += usedNanos;

@@ -14,13 +14,13 @@ class PressureTest {
 
   @Test
   void nothingLingersWhileTheProcessorsHaveRoom() {
-    assertEquals(0, lingerAfterTwoSeconds(1.6, 100_000));
+    assertEquals(0, lingerAfterTwoSeconds(1.8, 100_000));
   }
 
   @Test
   void lingeringStartsWhenWritesFillTheProcessorsAndEndsWithTheLoad() {
     assertEquals(Pressure.LINGER_MAX_NANOS, lingerAfterTwoSeconds(2, 100_000));
-    assertEquals(Pressure.LINGER_MAX_NANOS, lingerAfterTwoSeconds(1.6, 100_000));
+    assertEquals(Pressure.LINGER_MAX_NANOS, lingerAfterTwoSeconds(1.8, 100_000));
     assertEquals(0, lingerAfterTwoSeconds(1, 100_000));
   }
 

@@ -1,8 +1,5 @@
 package lantern.bench.load;
 
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.IntSupplier;
-import java.util.concurrent.locks.LockSupport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,14 +11,17 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.IntSupplier;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -75,7 +75,10 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
   private long cpuNanos;
 
   Crew(Setting setting, long tickMicros, boolean polls, SplittableRandom random) {
-    var handlers = polls && Epoll.isAvailable() ? EpollIoHandler.newFactory(0, () -> Crew::poll) : Sockets.ioHandler();
+    var handlers =
+        polls && Epoll.isAvailable()
+            ? EpollIoHandler.newFactory(0, () -> Crew::poll)
+            : Sockets.ioHandler();
     this.thread = new MultiThreadIoEventLoopGroup(1, handlers);
     this.setting = setting;
     this.workload = setting.plan().workload();

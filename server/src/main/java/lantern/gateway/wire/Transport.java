@@ -27,14 +27,25 @@ public enum Transport {
   /** Between turns of delivery, so that thousands of clients arriving or leaving do not stop it. */
   private static final int SOCKETS_AT_A_TIME = 32;
 
+  /** How Netty is told to set no limit. */
+  private static final int ALL_SOCKETS = 0;
+
   public static Transport best() {
     return Epoll.isAvailable() ? EPOLL : NIO;
   }
 
-  public IoHandlerFactory handlers() {
+  public IoHandlerFactory forSubscribers() {
+    return handlers(SOCKETS_AT_A_TIME);
+  }
+
+  /** Each poll takes every socket that is ready, since the loop may rest after it. */
+  public IoHandlerFactory forPublishers() {
+    return handlers(ALL_SOCKETS);
+  }
+
+  private IoHandlerFactory handlers(int sockets) {
     return switch (this) {
-      case EPOLL ->
-          EpollIoHandler.newFactory(SOCKETS_AT_A_TIME, DefaultSelectStrategyFactory.INSTANCE);
+      case EPOLL -> EpollIoHandler.newFactory(sockets, DefaultSelectStrategyFactory.INSTANCE);
       case NIO -> NioIoHandler.newFactory();
     };
   }
