@@ -30,6 +30,9 @@ final class Contact {
   /** Publishes that it has yet to answer. */
   int publishes;
 
+  /** It was last told to keep its pages. */
+  boolean holdsPages;
+
   private Fitness fitness = Fitness.NOT_READY;
   private int gateways;
   private Map<Region, Standing> standings = Map.of();

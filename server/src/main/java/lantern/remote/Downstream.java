@@ -66,6 +66,7 @@ final class Downstream {
       case Request.Read read -> {
         if (!pages.offer(read)) outbox.add(new Reply.NoPage(read.id()), nowNanos);
       }
+      case Request.HoldPages(boolean hold) -> pages.isPaused = hold;
       case Request.Publish publish -> publish(publish, nowNanos);
     }
   }

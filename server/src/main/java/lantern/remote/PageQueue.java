@@ -12,7 +12,7 @@ import lantern.topic.Topics.Page;
 final class PageQueue {
   private static final int MAX_READS = 250_000;
   private static final int MAX_WINDOW = 1 << 16;
-  private static final int MAX_HELD_BYTES = 8 << 20;
+  private static final int MAX_HELD_BYTES = 16 << 20;
 
   private record Held(long readId, Page page) {}
 
@@ -20,6 +20,10 @@ final class PageQueue {
   private final Inbox inbox;
   private final ArrayDeque<Request.Read> waiting = new ArrayDeque<>();
   private final ArrayDeque<Held> held = new ArrayDeque<>();
+
+  /** The gateway has more pages than it can send. */
+  boolean isPaused;
+
   private long heldBytes;
   private int running;
   private int window = MAX_WINDOW;
@@ -35,7 +39,7 @@ final class PageQueue {
   }
 
   void startReads() {
-    while (!waiting.isEmpty() && running < window && heldBytes < MAX_HELD_BYTES / 4) {
+    while (!waiting.isEmpty() && running < window && heldBytes < MAX_HELD_BYTES / 2) {
       var request = waiting.removeFirst();
       running++;
       topics.read(request.read(), page -> inbox.add(_ -> hold(request, page)));
@@ -43,7 +47,7 @@ final class PageQueue {
   }
 
   boolean hasNext() {
-    return !held.isEmpty();
+    return !held.isEmpty() && !isPaused;
   }
 
   Reply next() {
@@ -62,12 +66,12 @@ final class PageQueue {
   private void hold(Request.Read request, Page page) {
     running--;
     if (heldBytes < MAX_HELD_BYTES || page.heapBytes() == 0) {
+      if (held.isEmpty()) window = Math.min(MAX_WINDOW, window + 1);
       held.add(new Held(request.id(), page));
       heldBytes += page.heapBytes();
-      window = Math.min(MAX_WINDOW, window + 1);
       return;
     }
-    window = Math.max(1, window / 2);
+    window = Math.clamp(MAX_HELD_BYTES / 2 / page.heapBytes(), 1, window);
     // The cursor was good, and must not expire for having waited here.
     var read = request.read();
     var again =

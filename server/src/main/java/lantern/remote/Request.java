@@ -23,6 +23,9 @@ sealed interface Request extends Message {
 
   record Read(long id, Topics.Read read) implements Request {}
 
+  /** Whether the replica should keep its pages for now. Live events go on. */
+  record HoldPages(boolean hold) implements Request {}
+
   /**
    * @param askedAtNanos on the replica's clock, so that its time limits run from the client's call
    */
@@ -37,6 +40,7 @@ sealed interface Request extends Message {
         out.number(c.publishes()).number(c.deliveries()).number(c.resets());
       }
       case StandBy() -> out.number(1);
+      case HoldPages(boolean hold) -> out.number(6).flag(hold);
       case Watch(long id, Topic topic) -> out.number(2).number(id).text(topic.name());
       case Unwatch(long id) -> out.number(3).number(id);
       case Read(long id, Topics.Read read) -> {
@@ -50,12 +54,13 @@ sealed interface Request extends Message {
   }
 
   static Request readFrom(WireReader in) {
-    return switch (in.below(6)) {
+    return switch (in.below(7)) {
       case 0 -> new Attach(readCensus(in));
       case 1 -> new StandBy();
       case 2 -> new Watch(in.count(), readTopic(in));
       case 3 -> new Unwatch(in.count());
       case 4 -> new Read(in.count(), readRead(in));
+      case 6 -> new HoldPages(in.flag());
       default -> new Publish(in.count(), in.int64(), in.list(() -> Codec.readDraft(in)));
     };
   }

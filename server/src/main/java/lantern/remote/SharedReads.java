@@ -24,9 +24,10 @@ final class SharedReads {
   /** A read waits for a page that starts at most this far before its cursor. */
   private static final int NEAR_EVENTS = 64;
 
+  private static final int CROWD = 8;
   private static final int SHARED_PAGE_BYTES = 128 << 10;
   private static final int MAX_PAGES_PER_TOPIC = 64;
-  private static final int MAX_KEPT_BYTES = 16 << 20;
+  private static final int MAX_KEPT_BYTES = 8 << 20;
 
   private record Reader(Read read, Consumer<Page> answer, long askedAtNanos) {}
 
@@ -37,7 +38,7 @@ final class SharedReads {
 
     int alive;
 
-    /** Most topics have one reader, and keeping their pages would be waste. */
+    /** A crowd has waited for it. Keeping the pages of other topics would be waste. */
     boolean isShared;
   }
 
@@ -172,13 +173,15 @@ final class SharedReads {
   private Stretch stretchFor(Reader reader) {
     var read = reader.read;
     var stretches = topics.computeIfAbsent(read.topic(), _ -> new Stretches());
-    stretches.isShared |= stretches.alive > 0;
     Stretch coming = null;
+    int waiting = 1;
     for (var stretch : stretches.open) {
+      waiting += stretch.readers.size();
       if (!stretch.suits(reader)) continue;
       if (stretch.page != null) return stretch;
       coming = stretch;
     }
+    stretches.isShared |= waiting >= CROWD;
     if (coming != null) return coming;
     if (stretches.isShared) {
       int bytes = Math.max(read.maxBytes(), SHARED_PAGE_BYTES);
@@ -202,18 +205,18 @@ final class SharedReads {
   private void share(Stretch stretch, Page.Events page, long nowNanos) {
     stretch.page = page;
     stretch.keptAtNanos = nowNanos;
-    if (stretch.of.isShared) {
-      kept.add(stretch);
-      keptBytes += page.heapBytes();
-    } else {
-      end(stretch);
-    }
     for (var reader : stretch.readers) {
       if (stretch.suits(reader)) reader.answer.accept(slice(page, reader.read, page.head()));
       else serve(reader);
     }
     stretch.readers.clear();
-    dropOldPages(nowNanos);
+    if (stretch.of.isShared) {
+      kept.add(stretch);
+      keptBytes += page.heapBytes();
+      dropOldPages(nowNanos);
+    } else {
+      end(stretch);
+    }
   }
 
   /** As much as the read allows, and at least one event. */
@@ -235,6 +238,8 @@ final class SharedReads {
   }
 
   private void end(Stretch stretch) {
+    // One that waited long is in the old generation, where even dead it would keep its page alive.
+    stretch.page = null;
     stretch.of.open.remove(stretch);
     if (--stretch.of.alive == 0) topics.remove(stretch.read.topic());
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -35,6 +36,9 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(1000);
   private static final long BATCH_NANOS = MILLISECONDS.toNanos(1);
 
+  /** Pages that wait longer outlive a collection, and then cost more to keep than to send. */
+  private static final int BACKLOG_MAX_BYTES = 8 << 20;
+
   /** With this many reads and watches unanswered, the gateway is in a storm. */
   private static final int BUSY_REQUESTS = 100;
 
@@ -46,6 +50,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private final SharedReads reads;
   private final Forwarder forwarder = new Forwarder();
   private final Map<String, Long> moves = new TreeMap<>();
+  private final AtomicLong backlogBytes = new AtomicLong();
   private long tickAtNanos;
   private long sweepAtNanos;
   private long heardAtNanos;
@@ -103,6 +108,11 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   }
 
   @Override
+  public void backlog(long moreBytes) {
+    backlogBytes.addAndGet(moreBytes);
+  }
+
+  @Override
   public Tap tap(Consumer<List<Change>> sink) {
     return mirror.tap(sink);
   }
@@ -141,6 +151,8 @@ public final class Upstream implements Endpoint, Topics, Freshness {
       mirror.takeRequests().forEach(request -> active.outbox.add(request, nowNanos));
       reads.send(active.outbox, nowNanos);
       forwarder.send(active, nowNanos);
+      pacePages(active, nowNanos);
+      if (active.holdsPages) waitNanos = Math.min(waitNanos, BATCH_NANOS);
     } else if (!ready) {
       reads.giveUp();
       forwarder.refuseHeld();
@@ -156,6 +168,12 @@ public final class Upstream implements Endpoint, Topics, Freshness {
         mirror.size(),
         reads.waiting(),
         new TreeMap<>(moves));
+  }
+
+  private void pacePages(Contact active, long nowNanos) {
+    boolean hold = backlogBytes.get() > BACKLOG_MAX_BYTES / (active.holdsPages ? 2 : 1);
+    if (hold != active.holdsPages) active.outbox.add(new Request.HoldPages(hold), nowNanos);
+    active.holdsPages = hold;
   }
 
   private void tick(long nowNanos) {

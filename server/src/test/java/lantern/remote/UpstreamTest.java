@@ -199,8 +199,7 @@ class UpstreamTest {
   void aSharedPageLetsNoExpiredCursorIn() {
     first.topics.publish(BOARD, 10);
     rig.run(10);
-    rig.read(BOARD, at(0), true);
-    rig.read(BOARD, at(1), true);
+    for (int seq = 0; seq < 10; seq++) rig.read(BOARD, at(seq), true);
     rig.run(10);
     first.topics.expireAll(BOARD);
     var newcomer = rig.read(BOARD, at(2), false);
@@ -209,6 +208,23 @@ class UpstreamTest {
 
     assertEquals(List.of(new Page.Expired(at(10))), newcomer);
     assertEquals(3, firstNumber(underWay));
+    assertEquals(2, first.topics.reads());
+  }
+
+  @Test
+  void pagesWaitAtTheReplicaWhileThePortHasManyToSendAndLiveEventsDoNot() {
+    first.topics.publish(BOARD, 1);
+    rig.gateway.backlog(9 << 20);
+    rig.run(10);
+    var pages = rig.read(BOARD, at(0), false);
+    first.topics.publish(BOARD, 1);
+    rig.run(100);
+
+    assertEquals(List.of(), pages);
+    assertEquals(List.of(1L, 2L), liveNumbers());
+    rig.gateway.backlog(-9 << 20);
+    rig.run(10);
+    assertEquals(1, firstNumber(pages));
   }
 
   @Test
