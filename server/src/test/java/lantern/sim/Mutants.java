@@ -35,7 +35,7 @@ public final class Mutants {
       List<String> lines = paragraph.lines().filter(line -> !line.startsWith("#")).toList();
       if (lines.isEmpty() || (args.length > 0 && !lines.getFirst().contains(args[0]))) continue;
       var mutant = new Mutant(lines.get(0), lines.get(1), lines.get(2), lines.get(3));
-      String finding = simulate(compile(mutant));
+      String finding = simulate(compile(mutant), mutant.rule.startsWith("Progress: "));
       System.out.printf(
           "%s%n    %s%n",
           mutant.rule, finding == null ? "NOT CAUGHT (or its JVM crashed)" : finding);
@@ -68,8 +68,9 @@ public final class Mutants {
     return folder;
   }
 
-  /** The first wrong answer, or null. A world that merely never settles does not count. */
-  private static String simulate(Path classes) throws IOException, InterruptedException {
+  /** The first wrong answer, or null. Never settling counts only against a rule of progress. */
+  private static String simulate(Path classes, boolean isOfProgress)
+      throws IOException, InterruptedException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String path = classes + File.pathSeparator + CLASS_PATH;
     var run =
@@ -85,19 +86,26 @@ public final class Mutants {
             .redirectErrorStream(true)
             .start();
     try (var output = run.inputReader()) {
-      String finding =
-          output
-              .lines()
-              .filter(line -> line.contains(": broken") && !line.contains("broken: in the end"))
-              .map(line -> line.split(";", 2)[0])
-              .findFirst()
-              .orElse(null);
-      // Throws if the unbroken code fails on that seed too.
-      if (finding != null && finding.startsWith("seed "))
-        Seeds.run(Long.parseLong(finding.split(" ", 3)[1]), false);
-      return finding;
+      return output
+          .lines()
+          .filter(line -> line.contains(": broken"))
+          .filter(line -> isOfProgress || !line.contains("broken: in the end"))
+          .map(line -> line.split(";", 2)[0])
+          .filter(line -> !line.startsWith("seed ") || passesUnbroken(line))
+          .findFirst()
+          .orElse(null);
     } finally {
       run.destroyForcibly().waitFor();
+    }
+  }
+
+  private static boolean passesUnbroken(String finding) {
+    try {
+      Seeds.run(Long.parseLong(finding.split(" ", 3)[1]), false);
+      return true;
+    } catch (AssertionError alsoUnbroken) {
+      System.out.println("    also fails unbroken: " + finding);
+      return false;
     }
   }
 
