@@ -10,6 +10,7 @@ import lantern.consensus.Message.RequestVote;
 import lantern.consensus.Message.RequestVoteReply;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
+import lantern.log.Mark;
 import lantern.peer.Link;
 import lantern.peer.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -86,8 +87,7 @@ final class Follower implements Role {
     others = append.others();
     group.meet(others);
     if (hasOtherHistory(append)) {
-      group.send(link.peer(), new Dispute(group.lane.committed().mark()), nowNanos);
-      group.lane.yieldToOtherHistory();
+      startOver(link, nowNanos);
       return;
     }
     inStep = log.canAppend() && copy(append);
@@ -98,6 +98,18 @@ final class Follower implements Role {
     append
         .asOfNanos()
         .ifPresent(asOf -> group.lane.vouch(append.committedThrough(), link.toLocalNanos(asOf)));
+  }
+
+  /** Takes the leader's word on an entry that is too old for an append to name. */
+  void compare(Link link, Mark committed, long nowNanos) {
+    Entry ours = group.lane.committed();
+    if (ours.position() == committed.position() && ours.chain() != committed.chain())
+      startOver(link, nowNanos);
+  }
+
+  private void startOver(Link leader, long nowNanos) {
+    group.send(leader.peer(), new Dispute(group.lane.committed().mark()), nowNanos);
+    group.lane.yieldToOtherHistory();
   }
 
   /** Returns whether the entries fit our log. */

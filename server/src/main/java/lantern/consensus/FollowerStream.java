@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import lantern.cluster.ReplicaId;
 import lantern.consensus.Message.Ack;
 import lantern.consensus.Message.Append;
+import lantern.consensus.Message.Committed;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
 import lantern.log.Room;
@@ -35,6 +36,9 @@ final class FollowerStream {
   /** After a refusal only empty appends are sent, until one fits. */
   private boolean flowing = true;
 
+  /** It is behind and getting no further, perhaps because it holds another history. */
+  private boolean isStuck;
+
   private Ack ack = new Ack(0, Incarnation.UNKNOWN, false, 1, 0, Room.PLENTY, false);
   private long heardAtNanos;
   private long fitSinceNanos;
@@ -57,6 +61,7 @@ final class FollowerStream {
       if (next != nextPosition && log.recent(next - 1).isPresent()) sendAtNanos = nowNanos;
       nextPosition = next;
     }
+    isStuck = !ack.inStep() && !this.ack.inStep() && ack.nextPosition() == this.ack.nextPosition();
     flowing = ack.inStep();
     this.ack = ack;
     heardAtNanos = nowNanos;
@@ -119,6 +124,16 @@ final class FollowerStream {
             inMemory.isEmpty(),
             others),
         nowNanos);
+    if (inMemory.isEmpty() && isStuck && isHeard(nowNanos))
+      tellCommitted(nextPosition - 1, nowNanos);
+  }
+
+  private void tellCommitted(long position, long nowNanos) {
+    if (position > 0
+        && log.read(position, 1) instanceof LaneLog.Read.Entries(var entries)
+        && !entries.isEmpty()) {
+      group.send(follower, new Committed(group.term(), entries.getFirst().mark()), nowNanos);
+    }
   }
 
   private List<Entry> entriesFrom(long position) {

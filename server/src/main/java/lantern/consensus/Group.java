@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import lantern.cluster.ReplicaId;
 import lantern.consensus.Message.Ack;
 import lantern.consensus.Message.Append;
+import lantern.consensus.Message.Committed;
 import lantern.consensus.Message.Dispute;
 import lantern.consensus.Message.RequestVote;
 import lantern.consensus.Message.RequestVoteReply;
@@ -64,6 +65,10 @@ final class Group {
       case TimeoutNow timeoutNow -> {
         if (timeoutNow.term() == term() && role instanceof Follower)
           role = Candidate.transferTarget(this, nowNanos);
+      }
+      case Committed committed -> {
+        if (committed.term() == term() && role instanceof Follower follower)
+          follower.compare(link, committed.mark(), nowNanos);
       }
       case Dispute dispute -> {
         if (role instanceof Leader leader) leader.dispute(dispute.theirs());

@@ -75,6 +75,9 @@ sealed interface Message {
   /** To the leader: someone holds this as committed, and it may not be in the lane. */
   record Dispute(Mark theirs) implements Message {}
 
+  /** From the leader, to a follower that does not catch up: what committed where its log ends. */
+  record Committed(long term, Mark mark) implements Message {}
+
   default byte[] encode(int lane) {
     var out = new WireWriter().number(lane);
     switch (this) {
@@ -99,13 +102,14 @@ sealed interface Message {
       }
       case TimeoutNow m -> out.number(4).number(m.term);
       case Dispute(Mark mark) -> out.number(5).mark(mark);
+      case Committed m -> out.number(6).number(m.term).mark(m.mark);
     }
     return out.toBytes();
   }
 
   /** Reads what follows the lane's number. */
   static Message decode(WireReader in) {
-    return switch (in.below(6)) {
+    return switch (in.below(7)) {
       case 0 ->
           new Append(
               in.count(),
@@ -129,7 +133,8 @@ sealed interface Message {
           new RequestVote(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
       case 3 -> new RequestVoteReply(in.count(), in.int64(), Incarnation.read(in), in.flag());
       case 4 -> new TimeoutNow(in.count());
-      default -> new Dispute(in.mark());
+      case 5 -> new Dispute(in.mark());
+      default -> new Committed(in.count(), in.mark());
     };
   }
 }

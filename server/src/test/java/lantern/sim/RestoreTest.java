@@ -30,6 +30,14 @@ class RestoreTest {
     topic = world.topics.getFirst();
   }
 
+  private void beginWithLittleMemory() {
+    var usual = Settings.of(3);
+    world =
+        World.running(new Settings(usual.replicas(), 1, usual.retention(), true, true, false), 1);
+    home = world.in(0);
+    topic = world.topics.getFirst();
+  }
+
   private Cursor store() {
     return assertInstanceOf(Outcome.Stored.class, world.publish(home.getFirst(), topic)).cursor();
   }
@@ -87,11 +95,8 @@ class RestoreTest {
 
   @Test
   void theLastCopyKeepsTheLeadWhileTheOthersTakeSecondsToFetchIt() {
-    var usual = Settings.of(3);
-    var tinyDisks = new Settings(usual.replicas(), 1, usual.retention(), true, true, false);
-    world = World.running(tinyDisks, 1).runFor(ofSeconds(60));
-    home = world.in(0);
-    topic = world.topics.getFirst();
+    beginWithLittleMemory();
+    world.runFor(ofSeconds(60));
     var kept = store();
     var lane = topic.lane(world.topology);
     long electionsBefore = world.group(home.getFirst(), lane).elections();
@@ -191,5 +196,19 @@ class RestoreTest {
     world.in(2).get(1).wipe().start();
     for (int i = 0; i < home.size(); i++) home.get(i).restoreBlocks(snapshots.get(i));
     assertNotEquals(lost.epoch(), firstAcknowledged().epoch());
+  }
+
+  @Test
+  void aReplicaFromBeforeTheLossStartsOverHoweverFarBehindItIs() {
+    beginWithLittleMemory();
+    world.runFor(ofSeconds(3));
+    var beforeTheLoss = home.getLast().snapshot();
+    world.judge.historyIsLost = true;
+    home.forEach(Machine::wipe);
+    world.settle().runFor(ofSeconds(30));
+    home.getLast().restore(beforeTheLoss);
+    world.settle();
+    var lane = world.topology.lanes().getFirst();
+    assertEquals(1, home.stream().map(it -> it.logs.get(lane).last().epoch()).distinct().count());
   }
 }
