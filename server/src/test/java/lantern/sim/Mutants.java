@@ -35,7 +35,8 @@ public final class Mutants {
       List<String> lines = paragraph.lines().filter(line -> !line.startsWith("#")).toList();
       if (lines.isEmpty() || (args.length > 0 && !lines.getFirst().contains(args[0]))) continue;
       var mutant = new Mutant(lines.get(0), lines.get(1), lines.get(2), lines.get(3));
-      String finding = simulate(compile(mutant), mutant.rule.startsWith("Progress: "));
+      String scenarios = lines.size() > 4 ? lines.get(4) : "";
+      String finding = simulate(compile(mutant), mutant.rule.startsWith("Progress: "), scenarios);
       System.out.printf(
           "%s%n    %s%n",
           mutant.rule, finding == null ? "NOT CAUGHT (or its JVM crashed)" : finding);
@@ -69,7 +70,7 @@ public final class Mutants {
   }
 
   /** The first wrong answer, or null. Never settling counts only against a rule of progress. */
-  private static String simulate(Path classes, boolean isOfProgress)
+  private static String simulate(Path classes, boolean isOfProgress, String scenarios)
       throws IOException, InterruptedException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String path = classes + File.pathSeparator + CLASS_PATH;
@@ -80,6 +81,7 @@ public final class Mutants {
                 "--enable-native-access=ALL-UNNAMED",
                 "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
                 "-Dfailures=" + SEEDS,
+                "-Dscenarios=" + scenarios,
                 "-cp",
                 path,
                 Hunt.class.getName())
@@ -112,11 +114,10 @@ public final class Mutants {
   /** Runs with the broken class: first the scripted traces, then random seeds. */
   static final class Hunt {
     static void main() throws ReflectiveOperationException {
-      play(BadDiskTest.class, "");
       // What these assert is beyond the judge, so their own failures count too.
-      for (var traces : List.of(RestoreTest.class, RetentionTest.class, RolloutTest.class)) {
-        play(traces, "broken: ");
-      }
+      String scenarios = System.getProperty("scenarios");
+      if (!scenarios.isEmpty()) play(Class.forName("lantern.sim." + scenarios), "broken: ");
+      play(BadDiskTest.class, "");
       Seeds.main(new String[] {"1", SEEDS});
     }
 
