@@ -12,7 +12,8 @@ trap 'kill "${pids[@]}" 2>/dev/null || true; wait; rm -rf "$folder"' EXIT
 # configure REGION:REPLICAS...
 configure() {
   local region i port=$((10000 + RANDOM % 200 * 30)) # Below the ports that connections take.
-  printf '%s\n' 'auth: none' 'client_tls: none' 'peer_tls: none' 'regions:'
+  printf '%s\n' 'auth: none' 'client_tls: none' 'peer_tls: none' \
+    "retention: ${RETENTION:-10m}" 'regions:'
   for region; do
     echo "  ${region%:*}:"
     for ((i = 0; i < ${region#*:}; i++, port += 3)); do

@@ -3,8 +3,9 @@ package lantern.server;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +20,9 @@ final class CoreThread {
   private static final System.Logger LOG = System.getLogger(CoreThread.class.getName());
   private static final int BROKEN_EXIT_CODE = 70;
 
+  /** Sockets are read at least this often, so that no flood of publishes can hide a neighbour. */
+  private static final long TASKS_MAX_MILLIS = 2;
+
   private final EventLoop loop;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
   private final Runnable runTurn = () -> guarded(this::turn);
@@ -28,7 +32,14 @@ final class CoreThread {
 
   CoreThread(String name) {
     var threads = new DefaultThreadFactory(name, true);
-    this.loop = new MultiThreadIoEventLoopGroup(1, threads, Sockets.ioHandler()).next();
+    this.loop =
+        new SingleThreadIoEventLoop(
+            null,
+            threads,
+            Sockets.ioHandler(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASKS_MAX_MILLIS);
   }
 
   EventLoop loop() {
@@ -74,6 +85,7 @@ final class CoreThread {
     turnQueued.set(false);
     if (turn == null) return;
     long nextNanos = turn.applyAsLong(nowNanos);
+
     if (timer != null && timerAtNanos <= nextNanos) return;
     if (timer != null) timer.cancel(false);
     timerAtNanos = nextNanos;
