@@ -55,7 +55,10 @@ async function edit(topic: string, count: number) {
 }
 
 const waiting = async (topics = '%') =>
-  (await postgres.pool.query('select from outbox where topic like $1', [topics])).rowCount;
+  Number(
+    (await postgres.pool.query('select count(*) from outbox where topic like $1', [topics])).rows[0]
+      .count,
+  );
 const drained = (topics?: string) =>
   until('the outbox is empty', async () => !(await waiting(topics)));
 
@@ -254,6 +257,17 @@ test('a frozen home delays no other, and a rebuilt one freezes no page', async (
   await drained();
   await edit(far, 2);
   await farAgrees();
+});
+
+test('drains a backlog in a table that the planner takes for empty', async (t) => {
+  await postgres.pool.query('vacuum analyze outbox');
+  startRelay(t);
+  for (const _ of range(8)) await edit('lisbon/backlog/0', 1).then(() => drained());
+  await postgres.pool.query(
+    `insert into outbox select 'lisbon/backlog/' || board, seq, 'null'
+     from generate_series(1, 500) board, generate_series(1, 80) seq`,
+  );
+  await drained();
 });
 
 test('says what is wrong with the database', async () => {

@@ -21,10 +21,13 @@ public final class Database {
 
   /**
    * The relay gives up a lock before PostgreSQL would pick a deadlock's victim, which might be the
-   * application. And a frozen relay soon loses the locks that it holds.
+   * application, and a frozen relay soon loses the locks that it holds. An outbox is mostly empty,
+   * so its statistics would have the planner scan a backlog once for each row.
    */
-  private static final String LIMITS =
-      "set lock_timeout = '500ms'; set idle_in_transaction_session_timeout = '5s'";
+  private static final String SESSION =
+      """
+      set lock_timeout = '500ms'; set idle_in_transaction_session_timeout = '5s';
+      set statement_timeout = '20s'; set enable_seqscan = off; set jit = off""";
 
   interface Work<T> {
     T in(Tables tables) throws SQLException;
@@ -77,7 +80,7 @@ public final class Database {
   private Connection connect() throws SQLException {
     var connection = DriverManager.getConnection(url, settings);
     try (var statement = connection.createStatement()) {
-      statement.execute(LIMITS);
+      statement.execute(SESSION);
     }
     connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
     connection.setAutoCommit(false);

@@ -1,5 +1,7 @@
 package lantern.outbox;
 
+import static java.util.Comparator.comparing;
+
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -9,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All the relay's SQL, within one transaction. */
@@ -95,7 +98,7 @@ final class Tables {
     return texts(
         """
         select topic from unnest(?) given (topic)
-        where not exists (select from boards where topic = given.topic)""",
+        where (select seq from boards where topic = given.topic) is null""",
         array(topics));
   }
 
@@ -103,8 +106,8 @@ final class Tables {
   List<String> behind(Map<String, Long> heads) throws SQLException {
     return texts(
         """
-        select topic from unnest(?, ?) given (topic, head) left join boards using (topic)
-        where coalesce(seq, 0) < head""",
+        select topic from unnest(?, ?) given (topic, head)
+        where coalesce((select seq from boards where topic = given.topic), 0) < head""",
         array(heads.keySet()),
         numbers(heads.values()));
   }
@@ -147,17 +150,23 @@ final class Tables {
     }
   }
 
-  /** Returns the topics of the rows that were still there, and in no other relay's hands. */
+  /** Returns the topics of the rows that were still there. */
   List<String> delete(Collection<Row> rows) throws SQLException {
-    return texts(
-        """
-        delete from outbox where (topic, seq) in (
-          select topic, seq from outbox join unnest(?, ?, ?) given (topic, seq, writer) using (topic, seq)
-          where xmin::text = writer for update of outbox skip locked)
-        returning topic""",
-        array(rows.stream().map(Row::topic).toList()),
-        numbers(rows.stream().map(Row::seq).toList()),
-        array(rows.stream().map(Row::writer).toList()));
+    // All relays lock in one order, so that they cannot deadlock.
+    var sorted = rows.stream().sorted(comparing(Row::topic).thenComparing(Row::seq)).toList();
+    try (var statement = prepare("delete from outbox where topic = ? and seq = ? and xmin = ?::xid")) {
+      for (var row : sorted) {
+        statement.setString(1, row.topic());
+        statement.setLong(2, row.seq());
+        statement.setString(3, row.writer());
+        statement.addBatch();
+      }
+      int[] counts = statement.executeBatch();
+      return IntStream.range(0, counts.length)
+          .filter(i -> counts[i] > 0)
+          .mapToObj(i -> sorted.get(i).topic())
+          .toList();
+    }
   }
 
   /** Moves each board's number past its head in Lantern, and leaves a reset as its only row. */
@@ -169,15 +178,17 @@ final class Tables {
     execute(
         """
         update boards set seq = greatest(seq, head) + 1
-        from unnest(?, ?) given (topic, head) where boards.topic = given.topic""",
+        from unnest(?, ?) given (topic, head)
+        where boards.topic = given.topic and boards.topic = any (?)""",
         topics,
-        numbers(heads.values()));
+        numbers(heads.values()),
+        topics);
     execute("delete from outbox where topic = any (?)", topics);
     execute(
         """
         insert into outbox (topic, seq, data)
-        select topic, coalesce(seq, 0), ?::json from unnest(?) given (topic) left join boards using (topic)
-        on conflict do nothing""",
+        select topic, coalesce((select seq from boards where topic = given.topic), 0), ?::json
+        from unnest(?) given (topic) on conflict do nothing""",
         Row.RESET,
         topics);
   }
