@@ -6,7 +6,11 @@
 
 A wrong first guess was to subscribe from the snapshot's own `seq`, since a cursor ahead of a replica just waits. With an outbox the snapshot is often ahead of the *home*, and such a cursor is reset: a stalled relay would have had every viewer reloading in a loop. It now subscribes from the lower of the two numbers, and skips what the snapshot holds.
 
-**Deadlines are checked, not scheduled.** A hidden tab's timers may run once a minute. One check compares the wall clock with the socket's and the token's deadlines, and it runs each second, on each ping, and when the tab is shown. The worst that a late check can cost is a reconnect.
+**Silence is measured on the steady clock.** A visible page asks for a ping every 2 s and leaves after 4 s. A ping each second would double the idle frames of 2 million pages. A hidden tab changes its heartbeat with a frame, since reconnecting on each switch of tabs would cost a handshake. Its timers may run once a minute, so frames renew its token.
+
+**Slow or dead?** A browser shows no progress within a frame. Doubling the limit after each timeout was the first plan, but a 250 KiB event at 48 kbit/s would then be sent five times. So the replica announces large frames, and doubling is the fallback.
+
+**Sharing a topic: go back for the latecomer.** A connection has one stream of a topic. A subscriber that is behind could read `/v1/history` and merge, or open a second socket; both add a seam. Instead the stream starts again from the lowest cursor, and each subscriber takes the frames that follow its own. The others wait for that replay.
 
 **The served copy is committed.** Building the server must take only a JDK and Maven. A Maven plugin that downloads Node would slow each first build and tie it to another download site; writing the client as plain JavaScript would give up declared types. So `client.js` is generated, and a unit test fails when it is stale.
 
@@ -25,4 +29,4 @@ The client was already level with a bare socket and `JSON.parse` at each size, s
 | TypeScript: count UTF-8 bytes in one reused buffer, 400 B | 56k (52–58) | 64k (54–67) | A small gain at best. |
 | The same, 64 KiB | 1,063 (922–1,088) | 1,021 (929–1,138) | None: the cost was the encoding, not the allocation. |
 
-The largest item left in the TypeScript publisher's profile is `JSON.stringify` of the caller's data, about 40% at 64 KiB. Encoding each event once and sending bytes might save another tenth there; it was not built.
+Later, the TypeScript publisher was still the slowest library at 64 KiB. Encoding a large event once, in place of counting, joining and encoding it, took its CPU from 1,330 µs an event (1,251 to 1,420) to 986 (900 to 1,077): six alternating rounds each, on a shared machine. At 64 B the two were within noise. Three fifths of what is left is `JSON.stringify` of the caller's data.

@@ -8,3 +8,5 @@ It has to show a reroute to a newcomer, and 200 replicas to an operator, from a 
 - **A ring of pieces, and a grid of squares,** hold 3 replicas or 40. The 40 were judged on a made-up view of 5 x 40, not on a live cluster.
 - **History lives in the page.** Replicas store nothing for the console, and Prometheus is the place for more than five minutes. A view costs one request to each replica, so the page asks every second for up to 66 replicas, and every 3 s for 200.
 - **The demo and the orders are served by `lantern dev`, not by a replica.** Killing the replica that served the page would end the show. It also keeps the orders same-origin, so their port can refuse every foreign `Origin` and `Host`, and a production replica has no code that breaks anything.
+- **The demo's snapshot is kept by `lantern dev`.** Browser storage would give a second browser another board once the events had expired.
+- **Controls have keys.** Patching by position left focus on whatever took a button's place, so Enter after "stop" wiped a disk.

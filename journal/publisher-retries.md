@@ -13,7 +13,8 @@ Only the last was built. Its price is that one topic moves at most 1,000 events 
 **What follows from it**
 
 - *Doubt is sticky.* After one unanswered attempt, a later 503 or 403 says nothing of that attempt, so the event ends as `outcome_unknown`. Only `wrong_seq` clears it, since the home looks up the key first; a test against the real server holds it to that.
-- *Deadlines are on the wall clock,* and checked before each attempt. A monotonic clock stands still in a suspended machine while its keys expire at the home.
+- *Deadlines are on the steady clock,* and checked before each attempt. It stands still in a suspended machine while keys expire at the home, so an event in doubt also heeds the wall clock.
+- *A timeout shrinks the next request.* Allowing every request the time of the slowest link would hold a 1 MB batch at a frozen replica for minutes.
 - *A refusal of a whole array names no event.* Failing all 1,000 would let one user's bad topic drop other users' edits, and sending each alone costs 1,000 requests. Halving the request finds one bad event among 206 in under 30.
 - *Requests stop at 1 MB,* though replicas take 4 MiB. nginx refuses more than 1 MiB by default, and halving would find that limit again for each batch.
 - *A full queue throws* and does not reject. With a rejected promise, a loop would go on and store the next, smaller event after the hole.

@@ -154,7 +154,8 @@ final class Tables {
   List<String> delete(Collection<Row> rows) throws SQLException {
     // All relays lock in one order, so that they cannot deadlock.
     var sorted = rows.stream().sorted(comparing(Row::topic).thenComparing(Row::seq)).toList();
-    try (var statement = prepare("delete from outbox where topic = ? and seq = ? and xmin = ?::xid")) {
+    try (var statement =
+        prepare("delete from outbox where topic = ? and seq = ? and xmin = ?::xid")) {
       for (var row : sorted) {
         statement.setString(1, row.topic());
         statement.setLong(2, row.seq());
