@@ -153,7 +153,7 @@ final class Tables {
   /** Returns the topics of the rows that were still there. */
   List<String> delete(Collection<Row> rows) throws SQLException {
     // All relays lock in one order, so that they cannot deadlock.
-    var sorted = rows.stream().sorted(comparing(Row::topic).thenComparing(Row::seq)).toList();
+    var sorted = rows.stream().sorted(comparing(Row::topic).thenComparingLong(Row::seq)).toList();
     try (var statement =
         prepare("delete from outbox where topic = ? and seq = ? and xmin = ?::xid")) {
       for (var row : sorted) {
