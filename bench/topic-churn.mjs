@@ -1,6 +1,7 @@
 // The client of bench/topic-churn.
-//   make URL FIRST END RATE   makes those topics, and times publishes to idle ones meanwhile
-//   check URL END             waits until the replica knows a sample of them
+//   make URL FIRST END RATE   makes those topics
+//   idle URL FIRST END        for 10 s, times second publishes to every 1,000th of them
+//   check URL FIRST END       waits until the replica knows a sample of the even ones
 
 import { setTimeout as sleep } from 'node:timers/promises';
 
@@ -24,7 +25,6 @@ async function store(events) {
 
 async function make() {
   const began = performance.now();
-  const delays = [];
   let next = first;
   const makers = Array.from({ length: 8 }, async () => {
     while (next < end) {
@@ -34,31 +34,33 @@ async function make() {
       await store(Array.from({ length: ARRAY }, (_, i) => ({ topic: topic(from + i), seq: 1 })));
     }
   });
-  // Each is used once, and is odd, which leaves the even ones for the check.
-  for (let idle = 1; idle < first && next < end; idle += 2 * Math.ceil(first / 10_000)) {
+  await Promise.all(makers);
+  const perSecond = Math.round(((end - first) / (performance.now() - began)) * 1000);
+  console.log(`${end} topics, ${perSecond} new a second`);
+}
+
+async function idle() {
+  const until = performance.now() + 10_000;
+  const delays = [];
+  for (let number = first; number < end && performance.now() < until; number += 1000) {
     const sent = performance.now();
-    await store([{ topic: topic(idle), seq: 2 }]);
+    await store([{ topic: topic(number), seq: 2 }]);
     delays.push(performance.now() - sent);
     await sleep(5);
   }
-  await Promise.all(makers);
-  console.log(
-    `${end} topics, ${Math.round(((end - first) / (performance.now() - began)) * 1000)} new a second`,
-  );
   delays.sort((a, b) => a - b);
-  const at = (share) => delays[Math.floor(delays.length * share)]?.toFixed(1);
-  if (delays.length > 0)
-    console.log(`  ${delays.length} publishes to idle ones: p50 ${at(0.5)}, p99 ${at(0.99)} ms`);
+  const at = (share) => delays[Math.floor(delays.length * share)].toFixed(1);
+  console.log(`  ${delays.length} publishes to idle ones: p50 ${at(0.5)}, p99 ${at(0.99)} ms`);
 }
 
-async function check(topics) {
-  for (let number = 0; number < topics; ) {
+async function check() {
+  for (let number = first; number < end; ) {
     const reply = await fetch(`${url}/v1/history?topic=${topic(number)}`).catch(() => undefined);
     const page = await reply?.json();
     if ((page?.lag_ms ?? Infinity) > 1000) await sleep(200);
-    else if (page.head === 1) number += 2 * Math.ceil(topics / 1000);
+    else if (page.head === 1) number += 2 * Math.ceil(end / 1000);
     else throw new Error(`${topic(number)} is at ${page.head}`);
   }
 }
 
-await (command === 'make' ? make() : check(first));
+await { make, idle, check }[command]();

@@ -24,6 +24,6 @@ Waiting events are small objects that survive a collection, and every project pa
 
 ## Refusing cheaply
 
-Looking through a whole body for other projects' topics meant buffering it, about 300 KB of garbage for each refusal. Judging by the first 16 KiB and dropping the rest took the worst p99 of a flood's first 5 s from 1.2 s to 0.5. The price is that a long mixed request which opens with the flood's events is refused whole.
+Looking through a whole body for other projects' topics meant buffering it, about 300 KB of garbage for each refusal. Judging by the first 16 KiB, dropping the rest, and answering late took the worst p99 of a flood's first 5 s from 1.2 s to 0.5. The price is that a long mixed request which opens with the flood's events is refused whole.
 
-The refusal is sent after a random wait. With a fixed second, the connections would return in waves.
+The wait is random, so that the connections do not return in waves.

@@ -63,7 +63,10 @@ final class Admission {
     this.requestBytes = new Quota(limits.requestBytes());
     this.publishBytes =
         new InFlight(
-            Math.min(limits.requestBytes() / 2, MAX_PUBLISH_BYTES), region, System::nanoTime);
+            Math.min(limits.requestBytes() / 2, MAX_PUBLISH_BYTES),
+            limits.shards(),
+            region,
+            System::nanoTime);
     this.historyBytes = new Quota(limits.historyBytes());
     this.ready = ready;
     meters.watch(sockets::usage);

@@ -50,6 +50,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   /** What the lanes of a replica have in common. */
   record Shared(
       Executor background,
+      int workers,
       Supplier<Usage> keys,
       Supplier<Usage> topics,
       Predicate<LaneId> isReplayBacklogged) {}
@@ -167,6 +168,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
     var preparation = new Preparation<>(work, this::history);
     threads.append.add(preparation);
     return preparation;
+  }
+
+  @Override
+  public int workers() {
+    return shared.workers;
   }
 
   @Override

@@ -71,7 +71,8 @@ public final class Indexes implements AutoCloseable {
             workers, topology, topic -> AllTopics.view(lanes.get(topic.lane(topology)), topic));
     this.topics = new AllTopics(topology, lanes, replayer, readers, this::newTap);
     var shared =
-        new Indexer.Shared(background, this::keys, this::topicsInMemory, replayer::isBacklogged);
+        new Indexer.Shared(
+            background, limits.threads(), this::keys, this::topicsInMemory, replayer::isBacklogged);
     var filterBytesLeft = new AtomicLong(limits.filterBytes());
     for (var lane : topology.lanes()) {
       var files = folder.folder(lane.home() + "." + lane.number());

@@ -42,6 +42,9 @@ public interface LaneIndex {
    */
   <T> Prepared<T> prepare(Supplier<T> work);
 
+  /** How many workers prepare the batches of all the lanes. */
+  int workers();
+
   /** Work that was done from the heads and keys as they stood. */
   interface Prepared<T> {
     boolean isDone();

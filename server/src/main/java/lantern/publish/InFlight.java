@@ -17,19 +17,21 @@ import lantern.meter.Usage;
  */
 public final class InFlight {
   /** Too little for another region's home, whose answers take a round trip. */
-  private static final long FLOOD_BYTES = 4 << 20;
+  private static final long FLOOD_BYTES_PER_CORE = 2 << 20;
 
   private static final long LET_UP_NANOS = SECONDS.toNanos(1);
 
   private final Shares<String> shares;
+  private final long floodBytes;
   private final String ownProjects;
   private final LongSupplier clock;
 
   /** When each flood was last refused. Few projects can hold enough to get here. */
   private final Map<String, Long> floods = new HashMap<>();
 
-  public InFlight(long maxBytes, Region own, LongSupplier nanoTime) {
+  public InFlight(long maxBytes, int cores, Region own, LongSupplier nanoTime) {
     this.shares = new Shares<>(maxBytes);
+    this.floodBytes = FLOOD_BYTES_PER_CORE * Math.max(2, cores);
     this.ownProjects = own.name() + "/";
     this.clock = nanoTime;
   }
@@ -44,7 +46,7 @@ public final class InFlight {
 
   /** Call it only for a publish that will be refused if this says so. */
   public synchronized boolean admits(String project) {
-    if (shares.heldBy(project) < FLOOD_BYTES || !project.startsWith(ownProjects)) {
+    if (shares.heldBy(project) < floodBytes || !project.startsWith(ownProjects)) {
       return shares.admits(project);
     }
     forgetOldFloods();

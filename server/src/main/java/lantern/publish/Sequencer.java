@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  * take turns, so a flood from one delays another by a batch or two.
  */
 final class Sequencer {
-  /** A batch ends with the parcel that takes it past this, or one project's part past the next. */
+  /** A batch ends with the parcel that takes it past this. */
   private static final int BATCH_BYTES = 1 << 20;
 
-  private static final int PROJECT_BATCH_BYTES = 256 << 10;
+  /** Or one project's part past this for each worker: a few milliseconds of their time. */
+  private static final int PROJECT_BYTES_PER_WORKER = 256 << 10;
+
   private static final int BACKLOG_BYTES = 6 << 20;
 
   /** A parcel this near its deadline is refused, lest it pass while its batch is being prepared. */
@@ -35,6 +37,7 @@ final class Sequencer {
 
   private final Lane lane;
   private final Consumer<Parcel> notStored;
+  private final int projectBatchBytes;
   private final FairQueue<String, Parcel> waiting = new FairQueue<>();
 
   /** Used by the worker, so only between batches here. */
@@ -52,6 +55,8 @@ final class Sequencer {
   Sequencer(Lane lane, Consumer<Parcel> notStored, long nowNanos) {
     this.lane = lane;
     this.notStored = notStored;
+    this.projectBatchBytes =
+        Math.min(BATCH_BYTES, PROJECT_BYTES_PER_WORKER * lane.index().workers());
     this.limits =
         new Numbering.Limits(
             new TopicThrottle(),
@@ -69,7 +74,7 @@ final class Sequencer {
   }
 
   boolean hasFullBatch() {
-    return waiting.size() >= PROJECT_BATCH_BYTES;
+    return waiting.size() >= projectBatchBytes;
   }
 
   boolean isPreparing() {
@@ -126,7 +131,7 @@ final class Sequencer {
     limits.throttle().update(appender.room(), waiting.size() > BACKLOG_BYTES, nowNanos);
     limits.keys().update(nowNanos);
     limits.topics().update(nowNanos);
-    var places = waiting.take(BATCH_BYTES, PROJECT_BATCH_BYTES);
+    var places = waiting.take(BATCH_BYTES, projectBatchBytes);
     var parcels = places.stream().map(place -> place.item().drafts).toList();
     var index = lane.index();
     var epoch = lane.committed().epoch();

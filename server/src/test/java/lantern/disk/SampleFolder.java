@@ -43,6 +43,11 @@ public final class SampleFolder implements AutoCloseable {
   static final List<Topic> RETAINED = topics("lisbon/acme/roadmap", "sydney/acme/roadmap");
   static final int EXPIRED_EVENTS = 3;
 
+  /** From format 2 on, a publisher has reset it to this number. */
+  static final Topic RESET = topics("lisbon/acme/reloaded").getFirst();
+
+  static final long RESET_SEQ = 100;
+
   /** Enough for the later ones to be compressed with a dictionary. */
   static final int RETAINED_EVENTS = 5_000;
 
@@ -100,6 +105,7 @@ public final class SampleFolder implements AutoCloseable {
         Thread.sleep(600);
       }
     }
+    commit(laneOf(RESET), List.of(new Numbered(RESET, RESET_SEQ, null, new byte[0])), 200, 0);
     for (Topic topic : RETAINED) {
       for (int sent = 0; sent < RETAINED_EVENTS; sent += 50) {
         publish(topic, 50);

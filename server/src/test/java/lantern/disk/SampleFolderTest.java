@@ -18,6 +18,8 @@ import lantern.topic.Cursor;
 import lantern.topic.Event;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -34,19 +36,10 @@ class SampleFolderTest {
   @MethodSource("formats")
   void opensWhole(int format) throws IOException {
     try (var sample = new SampleFolder(copyOf(format))) {
-      for (Topic topic : SampleFolder.EXPIRED) {
-        var head = new Cursor(EPOCH, SampleFolder.EXPIRED_EVENTS);
-        assertEquals(new Topics.Page.Expired(head), read(sample, topic, 0));
-      }
-      for (Topic topic : SampleFolder.RETAINED) {
-        for (long seq = 0; seq < SampleFolder.RETAINED_EVENTS; ) {
-          var page = assertInstanceOf(Topics.Page.Events.class, read(sample, topic, seq));
-          assertFalse(page.events().isEmpty());
-          for (Event event : page.events()) {
-            assertEquals(++seq, event.seq());
-            assertArrayEquals(SampleFolder.data(topic, seq), event.data());
-          }
-        }
+      assertHasEveryEvent(sample);
+      if (format > 1) {
+        var head = new Cursor(EPOCH, SampleFolder.RESET_SEQ);
+        assertEquals(new Topics.Page.Requested(head), read(sample, SampleFolder.RESET, 0));
       }
       Topic own = SampleFolder.RETAINED.getFirst();
       Lane home = sample.laneOf(own);
@@ -56,6 +49,35 @@ class SampleFolderTest {
       assertEquals(format == 1 ? stored.unproven() : stored.suspect(), home.log().hardState());
       assertEquals(home.log().committedThrough() + 1, home.log().last().position());
       assertEquals(0, sample.disk.report().damagedReads());
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aFolderOfFormat1IsWholeOnceItsHeadsHaveMovedToFiles() throws Exception {
+    Path folder = copyOf(1);
+    try (var sample = new SampleFolder(folder)) {
+      while (sample.indexes.topicsInMemory().used() > 0) Thread.sleep(10);
+    }
+    try (var sample = new SampleFolder(folder)) {
+      assertHasEveryEvent(sample);
+    }
+  }
+
+  private static void assertHasEveryEvent(SampleFolder sample) {
+    for (Topic topic : SampleFolder.EXPIRED) {
+      var head = new Cursor(EPOCH, SampleFolder.EXPIRED_EVENTS);
+      assertEquals(new Topics.Page.Expired(head), read(sample, topic, 0));
+    }
+    for (Topic topic : SampleFolder.RETAINED) {
+      for (long seq = 0; seq < SampleFolder.RETAINED_EVENTS; ) {
+        var page = assertInstanceOf(Topics.Page.Events.class, read(sample, topic, seq));
+        assertFalse(page.events().isEmpty());
+        for (Event event : page.events()) {
+          assertEquals(++seq, event.seq());
+          assertArrayEquals(SampleFolder.data(topic, seq), event.data());
+        }
+      }
     }
   }
 

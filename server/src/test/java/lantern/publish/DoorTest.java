@@ -21,7 +21,7 @@ final class DoorTest {
 
   @Test
   void onlyTheFloodsPartOfARequestIsRefused() {
-    var unanswered = new InFlight(32 << 20, new Region("lisbon"), () -> 0);
+    var unanswered = new InFlight(32 << 20, 2, new Region("lisbon"), () -> 0);
     var answers = new ArrayList<Runnable>();
     var door =
         new Door(
@@ -42,7 +42,7 @@ final class DoorTest {
   @Test
   void aFloodIsHeldToLittleUntilItLetsUpUnlessItsHomeIsFar() {
     long[] nowNanos = {0};
-    var inFlight = new InFlight(36 << 20, new Region("lisbon"), () -> nowNanos[0]);
+    var inFlight = new InFlight(36 << 20, 2, new Region("lisbon"), () -> nowNanos[0]);
     assertEquals(List.of(32, 4), List.of(fill(inFlight, "lisbon/a"), fill(inFlight, "lisbon/a")));
     assertEquals(List.of(32, 32), List.of(fill(inFlight, "sydney/a"), fill(inFlight, "sydney/a")));
     nowNanos[0] += 2_000_000_000;
