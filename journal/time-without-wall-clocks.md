@@ -35,3 +35,10 @@ An event expires `retention` after the last counted region received it.
 | Each entry records what had reached every region, and the leader reads that back a window later | The hold for a cut-off region is given up because disks are filling: nothing is freed for another whole window |
 
 Each covers the other's gap, and both are true lower bounds, so the leader takes the later of the two.
+
+## The hold for a cut-off region
+
+Each replica used to count `max_hold` from when it last heard the region, so a restart began it again.
+The log already shows since when the slowest region has been stuck, but not which one that is, and two
+regions cut off at different times need a time each. So the leader records each absence, in the lane's
+time, in the configuration entry: the one entry that every replica can read back however old it is.
