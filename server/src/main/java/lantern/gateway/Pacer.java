@@ -1,5 +1,6 @@
 package lantern.gateway;
 
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
@@ -20,11 +21,13 @@ final class Pacer implements Publisher {
   private static final long BEAT_NANOS = MILLISECONDS.toNanos(2);
   private static final int MANY = 3;
 
+  private record Request(List<Draft> drafts, Consumer<List<Outcome>> answer) {}
+
   private final Publisher publisher;
   private final Executor loop;
   private final AtomicInteger inFlight = new AtomicInteger();
+  private final List<Request> read = new ArrayList<>();
   private long beatNanos = System.nanoTime();
-  private boolean restQueued;
 
   Pacer(Publisher publisher, Executor loop) {
     this.publisher = publisher;
@@ -34,20 +37,23 @@ final class Pacer implements Publisher {
   /** Call it on the loop. */
   @Override
   public void publish(List<Draft> drafts, Consumer<List<Outcome>> answer) {
-    if (inFlight.incrementAndGet() >= MANY && !restQueued) {
-      restQueued = true;
-      loop.execute(this::rest);
-    }
-    publisher.publish(
-        drafts,
-        outcomes -> {
-          inFlight.decrementAndGet();
-          answer.accept(outcomes);
-        });
+    inFlight.incrementAndGet();
+    if (read.isEmpty()) loop.execute(this::handOver);
+    read.add(new Request(drafts, answer));
   }
 
-  private void rest() {
-    restQueued = false;
+  /** Runs once the loop has read every socket that was ready, so the replica is woken once. */
+  private void handOver() {
+    for (Request request : read) {
+      publisher.publish(
+          request.drafts,
+          outcomes -> {
+            inFlight.decrementAndGet();
+            request.answer.accept(outcomes);
+          });
+    }
+    read.clear();
+    if (inFlight.get() < MANY) return;
     LockSupport.parkNanos(beatNanos + BEAT_NANOS - System.nanoTime());
     beatNanos = System.nanoTime();
   }
