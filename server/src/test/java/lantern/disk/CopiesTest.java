@@ -160,7 +160,7 @@ class CopiesTest {
     var log = machine.store.lane(Machine.FIRST);
     log.store(JOINED);
     machine.settle();
-    machine.isReverted = true;
+    machine.marker.hasClockLeapt = true;
     Entries.add(log, 1, 10);
     machine.store.syncWal();
     assertEquals(0, log.syncedThrough());

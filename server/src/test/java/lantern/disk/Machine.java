@@ -17,40 +17,20 @@ final class Machine {
   static final Limits LIMITS = new Limits(2_000, 6_000, 30_000, 4_000, 4_000, 4_096);
 
   final FaultyVolume volume;
+  final MemoryMarker marker = new MemoryMarker();
   Store store;
-  boolean isReverted;
 
   private final RandomGenerator random;
-  private long markedToken = Marker.NO_TOKEN;
 
   Machine(RandomGenerator random) {
     this.random = random;
     volume = new FaultyVolume(random);
+    marker.onSet = () -> volume.onChange.run();
     start();
   }
 
   /** Starts a new process, as after kill -9. */
   void start() {
-    var marker =
-        new Marker() {
-          @Override
-          public long token() {
-            return markedToken;
-          }
-
-          @Override
-          public boolean noticesRevert() {
-            boolean noticed = isReverted;
-            isReverted = false;
-            return noticed;
-          }
-
-          @Override
-          public void set(long token) {
-            markedToken = token;
-            volume.onChange.run();
-          }
-        };
     var wakes = new Store.Wakes(() -> {}, () -> {}, () -> {}, () -> {});
     volume.closeFiles();
     try {
@@ -62,7 +42,7 @@ final class Machine {
 
   void losePower() {
     volume.losePower();
-    markedToken = Marker.NO_TOKEN;
+    marker.token = Marker.NO_TOKEN;
   }
 
   /** Lets every thread catch up. */

@@ -16,12 +16,7 @@ public final class SimulatedDisk {
       new Limits(64 * KIB, 128 * KIB, 8_192 * KIB, 8_192 * KIB, 4_096 * KIB, KIB);
 
   public final FaultyVolume volume;
-
-  /** What the marker holds. */
-  public long markedToken = Marker.NO_TOKEN;
-
-  /** As it does when a machine is reverted. The marker notices it once. */
-  public boolean hasClockLeapt;
+  public final MemoryMarker marker = new MemoryMarker();
 
   private final RandomGenerator random;
   private final Limits limits;
@@ -34,31 +29,12 @@ public final class SimulatedDisk {
 
   public Disk open(Workers workers, ReplicaId self, Topology topology, Runnable wakeCore)
       throws IOException {
-    var marker =
-        new Marker() {
-          @Override
-          public long token() {
-            return markedToken;
-          }
-
-          @Override
-          public boolean noticesRevert() {
-            boolean noticed = hasClockLeapt;
-            hasClockLeapt = false;
-            return noticed;
-          }
-
-          @Override
-          public void set(long token) {
-            markedToken = token;
-          }
-        };
     var host = new Disk.Host(volume, marker, workers, new DiskHealth(), limits, random);
     return new Disk(host, volume::closeFiles, "", self, topology, wakeCore);
   }
 
   public void losePower() {
     volume.losePower();
-    markedToken = Marker.NO_TOKEN;
+    marker.token = Marker.NO_TOKEN;
   }
 }

@@ -29,9 +29,13 @@ final class DiskFaults {
   private final SplittableRandom random;
   private final Map<Machine, Integer> shortages = new HashMap<>();
 
+  /** Only a minority of a region is ever short of room, so no hold may end early. */
+  private final boolean sparesMajorities;
+
   DiskFaults(World world) {
     this.world = world;
     this.random = world.random;
+    this.sparesMajorities = random.nextInt(3) > 0;
   }
 
   Runnable slowDown(Machine victim) {
@@ -47,6 +51,13 @@ final class DiskFaults {
 
   /** It says that it is short or full, is really full, or fails its syncs. */
   Runnable runShort(Machine victim) {
+    var region = world.in(victim.region);
+    long areShort =
+        region.stream().filter(it -> it.equals(victim) || shortages.getOrDefault(it, 0) > 0).count();
+    if (2 * areShort >= region.size()) {
+      if (sparesMajorities) return () -> {};
+      world.judge.holdsMayEndEarly = true;
+    }
     var volume = victim.disk.volume;
     switch (random.nextInt(4)) {
       case 0 -> victim.room = Room.SHORT;
@@ -55,9 +66,6 @@ final class DiskFaults {
       default -> volume.syncFailureRate = random.nextDouble();
     }
     shortages.merge(victim, 1, Integer::sum);
-    var region = world.in(victim.region);
-    long areShort = region.stream().filter(it -> shortages.getOrDefault(it, 0) > 0).count();
-    if (2 * areShort >= region.size()) world.judge.holdsMayEndEarly = true;
     return () -> {
       victim.room = Room.PLENTY;
       volume.capacityBytes = 1L << 40;

@@ -96,7 +96,7 @@ final class Machine extends Host {
   }
 
   Snapshot snapshot() {
-    return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.markedToken);
+    return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.marker.token);
   }
 
   /** The device goes back to a snapshot. Nothing on it shows that. */
@@ -107,15 +107,15 @@ final class Machine extends Host {
   /** The files are copied back from a backup, and so is the marker. */
   Machine restore(Snapshot snapshot) {
     replaceDisk(() -> disk.volume.restore(snapshot.files));
-    disk.markedToken = snapshot.markedToken;
+    disk.marker.token = snapshot.markedToken;
     return this;
   }
 
   /** The whole machine goes back to a snapshot, memory and all, and only its clock shows that. */
   Machine revert(Snapshot snapshot) {
     restoreBlocks(snapshot);
-    disk.markedToken = snapshot.markedToken;
-    disk.hasClockLeapt = true;
+    disk.marker.token = snapshot.markedToken;
+    disk.marker.hasClockLeapt = true;
     return this;
   }
 

@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
@@ -83,6 +84,7 @@ final class Nemesis implements Watcher {
     if (world.topology.regions().size() >= 3 && world.random.nextInt(3) == 0) {
       mendLastingCut = world.cut(world.in(0), world.in(1));
     }
+    if (world.topology.regions().size() >= 2 && world.random.nextBoolean()) cutOffForLong();
     keepSnapshots();
     strike();
   }
@@ -105,6 +107,14 @@ final class Nemesis implements Watcher {
     world.runFor(Duration.ofSeconds(5));
     world.requireProgress(world.machines.stream().filter(it -> !it.equals(victim)).toList());
     mend.run();
+  }
+
+  /** Longer than a short retention, so that the other faults meet a hold. */
+  private void cutOffForLong() {
+    var region = world.in(world.any(world.topology.regions()));
+    world.time.after(
+        SECONDS.toNanos(world.random.nextInt(5, 30)),
+        () -> world.time.after(SECONDS.toNanos(25), world.isolate(region)));
   }
 
   private void strike() {

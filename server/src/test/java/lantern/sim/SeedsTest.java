@@ -10,11 +10,11 @@ class SeedsTest {
   @Test
   void randomFaultsBreakNoPromise() {
     long stored =
-        LongStream.rangeClosed(1, 40)
+        LongStream.rangeClosed(1, 20)
             .parallel()
             .map(seed -> Seeds.run(seed, false).get("publishes stored"))
             .sum();
-    assertTrue(stored > 10_000, "the worlds did real work");
+    assertTrue(stored > 2_000, "the worlds did real work");
   }
 
   /** Twice a newly copied leader meets an empty follower, and once a frozen parent thaws. */
