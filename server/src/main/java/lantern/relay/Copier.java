@@ -50,13 +50,17 @@ final class Copier {
     return level && index.isWhole() && index.appliedThrough() >= reachedPosition;
   }
 
-  /** The neighbour that a puller collects from. A longer copy of a lost epoch must not stop it. */
+  /**
+   * The neighbour that a puller collects from. A longer copy of a lost epoch must not stop it, even
+   * while it holds only the start that both histories share.
+   */
   @Nullable Peer aheadInEpoch(Peers peers) {
     var own = supply.mark();
     return pick(
         peers,
         peer ->
             hasMore(peer)
+                && !supply.isSuperseded(peer.status().mark().epoch())
                 && (own.position() == 0 || own.epoch().equals(peer.status().mark().epoch())));
   }
 

@@ -3,12 +3,15 @@ package lantern.relay;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.HashSet;
+import java.util.Set;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.log.Entry;
 import lantern.log.Lane;
 import lantern.log.LaneLog.Read;
 import lantern.log.Mark;
+import lantern.topic.Epoch;
 
 /** This replica's copy of a lane, and how fresh it is. Inlets fill it and outlets read it. */
 final class Supply {
@@ -28,6 +31,10 @@ final class Supply {
   private final Lane lane;
   private final Region region;
   private final Timeline timeline = new Timeline();
+
+  /** Epochs that this replica has left for a newer one: one for each time the home lost history. */
+  private final Set<Epoch> superseded = new HashSet<>();
+
   private long fedAtNanos;
   private boolean disputed;
   private long subscriptions;
@@ -102,6 +109,16 @@ final class Supply {
               ? Continuation.YES
               : differs;
     };
+  }
+
+  /** This copy is about to be replaced by one that is known to be newer. */
+  void noteReplacement(Epoch newer) {
+    if (!mark().epoch().equals(newer)) superseded.add(mark().epoch());
+    superseded.remove(newer);
+  }
+
+  boolean isSuperseded(Epoch epoch) {
+    return superseded.contains(epoch);
   }
 
   /** Whether this copy is known to hold all that the home had at some time after this one. */

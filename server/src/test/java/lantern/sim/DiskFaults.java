@@ -53,7 +53,9 @@ final class DiskFaults {
   Runnable runShort(Machine victim) {
     var region = world.in(victim.region);
     long areShort =
-        region.stream().filter(it -> it.equals(victim) || shortages.getOrDefault(it, 0) > 0).count();
+        region.stream()
+            .filter(it -> it.equals(victim) || shortages.getOrDefault(it, 0) > 0)
+            .count();
     if (2 * areShort >= region.size()) {
       if (sparesMajorities) return () -> {};
       world.judge.holdsMayEndEarly = true;

@@ -118,6 +118,7 @@ public final class Mutants {
       String scenarios = System.getProperty("scenarios");
       if (!scenarios.isEmpty()) play(Class.forName("lantern.sim." + scenarios), "broken: ");
       play(BadDiskTest.class, "");
+      play(NewEpochTest.class, "");
       Seeds.main(new String[] {"1", SEEDS});
     }
 

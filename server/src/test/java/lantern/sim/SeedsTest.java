@@ -31,6 +31,6 @@ class SeedsTest {
 
   @Test
   void aSeedRepeatsExactly() {
-    assertEquals(Seeds.run(14, false), Seeds.run(14, false));
+    assertEquals(Seeds.run(3, false), Seeds.run(3, false));
   }
 }

@@ -1,0 +1,48 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+/** After a home has lost history, every replica of every region must leave the lost branch. */
+class NewEpochTest {
+  @Test
+  void thoughBothBranchesHaveTheSameStart() {
+    loseHome(ofMinutes(10), Machine::restore, false);
+  }
+
+  @Test
+  void thoughTheNewOneMustBeCopiedFromItsHeads() {
+    loseHome(ofSeconds(2), Machine::restore, false);
+  }
+
+  @Test
+  void thoughTheNewOneIsShorterAndComesOnlyByADetour() {
+    loseHome(ofMinutes(10), (machine, _) -> machine.wipe(), true);
+  }
+
+  private static void loseHome(
+      Duration retention, BiConsumer<Machine, Machine.Snapshot> loss, boolean needsDetour) {
+    var settings = Settings.of(1, 2, 2).withLanes(1).withRetention(retention, ofMinutes(30));
+    try (var world = World.running(settings, 1)) {
+      var home = world.machines.getFirst();
+      world.view(List.of(world.topics.getFirst()), world.in(2));
+      world.author.fields = 60;
+      world.author.start(ofMillis(60).toNanos());
+      world.runFor(ofSeconds(40));
+      var backup = home.snapshot();
+      world.runFor(ofSeconds(40)).author.stop();
+
+      world.judge.excuseLoss(home.region);
+      if (needsDetour) world.cut(List.of(home), world.in(2));
+      loss.accept(home, backup);
+
+      Auditor.readEverything(world.settle());
+    }
+  }
+}
