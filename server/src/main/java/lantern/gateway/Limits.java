@@ -13,7 +13,7 @@ import lantern.cluster.Topology;
  * @param historyBytes of pages that are being read or sent
  * @param inputBytes for each shard, of requests that are half read or not yet taken up
  * @param unsentBytes for each shard, of writes to full sockets. Past this, writes are small.
- * @param stashBytes for each shard, of large frames that are half sent. The rest go to disk.
+ * @param spillBytes for each shard, of large frames that are half sent. The rest go to disk.
  * @param tailsBytes for each shard, of recent events that await their subscribers' turns
  */
 record Limits(
@@ -24,7 +24,7 @@ record Limits(
     long historyBytes,
     long inputBytes,
     long unsentBytes,
-    long stashBytes,
+    long spillBytes,
     long tailsBytes) {
   private static final int FILES_RESERVED = 1000;
   private static final int FILES_PER_PEER = 4;

@@ -13,9 +13,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.delivery.Delivery;
 import lantern.delivery.Tally;
 import lantern.gateway.wire.SpillFile;
-import lantern.gateway.wire.Stage;
 import lantern.gateway.wire.Tls;
 import lantern.gateway.wire.Wire;
+import lantern.gateway.wire.WriteBuffer;
 import lantern.publish.Door;
 import lantern.publish.Publisher;
 
@@ -44,7 +44,7 @@ final class Shard {
   final Evictions evictions;
   final Freezes freezes = new Freezes(System.nanoTime());
 
-  private final Stage stage;
+  private final WriteBuffer writeBuffer;
   private final ArrayDeque<Arrival> lobby = new ArrayDeque<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Runnable work = this::work;
@@ -68,7 +68,8 @@ final class Shard {
     this.subscribers = new Subscribers(admission, parts.wallClock());
     this.heldInput = new HeldInput(limits.inputBytes());
     this.evictions = new Evictions(admission);
-    this.stage = new Stage(limits.unsentBytes(), limits.stashBytes(), spill, this::execute);
+    this.writeBuffer =
+        new WriteBuffer(limits.unsentBytes(), limits.spillBytes(), spill, this::execute);
     this.names = new TopicNames(parts.topology());
     this.publishes =
         new Publishes(new Door(publisher, admission.publishBytes), names, admission, results, loop);
@@ -168,13 +169,13 @@ final class Shard {
     parts.tls().ifPresent(current -> Tls.install(channel, current.get()));
     loop.register(channel);
     if (!channel.isOpen()) return;
-    channel.pipeline().addLast("usher", new Usher(arrival.publishers));
+    channel.pipeline().addLast("dispatcher", new Dispatcher(arrival.publishers));
     serve(channel);
   }
 
   /** Starts reading HTTP from a channel that is registered with this loop. */
   void serve(Channel channel) {
 
-    HttpConnection.install(this, new Wire(channel, stage));
+    HttpConnection.install(this, new Wire(channel, writeBuffer));
   }
 }

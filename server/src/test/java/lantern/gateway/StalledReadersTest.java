@@ -27,10 +27,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StalledReadersTest {
   private static final int READERS = 12;
   private static final int EVENTS = 20;
-  private static final int STASH_BYTES = 600_000;
+  private static final int SPILL_BYTES = 600_000;
   private static final Limits TIGHT =
       new Limits(
-          1, 1000, 1000, 1 << 20, 1 << 20, 1 << 20, 50_000, STASH_BYTES, Port.ROOMY.tailsBytes());
+          1, 1000, 1000, 1 << 20, 1 << 20, 1 << 20, 50_000, SPILL_BYTES, Port.ROOMY.tailsBytes());
 
   static Stream<Arguments> ports() {
     return Stream.of(Transport.best(), Transport.NIO)

@@ -4,19 +4,21 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
-/** The bytes for one client that did not fit on the stage, in order. Arrays are never copied. */
+/**
+ * The bytes for one client that did not fit on the write buffer, in order. Arrays are never copied.
+ */
 final class Overflow {
   private sealed interface Piece {
     record Small(ByteBuffer rest) implements Piece {}
 
-    record Large(Stash.Item item, int offset) implements Piece {}
+    record Large(SpillBuffer.Item item, int offset) implements Piece {}
   }
 
   private final ArrayDeque<Piece> pieces = new ArrayDeque<>(4);
-  private final Stash stash;
+  private final SpillBuffer spillBuffer;
 
-  Overflow(Stash stash) {
-    this.stash = stash;
+  Overflow(SpillBuffer spillBuffer) {
+    this.spillBuffer = spillBuffer;
   }
 
   boolean isEmpty() {
@@ -24,9 +26,11 @@ final class Overflow {
   }
 
   void add(byte[] bytes) {
-    boolean isSmall = bytes.length <= Stage.SMALL_BYTES;
+    boolean isSmall = bytes.length <= WriteBuffer.SMALL_BYTES;
     pieces.addLast(
-        isSmall ? new Piece.Small(ByteBuffer.wrap(bytes)) : new Piece.Large(stash.hold(bytes), 0));
+        isSmall
+            ? new Piece.Small(ByteBuffer.wrap(bytes))
+            : new Piece.Large(spillBuffer.hold(bytes), 0));
   }
 
   /** Moves bytes until the buffer is full, none is left, or the next have to be fetched. */

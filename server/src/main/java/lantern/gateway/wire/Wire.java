@@ -11,10 +11,10 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way out to one client. Bytes gather on the shard's stage, which every connection of the
- * thread shares, and leave in one write. Netty, whose queue has no bound, is handed at most one
- * stageful, so a client that stops reading holds that, and the rest of one frame if it is small.
- * The rest of a large one is in the {@link Stash}.
+ * The way out to one client. Bytes gather on the shard's write buffer, which every connection of
+ * the thread shares, and leave in one write. Netty, whose queue has no bound, is handed at most one
+ * bufferful, so a client that stops reading holds that, and the rest of one frame if it is small.
+ * The rest of a large one is in the {@link SpillBuffer}.
  */
 public final class Wire {
 
@@ -23,26 +23,26 @@ public final class Wire {
 
   private final Channel channel;
   private final @Nullable Tls tls;
-  private final Stage stage;
-  private final ByteBuffer staged;
+  private final WriteBuffer writeBuffer;
+  private final ByteBuffer gathered;
 
   /** Null if bytes must pass through the pipeline. */
   private final @Nullable DirectSocket socket;
 
   private Runnable onDrained = () -> {};
 
-  /** What follows the stage, or the write that Netty holds. */
+  /** What follows the write buffer, or the write that Netty holds. */
   private @Nullable Overflow overflow;
 
   private boolean blocked;
   private long drainedNanos = System.nanoTime();
 
-  public Wire(Channel channel, Stage stage) {
+  public Wire(Channel channel, WriteBuffer writeBuffer) {
     this.channel = channel;
     this.valve = new Valve(channel);
     this.tls = channel.pipeline().get(Tls.class);
-    this.stage = stage;
-    this.staged = stage.buffer;
+    this.writeBuffer = writeBuffer;
+    this.gathered = writeBuffer.buffer;
     this.socket = tls == null ? Transport.socketOf(channel) : null;
   }
 
@@ -65,17 +65,17 @@ public final class Wire {
   }
 
   public boolean hasRoom() {
-    return stage.hasRoom() && overflow == null && !blocked;
+    return writeBuffer.hasRoom() && overflow == null && !blocked;
   }
 
   /** The caller must flush before it lets another connection run. */
   public void put(byte[] bytes) {
-    if (fits(bytes.length)) staged.put(bytes);
+    if (fits(bytes.length)) gathered.put(bytes);
     else if (channel.isActive()) overflow().add(bytes);
   }
 
   public void put(int oneByte) {
-    if (fits(1)) staged.put((byte) oneByte);
+    if (fits(1)) gathered.put((byte) oneByte);
     else put(new byte[] {(byte) oneByte});
   }
 
@@ -86,11 +86,11 @@ public final class Wire {
       put(Long.toString(number).getBytes(US_ASCII));
       return;
     }
-    int start = staged.position();
+    int start = gathered.position();
     long rest = number;
     for (int i = digits - 1; i >= 0; i--, rest /= 10)
-      staged.put(start + i, (byte) ('0' + rest % 10));
-    staged.position(start + digits);
+      gathered.put(start + i, (byte) ('0' + rest % 10));
+    gathered.position(start + digits);
   }
 
   public static int digits(long number) {
@@ -101,16 +101,16 @@ public final class Wire {
 
   /** False if some bytes have to wait. */
   public boolean flush() {
-    while (!blocked && (staged.position() > 0 || overflow != null)) {
-      if (overflow != null) refillStage(overflow);
-      if (staged.position() > 0) writeStage();
+    while (!blocked && (gathered.position() > 0 || overflow != null)) {
+      if (overflow != null) refill(overflow);
+      if (gathered.position() > 0) writeGathered();
     }
     return !blocked;
   }
 
-  /** Closes after a failure. Bytes left on the stage would go to the next client. */
+  /** Closes after a failure. Bytes left on the write buffer would go to the next client. */
   public void abort() {
-    stage.clear();
+    writeBuffer.clear();
     channel.close();
   }
 
@@ -138,43 +138,43 @@ public final class Wire {
   }
 
   private boolean fits(int length) {
-    return overflow == null && !blocked && length <= staged.remaining();
+    return overflow == null && !blocked && length <= gathered.remaining();
   }
 
   private Overflow overflow() {
-    if (overflow == null) overflow = new Overflow(stage.stash);
+    if (overflow == null) overflow = new Overflow(writeBuffer.spillBuffer);
     return overflow;
   }
 
-  private void refillStage(Overflow from) {
-    from.moveTo(staged);
+  private void refill(Overflow from) {
+    from.moveTo(gathered);
     if (from.isEmpty()) {
       overflow = null;
-    } else if (staged.position() == 0) {
+    } else if (gathered.position() == 0) {
       blocked = true;
-      from.fetch(staged.remaining(), this::carryOn);
+      from.fetch(gathered.remaining(), this::carryOn);
     }
   }
 
-  private void writeStage() {
-    staged.flip();
+  private void writeGathered() {
+    gathered.flip();
     ByteBuf rest;
     try {
-      if (socket != null) socket.send(staged);
-      int left = staged.remaining();
-      rest = left == 0 ? null : channel.alloc().ioBuffer(left).writeBytes(staged);
+      if (socket != null) socket.send(gathered);
+      int left = gathered.remaining();
+      rest = left == 0 ? null : channel.alloc().ioBuffer(left).writeBytes(gathered);
     } finally {
-      stage.clear();
+      writeBuffer.clear();
     }
     if (rest == null) return;
     int restBytes = rest.readableBytes();
     ChannelFuture written = channel.writeAndFlush(rest);
     if (written.isSuccess()) return;
     blocked = true;
-    stage.countUnsent(restBytes);
+    writeBuffer.countUnsent(restBytes);
     written.addListener(
         _ -> {
-          stage.countUnsent(-restBytes);
+          writeBuffer.countUnsent(-restBytes);
           channel.eventLoop().execute(() -> carryOn(written.isSuccess()));
         });
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * taken back, and the log may expire its event first, so the rest has to be kept however long the
  * client stalls. Past a budget, the oldest are kept on disk.
  */
-final class Stash {
+final class SpillBuffer {
   /** One array, shared by all who are being sent it. */
   final class Item {
     private final int length;
@@ -72,7 +72,7 @@ final class Stash {
   private final Executor loop;
   private long memoryBytes;
 
-  Stash(long memoryMaxBytes, SpillFile file, Executor loop) {
+  SpillBuffer(long memoryMaxBytes, SpillFile file, Executor loop) {
     this.memoryMaxBytes = memoryMaxBytes;
     this.file = file;
     this.loop = loop;

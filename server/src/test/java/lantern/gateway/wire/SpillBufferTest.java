@@ -10,18 +10,19 @@ import lantern.topic.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class StashTest {
+class SpillBufferTest {
   @Test
   void readersShareAnEventAndMemoryLetsGoOfTheOldest(@TempDir Path folder) {
     try (var file = new SpillFile(folder.resolve("spill"), () -> true)) {
-      var stash = new Stash(600_000, file, Runnable::run);
+      var spillBuffer = new SpillBuffer(600_000, file, Runnable::run);
       byte[] shared = new byte[Event.MAX_DATA_BYTES];
-      List<Stash.Item> items = Stream.generate(() -> stash.hold(shared)).limit(100).toList();
-      stash.hold(new byte[Event.MAX_DATA_BYTES]);
+      List<SpillBuffer.Item> items =
+          Stream.generate(() -> spillBuffer.hold(shared)).limit(100).toList();
+      spillBuffer.hold(new byte[Event.MAX_DATA_BYTES]);
       items.forEach(item -> assertSame(shared, item.array()));
-      stash.hold(new byte[Event.MAX_DATA_BYTES]);
+      spillBuffer.hold(new byte[Event.MAX_DATA_BYTES]);
       assertNull(items.getFirst().array());
-      assertSame(items.getFirst(), stash.hold(shared));
+      assertSame(items.getFirst(), spillBuffer.hold(shared));
     }
   }
 }

@@ -12,13 +12,13 @@ import java.util.List;
  * Moves a connection that opens with a POST to a publishers' shard. Among subscribers, each publish
  * would wait behind every socket of a storm, and so delay its readers in all regions.
  */
-final class Usher extends ChannelInboundHandlerAdapter {
+final class Dispatcher extends ChannelInboundHandlerAdapter {
   private final Shard publishers;
 
   /** What has been read while the connection is on its way. */
   private final List<Object> held = new ArrayList<>();
 
-  Usher(Shard publishers) {
+  Dispatcher(Shard publishers) {
     this.publishers = publishers;
   }
 

@@ -3,23 +3,23 @@ package lantern.gateway.wire;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 
-/** What the wires of one shard share: a buffer, and a stash for what does not fit in it. */
-public final class Stage {
+/** What the wires of one shard share: a buffer, and a spill buffer for what does not fit in it. */
+public final class WriteBuffer {
   /** What a socket may hold outside any budget, in Netty and again in a frame's rest. */
   static final int SMALL_BYTES = 2 * 1024;
 
   private static final int BYTES = 20 * 1024;
 
   final ByteBuffer buffer = ByteBuffer.allocateDirect(BYTES);
-  final Stash stash;
+  final SpillBuffer spillBuffer;
 
   private final long unsentMaxBytes;
 
   /** Of the writes that Netty holds for full sockets. */
   private long unsentBytes;
 
-  public Stage(long unsentMaxBytes, long stashMaxBytes, SpillFile spill, Executor loop) {
-    this.stash = new Stash(stashMaxBytes, spill, loop);
+  public WriteBuffer(long unsentMaxBytes, long spillMaxBytes, SpillFile spill, Executor loop) {
+    this.spillBuffer = new SpillBuffer(spillMaxBytes, spill, loop);
     this.unsentMaxBytes = unsentMaxBytes;
   }
 
