@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import lantern.cluster.LaneId;
 import lantern.delivery.Frame;
 import lantern.publish.Outcome;
@@ -69,7 +70,7 @@ class BadDiskTest {
     Runnable mendE = world.cut(List.of(e), List.of(a, d));
 
     // A stands, and its request reaches B at once but D only much later.
-    world.time.run(ofSeconds(2).toNanos(), () -> a.logs.get(lane).hardState().term() > term);
+    world.time.run(ofSeconds(2).toNanos(), () -> termOf(a) > term);
     world.wires.path(a, d).extraNanos = ofMillis(1100).toNanos();
     world.runFor(ofMillis(10));
     assertEquals(term + 1, world.group(b, lane).term());
@@ -103,8 +104,7 @@ class BadDiskTest {
 
     // C hands over to A, whose request reaches B at once, D much later, and C and E never.
     a.start();
-    assertTrue(
-        world.time.run(ofSeconds(10).toNanos(), () -> a.logs.get(lane).hardState().term() > term));
+    assertTrue(world.time.run(ofSeconds(10).toNanos(), () -> termOf(a) > term));
     Runnable mendA = world.cut(List.of(c, e), List.of(a, d));
     world.wires.path(a, d).extraNanos = ofMillis(1100).toNanos();
     world.runFor(ofMillis(10));
@@ -127,6 +127,62 @@ class BadDiskTest {
     mendC.run();
     world.settle();
     assertFalse(confirmed, "B was confirmed without a majority of the others");
+  }
+
+  /** Pre-votes keep candidates in different terms, but a handover has none. */
+  @Test
+  void twoCandidatesDoNotBothWinOneTerm() {
+    begin(5);
+    var order = world.topology.succession(lane.home(), lane).stream().map(world::machine).toList();
+    var a = order.getFirst().kill();
+    var c = world.runFor(ofSeconds(1)).leaders(lane).getFirst();
+    var rest = order.stream().filter(machine -> !List.of(a, c).contains(machine)).toList();
+    var d = rest.getFirst();
+    var voters = rest.subList(1, 3);
+    long term = world.group(c, lane).term();
+
+    // C hands over to A and dies. D wins that term before A's requests arrive.
+    a.start();
+    assertTrue(world.time.run(ofSeconds(10).toNanos(), () -> termOf(a) > term));
+    voters.forEach(voter -> world.wires.path(a, voter).extraNanos = ofMillis(220).toNanos());
+    Runnable mend = world.cut(List.of(a), List.of(c, d));
+    c.kill();
+    world.time.run(ofSeconds(1).toNanos(), () -> voters.stream().allMatch(it -> termOf(it) > term));
+    voters.forEach(voter -> world.wires.path(d, voter).extraNanos = ofMillis(260).toNanos());
+    var leaders = world.runFor(ofMillis(300)).leaders(lane);
+
+    world.runFor(ofSeconds(1));
+    mend.run();
+    assertEquals(List.of(d), leaders);
+  }
+
+  @Test
+  void aDeposedLeadersLateEntryDoesNotReplaceACommittedOne() {
+    begin(3);
+    var old = world.leaders(lane).getFirst();
+    var rest = home.stream().filter(machine -> !machine.equals(old)).toList();
+    long term = termOf(old);
+    rest.forEach(other -> world.wires.path(old, other).extraNanos = ofMillis(700).toNanos());
+    Runnable mendOld = world.cutOneWay(rest, List.of(old));
+
+    // The new leader commits its first entry, and dies before its follower hears of that.
+    BooleanSupplier bothHoldIt =
+        () -> rest.stream().allMatch(it -> it.logs.get(lane).last().term() > term);
+    assertTrue(world.time.run(ofSeconds(1).toNanos(), bothHoldIt));
+    var elected = rest.stream().filter(world.leaders(lane)::contains).findFirst().orElseThrow();
+    long position = elected.logs.get(lane).last().position();
+    Runnable mendElected = world.cutOneWay(List.of(elected), home);
+    assertEquals(position, world.runFor(ofMillis(20)).group(elected, lane).committedThrough());
+    elected.cutPower();
+
+    world.runFor(ofMillis(400));
+    rest.forEach(other -> world.wires.path(old, other).extraNanos = 0);
+    List.of(mendOld, mendElected).forEach(Runnable::run);
+    world.runFor(ofSeconds(5)).settle();
+  }
+
+  private long termOf(Machine machine) {
+    return machine.logs.get(lane).hardState().term();
   }
 
   @Test
