@@ -2,6 +2,7 @@ package lantern.remote;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.function.LongConsumer;
 import lantern.peer.Link;
 import lantern.peer.WireReader;
 import lantern.publish.Draft;
@@ -30,7 +32,10 @@ final class Downstream {
   /** Only answers are sent past the last limit, so this gateway asks and does not listen. */
   private static final int HOPELESS_BYTES = 16 << 20;
 
-  private static final long SILENT_NANOS = SECONDS.toNanos(5);
+  private static final long SILENT_NANOS = SECONDS.toNanos(10);
+
+  /** A gateway that comes or goes with 100,000 topics must not hold up the others' events. */
+  private static final int CHORES_PER_TURN = 250;
 
   private final String name;
   private final Link link;
@@ -43,6 +48,9 @@ final class Downstream {
 
   /** Watches whose head the gateway has yet to be told. They are sent no events. */
   private final SequencedSet<Watch> behind = new LinkedHashSet<>();
+
+  /** Watches to start or end, in order. */
+  private final ArrayDeque<LongConsumer> chores = new ArrayDeque<>();
 
   /** Null while this replica is only its spare. */
   private @Nullable Census census;
@@ -83,14 +91,15 @@ final class Downstream {
     else sendHead(watch, nowNanos);
   }
 
-  /** Returns whether more waits for room on the link. */
+  /** Returns whether more waits for a turn, or for room on the link. */
   boolean turn(Reply.@Nullable Progress progress, long nowNanos) {
+    for (int i = 0; i < CHORES_PER_TURN && !chores.isEmpty(); i++) chores.remove().accept(nowNanos);
     while (!behind.isEmpty() && isClear()) sendHead(behind.getFirst(), nowNanos);
     if (progress != null && behind.isEmpty()) outbox.add(progress, nowNanos);
     while (pages.hasNext() && isClear()) outbox.add(pages.next(), nowNanos);
-    pages.startReads();
+    pages.startReads(CHORES_PER_TURN);
     outbox.flush(nowNanos);
-    return !behind.isEmpty() || pages.hasNext();
+    return !chores.isEmpty() || !behind.isEmpty() || pages.hasNext() || pages.canStart();
   }
 
   boolean endIfGone(long nowNanos) {
@@ -98,7 +107,7 @@ final class Downstream {
       link.close();
     }
     if (link.isClosed()) detach();
-    return link.isClosed();
+    return link.isClosed() && chores.isEmpty();
   }
 
   Optional<GatewayService.Attached> attached() {
@@ -114,7 +123,7 @@ final class Downstream {
     if (watches.containsKey(watch.id())) throw new WireReader.Malformed("an id is used twice");
     if (fanout.admit()) {
       watches.put(watch.id(), watch);
-      start(watch, nowNanos);
+      chores.add(laterNanos -> start(watch, laterNanos));
     } else {
       outbox.add(new Reply.NoHead(watch.id()), nowNanos);
     }
@@ -140,8 +149,11 @@ final class Downstream {
   private void unwatch(long id) {
     var watch = watches.remove(id);
     if (watch == null) return;
-    behind.remove(watch);
-    fanout.remove(watch);
+    chores.add(
+        _ -> {
+          behind.remove(watch);
+          fanout.remove(watch);
+        });
   }
 
   private void detach() {

@@ -30,6 +30,11 @@ final class Failover {
   /** Healthy replicas differ by less. A frozen or stalled one falls this far behind by itself. */
   private static final long BEHIND_NANOS = MILLISECONDS.toNanos(400);
 
+  // A move hands the next replica every watch and read again. If busy gateways left the replicas
+  // that they keep busy, each move would cause the next, and nobody would be served.
+  private static final long BUSY_BEHIND_NANOS = MILLISECONDS.toNanos(15_000);
+  private static final long BUSY_GIVE_UP_NANOS = MILLISECONDS.toNanos(5000);
+
   /** On average. Drawn at random, so that gateways do not all move on the same news. */
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(2000);
 
@@ -95,13 +100,13 @@ final class Failover {
    * Tends the links, and makes another replica the active one if that is better.
    *
    * @param served how fresh the active replica keeps the gateway
-   * @param busy a move would waste work, so only a failing replica is left
+   * @param busy the active replica has much of this gateway's work in hand
    */
   Optional<Move> review(Map<Region, Standing> served, boolean busy, long nowNanos) {
     boolean isDue = nowNanos - reviewAtNanos >= 0;
     if (isDue) reviewAtNanos = nowNanos + random.nextLong(REVIEW_NANOS / 2, REVIEW_NANOS * 3 / 2);
     var spares = spares(nowNanos);
-    hangUp(spares, nowNanos);
+    hangUp(spares, busy, nowNanos);
     if (isDue || (spares.isEmpty() && nowNanos - dialAtNanos >= 0)) dialNext(nowNanos);
     var move =
         spares.stream()
@@ -125,9 +130,7 @@ final class Failover {
     // A replica that has just been handed every watch gets time to answer them.
     if (nowNanos - movedAtNanos < 2 * BEHIND_NANOS) return Optional.empty();
     long leadNanos = spare.leadNanos(served, nowNanos);
-    // In a storm the gateway's own reads hold its replica up, and would hold up any other.
-    long allowedNanos = busy && active.isAnswering(nowNanos) ? GIVE_UP_NANOS : BEHIND_NANOS;
-    if (leadNanos > allowedNanos) return Optional.of(Reason.BEHIND);
+    if (leadNanos > (busy ? BUSY_BEHIND_NANOS : BEHIND_NANOS)) return Optional.of(Reason.BEHIND);
     if (busy || leadNanos < -BEHIND_NANOS / 2 || spare.isSick()) return Optional.empty();
     if (active.isSick()) return Optional.of(Reason.SICK);
     boolean evens = spare.gateways() + 1 < active.gateways();
@@ -141,13 +144,14 @@ final class Failover {
     return one.gateways() <= other.gateways() ? one : other;
   }
 
-  private void hangUp(List<Contact> spares, long nowNanos) {
+  private void hangUp(List<Contact> spares, boolean busy, long nowNanos) {
     for (var contact : contacts) {
       boolean isWanted =
           spares.contains(contact)
               ? spares.indexOf(contact) >= spares.size() - SPARES
               : contact.equals(active) || nowNanos - contact.dialledAtNanos < GIVE_UP_NANOS;
-      boolean isSilent = contact.link.silenceNanos(nowNanos) > GIVE_UP_NANOS;
+      long patienceNanos = busy && contact.equals(active) ? BUSY_GIVE_UP_NANOS : GIVE_UP_NANOS;
+      boolean isSilent = contact.link.silenceNanos(nowNanos) > patienceNanos;
       if (isSilent || (!isWanted && contact.publishes == 0)) contact.link.close();
     }
     contacts.removeIf(contact -> contact.link.isClosed());

@@ -122,8 +122,10 @@ final class Mirror {
     return byTopic.size();
   }
 
+  /** Watches that the active replica has yet to answer. */
   synchronized int unanswered() {
-    return unanswered;
+    int stale = staleByHome.values().stream().mapToInt(Integer::intValue).sum();
+    return unanswered + Math.max(0, stale - refused.size());
   }
 
   // For the thread that owns the links.

@@ -38,8 +38,12 @@ final class PageQueue {
     return waiting.size() + running + held.size() < MAX_READS && waiting.add(request);
   }
 
-  void startReads() {
-    while (!waiting.isEmpty() && running < window && heldBytes < MAX_HELD_BYTES / 2) {
+  boolean canStart() {
+    return !waiting.isEmpty() && running < window && heldBytes < MAX_HELD_BYTES / 2;
+  }
+
+  void startReads(int atMost) {
+    for (int i = 0; i < atMost && canStart(); i++) {
       var request = waiting.removeFirst();
       running++;
       topics.read(request.read(), page -> inbox.add(_ -> hold(request, page)));

@@ -39,8 +39,8 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   /** Pages that wait longer outlive a collection, and then cost more to keep than to send. */
   private static final int BACKLOG_MAX_BYTES = 8 << 20;
 
-  /** With this many reads and watches unanswered, the gateway is in a storm. */
-  private static final int BUSY_REQUESTS = 100;
+  /** With this many reads and watches unanswered, the gateway is in a storm or has just moved. */
+  private static final int BUSY_REQUESTS = 500;
 
   private final List<Region> homes;
   private final Supplier<Census> census;
@@ -54,6 +54,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private long tickAtNanos;
   private long sweepAtNanos;
   private long heardAtNanos;
+  private boolean isBusy;
   private volatile Map<Region, Standing> standings = Map.of();
   private volatile boolean ready;
 
@@ -183,8 +184,11 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     if (hasSlept) return;
     var before = failover.active();
     var served = before == null || mirror.isStuck() ? standings : before.standings();
-    var move =
-        failover.review(served, reads.waiting() + mirror.unanswered() >= BUSY_REQUESTS, nowNanos);
+    // Requests that pile up behind a frozen replica are no reason to wait for it.
+    if (before != null && before.link.silenceNanos(nowNanos) < 2 * TICK_NANOS) {
+      noteWorkOutstanding();
+    }
+    var move = failover.review(served, isBusy, nowNanos);
     if (move.isPresent()) moved(before, move.get(), nowNanos);
     var active = failover.active();
     if (active != null && active.link.isUp()) {
@@ -208,6 +212,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private void moved(@Nullable Contact from, Failover.Move move, long nowNanos) {
     mirror.startOver();
     reads.startOver();
+    noteWorkOutstanding();
     show(move.to());
     move.to().remindAtNanos = nowNanos;
     if (from == null) return;
@@ -236,6 +241,10 @@ public final class Upstream implements Endpoint, Topics, Freshness {
       next.put(home, isHeldBack ? new Standing(held, offered.cutOff()) : offered);
     }
     standings = next;
+  }
+
+  private void noteWorkOutstanding() {
+    isBusy = reads.waiting() + mirror.unanswered() >= BUSY_REQUESTS;
   }
 
   private void setReady(boolean now) {

@@ -128,6 +128,24 @@ class UpstreamTest {
   }
 
   @Test
+  void aReplicaThatItsOwnReadsKeepBusyIsNotLeftForAStall() {
+    first.topics.publish(BOARD, 40_000);
+    rig.gateway.backlog(9 << 20);
+    rig.run(10);
+    for (int seq = 0; seq < 40_000; seq += 64) rig.read(BOARD, at(seq), false);
+    rig.run(100);
+    first.isFrozen = true;
+    rig.run(3000);
+    first.isFrozen = false;
+    rig.run(200);
+
+    assertSame(first, rig.used());
+    first.isFrozen = true;
+    rig.run(5200);
+    assertSame(second, rig.used());
+  }
+
+  @Test
   void aPublishThatHasLeftIsNeverSentAgainAndOneThatHasNotIs() {
     first.isFrozen = true;
     var left = rig.publish(BOARD);
