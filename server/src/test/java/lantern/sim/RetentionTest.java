@@ -108,8 +108,10 @@ class RetentionTest {
     long seq = publish();
     world.runFor(ofSeconds(20));
     for (var machine : world.in(0)) {
+      // Replicas that are still starting take no lane, so the full one goes on leading.
+      for (var other : world.in(0)) if (!other.equals(machine)) other.kill().start();
       machine.room = Room.FULL;
-      world.runFor(ofSeconds(1));
+      world.runFor(ofSeconds(2));
       machine.room = Room.PLENTY;
       assertFalse(expiresWithin(ofSeconds(4), seq));
     }
