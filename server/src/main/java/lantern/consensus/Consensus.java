@@ -104,7 +104,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   @Override
-  public Optional<? extends Appender> pen(int lane) {
+  public Optional<? extends Appender> appender(int lane) {
     return groups.get(lane).asLeader();
   }
 

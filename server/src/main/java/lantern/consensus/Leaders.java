@@ -9,5 +9,5 @@ public interface Leaders {
   Optional<ReplicaId> leader(int lane, long nowNanos);
 
   /** Present while this replica leads the lane. */
-  Optional<? extends Appender> pen(int lane);
+  Optional<? extends Appender> appender(int lane);
 }

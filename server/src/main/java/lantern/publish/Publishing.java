@@ -171,7 +171,7 @@ public final class Publishing implements Endpoint {
       parcel.answerAll(Refused.HOME_UNREACHABLE);
     } else if (!home.equals(region)) {
       sendHome(parcel, nowNanos);
-    } else if (leaders.pen(parcel.lane.number()).isPresent()) {
+    } else if (leaders.appender(parcel.lane.number()).isPresent()) {
       sequencers.add(parcel);
     } else if (parcel.isForLeaderOnly()) {
       takeBack(parcel);

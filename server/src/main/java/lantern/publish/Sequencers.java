@@ -52,7 +52,7 @@ final class Sequencers {
     for (int lane = 0; lane < sequencers.size(); lane++) {
       var sequencer = sequencers.get(lane);
       sequencer.settle();
-      var appender = leaders.pen(lane).orElse(null);
+      var appender = leaders.appender(lane).orElse(null);
       if (appender == null) {
         sequencer.giveBack();
         continue;
