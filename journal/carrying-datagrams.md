@@ -31,6 +31,10 @@ shared machine, with all four carriers running at once.
 | kB/s for ten datagrams of 100 bytes a second each way | 1.8 + 1.8 | 2.4 + 2.4 | 2.4 + 2.4 | 3.2 + 1.8 to 2.3 |
 | Cores for those, with the benchmark's own | 0.04 to 0.08 | 0.02 to 0.03 | 0.02 to 0.04 | 0.02 to 0.03 |
 
+That TCP used CUBIC. With BBR, in one run, 55% arrived at 0.5% loss and 41% at 2%, but only 90 to 93%
+on a clean link, where I take its pauses to be the cause. The fallback uses BBR: the relay can repair
+a pause, and cannot make up for a link that has stopped.
+
 ## Why sealed UDP
 
 QUIC with BBR was nearly as good on a working link, which I had not expected. But its datagrams stay

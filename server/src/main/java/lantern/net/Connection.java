@@ -18,8 +18,7 @@ final class Connection implements Pipe {
   private final Consumer<Connection> needsFlush;
   private @Nullable Channel channel;
   private @Nullable ByteBuf unflushed;
-  private @Nullable CongestionControl congestion;
-  private long sentBytes;
+  private boolean toleratesLoss;
   private long queuedBytes;
   private long heardAtNanos = System.nanoTime();
   private int unsentLimitBytes;
@@ -37,7 +36,7 @@ final class Connection implements Pipe {
 
   void connected(Channel channel) {
     heard();
-    congestion = CongestionControl.of(channel);
+    CongestionControl.CUBIC.useOn(channel);
   }
 
   void heard() {
@@ -60,7 +59,6 @@ final class Connection implements Pipe {
     }
     unflushed.writeInt(length).writeBytes(head).writeBytes(body);
     queuedBytes += Integer.BYTES + length;
-    sentBytes += Integer.BYTES + length;
   }
 
   void flush() {
@@ -87,8 +85,9 @@ final class Connection implements Pipe {
   }
 
   @Override
-  public void hurry(boolean hurried) {
-    if (congestion != null) congestion.review(hurried, sentBytes);
+  public void tolerateLoss() {
+    if (!toleratesLoss && channel != null) CongestionControl.BBR.useOn(channel);
+    toleratesLoss = true;
   }
 
   @Override

@@ -92,6 +92,7 @@ final class Session {
 
   /** Drops as a router would, so that a backlog stays with the cores, which can reroute it. */
   private void carry(Pipe pipe, byte[] datagram, long nowNanos) {
+    if (carriage == Carriage.TCP) pipe.tolerateLoss();
     if (pipe.queuedBytes() == 0) tcpDrainedAtNanos = nowNanos;
     if (nowNanos - tcpDrainedAtNanos < TICK_NANOS && pipe.queuedBytes() < TCP_QUEUE_MAX_BYTES)
       new Signal.Carried(datagram).sendOn(pipe);

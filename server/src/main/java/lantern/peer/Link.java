@@ -76,14 +76,6 @@ public final class Link {
     return pipe.queuedBytes();
   }
 
-  public void limitUnsent(int bytes) {
-    pipe.limitUnsent(bytes);
-  }
-
-  public void hurry(boolean hurried) {
-    pipe.hurry(hurried);
-  }
-
   /** How long no bytes have arrived. */
   public long silenceNanos(long nowNanos) {
     return nowNanos - pipe.heardAtNanos();

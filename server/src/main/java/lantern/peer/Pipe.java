@@ -15,8 +15,8 @@ public interface Pipe {
   /** Asks the kernel to take only about this many bytes more than it can send at once. */
   default void limitUnsent(int bytes) {}
 
-  /** Says whether throughput matters more than delay just now. Repeat it with each frame. */
-  default void hurry(boolean hurried) {}
+  /** Asks that a lost packet not be taken for a full link. */
+  default void tolerateLoss() {}
 
   /** When any bytes last arrived, even part of a frame; until then, when it was opened. */
   long heardAtNanos();
