@@ -15,9 +15,6 @@ final class Child {
   /** A piece holds at least an entry's header, unless the entry or the range ends sooner. */
   private static final int MIN_PIECE_BYTES = 2 * Entry.HEADER_BYTES;
 
-  /** Below this many bytes a second, fast beats would take too much of a link. */
-  private static final long THIN_RATE = 100_000;
-
   private static final long LOAD_NANOS = Beats.FAST_NANOS / 5;
 
   private final WanLink link;
@@ -36,6 +33,7 @@ final class Child {
   private long toldNext;
   private long beatAtNanos;
   private long demand;
+  private boolean wantsHeads;
 
   Child(WanLink link, Supply supply, LaneRate rate, Context context, long nowNanos) {
     this.link = link;
@@ -71,16 +69,21 @@ final class Child {
     return !requests.isEmpty() || (outflow != null && outflow.isWatched(nowNanos));
   }
 
+  boolean needsHeads() {
+    return wantsHeads && beatNanos() == Beats.FAST_NANOS;
+  }
+
   /** How often it is sent progress. */
-  long beatNanos() {
-    boolean isThin = link.outbound().backlogRate(link.demand()) < THIN_RATE;
-    return rate.isBusy() && !isThin ? Beats.FAST_NANOS : Beats.SLOW_NANOS;
+  private long beatNanos() {
+    if (link.outbound().isThin()) return 2 * Beats.POLL_NANOS;
+    return rate.isBusy() ? Beats.FAST_NANOS : Beats.SLOW_NANOS;
   }
 
   void receive(Upstream message, long nowNanos) {
     heardAtNanos = nowNanos;
     switch (message) {
       case Report report -> {
+        wantsHeads = report.wantsHeads();
         if (outflow == null || outflow.isOver()) break;
         if (outflow.id() == report.subscription()) outflow.renewLease(nowNanos);
         else outflow.end();
@@ -127,14 +130,14 @@ final class Child {
 
   /** The kind of piece that it would send now, if any. */
   @Nullable Priority due(long nowNanos) {
-    if (requests.due(nowNanos) != null) return Priority.BACKLOG;
+    if (requests.due(isSubscribed(), nowNanos) != null) return Priority.BACKLOG;
     var entry = outflow == null ? null : outflow.due(nowNanos);
     if (outflow == null || entry == null) return null;
     return outflow.isFresh(entry) ? Priority.FRESH : Priority.BACKLOG;
   }
 
   void sendPiece(Priority priority, long nowNanos) {
-    var entry = requests.due(nowNanos);
+    var entry = requests.due(isSubscribed(), nowNanos);
     if (entry != null) {
       requests.pass(entry, send(0, entry, requests.next(), requests.until(), priority, nowNanos));
     } else if (outflow != null && outflow.due(nowNanos) instanceof Entry due) {
@@ -153,15 +156,19 @@ final class Child {
 
     if (!linkIsReady) nextNanos = Math.min(nextNanos, outflow.skip(nowNanos));
     long beatNanos = beatNanos();
-    // Going early with a piece saves a datagram of its own.
-    boolean mayRide = outflow.next() != toldNext && nowNanos - toldAtNanos >= beatNanos / 2;
-    if (nowNanos >= beatAtNanos || mayRide) {
+    boolean hasMoved = outflow.next() != toldNext;
+    // Going early with a piece saves a datagram of its own. Any lane's datagram serves as a beat.
+    boolean mayRide = hasMoved && nowNanos - toldAtNanos >= beatNanos / 2;
+    if (mayRide || nowNanos >= beatAtNanos || link.idleNanos(nowNanos) >= beatNanos) {
       codec.send(link, outflow.progress(beatNanos, nowNanos), nowNanos);
       toldAtNanos = nowNanos;
       toldNext = outflow.next();
-      beatAtNanos = nowNanos + beatNanos;
+      beatAtNanos = nowNanos + Math.max(beatNanos, Beats.SLOW_NANOS);
+    } else if (hasMoved) {
+      beatAtNanos = Math.min(beatAtNanos, toldAtNanos + beatNanos);
     }
-    return Math.min(nextNanos, beatAtNanos);
+    long idleAtNanos = nowNanos - link.idleNanos(nowNanos) + beatNanos;
+    return Math.min(nextNanos, Math.min(beatAtNanos, idleAtNanos));
   }
 
   private int send(int tag, Entry entry, long from, long until, Priority priority, long nowNanos) {

@@ -97,7 +97,7 @@ final class Children {
       if (silenceNanos > Beats.FORGET_NANOS + child.link().roundTripNanos()) each.remove();
       if (silenceNanos > Beats.LEASE_NANOS + Beats.POLL_NANOS) continue;
       if (isPollDue || !isHeard(child, nowNanos)) advertise(child, nowNanos);
-      else if (wantsHeads(child)) codec.send(child.link(), head(child), nowNanos);
+      else if (child.needsHeads()) codec.send(child.link(), head(child), nowNanos);
     }
   }
 
@@ -112,12 +112,8 @@ final class Children {
     return child.silenceNanos(nowNanos) < Beats.LEASE_NANOS - Relay.TEND_NANOS;
   }
 
-  private static boolean wantsHeads(Child child) {
-    return !child.isSubscribed() && child.beatNanos() == Beats.FAST_NANOS;
-  }
-
   private Head head(Child child) {
-    long beatNanos = Relay.TEND_NANOS + (wantsHeads(child) ? 0 : Beats.POLL_NANOS);
+    long beatNanos = Relay.TEND_NANOS + (child.needsHeads() ? 0 : Beats.POLL_NANOS);
     return new Head(supply.position(), supply.lane().committed().clockMillis(), beatNanos);
   }
 

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Link;
 import lantern.relay.Message.Flow;
+import lantern.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
 /** Pulls a lane from a neighbour, and knows whether this replica is level with them. */
@@ -26,6 +27,7 @@ final class Copier {
   private final Map<ReplicaId, Long> shunnedUntilNanos = new HashMap<>();
 
   private @Nullable Inlet inlet;
+  private @Nullable Epoch homeEpoch;
 
   // A lane under load is never quite level, so it chases what the neighbours had a moment ago.
   private long targetPosition = Long.MAX_VALUE;
@@ -40,6 +42,16 @@ final class Copier {
     this.reachedAsOfNanos = nowNanos - LEVEL_WITHIN_NANOS;
   }
 
+  /**
+   * A longer copy of a lost history must neither be copied nor make this one look behind. Its own
+   * epoch would not tell, since a new history may begin with entries of the old.
+   *
+   * @param epoch the one that the home is writing, if this replica hears of it first-hand
+   */
+  void heed(@Nullable Epoch epoch) {
+    homeEpoch = epoch;
+  }
+
   boolean isLevel() {
     return level;
   }
@@ -50,17 +62,13 @@ final class Copier {
     return level && index.isWhole() && index.appliedThrough() >= reachedPosition;
   }
 
-  /**
-   * The neighbour that a puller collects from. A longer copy of a lost epoch must not stop it, even
-   * while it holds only the start that both histories share.
-   */
+  /** The neighbour that a puller collects from. */
   @Nullable Peer aheadInEpoch(Peers peers) {
     var own = supply.mark();
     return pick(
         peers,
         peer ->
             hasMore(peer)
-                && !supply.isSuperseded(peer.status().mark().epoch())
                 && (own.position() == 0 || own.epoch().equals(peer.status().mark().epoch())));
   }
 
@@ -138,7 +146,9 @@ final class Copier {
   }
 
   private boolean hasMore(Peer peer) {
-    return supply.isBehind(peer.status().mark()) && !isShunned(peer);
+    var mark = peer.status().mark();
+    boolean isLost = homeEpoch != null && !homeEpoch.equals(mark.epoch());
+    return supply.isBehind(mark) && !isLost && !isShunned(peer);
   }
 
   private boolean isShunned(Peer peer) {

@@ -22,6 +22,10 @@ final class EntryCursor {
     return position >= log.firstPosition() && position <= log.committedThrough();
   }
 
+  boolean isToCome(long position) {
+    return position > log.committedThrough();
+  }
+
   /** Null while an entry that the log {@link #holds} is being loaded. */
   @Nullable Entry get(long position, long nowNanos) {
     long index = atHand.isEmpty() ? -1 : position - atHand.getFirst().position();

@@ -184,6 +184,7 @@ final class LaneRelay implements Children.Host {
   void tend(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     peers = Peers.of(context.self(), supply.id(), neighbourhood.heard());
+    copier.heed(puller == null ? null : puller.homeEpoch(nowNanos));
     if (neighbourhood.isSettled()) reviewDuty(nowNanos);
     if (supply.isHome()) {
       boolean wanted = context.home().wantsCatchUp(supply.id());

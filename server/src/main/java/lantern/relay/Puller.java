@@ -17,6 +17,7 @@ import lantern.relay.WanMessage.Served;
 import lantern.relay.WanMessage.Stop;
 import lantern.relay.WanMessage.Verdict;
 import lantern.relay.WanMessage.Watermark;
+import lantern.topic.Epoch;
 import lantern.wan.WanLink;
 import org.jspecify.annotations.Nullable;
 
@@ -86,12 +87,17 @@ final class Puller {
     return parent != null && isAcceptedBy(parent) ? parent.link().peer() : null;
   }
 
+  /** Whether some region that the home is feeding would serve this one. */
   boolean hasSource(long nowNanos) {
-    return policy.hasSource(nowNanos);
+    return homeEpoch(nowNanos) != null;
+  }
+
+  @Nullable Epoch homeEpoch(long nowNanos) {
+    return sources.homeEpoch(nowNanos);
   }
 
   Path path(long nowNanos) {
-    return policy.path(move != null && move.to() != null ? move.to() : parent, nowNanos);
+    return policy.path(nextParent(), nowNanos);
   }
 
   void receive(Link link, Message.Flow flow, long nowNanos) {
@@ -133,7 +139,7 @@ final class Puller {
    */
   void tend(boolean mayPull, long nowNanos) {
     this.mayPull = mayPull;
-    var added = sources.tend(nowNanos);
+    var added = sources.tend(mayPull, nowNanos);
     boolean isDue = Beats.isPollDue(reportedAtNanos, nowNanos);
     for (var source : isDue ? sources.all() : added) report(source, nowNanos);
     reportedAtNanos = nowNanos;
@@ -153,7 +159,7 @@ final class Puller {
     reassembly.store();
     sources.allowFor(context.neighbourhood().health().graceNanos(nowNanos));
     if (needsSteering(nowNanos)) steer(nowNanos);
-    long nextNanos = repairs.ask(reassembly, parent, nowNanos);
+    long nextNanos = repairs.ask(reassembly, nextParent(), nowNanos);
     for (var source : sources.all()) {
       source.dropSubscriptionIfDone();
       nextNanos = Math.min(nextNanos, source.repeatRequest(nowNanos));
@@ -170,6 +176,10 @@ final class Puller {
   void close(long nowNanos) {
     if (snapshot != null) snapshot.close();
     for (var source : sources.all()) if (source.owesAnything()) writeOff(source, nowNanos);
+  }
+
+  private @Nullable Source nextParent() {
+    return move != null && move.to() != null ? move.to() : parent;
   }
 
   /** Calm turns are many, and leave the routes to {@link #tend}. */
@@ -293,7 +303,8 @@ final class Puller {
         source.equals(parent)
             ? bulletins.all(nowNanos)
             : isFedWhole ? List.of() : bulletins.from(context.self());
-    codec.send(
-        source.link(), new Report(subscription == null ? 0 : subscription.id(), news), nowNanos);
+    boolean isDetour = parent != null && !parent.region().equals(source.region());
+    var report = new Report(subscription == null ? 0 : subscription.id(), isDetour, news);
+    codec.send(source.link(), report, nowNanos);
   }
 }

@@ -16,7 +16,10 @@ import lantern.relay.WanMessage.Watermark;
  * none is asked for twice unless a source has let go of it.
  */
 final class Reassembly {
+  record Holes(List<Range> ranges, long bytes) {}
+
   private static final int MAX_WATERMARKS = 256;
+  private static final int MIN_HOLE_BYTES = 4096;
 
   private final Supply supply;
   private final Tally tally;
@@ -28,6 +31,7 @@ final class Reassembly {
 
   private Mark mark;
   private long bytes;
+  private long usualEntryBytes = MIN_HOLE_BYTES;
   private boolean broken;
 
   /**
@@ -82,6 +86,7 @@ final class Reassembly {
       entry = new byte[piece.entryBytes()];
       entries.put(position, entry);
       bytes += entry.length;
+      usualEntryBytes += (entry.length - usualEntryBytes) / 16;
       // No source will send the offsets past the entry's end.
       hold(Offsets.startOf(position) + entry.length, Offsets.startOf(position + 1));
     }
@@ -117,17 +122,28 @@ final class Reassembly {
     return first != null && first.from() < guard ? first.from() : Offsets.END;
   }
 
-  /** Gives the first wanted ranges before an offset to a source. */
-  List<Range> takeHoles(long before, int maxRanges) {
-    var holes = new ArrayList<Range>();
-    long until = Math.min(before, guard);
+  /** Gives the first wanted ranges before an offset to a source, up to about so many bytes. */
+  Holes takeHoles(long before, long maxBytes) {
+    var ranges = new ArrayList<Range>();
+    long bytes = 0;
+    long limit = Math.min(before, guard);
     for (var hole = wanted.first();
-        hole != null && hole.from() < until && holes.size() < maxRanges;
+        hole != null && hole.from() < limit && bytes < maxBytes && ranges.size() < Source.MAX_RANGES;
         hole = wanted.first()) {
-      holes.add(new Range(hole.from(), Math.min(until, hole.until())));
-      wanted.remove(hole.from(), holes.getLast().until());
+      long until = hole.from();
+      while (until < Math.min(limit, hole.until()) && bytes < maxBytes) {
+        long position = Offsets.position(until);
+        long end = Math.min(Math.min(limit, hole.until()), Offsets.startOf(position + 1));
+        // Of an entry that is missing whole, not even the size is known.
+        boolean isKnown = entries.containsKey(position);
+        if (isKnown) end = until + Math.min(end - until, Math.max(MIN_HOLE_BYTES, maxBytes - bytes));
+        bytes += isKnown ? end - until : usualEntryBytes;
+        until = end;
+      }
+      ranges.add(new Range(hole.from(), until));
+      wanted.remove(hole.from(), until);
     }
-    return holes;
+    return new Holes(ranges, bytes);
   }
 
   void reached(long offset) {

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import lantern.cluster.Region;
-import lantern.relay.WanMessage.Advert;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +17,8 @@ final class Repairs {
 
   /** Holes that show close together share a request. */
   private static final long GATHER_NANOS = Beats.FAST_NANOS / 5;
+
+  private static final double MIN_SHARE = 1.0 / 8;
 
   private final Supply supply;
   private final Sources sources;
@@ -40,16 +41,26 @@ final class Repairs {
     if (nowNanos < askAtNanos) return askAtNanos;
     askAtNanos = nowNanos + GATHER_NANOS;
 
-    // The best source may not have the bytes yet. It is waited for until that has cost as much as
-    // asking the next would.
     var helpers = helpers(parent, nowNanos);
+    boolean hasOtherWay = helpers.size() > 1;
+    boolean willServe = parent != null && willServe(parent, nowNanos);
+    // A link that is full is better left to the regions that have no other.
+    if (willServe) helpers.removeIf(Source::isFull);
     helpers.sort(Comparator.comparingLong(source -> costNanos(source, parent, nowNanos)));
-    long leastNanos = helpers.isEmpty() ? 0 : costNanos(helpers.getFirst(), parent, nowNanos);
+    long waitedNanos = nowNanos - waitingSinceNanos;
+    long bestNanos = Long.MAX_VALUE;
     for (var source : helpers) {
-      long extraNanos = Math.min(FULL_NANOS, costNanos(source, parent, nowNanos) - leastNanos);
-      if (extraNanos > nowNanos - waitingSinceNanos) break;
-      var holes = reassembly.takeHoles(Offsets.startOf(source.position() + 1), Source.MAX_RANGES);
-      if (!holes.isEmpty()) source.request(holes, nowNanos);
+      // A better source may not have the bytes yet. It is waited for until that has cost as much
+      // as asking this one would.
+      long costNanos = costNanos(source, parent, nowNanos);
+      if (waitedNanos < Math.min(FULL_NANOS, costNanos - Math.min(bestNanos, costNanos))) break;
+      long lacksFrom = Offsets.startOf(source.position() + 1);
+      request(source, reassembly, lacksFrom, hasOtherWay, nowNanos);
+      if (reassembly.firstHole() >= lacksFrom) bestNanos = Math.min(bestNanos, costNanos);
+    }
+    // If nobody has them, the parent sends them the moment that it does.
+    if (parent != null && willServe && parent.isSubscribed() && waitedNanos >= Beats.SLOW_NANOS) {
+      request(parent, reassembly, Offsets.END, false, nowNanos);
     }
     return reassembly.firstHole() == Offsets.END ? Long.MAX_VALUE : nowNanos + Beats.FAST_NANOS;
   }
@@ -68,17 +79,38 @@ final class Repairs {
       if (advert == null || source.region().equals(parent.region())) continue;
       boolean keepsUp =
           sources.behindNanos(source, nowNanos) == 0
-              && !advert.path().upstream().contains(supply.region())
-              && source.requestWaitNanos(nowNanos) < Beats.SLOW_NANOS;
-      if (keepsUp) rate += laneShare(source, advert);
+              && !advert.path().upstream().contains(supply.region());
+      if (keepsUp) rate += laneShare(source);
     }
     return rate;
   }
 
+  /**
+   * A request cannot be taken back. So a link with a limit is asked only for what it can send at
+   * once, and the rest waits here for whichever link has room first.
+   */
+  private static void request(
+      Source source, Reassembly reassembly, long before, boolean hasOtherWay, long nowNanos) {
+    boolean isMetered = hasOtherWay && source.link().inbound().limited();
+    if (isMetered && source.requestWaitNanos(nowNanos) > Beats.POLL_NANOS) return;
+    long rate = laneShare(source);
+    var holes = reassembly.takeHoles(before, isMetered ? source.allowance(rate, nowNanos) : Long.MAX_VALUE);
+    if (holes.ranges().isEmpty()) return;
+    if (isMetered) source.spend(holes.bytes(), rate);
+    source.request(holes.ranges(), nowNanos);
+  }
+
+  private boolean willServe(Source parent, long nowNanos) {
+    var advert = sources.offer(parent, nowNanos);
+    return advert != null && Supply.isFed(advert.unfedNanos()) && !parent.link().inbound().limited();
+  }
+
   /** A little over this lane's part of the link's rate, so that the rate is pressed to rise. */
-  private static long laneShare(Source source, Advert advert) {
-    long demand = Math.max(source.link().peerDemand(), advert.rate());
-    double share = demand == 0 ? 1 : (double) advert.rate() / demand;
+  private static long laneShare(Source source) {
+    var advert = source.advert();
+    long own = advert == null ? 1 : Math.max(1, advert.rate());
+    long demand = Math.max(source.link().peerDemand(), own);
+    double share = Math.max(MIN_SHARE, (double) own / demand);
     return (long) (1.1 * share * source.link().inbound().backlogRate(demand));
   }
 

@@ -57,8 +57,12 @@ final class Requests {
     entries.release();
   }
 
-  /** The entry that holds the next byte wanted. What this log lacks is passed over. */
-  @Nullable Entry due(long nowNanos) {
+  /**
+   * The entry that holds the next byte wanted.
+   *
+   * @param waits for entries that are yet to come, which are otherwise passed over
+   */
+  @Nullable Entry due(boolean waits, long nowNanos) {
     for (; !queue.isEmpty(); queue.removeFirst(), next = 0) {
       next = Math.max(next, queue.getFirst().from);
       while (next < until() && entries.holds(Offsets.position(next))) {
@@ -66,6 +70,7 @@ final class Requests {
         if (entry == null || Offsets.inEntry(next) < entry.sizeBytes()) return entry;
         next = Offsets.roundUp(next);
       }
+      if (waits && next < until() && entries.isToCome(Offsets.position(next))) return null;
     }
     entries.release();
     return null;

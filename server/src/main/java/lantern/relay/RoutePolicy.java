@@ -70,15 +70,6 @@ final class RoutePolicy {
     offered.note(anyOffer, nowNanos);
   }
 
-  /** Whether some region that the home is feeding would serve this one. */
-  boolean hasSource(long nowNanos) {
-    for (var source : sources.all()) {
-      var advert = sources.offer(source, nowNanos);
-      if (advert != null && Supply.isFed(advert.unfedNanos())) return true;
-    }
-    return false;
-  }
-
   /** Nearer regions answer first after a start or a cut, so the home gets time to answer too. */
   @Nullable Source chooseFirst(long nowNanos) {
     var best = best(null, _ -> true, nowNanos);

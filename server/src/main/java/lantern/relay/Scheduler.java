@@ -8,8 +8,8 @@ import lantern.wan.Priority;
 import lantern.wan.WanLink;
 
 /**
- * Shares each link's rate among the lanes that use it, a piece at a time. Lanes that are live go
- * before those that are catching up, and within each kind they take turns.
+ * Shares each link's rate among the lanes that use it, a piece at a time. They take turns, but
+ * while the link has room for all, those that are live go before those that are catching up.
  */
 final class Scheduler {
   /** One link's children, the next in turn first. */
@@ -55,10 +55,12 @@ final class Scheduler {
 
   /** Returns whether it was the pieces that ran out, and not the link's room. */
   private static boolean fill(WanLink link, List<Child> children, long nowNanos) {
+    boolean isFull = link.outbound().isFull(2 * link.demand());
     while (true) {
       int chosen = -1;
       Priority priority = null;
       for (int i = 0; i < children.size() && priority != Priority.FRESH; i++) {
+        if (priority != null && isFull) break;
         var due = children.get(i).due(nowNanos);
         if (due != null && (priority == null || due == Priority.FRESH)) {
           chosen = i;

@@ -25,8 +25,6 @@ final class SnapshotPull {
     this.tally = tally;
     this.link = context.network().dial(source.link().peer(), Service.RELAY);
     this.startedAtNanos = nowNanos;
-    var advert = source.advert();
-    if (advert != null) supply.noteReplacement(advert.epoch());
   }
 
   Source source() {

@@ -41,6 +41,7 @@ final class Source {
   private long advertAtNanos;
   private long requests;
   private long repeatAtNanos;
+  private long spentUntilNanos = Long.MIN_VALUE;
 
   Source(WanLink link, WanCodec codec, boolean isHome, RandomGenerator random) {
     this.link = link;
@@ -121,6 +122,10 @@ final class Source {
     return link.inbound().isFull(link.peerDemand());
   }
 
+  boolean isSubscribed() {
+    return subscription != null && !subscription.isStopping();
+  }
+
   boolean owesAnything() {
     return subscription != null || !asked.isEmpty();
   }
@@ -138,6 +143,16 @@ final class Source {
     repeatAtNanos = nowNanos + Beats.FAST_NANOS;
   }
 
+  /** How many bytes may be requested now, if they are to be asked for at this rate. */
+  long allowance(long rate, long nowNanos) {
+    spentUntilNanos = Math.max(spentUntilNanos, nowNanos - Beats.SLOW_NANOS);
+    return (nowNanos - spentUntilNanos) * rate / 1_000_000_000;
+  }
+
+  void spend(long bytes, long rate) {
+    spentUntilNanos += bytes * 1_000_000_000 / rate;
+  }
+
   /** How much longer than a round trip its oldest request has taken. */
   long requestWaitNanos(long nowNanos) {
     if (asked.isEmpty()) return 0;
@@ -153,7 +168,7 @@ final class Source {
     if (asked.isEmpty()) return Long.MAX_VALUE;
     if (nowNanos >= repeatAtNanos) {
       codec.send(link, asked.getLast().request, nowNanos);
-      repeatAtNanos = nowNanos + Beats.SLOW_NANOS;
+      repeatAtNanos = nowNanos + (link.inbound().isThin() ? 2 * Beats.POLL_NANOS : Beats.SLOW_NANOS);
     }
     return repeatAtNanos;
   }

@@ -12,13 +12,14 @@ import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.relay.WanMessage.Advert;
+import lantern.topic.Epoch;
 import lantern.wan.WanLink;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the replica that serves a lane in each other region, and keeps in touch with it. While that
  * one is silent, outvoted or unfed, it asks others there. Any replica of the home serves, so there
- * it always keeps a second at hand.
+ * a puller keeps a second at hand.
  */
 final class Sources {
   /** Adverts differ by this much through their ages and the links' lengths alone. */
@@ -81,6 +82,18 @@ final class Sources {
     return advert != null && advert.serves() && isHeard(source, nowNanos) ? advert : null;
   }
 
+  /** That of the source which has heard the home last, if any that would serve is fed. */
+  @Nullable Epoch homeEpoch(long nowNanos) {
+    Advert freshest = null;
+    for (var source : polled.values()) {
+      var advert = offer(source, nowNanos);
+      if (advert == null || !Supply.isFed(advert.unfedNanos())) continue;
+      if (source.isHome()) return advert.epoch();
+      if (freshest == null || advert.unfedNanos() < freshest.unfedNanos()) freshest = advert;
+    }
+    return freshest == null ? null : freshest.epoch();
+  }
+
   /** How much older its copy is than the newest on offer, by the lane's clock, beyond the noise. */
   long behindNanos(Source source, long nowNanos) {
     var own = source.advert();
@@ -118,9 +131,9 @@ final class Sources {
   }
 
   /** Chooses whom to poll, and returns those that are new. */
-  List<Source> tend(long nowNanos) {
+  List<Source> tend(boolean isPulling, long nowNanos) {
     var ids = new ArrayList<ReplicaId>();
-    searches.forEach((region, search) -> choose(region, search, ids, nowNanos));
+    searches.forEach((region, search) -> choose(search, isPulling && region.equals(lane.home()), ids, nowNanos));
     polled.entrySet().removeIf(it -> !ids.contains(it.getKey()) && !it.getValue().owesAnything());
     var added = new ArrayList<Source>(0);
     for (var id : ids) {
@@ -132,11 +145,11 @@ final class Sources {
     return added;
   }
 
-  private void choose(Region region, Search search, List<ReplicaId> ids, long nowNanos) {
+  private void choose(Search search, boolean wantsSpare, List<ReplicaId> ids, long nowNanos) {
     ids.add(search.puller);
     var preference = search.preference;
     boolean found = isSound(search.puller, nowNanos);
-    if (preference.size() == 1 || (found && !region.equals(lane.home()))) return;
+    if (preference.size() == 1 || (found && !wantsSpare)) return;
     ids.add(preference.get(preference.getFirst().equals(search.puller) ? 1 : 0));
     if (found) return;
     // Those that failed together may stand together in the order, so the scout is drawn.

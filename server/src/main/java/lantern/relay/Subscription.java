@@ -72,6 +72,7 @@ final class Subscription {
 
   /** Pieces come in order, so each also tells that those before it have been passed. */
   void receive(Piece piece, Reassembly reassembly, long nowNanos) {
+    movedAtNanos = nowNanos;
     if (piece.tag() != Piece.tagOf(id) || verdict == Verdict.NEEDS_SNAPSHOT) return;
     verdict = Verdict.ACCEPTED;
     advance(piece.until(), reassembly, nowNanos);

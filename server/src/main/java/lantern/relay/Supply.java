@@ -31,10 +31,6 @@ final class Supply {
   private final Lane lane;
   private final Region region;
   private final Timeline timeline = new Timeline();
-
-  /** Epochs that this replica has left for a newer one: one for each time the home lost history. */
-  private final Set<Epoch> superseded = new HashSet<>();
-
   private long fedAtNanos;
   private boolean disputed;
   private long subscriptions;
@@ -109,16 +105,6 @@ final class Supply {
               ? Continuation.YES
               : differs;
     };
-  }
-
-  /** This copy is about to be replaced by one that is known to be newer. */
-  void noteReplacement(Epoch newer) {
-    if (!mark().epoch().equals(newer)) superseded.add(mark().epoch());
-    superseded.remove(newer);
-  }
-
-  boolean isSuperseded(Epoch epoch) {
-    return superseded.contains(epoch);
   }
 
   /** Whether this copy is known to hold all that the home had at some time after this one. */

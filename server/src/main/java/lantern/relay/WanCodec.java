@@ -72,7 +72,7 @@ final class WanCodec {
     var out = new WireWriter(size + 96).int32(laneKey);
     return (switch (message) {
           case Report m ->
-              MessageCodec.write(out.choice(Tag.REPORT).number(m.subscription()), m.bulletins());
+              MessageCodec.write(out.choice(Tag.REPORT).number(m.subscription()).flag(m.wantsHeads()), m.bulletins());
           case Order m ->
               out.choice(Tag.ORDER)
                   .number(m.subscription())
@@ -100,7 +100,7 @@ final class WanCodec {
   /** Reads what follows the lane's key. */
   static WanMessage read(WireReader in) {
     return switch (in.choice(TAGS)) {
-      case REPORT -> new Report(id(in), MessageCodec.bulletins(in));
+      case REPORT -> new Report(id(in), in.flag(), MessageCodec.bulletins(in));
       case ORDER ->
           new Order(id(in), in.mark(), offset(in), in.choice(Stop.values()), in.count(), rate(in));
       case REQUEST -> new Request(id(in), in.count(), ranges(in));

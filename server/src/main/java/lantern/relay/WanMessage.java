@@ -23,8 +23,9 @@ sealed interface WanMessage {
    * Asks for adverts, and passes on news of the regions at and below the puller.
    *
    * @param subscription the one that it holds here, or zero. Any other is to end
+   * @param wantsHeads it may request lost bytes here
    */
-  record Report(int subscription, List<Bulletin> bulletins) implements Upstream {}
+  record Report(int subscription, boolean wantsHeads, List<Bulletin> bulletins) implements Upstream {}
 
   /**
    * Opens or steers a subscription. One whose orders stop coming ends by itself.
@@ -46,7 +47,8 @@ sealed interface WanMessage {
   }
 
   /**
-   * Asks for bytes that were lost or skipped. Requests are served in order, once each.
+   * Asks for bytes that were lost or skipped. Requests are served in order, once each. A parent
+   * waits for what it does not have yet, and any other passes over it.
    *
    * @param series tells one puller's numbers from an earlier one's
    */
@@ -114,7 +116,7 @@ sealed interface WanMessage {
    * this message was lost or skipped, and will not be sent unless it is requested.
    *
    * @param fence where it ends, or {@link Offsets#END} while that is open
-   * @param beatNanos how soon the next one follows
+   * @param beatNanos how soon something more crosses the link
    */
   record Progress(
       int subscription,

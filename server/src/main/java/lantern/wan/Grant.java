@@ -10,11 +10,18 @@ package lantern.wan;
  * @param extraDelayNanos how much longer datagrams now take than the quickest ever did
  */
 public record Grant(long rate, boolean limited, boolean lossy, long extraDelayNanos) {
+  private static final long THIN_RATE = 40_000;
+
   static final Grant INITIAL = new Grant(RateControl.START_RATE, false, false, 0);
 
   /** The rate for a backlog, given the rate that would only keep up. */
   public long backlogRate(long demand) {
     return limited ? rate : Math.max(rate, 2 * demand);
+  }
+
+  /** Whether control messages are a large part of what the link can carry. */
+  public boolean isThin() {
+    return isFull(THIN_RATE);
   }
 
   /** Whether the link cannot keep up with this many bytes a second. */

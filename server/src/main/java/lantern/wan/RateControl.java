@@ -6,54 +6,52 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import lantern.wan.Gauge.Window;
 
 /**
- * Sets the rate of one direction of a link, at its receiver. A link that is full has the capacity
- * that it has just delivered. Stray loss does not make it full.
+ * Sets the rate of one direction of a link, at its receiver. A link that queues or loses much is
+ * full, and its capacity is what it has just delivered. The rate then steers the queue towards a
+ * short target. Stray loss does not make a link full.
  *
- * <p>Flows that share a link rank themselves by how soon they back off. One that is catching up
- * gives up its surplus at the first sign of a queue, and the rest at the first loss. One that is
- * live waits to see whether the others' backing off is enough, unless the link is far too thin.
+ * <p>Flows that share a link rank themselves. The further one is above the rate that keeps up, the
+ * shorter its target, so catching up takes only what the others leave. One that is live is not
+ * limited at all, unless the link is far too thin or the others' backing off has not helped.
  */
 final class RateControl {
   static final long MIN_RATE = 4_000;
   static final long START_RATE = 1_000_000;
   static final long MAX_RATE = 500_000_000;
 
-  private static final long QUEUE_NANOS = MILLISECONDS.toNanos(25);
-  private static final long DEEP_QUEUE_NANOS = 6 * QUEUE_NANOS;
-
-  /** How long a live flow bears with loss, and the time in which a queue is to be drained. */
-  private static final long TOLERATE_NANOS = SECONDS.toNanos(1);
+  /** The target of a flow that just keeps up. */
+  private static final long QUEUE_NANOS = MILLISECONDS.toNanos(30);
 
   /** A limit, or a record of loss, is forgotten after this long without cause. */
   private static final long FORGET_NANOS = SECONDS.toNanos(30);
 
   private static final double POLICED_SHARE = 0.06;
-  private static final double SEVERE_SHARE = 0.15;
+
+  // A link is lossy from the first share on. Loss beyond the second is none that parity could mend.
   private static final double LOSSY_SHARE = 0.002;
+  private static final double STRAY_SHARE = 0.02;
+
   private static final double BACK_OFF = 0.9;
 
-  // The rate rises each round trip: gently near the capacity last found, and then faster.
-  private static final double MIN_STEP = 1.0 / 32;
+  // With no queue the rate rises each round: gently near the capacity last found, and then faster.
+  private static final double MIN_STEP = 1.0 / 16;
   private static final double MAX_STEP = 1;
 
-  /** Beyond what keeps up, a rise must not overflow a queue that live flows share. */
-  private static final double SURPLUS_STEP = 1.0 / 4;
-
-  /** Added to each rise, so that flows on one link drift towards equal shares. */
-  private static final long FAIR_STEP = 1_000;
-
   private long rate = START_RATE;
+  private double delivered;
   private double step = MAX_STEP;
   private boolean limited;
   private boolean hasRisen;
-  private int windowsInRound;
   private double recentlySent;
   private double recentlyLost;
   private long queueNanos;
-  private long troubleNanos;
+
+  /** How much of the flow's time has lately been lost. */
+  private long lostNanos;
+
   private long calmNanos;
 
-  /** Until then, what arrives was sent before the sender heard of the last cut. */
+  /** Until then, what arrives was sent before the sender heard of the last loss. */
   private long roundEndsNanos = Long.MIN_VALUE;
 
   Grant grant(long extraDelayNanos) {
@@ -67,61 +65,53 @@ final class RateControl {
   void review(Window window, long roundNanos, long nowNanos) {
     double kept = Math.max(0, 1 - (double) window.nanos() / FORGET_NANOS);
     recentlySent = recentlySent * kept + window.sent();
-    recentlyLost = recentlyLost * kept + window.lost() + window.rebuilt();
+    recentlyLost = recentlyLost * kept + Math.min(window.lost() + window.rebuilt(), 1 + STRAY_SHARE * window.sent());
 
-    boolean queued = window.queueNanos() > QUEUE_NANOS;
-    boolean troubled = (queued && window.lost() > 0) || window.lostOver(POLICED_SHARE);
-    // A queue that has stopped growing is the work of a pause, a longer route, or an earlier cut.
-    boolean swells = window.queueNanos() > Math.max(DEEP_QUEUE_NANOS, queueNanos + QUEUE_NANOS / 2);
-    boolean severe = swells || window.lostOver(SEVERE_SHARE);
+    boolean queued = window.queueNanos() > QUEUE_NANOS / 4;
+    boolean losing = (queued && window.lost() > 0) || window.lostOver(POLICED_SHARE);
+    lostNanos = losing ? lostNanos + window.nanos() * window.lost() / window.sent() : lostNanos / 2;
+    // A long queue that is not growing is a pause, a longer route, or another flow's doing.
+    boolean swells = window.queueNanos() > Math.max(4 * QUEUE_NANOS, queueNanos + QUEUE_NANOS / 8);
+    boolean overloaded = swells || (losing && lostNanos > 3 * QUEUE_NANOS / 2 && window.lost() > 2);
     queueNanos = window.queueNanos();
-    troubleNanos = troubled ? troubleNanos + window.nanos() : 0;
     calmNanos = window.paced() ? 0 : calmNanos + window.nanos();
+
+    double rounds = Math.min(1, (double) window.nanos() / roundNanos);
+    boolean isSteering = limited && (window.paced() || nowNanos < roundEndsNanos);
+    delivered += (window.rate() - delivered) * (isSteering ? Math.min(0.4, 2 * rounds) : 1);
     if (window.paced() && !limited) rate = Math.max(rate, 2 * window.demand());
 
-    // A link that carries only adverts has no rate worth learning.
-    boolean inUse = window.bytes() > 0;
-    if (inUse && (severe || (troubled && (window.paced() || troubleNanos > TOLERATE_NANOS)))) {
-      cut(capacity(window), roundNanos, nowNanos);
-    } else if (queued && window.paced()) {
-      long surplusGone = Math.max(capacity(window), window.demand());
-      if (surplusGone < rate) cut(surplusGone, roundNanos, nowNanos);
+    boolean inUse = window.bytes() > 0 && (window.paced() || window.demand() > 0);
+    if (inUse && (overloaded || (window.paced() && (queued || losing)))) {
+      steer(window, losing, roundNanos);
+      if (losing || !isSteering) roundEndsNanos = nowNanos + roundNanos;
     } else if (window.paced() && nowNanos >= roundEndsNanos) {
-      rise(window.demand(), Math.min(1, (double) window.nanos() / roundNanos));
+      rise(window.demand(), roundNanos, rounds);
     } else if (calmNanos > FORGET_NANOS) {
       limited = false;
+      hasRisen = false;
       rate = START_RATE;
       step = MAX_STEP;
-      hasRisen = false;
     }
   }
 
-  /** What was delivered, less enough to drain the queue. */
-  private static long capacity(Window window) {
-    double draining = 1 - (double) window.queueNanos() / TOLERATE_NANOS;
-    return (long) (window.rate() * Math.clamp(draining, 0.5, BACK_OFF));
-  }
-
-  /** The windows of one round trip all measure the same overload, so they are averaged. */
-  private void cut(long capacity, long roundNanos, long nowNanos) {
-    if (nowNanos < roundEndsNanos) {
-      rate += (capacity - rate) / ++windowsInRound;
-    } else {
-      rate = limited ? Math.min(rate, capacity) : capacity;
-      roundEndsNanos = nowNanos + roundNanos;
-      windowsInRound = 1;
-    }
+  private void steer(Window window, boolean losing, long roundNanos) {
+    double targetNanos = QUEUE_NANOS * Math.clamp(window.demand() / delivered, 0.4, 1.6);
+    double factor = 1 + (targetNanos - queueNanos) / (2.0 * roundNanos);
+    rate = (long) (delivered * Math.clamp(factor, 0.5, losing ? BACK_OFF : 1.1));
     rate = Math.clamp(rate, MIN_RATE, MAX_RATE);
     limited = true;
-    // Unless its own rise caused this, other flows did, and may be about to leave.
-    if (hasRisen) step = MIN_STEP;
-    hasRisen = false;
     calmNanos = 0;
+    // Unless its own rise filled the link, other flows did, and they may be about to leave.
+    if (hasRisen) step = rate < window.demand() ? 2 * MIN_STEP : MIN_STEP;
+    hasRisen = false;
   }
 
-  private void rise(long demand, double rounds) {
-    double factor = Math.pow(1 + (rate < demand ? step : Math.min(step, SURPLUS_STEP)), rounds);
-    rate = Math.min(MAX_RATE, (long) ((double) rate * factor + rounds * FAIR_STEP));
+  private void rise(long demand, long roundNanos, double rounds) {
+    // Beyond what keeps up, a round's rise must not overflow a queue that live flows share.
+    double surplusStep = Math.max(2 * MIN_STEP, 2.0 * QUEUE_NANOS / roundNanos);
+    double factor = Math.pow(1 + (rate < demand ? step : Math.min(step, surplusStep)), rounds);
+    rate = Math.min(MAX_RATE, (long) ((double) rate * factor));
     step = Math.min(MAX_STEP, step * Math.pow(2, rounds));
     hasRisen = true;
   }

@@ -20,6 +20,9 @@ final class Sender {
   /** Rebuilds all but one in 700 of the datagrams that a link with 0.5% loss drops. */
   private static final int LOSSY_GROUP = 10;
 
+  /** On a link that loses nothing, a thin flow's small groups get no more parity than this. */
+  private static final int DATA_PER_PARITY = 10;
+
   /** The pace of what is fresh, on a link that has not been found full. */
   private static final long FRESH_RATE = 125_000_000;
 
@@ -38,6 +41,7 @@ final class Sender {
   private Grant grant = Grant.INITIAL;
   private long demand;
   private long groupEndsNanos;
+  private long parityBudgetBytes;
   private long sentAtNanos;
   private long paidUntilNanos;
   private Priority paidPriority = Priority.FRESH;
@@ -68,8 +72,8 @@ final class Sender {
     demand += bytesPerSecond;
   }
 
-  long sentAtNanos() {
-    return sentAtNanos;
+  long idleNanos(long nowNanos) {
+    return open.position() > 0 ? 0 : nowNanos - sentAtNanos;
   }
 
   long readyAtNanos() {
@@ -110,6 +114,10 @@ final class Sender {
 
   /** Sends the open datagram, and returns when to call again. */
   long flush(long nowNanos) {
+    // On a very thin link the headers of control messages would crowd out the data.
+    long sealAtNanos = sentAtNanos + Gauge.WINDOW_NANOS;
+    boolean gathers = grant.isThin() && openPriority == Priority.CONTROL && nowNanos < sealAtNanos;
+    if (open.position() > 0 && gathers) return sealAtNanos;
     if (open.position() > 0) seal(nowNanos);
     if (parity.count() > 0 && nowNanos >= groupEndsNanos) closeGroup(nowNanos);
     return parity.count() > 0 ? groupEndsNanos : Long.MAX_VALUE;
@@ -128,6 +136,7 @@ final class Sender {
     int place = parity.count();
     if (place == 0) groupEndsNanos = nowNanos + GROUP_NANOS;
     if (place > 0 || (priority != Priority.CONTROL && !grant.isFull(2 * demand))) {
+      parityBudgetBytes = Math.min(MAX_BURST_BYTES, parityBudgetBytes + datagram.length / DATA_PER_PARITY);
       parity.add(datagram, Header.BYTES, datagram.length - Header.BYTES);
     }
     send(Kind.MESSAGES, place, priority, datagram, nowNanos);
@@ -139,8 +148,9 @@ final class Sender {
   private void closeGroup(long nowNanos) {
     int place = parity.count();
     var kind = Kind.FIRST_PARITY;
-    boolean isFew = place < LOSSY_GROUP / 2 && !grant.lossy();
-    for (byte[] block : parity.finish().subList(0, isFew ? 1 : 2)) {
+    for (byte[] block : parity.finish()) {
+      if (!grant.lossy() && block.length > parityBudgetBytes) break;
+      parityBudgetBytes = Math.max(0, parityBudgetBytes - block.length);
       byte[] datagram = new byte[Header.BYTES + block.length];
       System.arraycopy(block, 0, datagram, Header.BYTES, block.length);
       send(kind, place++, paidPriority, datagram, nowNanos);

@@ -124,8 +124,9 @@ public final class WanLink {
     return clock().toLocalNanos(peerNanos);
   }
 
-  long idleNanos(long nowNanos) {
-    return nowNanos - sender.sentAtNanos();
+  /** How long nothing has been sent. */
+  public long idleNanos(long nowNanos) {
+    return sender.idleNanos(nowNanos);
   }
 
   /** Sends a header at the end of this turn, if nothing else. */

@@ -21,7 +21,7 @@ public final class Inspection {
     return relay.lane(lane).children().accepted();
   }
 
-  public static boolean isPorter(Relay relay, LaneId lane, long nowNanos) {
+  public static boolean isPuller(Relay relay, LaneId lane, long nowNanos) {
     return relay.lane(lane).status(nowNanos).claim() == LaneStatus.Claim.PULLER;
   }
 

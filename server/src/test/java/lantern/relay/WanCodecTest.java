@@ -28,7 +28,7 @@ class WanCodecTest {
 
   private static final List<WanMessage> MESSAGES =
       List.of(
-          new WanMessage.Report(7, List.of()),
+          new WanMessage.Report(7, true, List.of()),
           new WanMessage.Order(7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4),
           new WanMessage.Request(5, 6, List.of(new Range(10, 20), new Range(1L << 40, 1L << 41))),
           new WanMessage.Advert(

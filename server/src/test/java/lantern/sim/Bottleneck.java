@@ -43,7 +43,7 @@ final class Bottleneck {
     long waitNanos = busyUntilNanos - world.time.nowNanos();
     boolean admits =
         bytesPerSecond == Long.MAX_VALUE
-            || waitNanos <= Math.max(queueNanos, nanosFor(MIN_QUEUE_BYTES));
+            || waitNanos + nanosFor(bytes) <= Math.max(queueNanos, nanosFor(MIN_QUEUE_BYTES));
     if (!admits) droppedBytes += bytes;
     return admits;
   }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import lantern.cluster.Region;
 import lantern.publish.Draft;
 import lantern.relay.RelayReport;
+import lantern.topic.Topic;
 
 /** A world with real distances, seen from the lanes of its first region. */
 final class Feeds {
@@ -23,6 +24,7 @@ final class Feeds {
   private static final int[][] ONE_WAY_MILLIS = {
     {}, {60}, {75, 30}, {100, 130, 140}, {200, 165, 145, 125}
   };
+  private static final int EVENT_BYTES = 6000;
   private static final int BATCHES_PER_SECOND = 20;
 
   final World world;
@@ -53,15 +55,14 @@ final class Feeds {
     var lanes = world.topology.lanes(home);
     int bytes = Long.BYTES + bytesPerSecond / BATCHES_PER_SECOND / lanes.size();
     var topics = lanes.stream().map(lane -> world.topicsOf(lane).getFirst()).toList();
-    repeat(
-        () -> {
-          for (var topic : topics) {
-            byte[] data = new byte[bytes];
-            noise.nextBytes(data);
-            var draft = new Draft(topic, data, null, OptionalLong.empty());
-            world.author.publish(world.in(LISBON).getLast(), List.of(draft), _ -> {});
-          }
-        });
+    repeat(() -> topics.forEach(topic -> publish(topic, bytes)));
+    return run(3);
+  }
+
+  /** The same in events of 6 KB, each at a random moment and to a random lane. */
+  Feeds loadUnevenly(int bytesPerSecond) {
+    var topics = world.topology.lanes(home).stream().map(lane -> world.topicsOf(lane).getFirst());
+    publishAtRandom(topics.toList(), 1e9 * EVENT_BYTES / bytesPerSecond);
     return run(3);
   }
 
@@ -118,6 +119,19 @@ final class Feeds {
 
   private Stream<RelayReport> reports(int region) {
     return world.in(region).stream().filter(Machine::isUp).map(it -> RelayJudge.relay(it).report());
+  }
+
+  private void publishAtRandom(List<Topic> topics, double meanGapNanos) {
+    publish(topics.get(noise.nextInt(topics.size())), EVENT_BYTES);
+    long gapNanos = (long) (meanGapNanos * noise.nextExponential());
+    world.time.after(gapNanos, () -> publishAtRandom(topics, meanGapNanos));
+  }
+
+  private void publish(Topic topic, int bytes) {
+    byte[] data = new byte[bytes];
+    noise.nextBytes(data);
+    var draft = new Draft(topic, data, null, OptionalLong.empty());
+    world.author.publish(world.in(LISBON).getLast(), List.of(draft), _ -> {});
   }
 
   private void repeat(Runnable step) {

@@ -51,7 +51,7 @@ final class RelayJudge implements Watcher {
     this.failedAtNanos = new long[regions.size()][regions.size()];
     world.machines.forEach(_ -> parents.add(new HashMap<>()));
     if (regions.size() > 1) survey();
-    world.time.after(CENSUS_NANOS, this::requireOnePorter);
+    world.time.after(CENSUS_NANOS, this::requireOnePuller);
   }
 
   static Relay relay(Machine machine) {
@@ -81,6 +81,11 @@ final class RelayJudge implements Watcher {
         requireNoCycle(machine, lane.id());
       }
     }
+  }
+
+  /** A full link that drops enough falls silent. */
+  void dropped(Machine from, Machine to) {
+    failedAtNanos[regionOf[from.number]][regionOf[to.number]] = world.time.nowNanos();
   }
 
   /** A datagram has crossed a link, whether or not its process will ever read it. */
@@ -122,18 +127,18 @@ final class RelayJudge implements Watcher {
     world.count("pieces that reached a region again after a failure");
   }
 
-  private void requireOnePorter() {
+  private void requireOnePuller() {
     if (regions.size() == 1 || !world.settings.steadyClocks()) return;
     for (var region : regions) {
       if (failedAtNanos(region, region) >= world.time.nowNanos() - AFTERMATH_NANOS) continue;
       for (var lane : world.topology.lanes()) {
-        var porters =
+        var pullers =
             world.in(region).stream()
-                .filter(it -> it.isUp() && Inspection.isPorter(relay(it), lane, it.nowNanos()));
-        require(porters.count() <= 1, "a region with no failure has one porter for each lane");
+                .filter(it -> it.isUp() && Inspection.isPuller(relay(it), lane, it.nowNanos()));
+        require(pullers.count() <= 1, "a region with no failure has one puller for each lane");
       }
     }
-    world.time.after(CENSUS_NANOS, this::requireOnePorter);
+    world.time.after(CENSUS_NANOS, this::requireOnePuller);
   }
 
   private long failedAtNanos(Region from, Region to) {

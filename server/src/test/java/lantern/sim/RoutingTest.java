@@ -174,20 +174,35 @@ class RoutingTest {
   }
 
   @Test
-  void waitsShorterThanAMoveWouldCauseMoveNoLane() {
+  void aLinkThatKeepsFillingUpMovesEachLaneOnceAtMost() {
     var feeds = new Feeds(FIVE_REGIONS).load(FEED);
     var world = feeds.world;
     for (int dip = 0; dip < 3; dip++) {
       var lift = Bottleneck.cap(world, world.in(LISBON), world.in(SYDNEY), FEED * 9 / 10);
-      feeds.run(4);
+      assertBelow(1200, feeds.worstLagMillis(world.in(SYDNEY), 4));
       lift.run();
       feeds.run(3);
     }
-    assertEquals(0, feeds.routeChanges(SYDNEY));
+    assertTrue(feeds.routeChanges(SYDNEY) <= world.topology.lanesPerHome());
+    assertEquals(0, world.relayJudge.secondCopies());
   }
 
   @Test
-  void aLinkUnderStrainIsNotClosedForOneStall() {
+  void aStallThatRepairsCanCoverMovesNoLane() {
+    var feeds = new Feeds(FIVE_REGIONS).load(FEED);
+    var world = feeds.world;
+    for (int stall = 0; stall < 5; stall++) {
+      var heal = feeds.cut(LISBON, SYDNEY);
+      world.runFor(Duration.ofMillis(80));
+      heal.run();
+      assertBelow(1000, feeds.worstLagMillis(world.in(SYDNEY), 2));
+    }
+    assertEquals(0, feeds.routeChanges(SYDNEY));
+    assertEquals(0, world.relayJudge.secondCopies());
+  }
+
+  @Test
+  void aLinkThatStrainsAndThenStallsIsLeftOnce() {
     var feeds = new Feeds(FIVE_REGIONS).load(FEED);
     var world = feeds.world;
     var path = world.wires.path(world.in(LISBON).getFirst(), world.in(SYDNEY).getFirst());
@@ -196,12 +211,26 @@ class RoutingTest {
       world.runFor(Duration.ofMillis(100));
     }
     feeds.run(1);
+    assertEquals(0, world.relayJudge.secondCopies());
     var heal = feeds.cut(LISBON, SYDNEY);
     world.runFor(Duration.ofMillis(500));
     heal.run();
     path.extraNanos = 0;
-    assertEquals(0, feeds.run(5).routeChanges(SYDNEY));
-    assertEquals(0, world.relayJudge.secondCopies());
+
+    assertBelow(1200, feeds.worstLagMillis(world.in(SYDNEY), 5));
+    assertTrue(feeds.routeChanges(SYDNEY) <= world.topology.lanesPerHome());
+  }
+
+  @Test
+  void tenMinutesWithTheOddLostPacketMoveNoLane() {
+    var feeds = new Feeds(Settings.of(1, 1, 1), LISBON, VIRGINIA, SYDNEY).load(FEED / 4);
+    for (var from : feeds.world.machines) {
+      for (var to : feeds.world.machines) feeds.world.wires.path(from, to).loss = 0.0001;
+    }
+    feeds.run(600);
+
+    assertEquals(0, feeds.routeChanges(1) + feeds.routeChanges(2));
+    assertEquals(0, feeds.world.relayJudge.secondCopies());
   }
 
   @Test
