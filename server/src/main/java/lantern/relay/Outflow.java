@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A parent's end of a subscription: a cursor in its log, which passes each byte once. */
 final class Outflow {
   /** How far ahead a planned fence is set: time to tell the puller, and for it to tell another. */
-  private static final long FENCE_NANOS = Beats.LEASE_NANOS;
+  private static final long FENCE_NANOS = 5 * Beats.SLOW_NANOS;
 
   private static final int SKIP_BYTES = 16 << 10;
 
@@ -33,6 +33,9 @@ final class Outflow {
   private long skipRate;
   private long skipAtNanos;
   private long orderedAtNanos;
+
+  /** It was over by the puller's last order, so it did not end for want of orders. */
+  private boolean wasLeft;
 
   Outflow(Order first, Supply supply, DiskThrottle throttle, long nowNanos) {
     this.id = first.subscription();
@@ -62,7 +65,7 @@ final class Outflow {
 
   /** Whether the puller may still be waiting to hear how far it has got, or where it ended. */
   boolean isWatched(long nowNanos) {
-    return nowNanos - orderedAtNanos < Beats.LEASE_NANOS + Beats.POLL_NANOS;
+    return nowNanos - orderedAtNanos < (wasLeft ? 0 : Beats.LEASE_NANOS) + 2 * Beats.POLL_NANOS;
   }
 
   boolean isLeased(long nowNanos) {
@@ -77,6 +80,7 @@ final class Outflow {
     renewLease(nowNanos);
     creditBytes = order.creditBytes();
     skipRate = order.skipRate();
+    wasLeft = isOver();
     if (order.stop() == Stop.NOW || (order.stop() == Stop.SOON && !isAccepted())) end();
     if (order.stop() == Stop.SOON && fence == Offsets.END) {
       long ahead = 1 + entriesPerSecond * FENCE_NANOS / 1_000_000_000;

@@ -303,8 +303,11 @@ final class Puller {
         source.equals(parent)
             ? bulletins.all(nowNanos)
             : isFedWhole ? List.of() : bulletins.from(context.self());
-    boolean isDetour = parent != null && !parent.region().equals(source.region());
-    var report = new Report(subscription == null ? 0 : subscription.id(), isDetour, news);
+    boolean wantsHeads =
+        parent != null
+            && !parent.equals(source)
+            && !(parent.region().equals(source.region()) && parent.link().inbound().limited());
+    var report = new Report(subscription == null ? 0 : subscription.id(), wantsHeads, news);
     codec.send(source.link(), report, nowNanos);
   }
 }

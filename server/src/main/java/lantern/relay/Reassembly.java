@@ -128,7 +128,10 @@ final class Reassembly {
     long bytes = 0;
     long limit = Math.min(before, guard);
     for (var hole = wanted.first();
-        hole != null && hole.from() < limit && bytes < maxBytes && ranges.size() < Source.MAX_RANGES;
+        hole != null
+            && hole.from() < limit
+            && bytes < maxBytes
+            && ranges.size() < Source.MAX_RANGES;
         hole = wanted.first()) {
       long until = hole.from();
       while (until < Math.min(limit, hole.until()) && bytes < maxBytes) {
@@ -136,7 +139,8 @@ final class Reassembly {
         long end = Math.min(Math.min(limit, hole.until()), Offsets.startOf(position + 1));
         // Of an entry that is missing whole, not even the size is known.
         boolean isKnown = entries.containsKey(position);
-        if (isKnown) end = until + Math.min(end - until, Math.max(MIN_HOLE_BYTES, maxBytes - bytes));
+        if (isKnown)
+          end = until + Math.min(end - until, Math.max(MIN_HOLE_BYTES, maxBytes - bytes));
         bytes += isKnown ? end - until : usualEntryBytes;
         until = end;
       }

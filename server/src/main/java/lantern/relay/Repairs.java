@@ -94,7 +94,8 @@ final class Repairs {
     boolean isMetered = hasOtherWay && source.link().inbound().limited();
     if (isMetered && source.requestWaitNanos(nowNanos) > Beats.POLL_NANOS) return;
     long rate = laneShare(source);
-    var holes = reassembly.takeHoles(before, isMetered ? source.allowance(rate, nowNanos) : Long.MAX_VALUE);
+    var holes =
+        reassembly.takeHoles(before, isMetered ? source.allowance(rate, nowNanos) : Long.MAX_VALUE);
     if (holes.ranges().isEmpty()) return;
     if (isMetered) source.spend(holes.bytes(), rate);
     source.request(holes.ranges(), nowNanos);
@@ -102,7 +103,9 @@ final class Repairs {
 
   private boolean willServe(Source parent, long nowNanos) {
     var advert = sources.offer(parent, nowNanos);
-    return advert != null && Supply.isFed(advert.unfedNanos()) && !parent.link().inbound().limited();
+    return advert != null
+        && Supply.isFed(advert.unfedNanos())
+        && !parent.link().inbound().limited();
   }
 
   /** A little over this lane's part of the link's rate, so that the rate is pressed to rise. */

@@ -192,7 +192,9 @@ final class RoutePolicy {
   }
 
   private boolean hasRoom(Source source, Source parent, long nowNanos) {
+    var grant = source.link().inbound();
     return !source.region().equals(parent.region())
+        && !grant.isFull(2 * parent.link().peerDemand())
         && !holdDowns.isHeld(source.region(), nowNanos)
         && sources.behindNanos(source, nowNanos) < HELD_NANOS;
   }

@@ -168,7 +168,8 @@ final class Source {
     if (asked.isEmpty()) return Long.MAX_VALUE;
     if (nowNanos >= repeatAtNanos) {
       codec.send(link, asked.getLast().request, nowNanos);
-      repeatAtNanos = nowNanos + (link.inbound().isThin() ? 2 * Beats.POLL_NANOS : Beats.SLOW_NANOS);
+      repeatAtNanos =
+          nowNanos + (link.inbound().isThin() ? 2 * Beats.POLL_NANOS : Beats.SLOW_NANOS);
     }
     return repeatAtNanos;
   }

@@ -133,7 +133,8 @@ final class Sources {
   /** Chooses whom to poll, and returns those that are new. */
   List<Source> tend(boolean isPulling, long nowNanos) {
     var ids = new ArrayList<ReplicaId>();
-    searches.forEach((region, search) -> choose(search, isPulling && region.equals(lane.home()), ids, nowNanos));
+    searches.forEach(
+        (region, search) -> choose(search, isPulling && region.equals(lane.home()), ids, nowNanos));
     polled.entrySet().removeIf(it -> !ids.contains(it.getKey()) && !it.getValue().owesAnything());
     var added = new ArrayList<Source>(0);
     for (var id : ids) {

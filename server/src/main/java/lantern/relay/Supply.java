@@ -3,15 +3,12 @@ package lantern.relay;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.HashSet;
-import java.util.Set;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.log.Entry;
 import lantern.log.Lane;
 import lantern.log.LaneLog.Read;
 import lantern.log.Mark;
-import lantern.topic.Epoch;
 
 /** This replica's copy of a lane, and how fresh it is. Inlets fill it and outlets read it. */
 final class Supply {

@@ -72,7 +72,9 @@ final class WanCodec {
     var out = new WireWriter(size + 96).int32(laneKey);
     return (switch (message) {
           case Report m ->
-              MessageCodec.write(out.choice(Tag.REPORT).number(m.subscription()).flag(m.wantsHeads()), m.bulletins());
+              MessageCodec.write(
+                  out.choice(Tag.REPORT).number(m.subscription()).flag(m.wantsHeads()),
+                  m.bulletins());
           case Order m ->
               out.choice(Tag.ORDER)
                   .number(m.subscription())

@@ -25,7 +25,8 @@ sealed interface WanMessage {
    * @param subscription the one that it holds here, or zero. Any other is to end
    * @param wantsHeads it may request lost bytes here
    */
-  record Report(int subscription, boolean wantsHeads, List<Bulletin> bulletins) implements Upstream {}
+  record Report(int subscription, boolean wantsHeads, List<Bulletin> bulletins)
+      implements Upstream {}
 
   /**
    * Opens or steers a subscription. One whose orders stop coming ends by itself.

@@ -80,8 +80,10 @@ final class Gauge {
    */
   @Nullable Window add(Header header, long number, int sizeBytes, long delayNanos, long nowNanos) {
     // What a cut swallowed says nothing about the link's capacity.
-    boolean wasCut = nowNanos - heardAtNanos > WINDOW_NANOS && number - highestNumber > 3
-        && delayNanos - lastingDelayNanos() < WINDOW_NANOS / 10;
+    boolean wasCut =
+        nowNanos - heardAtNanos > WINDOW_NANOS / 2
+            && number - highestNumber > 3
+            && delayNanos - lastingDelayNanos() < WINDOW_NANOS / 10;
     heardAtNanos = nowNanos;
     highestNumber = Math.max(highestNumber, number);
     if (wasCut) {

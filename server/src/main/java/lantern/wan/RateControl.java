@@ -65,7 +65,10 @@ final class RateControl {
   void review(Window window, long roundNanos, long nowNanos) {
     double kept = Math.max(0, 1 - (double) window.nanos() / FORGET_NANOS);
     recentlySent = recentlySent * kept + window.sent();
-    recentlyLost = recentlyLost * kept + Math.min(window.lost() + window.rebuilt(), 1 + STRAY_SHARE * window.sent());
+    recentlyLost =
+        recentlyLost * kept
+            + Math.min(
+                (double) (window.lost() + window.rebuilt()), 1 + STRAY_SHARE * window.sent());
 
     boolean queued = window.queueNanos() > QUEUE_NANOS / 4;
     boolean losing = (queued && window.lost() > 0) || window.lostOver(POLICED_SHARE);

@@ -136,7 +136,8 @@ final class Sender {
     int place = parity.count();
     if (place == 0) groupEndsNanos = nowNanos + GROUP_NANOS;
     if (place > 0 || (priority != Priority.CONTROL && !grant.isFull(2 * demand))) {
-      parityBudgetBytes = Math.min(MAX_BURST_BYTES, parityBudgetBytes + datagram.length / DATA_PER_PARITY);
+      parityBudgetBytes =
+          Math.min(MAX_BURST_BYTES, parityBudgetBytes + datagram.length / DATA_PER_PARITY);
       parity.add(datagram, Header.BYTES, datagram.length - Header.BYTES);
     }
     send(Kind.MESSAGES, place, priority, datagram, nowNanos);

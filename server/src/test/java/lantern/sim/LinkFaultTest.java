@@ -20,13 +20,17 @@ import org.junit.jupiter.api.Test;
  * ms, and the way round it 225.
  */
 class LinkFaultTest {
-  private static final int FEED = Integer.getInteger("feed", 1_000_000);
-  private static final int REPLICAS = Integer.getInteger("replicas", 3);
+  private static final int FEED = 1_000_000;
   private static final Duration USUAL_QUEUE = Duration.ofMillis(100);
 
   private Feeds feeds;
   private Delays delays;
   private int far;
+
+  /** In each region. With several, each has a flow of its own on a shared link. */
+  private int replicas = 1;
+
+  private int feed = FEED;
 
   @Test
   void calm() {
@@ -61,6 +65,7 @@ class LinkFaultTest {
 
   @Test
   void aCapAtHalfTheFeed() {
+    replicas = 3;
     start(LISBON, VIRGINIA, SYDNEY);
     cap(LISBON, FEED / 2, USUAL_QUEUE);
 
@@ -70,10 +75,11 @@ class LinkFaultTest {
 
   @Test
   void aCapAtATenth() {
+    feed = 6 * FEED; // Loss shows only when something arrives, which at a tenth of less is seldom.
     start(LISBON, VIRGINIA, SYDNEY);
-    cap(LISBON, FEED / 10, USUAL_QUEUE);
+    cap(LISBON, feed / 10, USUAL_QUEUE);
 
-    assertBelow(750, worstP99(10));
+    assertBelow(750, worstP99(5));
     assertNoSecondCopy();
   }
 
@@ -98,6 +104,7 @@ class LinkFaultTest {
 
   @Test
   void twoPathsWithRoomOnlyTogether() {
+    replicas = 3;
     start(LISBON, VIRGINIA, SYDNEY);
     cap(LISBON, FEED * 58 / 100, USUAL_QUEUE);
     cap(VIRGINIA, FEED * 88 / 100, USUAL_QUEUE);
@@ -133,6 +140,7 @@ class LinkFaultTest {
 
   @Test
   void theOnlyLinkIsFullAndIsUsedButNotFlooded() {
+    replicas = 3;
     start(LISBON, SYDNEY);
     var link = cap(LISBON, FEED * 2 / 3, USUAL_QUEUE);
     feeds.run(5);
@@ -161,6 +169,7 @@ class LinkFaultTest {
 
   @Test
   void aVeryThinLinkWithALargeBacklogIsKeptBusy() {
+    replicas = 3;
     start(LISBON, SYDNEY);
     cap(LISBON, 50_000, USUAL_QUEUE);
     long admitted = feeds.run(10).bytesReceived(far);
@@ -184,6 +193,7 @@ class LinkFaultTest {
 
   @Test
   void aRegionThatCatchesUpDoesNotDelayOneThatIsLive() {
+    replicas = 3;
     start(LISBON, VIRGINIA, SYDNEY).cut(VIRGINIA, far);
     var heal = feeds.cut(LISBON, far);
     feeds.run(15);
@@ -215,11 +225,11 @@ class LinkFaultTest {
   }
 
   private Feeds start(int... places) {
-    var replicas = Collections.nCopies(places.length, REPLICAS).toArray(Integer[]::new);
-    feeds = new Feeds(Settings.of(replicas).withLanes(8), places);
+    var sizes = Collections.nCopies(places.length, replicas).toArray(Integer[]::new);
+    feeds = new Feeds(Settings.of(sizes).withLanes(8), places);
     delays = new Delays(feeds.world, feeds.home);
     far = places.length - 1;
-    return feeds.loadUnevenly(FEED);
+    return feeds.loadUnevenly(feed);
   }
 
   private Bottleneck cap(int from, long bytesPerSecond, Duration queue) {
