@@ -51,3 +51,8 @@ The simulator's model of a restored disk was a rebooted one with old contents, a
 switched off once most disks went back. It could not see the bug. With real files in it, it found two
 ways to stall after a loss: a recovered leader stepped down while the others copied its log, and a
 replica with another history, further behind than the leader's memory, was never told so.
+
+It also found that terms go back with the disks. One disk from the lost history then had the highest
+term, won the next recovery, and stalled the lane. A fixed jump fails at the second loss, and nothing
+that survives a loss counts upwards except the wall clock. So a recovery's term is at least that. A
+wrong clock only takes this protection away.

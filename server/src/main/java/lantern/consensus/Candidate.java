@@ -145,7 +145,10 @@ final class Candidate implements Role {
     } else if (!majority && !areMostSuspect() && !group.host.witnesses.ask(nowNanos)) {
       group.stepDown(nowNanos);
     } else if (stage instanceof Stage.PreVote) {
-      group.enter(highestTerm + 1);
+      // Lost disks take their terms with them. Were those used again, a disk that came back from
+      // the lost history could look newer than all that has been committed since.
+      long leastTerm = majority ? 0 : group.host.wallMillis.getAsLong();
+      group.enter(Math.max(highestTerm + 1, leastTerm));
       group.become(new Candidate(group, new Stage.Vote(granted), nowNanos));
     } else if (!majority && group.lane.dropIfUnfinished()) {
       group.refresh(nowNanos);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.cluster.LaneId;
@@ -49,10 +50,11 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       Witnesses witnesses,
       Supplier<Room> room,
       RandomGenerator random,
+      LongSupplier wallMillis,
       long nowNanos) {
     this.home = topology.regionOf(self);
     var retention = new Retention(policy, topology, home, nowNanos);
-    var host = new Host(self, topology, health, retention, witnesses, room, random);
+    var host = new Host(self, topology, health, retention, witnesses, room, random, wallMillis);
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
     this.startedAtNanos = nowNanos;

@@ -1,6 +1,7 @@
 package lantern.consensus;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.cluster.ReplicaId;
@@ -21,6 +22,9 @@ final class Host {
   final Supplier<Room> room;
   final RandomGenerator random;
 
+  /** Only to raise the term of a recovery. It may be wrong by any amount. */
+  final LongSupplier wallMillis;
+
   /**
    * Ready, well, staying and with disk to spare. An unwilling replica still leads if no other can.
    */
@@ -36,7 +40,8 @@ final class Host {
       Retention retention,
       Witnesses witnesses,
       Supplier<Room> room,
-      RandomGenerator random) {
+      RandomGenerator random,
+      LongSupplier wallMillis) {
     this.self = self;
     this.topology = topology;
     this.neighbours = topology.neighbours(self);
@@ -46,6 +51,7 @@ final class Host {
     this.witnesses = witnesses;
     this.room = room;
     this.random = random;
+    this.wallMillis = wallMillis;
   }
 
   boolean reaches(ReplicaId id) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.cluster.LaneId;
@@ -74,6 +75,7 @@ public final class Replica {
       Datagrams datagrams,
       Supplier<Room> room,
       RandomGenerator random,
+      LongSupplier wallMillis,
       long nowNanos) {
     this.self = self;
     this.region = topology.regionOf(self);
@@ -87,7 +89,16 @@ public final class Replica {
     witnesses = new Witnesses(region, topology, lanes, network, random);
     consensus =
         new Consensus(
-            self, topology, homeLanes, retention, health, witnesses, room, random, nowNanos);
+            self,
+            topology,
+            homeLanes,
+            retention,
+            health,
+            witnesses,
+            room,
+            random,
+            wallMillis,
+            nowNanos);
     publishing =
         new Publishing(self, topology, homeLanes, consensus, wan, health, room, random, nowNanos);
     relay =

@@ -87,6 +87,7 @@ final class RunningReplica implements Publisher, Freshness, Controls {
             network,
             disk::room,
             random,
+            System::currentTimeMillis,
             System.nanoTime());
   }
 

@@ -115,7 +115,8 @@ class ElectionTest {
             retention,
             witnesses,
             () -> Room.PLENTY,
-            new SplittableRandom(1));
+            new SplittableRandom(1),
+            () -> 0);
     var emptyIndex =
         (LaneIndex)
             Proxy.newProxyInstance(

@@ -69,6 +69,7 @@ final class Instance extends Program {
             socket,
             disk::room,
             world.random.split(),
+            () -> world.time.nowNanos() / 1_000_000,
             nowNanos());
     noteDisk();
     workers.isOpen = true;

@@ -194,6 +194,8 @@ class RestoreTest {
     world.isolate(world.in(1));
     world.in(2).getFirst().cutPower();
     world.in(2).get(1).wipe().start();
+    for (var far : world.in(2))
+      home.forEach(it -> world.wires.path(far, it).extraNanos = ofMillis(300).toNanos());
     for (int i = 0; i < home.size(); i++) home.get(i).restoreBlocks(snapshots.get(i));
     assertNotEquals(lost.epoch(), firstAcknowledged().epoch());
   }
@@ -210,5 +212,24 @@ class RestoreTest {
     world.settle();
     var lane = world.topology.lanes().getFirst();
     assertEquals(1, home.stream().map(it -> it.logs.get(lane).last().epoch()).distinct().count());
+  }
+
+  @Test
+  void norDoesItsHigherTermWinARecoveryFromTheNewHistory() {
+    begin(3);
+    for (int round = 0; round < 3; round++) {
+      home.forEach(Machine::kill);
+      world.settle();
+    }
+    var beforeTheLoss = home.getLast().snapshot();
+    world.judge.historyIsLost = true;
+    home.forEach(Machine::wipe);
+    var acknowledged = firstAcknowledged();
+    world.settle();
+    home.forEach(Machine::cutPower);
+    home.getLast().restoreBlocks(beforeTheLoss);
+    var next = firstAcknowledged();
+    assertEquals(acknowledged.epoch(), next.epoch());
+    assertTrue(next.seq() > acknowledged.seq());
   }
 }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import lantern.consensus.GroupReport;
 import lantern.publish.Outcome;
 import lantern.replica.ReplicaReport;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,8 @@ class RolloutTest {
     begin(3);
     pods.getFirst().cutPower();
     world.runFor(ofSeconds(5));
-    assertTrue(pods.subList(1, 3).stream().allMatch(pod -> report(pod).isNeeded()));
+    for (var pod : pods.subList(1, 3))
+      assertTrue(report(pod).groups().stream().allMatch(GroupReport::isNeeded));
     pods.getFirst().start();
     replace(pods.getLast());
   }
