@@ -19,6 +19,9 @@ final class Loader {
 
   private static final int MAX_AGE_ROUNDS = 20;
 
+  /** Whoever still wants a chunk has come for it by then. */
+  private static final int UNCLAIMED_ROUNDS = 3;
+
   private record Request(Segments onDisk, long fromPosition) {}
 
   private static final class Chunk {
@@ -92,12 +95,15 @@ final class Loader {
     if (!requests.isEmpty()) wakeLoader.run();
   }
 
-  /** A chunk stays until it has been used once, or many readers could starve each other. */
+  /**
+   * A chunk stays until it has been used once, or many readers could starve each other. One whose
+   * reader has gone must not hold up the rest.
+   */
   private boolean makeRoom() {
     long bytes = chunks.stream().mapToLong(chunk -> chunk.weight).sum();
     for (var each = chunks.iterator(); bytes >= limitBytes && each.hasNext(); ) {
       Chunk chunk = each.next();
-      if (!chunk.wasUsed) continue;
+      if (!chunk.wasUsed && chunk.ageRounds < UNCLAIMED_ROUNDS) continue;
       bytes -= chunk.weight;
       each.remove();
     }

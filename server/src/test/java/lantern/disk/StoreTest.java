@@ -252,6 +252,20 @@ class StoreTest {
   }
 
   @Test
+  void entriesLoadedForAReaderThatHasGoneDoNotHoldUpOthers() {
+    fill(REMOTE, 80);
+    for (long position : List.of(1, 9, 17, 25)) log(REMOTE).read(position, 0);
+
+    int rounds = 0;
+    for (; log(REMOTE).read(41, 0) instanceof Read.Pending; rounds++) {
+      machine.store.write();
+      while (machine.store.load()) {}
+    }
+
+    assertTrue(rounds > 1 && rounds < 10, rounds + " rounds");
+  }
+
+  @Test
   void aQuietLanesExpiredEventsAreDeletedToo() {
     fill(REMOTE, 2);
     for (int i = 0; i < 2; i++) {

@@ -82,8 +82,9 @@ class DamageTest {
       victim.disk.volume.spoilSector(file, victim.disk.volume.bytesOf(file).length / 2);
     }
     victim.disk.volume.syncFailureRate = 1;
-    world.author.fields = 400;
+    world.author.fields = 2_000;
     for (int i = 0; i < 5; i++) store();
+    world.runFor(ofSeconds(2));
     world.runUntil("its disk fails", () -> victim.process.disk.room() == Room.FULL);
 
     victim.disk.volume.syncFailureRate = 0;
