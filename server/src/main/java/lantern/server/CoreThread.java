@@ -1,5 +1,7 @@
 package lantern.server;
 
+import java.util.concurrent.locks.LockSupport;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
@@ -23,12 +25,19 @@ final class CoreThread {
   /** Sockets are read at least this often, so that no flood of publishes can hide a neighbour. */
   private static final long TASKS_MAX_MILLIS = 2;
 
+  /** Waking and flushing cost more than a message does, so under load input waits for company. */
+  private static final long TURN_EVERY_NANOS = MICROSECONDS.toNanos(700);
+
+  /** So many may follow each other at once, which is all that a lone publish needs. */
+  private static final int TURNS_AT_ONCE = 16;
+
   private final EventLoop loop;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
   private final Runnable runTurn = () -> guarded(this::turn);
   private @Nullable LongUnaryOperator turn;
   private @Nullable ScheduledFuture<?> timer;
   private long timerAtNanos;
+ private long pacedUntilNanos = System.nanoTime();
 
   CoreThread(String name) {
     var threads = new DefaultThreadFactory(name, true);
@@ -85,12 +94,18 @@ final class CoreThread {
     turnQueued.set(false);
     if (turn == null) return;
     long nextNanos = turn.applyAsLong(nowNanos);
+ pace(nowNanos);
 
     if (timer != null && timerAtNanos <= nextNanos) return;
     if (timer != null) timer.cancel(false);
     timerAtNanos = nextNanos;
     // Scheduled even when due at once, so that sockets are read between turns.
     timer = loop.schedule(this::ring, nextNanos - System.nanoTime(), NANOSECONDS);
+  }
+
+  private void pace(long nowNanos) {
+    pacedUntilNanos = Math.max(pacedUntilNanos, nowNanos - TURNS_AT_ONCE * TURN_EVERY_NANOS) + TURN_EVERY_NANOS;
+    LockSupport.parkNanos(pacedUntilNanos - System.nanoTime());
   }
 
   private void ring() {
