@@ -72,4 +72,4 @@ was that those made the tail. Niced, the p99 of eight runs was 22 to 36 ms with 
 A cache from a training run took a lone replica's start from 1.13 s to 0.87 s, and its processor time
 from 2.4 s to 1.8 s (three runs each, on a shared machine). It is 40 MB, belongs to one JDK build,
 and is rejected with errors under another collector. That is too little gain for a training run in
-every build.
+every build. It is now [made at installation](sick-is-not-dead.md#a-cold-start).

@@ -1,6 +1,5 @@
 package lantern.server;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -11,6 +10,7 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
@@ -37,7 +37,7 @@ final class CoreThread {
   private @Nullable LongUnaryOperator turn;
   private @Nullable ScheduledFuture<?> timer;
   private long timerAtNanos;
- private long pacedUntilNanos = System.nanoTime();
+  private long pacedUntilNanos = System.nanoTime();
 
   CoreThread(String name) {
     var threads = new DefaultThreadFactory(name, true);
@@ -94,7 +94,7 @@ final class CoreThread {
     turnQueued.set(false);
     if (turn == null) return;
     long nextNanos = turn.applyAsLong(nowNanos);
- pace(nowNanos);
+    pace(nowNanos);
 
     if (timer != null && timerAtNanos <= nextNanos) return;
     if (timer != null) timer.cancel(false);
@@ -104,7 +104,8 @@ final class CoreThread {
   }
 
   private void pace(long nowNanos) {
-    pacedUntilNanos = Math.max(pacedUntilNanos, nowNanos - TURNS_AT_ONCE * TURN_EVERY_NANOS) + TURN_EVERY_NANOS;
+    pacedUntilNanos =
+        Math.max(pacedUntilNanos, nowNanos - TURNS_AT_ONCE * TURN_EVERY_NANOS) + TURN_EVERY_NANOS;
     LockSupport.parkNanos(pacedUntilNanos - System.nanoTime());
   }
 
