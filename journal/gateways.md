@@ -26,7 +26,16 @@ It also found an older fault. The cursor `0` took the epoch of the moment, and w
 
 ## One rule for frozen, stalled and partitioned
 
-Each shows as a spare whose lag is 400 ms less. In the first storm on a busy machine, two gateways each moved twice within 1 s by that rule: their own reads held up whichever replica they used. So a gateway with 100 requests outstanding allows 1.5 s to a replica that still answers.
+Each shows as a spare whose lag is 400 ms less. The wrong guess was that a move is cheap. It hands the next replica 60,000 watches, and a read for each topic that moved meanwhile, so one move can cause the next.
+
+| Rule | Run | Result |
+|---|---|---|
+| 400 ms, always | 3 gateways and a storm, on a busy machine | Two each moved twice within 1 s |
+| 1.5 s while reads are out and the replica still answers | 35 gateways, a storm and a dead replica | The replicas' threads were too busy to answer. 560 moves in 30 s, and deliveries fell from 670,000 a second to 6,000 |
+| Stay while the replica has work in hand, which it takes 250 requests a turn | 100 gateways, calm | No such chase, and deliveries held at 1.3 to 1.8 million a second. But one pause moved a replica's gateways together, 86 moved in 10 s, and sick replicas then shed theirs onto the others: 35 on one. p99 was 37 s |
+| Also, patience grows with the topics, and a sick replica is left one gateway at a time | Not yet run | |
+
+What remains is that every replay in the region runs on five replicas. In the last storm, 750,000 viewers took 55 s on four: about 20,000 reads a second each. Keeping a few seconds of each watched topic on a replica would take a move's reads off that path.
 
 ## A long storm
 

@@ -35,6 +35,8 @@ final class Failover {
   private static final long BUSY_BEHIND_NANOS = MILLISECONDS.toNanos(15_000);
   private static final long BUSY_GIVE_UP_NANOS = MILLISECONDS.toNanos(5000);
 
+  private static final long MOVE_NANOS_PER_TOPIC = 15_000;
+
   /** On average. Drawn at random, so that gateways do not all move on the same news. */
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(2000);
 
@@ -50,6 +52,18 @@ final class Failover {
 
     Reason(String label) {
       this.label = label;
+    }
+  }
+
+  /**
+   * What a move would cost.
+   *
+   * @param isBusy the active replica has much of this gateway's work in hand
+   */
+  record Stake(int topics, boolean isBusy) {
+    /** Waiting out a pause that is shorter than the move would be is the quicker way. */
+    long patienceNanos() {
+      return isBusy ? BUSY_BEHIND_NANOS : BEHIND_NANOS + topics * MOVE_NANOS_PER_TOPIC;
     }
   }
 
@@ -100,13 +114,12 @@ final class Failover {
    * Tends the links, and makes another replica the active one if that is better.
    *
    * @param served how fresh the active replica keeps the gateway
-   * @param busy the active replica has much of this gateway's work in hand
    */
-  Optional<Move> review(Map<Region, Standing> served, boolean busy, long nowNanos) {
+  Optional<Move> review(Map<Region, Standing> served, Stake stake, long nowNanos) {
     boolean isDue = nowNanos - reviewAtNanos >= 0;
     if (isDue) reviewAtNanos = nowNanos + random.nextLong(REVIEW_NANOS / 2, REVIEW_NANOS * 3 / 2);
     var spares = spares(nowNanos);
-    hangUp(spares, busy, nowNanos);
+    hangUp(spares, stake, nowNanos);
     if (isDue || (spares.isEmpty() && nowNanos - dialAtNanos >= 0)) dialNext(nowNanos);
     var move =
         spares.stream()
@@ -114,7 +127,7 @@ final class Failover {
             .reduce((one, other) -> better(one, other, nowNanos))
             .flatMap(
                 best ->
-                    reasonToTake(best, served, busy, isDue, nowNanos)
+                    reasonToTake(best, served, stake, isDue, nowNanos)
                         .map(reason -> new Move(best, reason)));
     if (move.isPresent()) {
       active = move.get().to;
@@ -124,17 +137,18 @@ final class Failover {
   }
 
   private Optional<Reason> reasonToTake(
-      Contact spare, Map<Region, Standing> served, boolean busy, boolean isDue, long nowNanos) {
+      Contact spare, Map<Region, Standing> served, Stake stake, boolean isDue, long nowNanos) {
     if (active == null || active.link.isClosed()) return Optional.of(Reason.LOST);
     if (!active.isReady()) return Optional.of(Reason.NOT_READY);
     // A replica that has just been handed every watch gets time to answer them.
     if (nowNanos - movedAtNanos < 2 * BEHIND_NANOS) return Optional.empty();
     long leadNanos = spare.leadNanos(served, nowNanos);
-    if (leadNanos > (busy ? BUSY_BEHIND_NANOS : BEHIND_NANOS)) return Optional.of(Reason.BEHIND);
-    if (busy || leadNanos < -BEHIND_NANOS / 2 || spare.isSick()) return Optional.empty();
+    if (leadNanos > stake.patienceNanos()) return Optional.of(Reason.BEHIND);
+    if (!isDue || stake.isBusy || leadNanos < -BEHIND_NANOS / 2 || spare.isSick())
+      return Optional.empty();
     if (active.isSick()) return Optional.of(Reason.SICK);
     boolean evens = spare.gateways() + 1 < active.gateways();
-    return isDue && evens ? Optional.of(Reason.CROWDED) : Optional.empty();
+    return evens ? Optional.of(Reason.CROWDED) : Optional.empty();
   }
 
   private static Contact better(Contact one, Contact other, long nowNanos) {
@@ -144,13 +158,14 @@ final class Failover {
     return one.gateways() <= other.gateways() ? one : other;
   }
 
-  private void hangUp(List<Contact> spares, boolean busy, long nowNanos) {
+  private void hangUp(List<Contact> spares, Stake stake, long nowNanos) {
     for (var contact : contacts) {
       boolean isWanted =
           spares.contains(contact)
               ? spares.indexOf(contact) >= spares.size() - SPARES
               : contact.equals(active) || nowNanos - contact.dialledAtNanos < GIVE_UP_NANOS;
-      long patienceNanos = busy && contact.equals(active) ? BUSY_GIVE_UP_NANOS : GIVE_UP_NANOS;
+      long patienceNanos =
+          stake.isBusy && contact.equals(active) ? BUSY_GIVE_UP_NANOS : GIVE_UP_NANOS;
       boolean isSilent = contact.link.silenceNanos(nowNanos) > patienceNanos;
       if (isSilent || (!isWanted && contact.publishes == 0)) contact.link.close();
     }

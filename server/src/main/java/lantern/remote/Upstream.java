@@ -188,7 +188,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     if (before != null && before.link.silenceNanos(nowNanos) < 2 * TICK_NANOS) {
       noteWorkOutstanding();
     }
-    var move = failover.review(served, isBusy, nowNanos);
+    var move = failover.review(served, new Failover.Stake(mirror.size(), isBusy), nowNanos);
     if (move.isPresent()) moved(before, move.get(), nowNanos);
     var active = failover.active();
     if (active != null && active.link.isUp()) {

@@ -54,7 +54,7 @@ final class Rig {
             HOME,
             (id, _) -> dial(replicas.get(ids.indexOf(id))),
             () -> new Census("", "", 0, 0, 0, 0, 0, 0),
-            100,
+            100_000,
             () -> {},
             new SplittableRandom(1),
             nowNanos);
@@ -138,7 +138,7 @@ final class Rig {
               this::publish,
               () -> fitness,
               () -> 1);
-      this.service = new GatewayService(source, 100, () -> {}, nowNanos);
+      this.service = new GatewayService(source, 100_000, () -> {}, nowNanos);
     }
 
     void kill() {

@@ -119,7 +119,7 @@ class UpstreamTest {
 
     first.stalledAtNanos = OptionalLong.empty();
     second.fitness = Fitness.SICK;
-    rig.run(1000);
+    rig.run(4000);
     assertSame(first, rig.used());
 
     first.fitness = Fitness.NOT_READY;
@@ -142,6 +142,21 @@ class UpstreamTest {
     assertSame(first, rig.used());
     first.isFrozen = true;
     rig.run(5200);
+    assertSame(second, rig.used());
+  }
+
+  @Test
+  void aGatewayWithManyTopicsWaitsOutAShortPause() {
+    var topics =
+        IntStream.range(0, 40_000).mapToObj(i -> Topic.parse("lisbon/" + i).orElseThrow()).toList();
+    topics.forEach(topic -> rig.gateway.fetch(topic, () -> {}));
+    topics.forEach(rig::watch);
+    rig.run(200);
+    first.isFrozen = true;
+    rig.run(800);
+    assertSame(first, rig.used());
+
+    rig.run(400);
     assertSame(second, rig.used());
   }
 
