@@ -37,6 +37,7 @@ topics. For 15 s, a resume of 6 topics began 200 ms after the last had ended.
 |---|---|---|---|
 | 0.1.1 | 10 | 7 ms, once the flood was over | 7,533 ms |
 | Two orders, in two runs | 65 and 65 | 7 and 6 ms | 89 and 108 ms |
+| The same with cursors two minutes old | 58 | 11 ms | 197 ms |
 
 The goal was 100 ms. The flood got 9.3 GB in those 15 s before, and 7.6 and 8.1 GB after. The later
 runs also had the client port's own page budget for connections with many topics.

@@ -52,6 +52,10 @@ now keep one fault for good. With a fix taken out, these catch it:
 | One full disk does not end a hold | `RetentionTest` |
 | A new epoch takes a detour | `NewEpochTest` |
 
+The relay that had the last fault has been replaced, so its mutant lets only a home start a region
+afresh. Two milder ones, which compared positions across epochs when choosing a parent, broke nothing
+in that scenario. The first 130 s of random seeds did not catch the full disk.
+
 Seed numbers hold only for their commit (585e2b6), since any change shifts the random draws.
 
 ## Repair
