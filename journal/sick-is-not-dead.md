@@ -61,10 +61,9 @@ the first 5 s of `bench/trouble cold`, in pairs that ran one after the other:
 | Before the workers | 655 | 1,622 |
 | After | 881 | 631 |
 
-The pairs disagree, so the gain under load is not proven. A gateway is ready half a second sooner, in each of three pairs.
- 
-The cache takes 20 to 40 s and 70 MB, and
-fits one JDK build, so it is made by `lantern prepare` at installation and not by every build.
+The pairs disagree, so the gain under load is not proven. A gateway is ready about half a second
+sooner. The cache takes 20 to 40 s and 70 MB, and fits one JDK build, so it is made by
+`lantern prepare` at installation and not by every build.
 
 A warm-up before `/readyz` was not built. The compiler works for some 20 s after load begins, so a
 few seconds of made-up traffic would do little of that, and would lengthen every restart.
