@@ -28,7 +28,7 @@ record Publishes(
   private static final long RESULT_BYTES = 128;
 
   /** So that a client which retries at once does not feed the overload, nor come in waves. */
-  private static final long FLOOD_ANSWER_MAX_MILLIS = 2000;
+  private static final long FLOOD_ANSWER_MAX_MILLIS = 4000;
 
   static Counters newResults() {
     return new Counters(

@@ -17,7 +17,7 @@ import lantern.meter.Usage;
  */
 public final class InFlight {
   /** Too little for another region's home, whose answers take a round trip. */
-  private static final long FLOOD_BYTES_PER_CORE = 2 << 20;
+  private static final long FLOOD_BYTES_PER_CORE = 1 << 20;
 
   private static final long LET_UP_NANOS = SECONDS.toNanos(1);
 

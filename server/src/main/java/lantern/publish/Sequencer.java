@@ -46,6 +46,10 @@ final class Sequencer {
   /** No later than the deadline of any parcel that has not been written. */
   private long firstDeadlineNanos = Long.MAX_VALUE;
 
+  /** A project that has the lane to itself delays nobody, and may fill whole batches. */
+  private long sharedUntilNanos = Long.MIN_VALUE;
+
+  private String lastProject = "";
   private @Nullable Preparing preparing;
   private @Nullable Written written;
 
@@ -65,6 +69,8 @@ final class Sequencer {
   }
 
   void add(Parcel parcel) {
+    if (!parcel.project.equals(lastProject)) sharedUntilNanos = parcel.deadlineNanos;
+    lastProject = parcel.project;
     waiting.add(parcel.project, parcel, parcel.sizeBytes);
     firstDeadlineNanos = Math.min(firstDeadlineNanos, parcel.deadlineNanos);
   }
@@ -131,7 +137,8 @@ final class Sequencer {
     limits.throttle().update(appender.room(), waiting.size() > BACKLOG_BYTES, nowNanos);
     limits.keys().update(nowNanos);
     limits.topics().update(nowNanos);
-    var places = waiting.take(BATCH_BYTES, projectBatchBytes);
+    var places =
+        waiting.take(BATCH_BYTES, nowNanos < sharedUntilNanos ? projectBatchBytes : BATCH_BYTES);
     var parcels = places.stream().map(place -> place.item().drafts).toList();
     var index = lane.index();
     var epoch = lane.committed().epoch();
