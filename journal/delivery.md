@@ -14,7 +14,7 @@ New events are not pushed to connections. They go on a short tail, one for each 
 |---|---|
 | A queue for each connection | It grows with a stall, and needs a second path for replay |
 | Buffering live events during a replay, then merging | The seam is where events get lost |
-| A flush timer | It adds its delay when idle, and is too short under load. The line is as long as the load makes it |
+| A flush timer | It adds its delay when idle, and is too short under load. The line is as long as the load makes it, and events [linger](sharing-writes.md) only when CPU is short |
 
 With 10,000 viewers of one topic, a delivery costs 16 to 19 µs at 20,000 a second, and 2.0 µs at a million.
 
