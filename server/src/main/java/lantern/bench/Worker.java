@@ -17,14 +17,14 @@ final class Worker {
   private static final int DIAL_TRIES = 240;
   private static final int PINGS_BEFORE_STARTING = 20;
 
-  private final Wire wire;
+  private final NoteChannel channel;
   private final String machine;
   private final Credentials credentials;
   private final SharedClock clock = new SharedClock();
   private List<Crew> crews = List.of();
 
-  private Worker(Wire wire, String machine, Credentials credentials) {
-    this.wire = wire;
+  private Worker(NoteChannel channel, String machine, Credentials credentials) {
+    this.channel = channel;
     this.machine = machine;
     this.credentials = credentials;
   }
@@ -33,8 +33,8 @@ final class Worker {
   static void work(InetSocketAddress leader, List<String> regions, Credentials credentials)
       throws IOException, InterruptedException {
     Socket socket = dial(leader);
-    try (var wire = new Wire(socket)) {
-      new Worker(wire, socket.getLocalAddress().getHostAddress(), credentials).serve(regions);
+    try (var channel = new NoteChannel(socket)) {
+      new Worker(channel, socket.getLocalAddress().getHostAddress(), credentials).serve(regions);
     }
   }
 
@@ -52,21 +52,21 @@ final class Worker {
   private void serve(List<String> regions) throws IOException {
     try (var pinger = Executors.newSingleThreadScheduledExecutor()) {
       var pinging = pinger.scheduleAtFixedRate(this::ping, 0, 50, TimeUnit.MILLISECONDS);
-      for (int pongs = 0; pongs < PINGS_BEFORE_STARTING; pongs++) obey(wire.receive());
+      for (int pongs = 0; pongs < PINGS_BEFORE_STARTING; pongs++) obey(channel.receive());
       pinging.cancel(false);
       pinger.scheduleAtFixedRate(this::ping, 0, 500, TimeUnit.MILLISECONDS);
-      wire.send(new Note.Hello(regions));
-      for (Note note = wire.receive(); !(note instanceof Note.Bye); note = wire.receive()) {
+      channel.send(new Note.Hello(regions));
+      for (Note note = channel.receive(); !(note instanceof Note.Bye); note = channel.receive()) {
         obey(note);
       }
     } finally {
       crews.forEach(Crew::close);
     }
-    wire.send(new Note.Bye());
+    channel.send(new Note.Bye());
   }
 
   private void ping() {
-    wire.send(new Note.Ping(clock.localMicros()));
+    channel.send(new Note.Ping(clock.localMicros()));
   }
 
   private void obey(Note note) throws IOException {
@@ -76,10 +76,10 @@ final class Worker {
       case Note.Start start -> crews.forEach(crew -> crew.startAt(start.atMicros()));
       case Note.Stop _ -> {
         crews.forEach(Crew::stop);
-        wire.send(new Note.Acknowledged(crews.getFirst().marks()));
+        channel.send(new Note.Acknowledged(crews.getFirst().marks()));
       }
       case Note.Count _ ->
-          wire.send(new Note.Held(crews.stream().skip(1).map(Crew::marks).toList()));
+          channel.send(new Note.Held(crews.stream().skip(1).map(Crew::marks).toList()));
       default -> throw new IOException("the leader sent " + note.getClass().getSimpleName());
     }
   }
@@ -92,16 +92,16 @@ final class Worker {
                 assign.shares(),
                 credentials,
                 clock,
-                (second, tally) -> wire.send(new Note.Second(second, tally.pack())),
+                (second, tally) -> channel.send(new Note.Second(second, tally.pack())),
                 this::giveUp));
     // One after another: threads that first use Netty's HTTP classes together can deadlock.
     CompletableFuture<Boolean> connected = CompletableFuture.completedFuture(true);
     for (Crew crew : crews) connected = connected.thenCompose(_ -> crew.connect());
-    connected.thenRun(() -> wire.send(new Note.Ready(clock.describe(machine))));
+    connected.thenRun(() -> channel.send(new Note.Ready(clock.describe(machine))));
   }
 
   private void giveUp(Throwable cause) {
     System.getLogger(Worker.class.getName()).log(System.Logger.Level.ERROR, "crew failed", cause);
-    wire.send(new Note.Bye());
+    channel.send(new Note.Bye());
   }
 }

@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** The leader's end of its connections. Pings and tallies are dealt with as they come. */
 final class Workers implements AutoCloseable {
   /** A note, and the worker that sent it. */
-  record From<N extends Note>(Wire worker, N note) {}
+  record From<N extends Note>(NoteChannel worker, N note) {}
 
   private final ServerSocket listener = new ServerSocket();
   private final int count;
   private final LongSupplier clock;
   private final Timeline timeline;
-  private final List<Wire> wires = new CopyOnWriteArrayList<>();
+  private final List<NoteChannel> channels = new CopyOnWriteArrayList<>();
   private final BlockingQueue<From<?>> answers = new LinkedBlockingQueue<>();
 
   Workers(InetSocketAddress bind, int count, LongSupplier clock, Timeline timeline)
@@ -40,7 +40,7 @@ final class Workers implements AutoCloseable {
   }
 
   void tell(Note note) {
-    wires.forEach(wire -> wire.send(note));
+    channels.forEach(channel -> channel.send(note));
   }
 
   /** Null if no worker has said anything within the time. */
@@ -69,10 +69,10 @@ final class Workers implements AutoCloseable {
 
   private void accept() {
     try (listener) {
-      while (wires.size() < count) {
-        var wire = new Wire(listener.accept());
-        wires.add(wire);
-        Thread.ofPlatform().daemon().name("bench-listen").start(() -> listen(wire));
+      while (channels.size() < count) {
+        var channel = new NoteChannel(listener.accept());
+        channels.add(channel);
+        Thread.ofPlatform().daemon().name("bench-listen").start(() -> listen(channel));
       }
     } catch (IOException closed) {
       // The run was given up before all had joined, and collect() has said so.
@@ -80,24 +80,24 @@ final class Workers implements AutoCloseable {
   }
 
   /** Ends with a {@link Note.Bye}, which is out of turn if the worker was lost. */
-  private void listen(Wire wire) {
+  private void listen(NoteChannel channel) {
     try {
-      for (Note note = wire.receive(); !(note instanceof Note.Bye); note = wire.receive()) {
+      for (Note note = channel.receive(); !(note instanceof Note.Bye); note = channel.receive()) {
         switch (note) {
-          case Note.Ping ping -> wire.send(new Note.Pong(ping.sentMicros(), clock.getAsLong()));
+          case Note.Ping ping -> channel.send(new Note.Pong(ping.sentMicros(), clock.getAsLong()));
           case Note.Second second -> timeline.add(second.second(), second.tally());
-          default -> answers.add(new From<>(wire, note));
+          default -> answers.add(new From<>(channel, note));
         }
       }
     } catch (IOException lost) {
       System.getLogger(Workers.class.getName()).log(System.Logger.Level.DEBUG, "worker lost", lost);
     }
-    answers.add(new From<>(wire, new Note.Bye()));
+    answers.add(new From<>(channel, new Note.Bye()));
   }
 
   @Override
   public void close() throws IOException {
     listener.close();
-    for (Wire wire : wires) wire.close();
+    for (NoteChannel channel : channels) channel.close();
   }
 }

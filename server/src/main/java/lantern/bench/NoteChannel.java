@@ -10,16 +10,17 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** A connection that carries notes, each as its length and its JSON. Sending never waits. */
-final class Wire implements AutoCloseable {
+final class NoteChannel implements AutoCloseable {
   private static final JsonMapper JSON = new JsonMapper();
   private static final int NOTE_MAX_BYTES = 1 << 30;
 
   private final Socket socket;
   private final DataInputStream in;
   private final ExecutorService sender =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("bench-wire").factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().daemon().name("bench-channel").factory());
 
-  Wire(Socket socket) throws IOException {
+  NoteChannel(Socket socket) throws IOException {
     this.socket = socket;
     socket.setTcpNoDelay(true);
     this.in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
