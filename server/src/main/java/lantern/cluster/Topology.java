@@ -71,12 +71,12 @@ public final class Topology {
   }
 
   /** The order in which a region's replicas take charge of a lane, as its leader or its puller. */
-  public List<ReplicaId> succession(Region region, LaneId lane) {
-    return succession(replicas(region), lane);
+  public List<ReplicaId> preferenceOrder(Region region, LaneId lane) {
+    return preferenceOrder(replicas(region), lane);
   }
 
   /** Deals the lanes out evenly, and gives one replica's lanes different heirs. */
-  public List<ReplicaId> succession(List<ReplicaId> among, LaneId lane) {
+  public List<ReplicaId> preferenceOrder(List<ReplicaId> among, LaneId lane) {
     int slot = slot(lane);
     var order = new ArrayList<>(among);
     Collections.sort(order);

@@ -9,7 +9,7 @@ import lantern.consensus.Configuration.Voter;
 import lantern.consensus.Message.RequestVote;
 import lantern.consensus.Message.RequestVoteReply;
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.peer.Link;
 import lantern.topic.Epoch;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +162,7 @@ final class Candidate implements Role {
   /** Numbers may be given twice from here on, unless this log is sure to hold every one. */
   private Epoch recoveredEpoch() {
     if (last.position() > 0) {
-      var witnessed = group.host.witnesses.marks(group.lane.id().number());
+      var witnessed = group.host.witnesses.logIds(group.lane.id().number());
       if (!areMostSuspect() && witnessed.stream().noneMatch(this::lacks)) return last.epoch();
       LOG.log(
           System.Logger.Level.WARNING,
@@ -186,9 +186,9 @@ final class Candidate implements Role {
     return suspects >= configuration.majority();
   }
 
-  private boolean lacks(Mark mark) {
-    return mark.position() > last.position()
-        || group.log.recent(mark.position()).filter(it -> it.chain() != mark.chain()).isPresent();
+  private boolean lacks(LogId logId) {
+    return logId.position() > last.position()
+        || group.log.recent(logId.position()).filter(it -> it.chain() != logId.chain()).isPresent();
   }
 
   private boolean counts(ReplicaId id) {

@@ -15,7 +15,7 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.health.Health;
 import lantern.log.Lane;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.log.RegionRoom;
 import lantern.log.Room;
 import lantern.peer.Endpoint;
@@ -120,7 +120,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   @Override
-  public void dispute(LaneId lane, Mark theirs, long nowNanos) {
+  public void dispute(LaneId lane, LogId theirs, long nowNanos) {
     var group = groups.get(lane.number());
     group.asLeader().ifPresent(leader -> leader.dispute(theirs));
     leader(lane.number(), nowNanos)
@@ -131,9 +131,9 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   public void heard(Region region, Progress progress, long nowNanos) {
     long[] positions = new long[groups.size()];
     for (int lane = 0; lane < positions.length; lane++) {
-      var mark = progress.received()[lane];
+      var logId = progress.received()[lane];
       positions[lane] =
-          mark.epoch().equals(groups.get(lane).log.last().epoch()) ? mark.position() : 0;
+          logId.epoch().equals(groups.get(lane).log.last().epoch()) ? logId.position() : 0;
     }
     host.retention.heard(region, positions, progress.room(), nowNanos);
   }

@@ -4,7 +4,7 @@ import java.util.List;
 import lantern.log.Entry;
 import lantern.log.Lane;
 import lantern.log.LaneLog;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Disputes {
   private final Lane lane;
-  private @Nullable Mark theirs;
+  private @Nullable LogId theirs;
 
   Disputes(Lane lane) {
     this.lane = lane;
   }
 
-  void add(Mark theirs) {
+  void add(LogId theirs) {
     if (this.theirs == null && theirs.position() > 0) this.theirs = theirs;
   }
 

@@ -10,7 +10,7 @@ import lantern.consensus.Message.RequestVote;
 import lantern.consensus.Message.RequestVoteReply;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.peer.Link;
 import lantern.peer.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -101,14 +101,14 @@ final class Follower implements Role {
   }
 
   /** Takes the leader's word on an entry that is too old for an append to name. */
-  void compare(Link link, Mark committed, long nowNanos) {
+  void compare(Link link, LogId committed, long nowNanos) {
     Entry ours = group.lane.committed();
     if (ours.position() == committed.position() && ours.chain() != committed.chain())
       startOver(link, nowNanos);
   }
 
   private void startOver(Link leader, long nowNanos) {
-    group.send(leader.peer(), new Dispute(group.lane.committed().mark()), nowNanos);
+    group.send(leader.peer(), new Dispute(group.lane.committed().logId()), nowNanos);
     group.lane.yieldToOtherHistory();
   }
 

@@ -132,7 +132,7 @@ final class FollowerStream {
     if (position > 0
         && log.read(position, 1) instanceof LaneLog.Read.Entries(var entries)
         && !entries.isEmpty()) {
-      group.send(follower, new Committed(group.term(), entries.getFirst().mark()), nowNanos);
+      group.send(follower, new Committed(group.term(), entries.getFirst().logId()), nowNanos);
     }
   }
 

@@ -68,7 +68,7 @@ final class Group {
       }
       case Committed committed -> {
         if (committed.term() == term() && role instanceof Follower follower)
-          follower.compare(link, committed.mark(), nowNanos);
+          follower.compare(link, committed.logId(), nowNanos);
       }
       case Dispute dispute -> {
         if (role instanceof Leader leader) leader.dispute(dispute.theirs());
@@ -174,7 +174,7 @@ final class Group {
 
   /** The voters that come before this replica for the lane. */
   List<ReplicaId> preferred() {
-    return host.topology.succession(configuration.ids(), lane.id()).stream()
+    return host.topology.preferenceOrder(configuration.ids(), lane.id()).stream()
         .takeWhile(id -> !id.equals(host.self))
         .toList();
   }

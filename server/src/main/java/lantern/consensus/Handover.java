@@ -64,7 +64,7 @@ final class Handover {
     boolean staying = host.willingToLead && group.configuration().has(host.self);
     int round = group.lane.id().number() / group.configuration().ids().size();
     long steadyNanos = staying ? STEADY_NANOS + round * BETWEEN_LANES_NANOS : 0;
-    for (var id : host.topology.succession(group.configuration().ids(), group.lane.id())) {
+    for (var id : host.topology.preferenceOrder(group.configuration().ids(), group.lane.id())) {
       if (staying && id.equals(host.self)) return null;
       var stream = streams.get(id);
       if (stream != null

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import lantern.cluster.ReplicaId;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.peer.Link;
 import lantern.peer.Network;
 import lantern.peer.Service;
@@ -40,7 +40,7 @@ final class Inquiry {
   /** Each open link, and whether the question has been sent on it. */
   private final Map<Link, Boolean> links = new LinkedHashMap<>();
 
-  private final List<List<Mark>> answers = new ArrayList<>();
+  private final List<List<LogId>> answers = new ArrayList<>();
   private long redialAtNanos;
 
   Inquiry(List<ReplicaId> replicas, Network network, RandomGenerator random, long nowNanos) {
@@ -60,14 +60,14 @@ final class Inquiry {
         || nowNanos - startedAtNanos > PATIENCE_NANOS;
   }
 
-  /** Each has a mark for every lane, by its number. */
-  List<List<Mark>> answers() {
+  /** Each has a log id for every lane, by its number. */
+  List<List<LogId>> answers() {
     return answers;
   }
 
-  void receive(Link link, List<Mark> marks) {
+  void receive(Link link, List<LogId> logIds) {
     if (links.remove(link) == null) return;
-    answers.add(marks);
+    answers.add(logIds);
     untried.remove(link.peer());
     link.close();
   }

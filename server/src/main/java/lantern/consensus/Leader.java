@@ -12,7 +12,7 @@ import lantern.cluster.ReplicaId;
 import lantern.consensus.Message.Ack;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.log.RegionRoom;
 import lantern.log.Room;
 import lantern.topic.Epoch;
@@ -95,7 +95,7 @@ final class Leader implements Role, Appender {
     if (stream != null) stream.receive(ack, nowNanos);
   }
 
-  void dispute(Mark theirs) {
+  void dispute(LogId theirs) {
     disputes.add(theirs);
   }
 

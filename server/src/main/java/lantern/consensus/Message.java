@@ -3,7 +3,7 @@ package lantern.consensus;
 import java.util.List;
 import java.util.OptionalLong;
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.log.Room;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
@@ -73,10 +73,10 @@ sealed interface Message {
   record TimeoutNow(long term) implements Message {}
 
   /** To the leader: someone holds this as committed, and it may not be in the lane. */
-  record Dispute(Mark theirs) implements Message {}
+  record Dispute(LogId theirs) implements Message {}
 
   /** From the leader, to a follower that does not catch up: what committed where its log ends. */
-  record Committed(long term, Mark mark) implements Message {}
+  record Committed(long term, LogId logId) implements Message {}
 
   default byte[] encode(int lane) {
     var out = new WireWriter().number(lane);
@@ -101,8 +101,8 @@ sealed interface Message {
         out.flag(m.granted);
       }
       case TimeoutNow m -> out.number(4).number(m.term);
-      case Dispute(Mark mark) -> out.number(5).mark(mark);
-      case Committed m -> out.number(6).number(m.term).mark(m.mark);
+      case Dispute(LogId logId) -> out.number(5).logId(logId);
+      case Committed m -> out.number(6).number(m.term).logId(m.logId);
     }
     return out.toBytes();
   }
@@ -133,8 +133,8 @@ sealed interface Message {
           new RequestVote(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
       case 3 -> new RequestVoteReply(in.count(), in.int64(), Incarnation.read(in), in.flag());
       case 4 -> new TimeoutNow(in.count());
-      case 5 -> new Dispute(in.mark());
-      default -> new Committed(in.count(), in.mark());
+      case 5 -> new Dispute(in.logId());
+      default -> new Committed(in.count(), in.logId());
     };
   }
 }

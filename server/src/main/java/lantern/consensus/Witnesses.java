@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 import lantern.cluster.Region;
 import lantern.cluster.Topology;
 import lantern.log.Lane;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.peer.Endpoint;
 import lantern.peer.Link;
 import lantern.peer.Network;
@@ -57,10 +57,10 @@ public final class Witnesses implements Endpoint {
   }
 
   /** The newest committed entry of a lane, on each replica that has answered. */
-  List<Mark> marks(int lane) {
+  List<LogId> logIds(int lane) {
     return inquiries.stream()
         .flatMap(inquiry -> inquiry.answers().stream())
-        .map(marks -> marks.get(lane))
+        .map(logIds -> logIds.get(lane))
         .toList();
   }
 
@@ -71,11 +71,11 @@ public final class Witnesses implements Endpoint {
       answer(link, nowNanos);
       return;
     }
-    var marks = in.list(in::mark);
-    if (marks.size() != topology.lanesPerHome()) {
+    var logIds = in.list(in::logId);
+    if (logIds.size() != topology.lanesPerHome()) {
       throw new WireReader.Malformed("an answer does not fit the lanes");
     }
-    inquiries.forEach(inquiry -> inquiry.receive(link, marks));
+    inquiries.forEach(inquiry -> inquiry.receive(link, logIds));
   }
 
   private void answer(Link link, long nowNanos) {
@@ -86,7 +86,7 @@ public final class Witnesses implements Endpoint {
     var theirHome = topology.regionOf(link.peer());
     var theirs = lanes.stream().filter(lane -> lane.id().home().equals(theirHome)).toList();
     var out = new WireWriter().flag(false);
-    link.send(out.list(theirs, lane -> out.mark(lane.committed().mark())).toBytes(), nowNanos);
+    link.send(out.list(theirs, lane -> out.logId(lane.committed().logId())).toBytes(), nowNanos);
     askers.add(link);
   }
 

@@ -6,7 +6,7 @@ import lantern.batch.Batch;
 import lantern.batch.Dictionary;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
-import lantern.log.Mark;
+import lantern.log.LogId;
 
 /**
  * What a lane's files give back after a restart: the best checkpoint, raised by the runs that were
@@ -34,7 +34,7 @@ record FoundIndex(History history, long checkpointedThrough) {
                 heads.recent.raise(group.topic().high(), group.topic().low(), group.lastSeq()));
 
     // Entries are applied again from early enough to check each mark, and to find every key.
-    long runsThrough = runsEnd.map(Mark::position).orElse(0L);
+    long runsThrough = runsEnd.map(LogId::position).orElse(0L);
     long from = runsThrough;
     long markPosition = checkpoint.mark().position();
     if (markPosition >= log.firstPosition() && chainAt(shelf, markPosition).isEmpty()) {

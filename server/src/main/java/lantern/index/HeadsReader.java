@@ -3,15 +3,15 @@ package lantern.index;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.topic.Epoch;
 
 /** Builds heads from the pieces of a {@link HeadsWriter}. */
 final class HeadsReader {
   /** Heads that have every event through {@code fromPosition}, and none after {@code mark}. */
-  record Copy(Heads heads, long fromPosition, Mark mark) {
+  record Copy(Heads heads, long fromPosition, LogId mark) {
     static Copy empty() {
-      return new Copy(new Heads(), 0, Entry.NONE.mark());
+      return new Copy(new Heads(), 0, Entry.NONE.logId());
     }
   }
 
@@ -41,7 +41,7 @@ final class HeadsReader {
     long recentTopics = in.getLong();
     if (nextPiece == 0) heads.recent.expect(Math.min(recentTopics, maxExpected));
     long fromPosition = in.getLong();
-    var mark = new Mark(new Epoch(in.getLong()), in.getLong(), in.getLong());
+    var mark = new LogId(new Epoch(in.getLong()), in.getLong(), in.getLong());
     while (in.hasRemaining()) {
       long high = in.getLong();
       long low = in.getLong();

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import lantern.log.Checksum;
-import lantern.log.Mark;
+import lantern.log.LogId;
 
 /**
  * Copies heads in pieces while they go on changing, for another replica or a checkpoint.
@@ -30,7 +30,7 @@ final class HeadsWriter {
   private final int slices;
   private final IntFunction<long[]> copyOfSlice;
   private final long fromPosition;
-  private final Supplier<Optional<Mark>> newestMark;
+  private final Supplier<Optional<LogId>> newestMark;
   private LongBuffer unsent = LongBuffer.allocate(0);
   private int nextSlice;
   private int nextPiece;
@@ -41,7 +41,7 @@ final class HeadsWriter {
       int slices,
       IntFunction<long[]> copyOfSlice,
       long fromPosition,
-      Supplier<Optional<Mark>> newestMark) {
+      Supplier<Optional<LogId>> newestMark) {
     this.heads = heads;
     this.slices = slices;
     this.copyOfSlice = copyOfSlice;
@@ -50,14 +50,15 @@ final class HeadsWriter {
   }
 
   /** {@code newestMark} gives the last entry that the heads reflect, or nothing once discarded. */
-  static HeadsWriter ofAll(Heads heads, long fromPosition, Supplier<Optional<Mark>> newestMark) {
+  static HeadsWriter ofAll(Heads heads, long fromPosition, Supplier<Optional<LogId>> newestMark) {
     int slices = Slice.countFor(heads.size() - heads.recent.size());
     return new HeadsWriter(
         heads, slices, slice -> heads.copy(new Slice(slice, slices)), fromPosition, newestMark);
   }
 
   /** Leaves out those in files. Only for the thread that spills them. */
-  static HeadsWriter ofRecent(Heads heads, long fromPosition, Supplier<Optional<Mark>> newestMark) {
+  static HeadsWriter ofRecent(
+      Heads heads, long fromPosition, Supplier<Optional<LogId>> newestMark) {
     return new HeadsWriter(heads, DigestTable.SHARDS, heads.recent::copy, fromPosition, newestMark);
   }
 
@@ -104,7 +105,7 @@ final class HeadsWriter {
     return unsent.hasRemaining();
   }
 
-  private byte[] piece(LongBuffer words, boolean isLast, Mark mark) {
+  private byte[] piece(LongBuffer words, boolean isLast, LogId mark) {
     var out = ByteBuffer.allocate(HEADER_BYTES + words.remaining() * Long.BYTES);
     out.putInt(0).put(VERSION).put((byte) (isLast ? 1 : 0)).putInt(nextPiece++);
     out.putLong(heads.recent.size()).putLong(fromPosition);

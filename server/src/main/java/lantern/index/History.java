@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import lantern.batch.Batch;
 import lantern.batch.TopicDigest;
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.replay.Runs;
 import lantern.replay.View;
 import lantern.topic.Cursor;
@@ -30,7 +30,7 @@ final class History implements AutoCloseable {
   final @Nullable Keys keys;
 
   /** Where the heads and runs came from, in order. The log must pass through the same marks. */
-  private final List<Mark> expected = new ArrayList<>();
+  private final List<LogId> expected = new ArrayList<>();
 
   /** Events through here cannot be read, and nobody can supply them. */
   volatile long lostThrough;
@@ -57,10 +57,10 @@ final class History implements AutoCloseable {
   }
 
   /** Says that the heads may reflect entries up to a mark that is yet to be applied. */
-  synchronized void expect(Mark mark) {
+  synchronized void expect(LogId mark) {
     if (mark.position() <= appliedThrough) return;
     expected.add(mark);
-    expected.sort(Comparator.comparingLong(Mark::position));
+    expected.sort(Comparator.comparingLong(LogId::position));
     notWholeBefore(mark.position());
   }
 
@@ -73,7 +73,7 @@ final class History implements AutoCloseable {
     if (runs.isRetired()) return false;
     check(entry.position() == appliedThrough + 1, "entries are applied in order");
     while (!expected.isEmpty() && expected.getFirst().position() == entry.position()) {
-      if (!expected.getFirst().equals(entry.mark())) return false;
+      if (!expected.getFirst().equals(entry.logId())) return false;
       expected.removeFirst();
     }
     if (keys != null) keys.advanceTo(entry.clockMillis());
@@ -180,8 +180,8 @@ final class History implements AutoCloseable {
     postingsApplied = postingsApplied() + groups.size();
   }
 
-  private synchronized Optional<Mark> newestMark() {
+  private synchronized Optional<LogId> newestMark() {
     if (runs.isRetired()) return Optional.empty();
-    return Optional.of(expected.isEmpty() ? last.mark() : expected.getLast());
+    return Optional.of(expected.isEmpty() ? last.logId() : expected.getLast());
   }
 }

@@ -154,8 +154,8 @@ public final class Entry {
     return position() == previous.position() + 1 && previousChain() == previous.chain();
   }
 
-  public Mark mark() {
-    return new Mark(epoch(), position(), chain());
+  public LogId logId() {
+    return new LogId(epoch(), position(), chain());
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.topic.Epoch;
 
 /**
@@ -84,8 +84,8 @@ public final class WireReader {
     return new String(bytes(), UTF_8);
   }
 
-  public Mark mark() {
-    return new Mark(new Epoch(int64()), count(), int64());
+  public LogId logId() {
+    return new LogId(new Epoch(int64()), count(), int64());
   }
 
   public Entry entry() {

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Consumer;
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 
 /** Builds a message that {@link WireReader} takes apart. */
 public final class WireWriter {
@@ -62,8 +62,8 @@ public final class WireWriter {
     return bytes(value.getBytes(UTF_8));
   }
 
-  public WireWriter mark(Mark mark) {
-    return int64(mark.epoch().value()).number(mark.position()).int64(mark.chain());
+  public WireWriter logId(LogId logId) {
+    return int64(logId.epoch().value()).number(logId.position()).int64(logId.chain());
   }
 
   public WireWriter entry(Entry entry) {

@@ -2,7 +2,7 @@ package lantern.relay;
 
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.log.RegionRoom;
 
 /**
@@ -14,7 +14,7 @@ record Bulletin(
     Region region,
     ReplicaId puller,
     Side side,
-    Mark mark,
+    LogId mark,
     boolean disputed,
     RegionRoom room,
     long atNanos) {

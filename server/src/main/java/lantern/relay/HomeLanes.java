@@ -2,7 +2,7 @@ package lantern.relay;
 
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.log.RegionRoom;
 
 /** What the relay asks of, and tells, the part of the replica that writes its own home's lanes. */
@@ -11,7 +11,7 @@ public interface HomeLanes {
   boolean wantsCatchUp(LaneId lane);
 
   /** Another region holds a mark that is not in this lane. If that is so, the epoch changes. */
-  void dispute(LaneId lane, Mark theirs, long nowNanos);
+  void dispute(LaneId lane, LogId theirs, long nowNanos);
 
   /** News of another region, by any path. Each home replica needs it about twice a second. */
   void heard(Region region, Progress progress, long nowNanos);
@@ -20,5 +20,5 @@ public interface HomeLanes {
    * @param received for each of this home's lanes, by number, how far the region shows it. Only the
    *     epoch and the position count.
    */
-  record Progress(Mark[] received, RegionRoom room) {}
+  record Progress(LogId[] received, RegionRoom room) {}
 }

@@ -75,7 +75,7 @@ final class LaneRelay implements Children.Host {
     this.supply = new Supply(lane, context.region(), nowNanos);
     this.tally = tally;
     this.ownTurn =
-        context.topology().succession(context.region(), lane.id()).indexOf(context.self());
+        context.topology().preferenceOrder(context.region(), lane.id()).indexOf(context.self());
     this.duty =
         new Duty(
             context

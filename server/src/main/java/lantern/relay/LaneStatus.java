@@ -3,7 +3,7 @@ package lantern.relay;
 import java.util.List;
 import lantern.cluster.LaneId;
 import lantern.cluster.ReplicaId;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LaneStatus(
     LaneId lane,
-    Mark mark,
+    LogId mark,
     Fitness fitness,
     boolean hasSource,
     int turn,

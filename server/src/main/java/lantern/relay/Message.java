@@ -3,7 +3,7 @@ package lantern.relay;
 import java.util.List;
 import lantern.cluster.LaneId;
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.log.Room;
 import lantern.peer.Link;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ sealed interface Message {
   }
 
   /** Starts a subscription: send me what follows this mark. */
-  record Pull(LaneId lane, long id, Mark from, long windowBytes) implements OfLane {}
+  record Pull(LaneId lane, long id, LogId from, long windowBytes) implements OfLane {}
 
   /**
    * The subscriber has taken this many bytes since it began, and the sender may be a window ahead.
@@ -69,7 +69,7 @@ sealed interface Message {
   record End(LaneId lane, long id, boolean disputed) implements Flow {}
 
   /** Asks for entries to replace damaged ones. */
-  record Fetch(LaneId lane, Mark newest, long position) implements OfLane {}
+  record Fetch(LaneId lane, LogId newest, long position) implements OfLane {}
 
   /** Answers a {@link Fetch}. With no entries, it says that the position has been trimmed. */
   record Fetched(LaneId lane, long position, List<Entry> entries) implements OfLane {}

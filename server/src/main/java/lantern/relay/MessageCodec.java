@@ -58,7 +58,7 @@ final class MessageCodec {
                   .choice(m.room())
                   .list(m.lanes(), lane -> write(out, lane));
           case Pull m ->
-              start(out, Tag.PULL, m).number(m.id()).mark(m.from()).number(m.windowBytes());
+              start(out, Tag.PULL, m).number(m.id()).logId(m.from()).number(m.windowBytes());
           case Credit m ->
               start(out, Tag.CREDIT, m)
                   .number(m.id())
@@ -74,7 +74,7 @@ final class MessageCodec {
                   .entry(m.first())
                   .entry(m.roster());
           case End m -> start(out, Tag.END, m).number(m.id()).flag(m.disputed());
-          case Fetch m -> start(out, Tag.FETCH, m).mark(m.newest()).number(m.position());
+          case Fetch m -> start(out, Tag.FETCH, m).logId(m.newest()).number(m.position());
           case Fetched m ->
               start(out, Tag.FETCHED, m).number(m.position()).list(m.entries(), out::entry);
         })
@@ -84,7 +84,7 @@ final class MessageCodec {
   static Message read(WireReader in) {
     return switch (in.choice(TAGS)) {
       case STATUS -> new Status(in.flag(), in.choice(ROOMS), in.list(() -> laneStatus(in)));
-      case PULL -> new Pull(lane(in), in.number(), in.mark(), in.count());
+      case PULL -> new Pull(lane(in), in.number(), in.logId(), in.count());
       case CREDIT -> new Credit(lane(in), in.number(), in.count(), in.count());
       case STOP -> new Stop(lane(in), in.number());
       case ACCEPT -> new Accept(lane(in), in.number());
@@ -98,7 +98,7 @@ final class MessageCodec {
       case HEADS -> new Heads(lane(in), in.bytes());
       case INSTALL -> new Install(lane(in), in.count(), in.entry(), in.entry());
       case END -> new End(lane(in), in.number(), in.flag());
-      case FETCH -> new Fetch(lane(in), in.mark(), in.count());
+      case FETCH -> new Fetch(lane(in), in.logId(), in.count());
       case FETCHED -> new Fetched(lane(in), in.count(), in.list(in::entry));
     };
   }
@@ -116,7 +116,10 @@ final class MessageCodec {
   }
 
   private static void write(WireWriter out, LaneStatus status) {
-    write(out, status.lane()).mark(status.mark()).choice(status.fitness()).flag(status.hasSource());
+    write(out, status.lane())
+        .logId(status.mark())
+        .choice(status.fitness())
+        .flag(status.hasSource());
     out.number(status.turn()).choice(status.claim());
     write(write(out, status.puller()).flag(status.disputed()), status.bulletins());
   }
@@ -124,7 +127,7 @@ final class MessageCodec {
   private static LaneStatus laneStatus(WireReader in) {
     return new LaneStatus(
         lane(in),
-        in.mark(),
+        in.logId(),
         in.choice(FITNESSES),
         in.flag(),
         in.below(Integer.MAX_VALUE),
@@ -139,7 +142,7 @@ final class MessageCodec {
         bulletins,
         bulletin -> {
           out.text(bulletin.region().name()).text(bulletin.puller().name());
-          write(out, bulletin.side()).mark(bulletin.mark());
+          write(out, bulletin.side()).logId(bulletin.mark());
           out.flag(bulletin.disputed()).flag(bulletin.room().mostAreShort());
           out.flag(bulletin.room().allAreFull()).int64(bulletin.atNanos());
         });
@@ -152,7 +155,7 @@ final class MessageCodec {
                 new Region(in.text()),
                 new ReplicaId(in.text()),
                 side(in),
-                in.mark(),
+                in.logId(),
                 in.flag(),
                 new RegionRoom(in.flag(), in.flag()),
                 in.int64()));

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import lantern.cluster.Region;
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 
 /** Gathers the bulletins of one other region from this home's lanes, and tells the home. */
 final class News {
@@ -15,7 +15,7 @@ final class News {
   private final Region region;
   private final List<LaneRelay> homeLanes;
   private final HomeLanes home;
-  private final Mark[] received;
+  private final LogId[] received;
   private long toldThroughNanos = Long.MIN_VALUE;
   private long tellAtNanos;
 
@@ -23,9 +23,9 @@ final class News {
     this.region = region;
     this.homeLanes = homeLanes;
     this.home = home;
-    this.received = new Mark[homeLanes.size()];
+    this.received = new LogId[homeLanes.size()];
     this.tellAtNanos = nowNanos;
-    Arrays.fill(received, Entry.NONE.mark());
+    Arrays.fill(received, Entry.NONE.logId());
   }
 
   void tend(long nowNanos) {

@@ -3,7 +3,7 @@ package lantern.relay;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.relay.WanMessage.Order;
 import lantern.relay.WanMessage.Progress;
 import lantern.relay.WanMessage.Stop;
@@ -21,13 +21,13 @@ final class Outflow {
   private final int id;
   private final Supply supply;
   private final EntryCursor entries;
-  private final Mark askedAfter;
+  private final LogId askedAfter;
   private final long askedAtNanos;
 
   private Verdict verdict = Verdict.PARKED;
   private long next;
   private long fence = Offsets.END;
-  private @Nullable Mark passed;
+  private @Nullable LogId passed;
   private long passedBytes;
   private long creditBytes;
   private long skipRate;
@@ -131,7 +131,7 @@ final class Outflow {
   void pass(Entry entry, int bytes) {
     passedBytes += bytes;
     next = Offsets.after(next, bytes, entry.sizeBytes());
-    if (Offsets.inEntry(next) == 0) passed = entry.mark();
+    if (Offsets.inEntry(next) == 0) passed = entry.logId();
   }
 
   /** Leaves part of a backlog for other regions to send, and returns when it may leave more. */

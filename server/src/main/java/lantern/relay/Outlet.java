@@ -7,7 +7,7 @@ import lantern.log.Entry;
 import lantern.log.LaneIndex;
 import lantern.log.LaneLog;
 import lantern.log.LaneLog.Read;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.peer.Encoder;
 import lantern.peer.Link;
 import lantern.relay.Message.Pull;
@@ -48,7 +48,7 @@ final class Outlet {
   private final long pulledAtNanos;
 
   private Phase phase = new Parked();
-  private Mark sent;
+  private LogId sent;
   private long sentBytes;
   private long creditThroughBytes;
   private int frameBytes;
@@ -134,7 +134,7 @@ final class Outlet {
     } else if (log.firstPosition() > 1) {
       copyHeads();
     } else {
-      sent = Entry.NONE.mark();
+      sent = Entry.NONE.logId();
       phase = new Restarting();
     }
   }
@@ -177,7 +177,7 @@ final class Outlet {
     if (roster.isEmpty()) return lose(nowNanos);
     new Message.Install(supply.id(), installing.wholeAtPosition, first, roster.get())
         .sendOn(link, nowNanos);
-    sent = first.mark();
+    sent = first.logId();
     phase = new Streaming();
     return true;
   }
@@ -197,7 +197,7 @@ final class Outlet {
     if (fromDisk) throttle.spend(bytes, nowNanos);
     boolean afresh = phase instanceof Restarting;
     sentBytes += bytes;
-    sent = entries.getLast().mark();
+    sent = entries.getLast().logId();
     phase = new Streaming();
     send(afresh, entries, nowNanos);
     return true;

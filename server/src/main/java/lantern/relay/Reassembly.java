@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.relay.Ranges.Range;
 import lantern.relay.WanMessage.Piece;
 import lantern.relay.WanMessage.Watermark;
@@ -29,7 +29,7 @@ final class Reassembly {
   private final TreeMap<Long, byte[]> entries = new TreeMap<>();
   private final TreeMap<Long, Watermark> watermarks = new TreeMap<>();
 
-  private Mark mark;
+  private LogId mark;
   private long bytes;
   private long usualEntryBytes = MIN_HOLE_BYTES;
   private boolean broken;
@@ -178,7 +178,7 @@ final class Reassembly {
       bytes -= entry.sizeBytes();
       lane.adopt(entry);
       tally.assembled(entry);
-      mark = entry.mark();
+      mark = entry.logId();
       held.remove(0, start());
     }
     vouch();
@@ -190,7 +190,7 @@ final class Reassembly {
       var watermark = watermarks.pollFirstEntry().getValue();
       long position = watermark.mark().position();
       var own = supply.lane().log().recent(position);
-      if (own.isPresent() && own.get().mark().equals(watermark.mark())) {
+      if (own.isPresent() && own.get().logId().equals(watermark.mark())) {
         supply.vouch(new Timeline.Point(position, watermark.asOfNanos()));
       }
     }

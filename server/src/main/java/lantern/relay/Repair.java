@@ -48,7 +48,8 @@ final class Repair {
     this.epoch = supply.mark().epoch();
     this.log = supply.lane().log();
     var topology = context.topology();
-    this.donors = new ArrayList<>(topology.succession(context.region(), supply.id()).reversed());
+    this.donors =
+        new ArrayList<>(topology.preferenceOrder(context.region(), supply.id()).reversed());
     donors.remove(context.self());
     for (var region : topology.regions()) {
       if (!region.equals(context.region())) donors.addAll(topology.replicas(region));

@@ -7,7 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import lantern.cluster.Region;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.relay.Ranges.Range;
 import lantern.relay.WanMessage.Advert;
 import lantern.relay.WanMessage.Head;
@@ -111,7 +111,7 @@ final class Source {
   }
 
   /** Whether it has more of this mark's epoch. Positions mean nothing across epochs. */
-  boolean isAheadOf(Mark mark) {
+  boolean isAheadOf(LogId mark) {
     return advert != null
         && position() > mark.position()
         && (mark.position() == 0 || advert.epoch().equals(mark.epoch()));

@@ -51,7 +51,7 @@ final class Sources {
     this.codec = codec;
     for (var region : context.topology().regions()) {
       if (region.equals(context.region())) continue;
-      searches.put(region, new Search(context.topology().succession(region, lane)));
+      searches.put(region, new Search(context.topology().preferenceOrder(region, lane)));
     }
   }
 

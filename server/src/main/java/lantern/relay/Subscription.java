@@ -1,6 +1,6 @@
 package lantern.relay;
 
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.relay.WanMessage.Order;
 import lantern.relay.WanMessage.Piece;
 import lantern.relay.WanMessage.Progress;
@@ -95,7 +95,7 @@ final class Subscription {
    *
    * @param roomBytes how much more the puller could hold
    */
-  @Nullable Order order(Mark mark, long roomBytes, long skipRate, long nowNanos) {
+  @Nullable Order order(LogId mark, long roomBytes, long skipRate, long nowNanos) {
     if (roomBytes <= 0) movedAtNanos = nowNanos;
     var order = new Order(id, mark, next, stop, Math.max(0, passedBytes + roomBytes), skipRate);
     boolean isNews =

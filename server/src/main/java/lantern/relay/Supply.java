@@ -8,7 +8,7 @@ import lantern.cluster.Region;
 import lantern.log.Entry;
 import lantern.log.Lane;
 import lantern.log.LaneLog.Read;
-import lantern.log.Mark;
+import lantern.log.LogId;
 
 /** This replica's copy of a lane, and how fresh it is. Inlets fill it and outlets read it. */
 final class Supply {
@@ -63,20 +63,20 @@ final class Supply {
     return lane.log().committedThrough();
   }
 
-  Mark mark() {
-    return lane.committed().mark();
+  LogId mark() {
+    return lane.committed().logId();
   }
 
   /** How far subscribers can see, from when retention counts. The chain may be left out. */
-  Mark shownMark() {
+  LogId shownMark() {
     long applied = lane.index().appliedThrough();
     return applied >= position()
         ? mark()
-        : new Mark(lane.committed().epoch(), applied, Entry.NONE.chain());
+        : new LogId(lane.committed().epoch(), applied, Entry.NONE.chain());
   }
 
   /** Whether another copy goes further. It may yet be of another history; its sender checks. */
-  boolean isBehind(Mark other) {
+  boolean isBehind(LogId other) {
     return other.position() > position();
   }
 
@@ -85,7 +85,7 @@ final class Supply {
    * The other's mark was committed before it asked. If this copy holds all that the home had after
    * that, and lacks the mark, the home has lost it.
    */
-  Continuation continues(Mark other, long askedAtNanos) {
+  Continuation continues(LogId other, long askedAtNanos) {
     var own = mark();
     if (other.equals(own)) return Continuation.YES;
     boolean provenNewer = isNewerThan(askedAtNanos);

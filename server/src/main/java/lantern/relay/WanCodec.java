@@ -78,7 +78,7 @@ final class WanCodec {
           case Order m ->
               out.choice(Tag.ORDER)
                   .number(m.subscription())
-                  .mark(m.mark())
+                  .logId(m.mark())
                   .number(m.from())
                   .choice(m.stop())
                   .number(m.creditBytes())
@@ -104,7 +104,7 @@ final class WanCodec {
     return switch (in.choice(TAGS)) {
       case REPORT -> new Report(id(in), in.flag(), MessageCodec.bulletins(in));
       case ORDER ->
-          new Order(id(in), in.mark(), offset(in), in.choice(Stop.values()), in.count(), rate(in));
+          new Order(id(in), in.logId(), offset(in), in.choice(Stop.values()), in.count(), rate(in));
       case REQUEST -> new Request(id(in), in.count(), ranges(in));
       case ADVERT ->
           new Advert(
@@ -125,7 +125,7 @@ final class WanCodec {
               offset(in),
               in.flag() ? offset(in) : Offsets.END,
               in.count(),
-              in.flag() ? new Watermark(in.mark(), in.int64()) : null,
+              in.flag() ? new Watermark(in.logId(), in.int64()) : null,
               span(in),
               span(in));
       case HEAD -> head(in);
@@ -156,7 +156,7 @@ final class WanCodec {
     if (m.fence() != Offsets.END) out.number(m.fence());
     var watermark = m.watermark();
     out.number(m.passedBytes()).flag(watermark != null);
-    if (watermark != null) out.mark(watermark.mark()).int64(watermark.asOfNanos());
+    if (watermark != null) out.logId(watermark.mark()).int64(watermark.asOfNanos());
     return out.number(m.unfedNanos()).number(m.beatNanos());
   }
 

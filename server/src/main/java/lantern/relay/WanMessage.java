@@ -3,7 +3,7 @@ package lantern.relay;
 import java.util.List;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.relay.Ranges.Range;
 import lantern.topic.Epoch;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ sealed interface WanMessage {
    * @param creditBytes how much the subscription may have passed in all
    * @param skipRate how many bytes a second of a backlog may be left for other regions to send
    */
-  record Order(int subscription, Mark mark, long from, Stop stop, long creditBytes, long skipRate)
+  record Order(int subscription, LogId mark, long from, Stop stop, long creditBytes, long skipRate)
       implements Upstream {}
 
   /** The order is part of the peer format. */
@@ -139,7 +139,7 @@ sealed interface WanMessage {
   }
 
   /** Whoever holds this mark has all that the home had committed by that time. */
-  record Watermark(Mark mark, long asOfNanos) {}
+  record Watermark(LogId mark, long asOfNanos) {}
 
   /** Nothing more will be sent for the requests through this number. */
   record Served(int series, long throughNumber) implements Downstream {}

@@ -78,7 +78,7 @@ final class OpenRun implements Run {
   @Override
   public synchronized Span span() {
     return new Span(
-        firstPosition, previousChain, last.mark(), last.clockMillis(), oldestDictionary);
+        firstPosition, previousChain, last.logId(), last.clockMillis(), oldestDictionary);
   }
 
   @Override

@@ -3,7 +3,7 @@ package lantern.replay;
 import java.io.IOException;
 import java.util.function.Predicate;
 import lantern.batch.TopicDigest;
-import lantern.log.Mark;
+import lantern.log.LogId;
 
 /** The postings of a stretch of a lane. */
 sealed interface Run permits OpenRun, StoredRun {
@@ -15,7 +15,7 @@ sealed interface Run permits OpenRun, StoredRun {
    * @param oldestDictionary the first position that carries a dictionary which these batches need
    */
   record Span(
-      long firstPosition, long previousChain, Mark last, long clockMillis, long oldestDictionary) {
+      long firstPosition, long previousChain, LogId last, long clockMillis, long oldestDictionary) {
     boolean follows(Span earlier) {
       return firstPosition == earlier.last.position() + 1 && previousChain == earlier.last.chain();
     }

@@ -13,7 +13,7 @@ import lantern.disk.LaneReader;
 import lantern.disk.Volume;
 import lantern.log.Entry;
 import lantern.log.LaneLog;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,7 @@ public final class Runs {
    *     earlier ones
    * @return where the kept runs end. The caller must check that the log has the same mark there.
    */
-  public Optional<Mark> restore(long neededFrom, long knownThrough, Consumer<Batch.Group> action)
+  public Optional<LogId> restore(long neededFrom, long knownThrough, Consumer<Batch.Group> action)
       throws IOException {
     var kept = new ArrayList<Run>();
     var files = new RunFiles();
@@ -191,7 +191,7 @@ public final class Runs {
       for (var entry : entries) {
         if (run == null) run = new OpenRun(entry, 0);
         run.add(entry, Batch.parse(entry).orElse(null));
-        if (entry.mark().equals(span.last())) return Optional.of(run);
+        if (entry.logId().equals(span.last())) return Optional.of(run);
         if (++next > span.last().position()) return Optional.empty();
       }
     }

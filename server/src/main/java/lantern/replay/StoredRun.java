@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import lantern.batch.TopicDigest;
 import lantern.disk.Volume;
 import lantern.log.Checksum;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.topic.Epoch;
 
 /**
@@ -59,7 +59,7 @@ final class StoredRun implements Run {
     var in = files.read(folder, file, 0, FIXED_HEADER_BYTES);
     if (in.getLong() != MAGIC_AND_VERSION) throw new IOException(file + " is of another version");
     int count = Math.clamp(in.getLong(), 0, MAX_POSTINGS);
-    var last = new Mark(new Epoch(in.getLong()), in.getLong(), in.getLong());
+    var last = new LogId(new Epoch(in.getLong()), in.getLong(), in.getLong());
     var span = new Span(in.getLong(), in.getLong(), last, in.getLong(), in.getLong());
     var run = new StoredRun(folder, file, span, count);
     var header = run.checked(files.read(folder, file, 0, run.headerBytes()), -1);

@@ -20,11 +20,11 @@ class MessageFuzzTest {
     return Stream.<Message>of(
             new Message.Append(1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2),
             new Message.Ack(1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true),
-            new Message.Committed(2, entry.mark()),
+            new Message.Committed(2, entry.logId()),
             new Message.RequestVote(2, true, -9, 1, 300, 2),
             new Message.RequestVoteReply(2, -9, new Incarnation(2, 0), true),
             new Message.TimeoutNow(2),
-            new Message.Dispute(entry.mark()))
+            new Message.Dispute(entry.logId()))
         .map(message -> message.encode(0));
   }
 

@@ -47,7 +47,7 @@ class CatchUpTest {
 
     pair.run(20_000);
 
-    assertEquals(own.mark(), pair.read.last().mark());
+    assertEquals(own.logId(), pair.read.last().logId());
   }
 
   @Test

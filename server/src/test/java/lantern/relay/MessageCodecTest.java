@@ -27,7 +27,7 @@ class MessageCodecTest {
   private static final Entry ENTRY = Pair.after(Entry.NONE, 10);
   private static final Side SIDE = new Side(true, 2, ID);
   private static final List<Bulletin> SEEN =
-      List.of(new Bulletin(REGION, ID, SIDE, ENTRY.mark(), true, new RegionRoom(true, false), -5));
+      List.of(new Bulletin(REGION, ID, SIDE, ENTRY.logId(), true, new RegionRoom(true, false), -5));
 
   private static final List<Message> MESSAGES =
       List.of(
@@ -36,8 +36,8 @@ class MessageCodecTest {
               Room.FULL,
               List.of(
                   new LaneStatus(
-                      LANE, ENTRY.mark(), Fitness.BEHIND, true, 4, Claim.READY, ID, false, SEEN))),
-          new Message.Pull(LANE, 1, ENTRY.mark(), 2),
+                      LANE, ENTRY.logId(), Fitness.BEHIND, true, 4, Claim.READY, ID, false, SEEN))),
+          new Message.Pull(LANE, 1, ENTRY.logId(), 2),
           new Message.Credit(LANE, 1, 2, 3),
           new Message.Stop(LANE, 1),
           new Message.Accept(LANE, 1),
@@ -45,7 +45,7 @@ class MessageCodecTest {
           new Message.Heads(LANE, new byte[] {2, 3}),
           new Message.Install(LANE, 2, ENTRY, Pair.after(ENTRY, 0)),
           new Message.End(LANE, 1, true),
-          new Message.Fetch(LANE, ENTRY.mark(), 2),
+          new Message.Fetch(LANE, ENTRY.logId(), 2),
           new Message.Fetched(LANE, 1, List.of(ENTRY)));
 
   @Test

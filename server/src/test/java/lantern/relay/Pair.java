@@ -19,7 +19,7 @@ import lantern.log.Entry;
 import lantern.log.Lane;
 import lantern.log.LaneIndex;
 import lantern.log.LaneLog;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.log.MemoryLog;
 import lantern.log.Room;
 import lantern.peer.Link;
@@ -91,7 +91,7 @@ final class Pair {
   }
 
   boolean isLevel() {
-    return read.last().mark().equals(written.last().mark());
+    return read.last().logId().equals(written.last().logId());
   }
 
   void run(int millis) {
@@ -159,7 +159,7 @@ final class Pair {
     }
 
     @Override
-    public void dispute(LaneId lane, Mark theirs, long nowNanos) {}
+    public void dispute(LaneId lane, LogId theirs, long nowNanos) {}
 
     @Override
     public void heard(Region region, Progress progress, long nowNanos) {}

@@ -13,7 +13,7 @@ import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.log.Entry;
-import lantern.log.Mark;
+import lantern.log.LogId;
 import lantern.peer.WireReader;
 import lantern.relay.Ranges.Range;
 import lantern.relay.WanMessage.Piece;
@@ -24,7 +24,7 @@ class WanCodecTest {
   private static final Region REGION = new Region("lisbon");
   private static final WanCodec CODEC = new WanCodec(new LaneId(REGION, 0));
   private static final ReplicaId ID = new ReplicaId("lisbon-2");
-  private static final Mark MARK = Pair.after(Entry.NONE, 10).mark();
+  private static final LogId MARK = Pair.after(Entry.NONE, 10).logId();
 
   private static final List<WanMessage> MESSAGES =
       List.of(

@@ -57,7 +57,8 @@ class BadDiskTest {
   @Test
   void aForgottenVoteDoesNotLetTwoLeadersCommit() {
     begin(5);
-    var order = world.topology.succession(lane.home(), lane).stream().map(world::machine).toList();
+    var order =
+        world.topology.preferenceOrder(lane.home(), lane).stream().map(world::machine).toList();
     Machine c = order.get(0),
         a = order.get(1),
         b = order.get(2),
@@ -94,7 +95,8 @@ class BadDiskTest {
   @Test
   void norDoesOneThatWasCastInAHandover() {
     begin(5);
-    var order = world.topology.succession(lane.home(), lane).stream().map(world::machine).toList();
+    var order =
+        world.topology.preferenceOrder(lane.home(), lane).stream().map(world::machine).toList();
     var a = order.getFirst().kill();
     var c = world.runFor(ofSeconds(1)).leaders(lane).getFirst();
     var rest = order.stream().filter(machine -> !List.of(a, c).contains(machine)).toList();
@@ -133,7 +135,8 @@ class BadDiskTest {
   @Test
   void twoCandidatesDoNotBothWinOneTerm() {
     begin(5);
-    var order = world.topology.succession(lane.home(), lane).stream().map(world::machine).toList();
+    var order =
+        world.topology.preferenceOrder(lane.home(), lane).stream().map(world::machine).toList();
     var a = order.getFirst().kill();
     var c = world.runFor(ofSeconds(1)).leaders(lane).getFirst();
     var rest = order.stream().filter(machine -> !List.of(a, c).contains(machine)).toList();

@@ -196,7 +196,7 @@ class RestoreTest {
     world.in(2).get(1).wipe().start();
     for (var far : world.in(2))
       home.forEach(it -> world.wires.path(far, it).extraNanos = ofMillis(300).toNanos());
-    for (int i = 0; i < home.size(); i++) home.get(i).restoreBlocks(snapshots.get(i));
+    for (int i = 0; i < home.size(); i++) home.get(i).cutPower().restoreBlocks(snapshots.get(i));
     assertNotEquals(lost.epoch(), firstAcknowledged().epoch());
   }
 

@@ -252,7 +252,7 @@ class RoutingTest {
       var marks =
           world.machines.stream()
               .filter(Machine::isUp)
-              .map(machine -> machine.process.lane(lane).committed().mark());
+              .map(machine -> machine.process.lane(lane).committed().logId());
       assertEquals(1, marks.distinct().count());
     }
     assertTrue(world.machines.stream().filter(Machine::isUp).allMatch(feeds::isCutOff));
