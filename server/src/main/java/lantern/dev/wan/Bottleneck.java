@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /** A cap on a rate, with a queue that drops what does not fit; or, with no queue, a policer. */
 final class Bottleneck {
   private static final long POLICER_BURST_NANOS = MILLISECONDS.toNanos(10);
-  private static final int ROOM_MIN_BYTES = 4 * Wire.PACKET_BYTES;
+  private static final int ROOM_MIN_BYTES = 4 * EmulatedLink.PACKET_BYTES;
 
   private double bytesPerNano;
   private long queueNanos;

@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** Runs a wire in real time. Use it only on its loop. */
 final class Direction {
   private final EventLoop loop;
-  private final Wire wire;
+  private final EmulatedLink wire;
   private final Set<Runnable> awaitingHeal = new LinkedHashSet<>();
   private @Nullable Future<?> alarm;
   private long alarmAtNanos;
 
   Direction(EventLoop loop, Conditions conditions, Bottleneck egress) {
     this.loop = loop;
-    this.wire = new Wire(conditions, egress, new SplittableRandom(), System.nanoTime());
+    this.wire = new EmulatedLink(conditions, egress, new SplittableRandom(), System.nanoTime());
   }
 
   Conditions conditions() {
@@ -45,7 +45,7 @@ final class Direction {
     awaitingHeal.remove(action);
   }
 
-  Wire.Flow open(Wire.Ends ends) {
+  EmulatedLink.Flow open(EmulatedLink.Ends ends) {
     return wire.open(ends);
   }
 

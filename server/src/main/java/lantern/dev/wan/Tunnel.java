@@ -77,11 +77,11 @@ final class Tunnel extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Carries what one socket reads to the other, over a wire. */
   private static final class Carrier extends SimpleChannelInboundHandler<ByteBuf>
-      implements Wire.Ends {
+      implements EmulatedLink.Ends {
     private final Channel from;
     private final Channel to;
     private final Direction direction;
-    private final Wire.Flow flow;
+    private final EmulatedLink.Flow flow;
 
     Carrier(Channel from, Channel to, Direction direction) {
       this.from = from;

@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  * nothing: they take turns to keep the queue half full, a loss costs them a round trip, and a cut
  * holds everything where it is.
  */
-final class Wire {
+final class EmulatedLink {
   static final int PACKET_BYTES = 1_500;
 
   private static final int UDP_HEADER_BYTES = 28;
@@ -58,7 +58,7 @@ final class Wire {
   /**
    * @param egress shared by all wires from one region
    */
-  Wire(Conditions conditions, Bottleneck egress, RandomGenerator random, long nowNanos) {
+  EmulatedLink(Conditions conditions, Bottleneck egress, RandomGenerator random, long nowNanos) {
     this.conditions = conditions;
     this.egress = egress;
     this.link = new Bottleneck(nowNanos);

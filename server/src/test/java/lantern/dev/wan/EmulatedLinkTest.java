@@ -11,16 +11,17 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class WireTest {
+class EmulatedLinkTest {
   private static final long MS = 1_000_000;
 
   private final Bottleneck egress = new Bottleneck(0);
-  private final Wire wire = new Wire(Conditions.healthy(100), egress, new Random(1), 0);
+  private final EmulatedLink wire =
+      new EmulatedLink(Conditions.healthy(100), egress, new Random(1), 0);
   private final List<Long> packetDelaysMs = new ArrayList<>();
   private long nowNanos;
 
-  private final class Connection implements Wire.Ends {
-    final Wire.Flow flow = wire.open(this);
+  private final class Connection implements EmulatedLink.Ends {
+    final EmulatedLink.Flow flow = wire.open(this);
     double arrivedBytes;
     double arrivedAtMs = -1;
     boolean finished;
