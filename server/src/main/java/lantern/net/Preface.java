@@ -25,19 +25,26 @@ final class Preface {
 
   /** Gives the first bytes of a connection, less any preface, to one of the two, and leaves. */
   static ChannelHandler reader(Consumer<ByteBuf> fromReplica, Consumer<ByteBuf> fromGateway) {
-    return new ChannelInboundHandlerAdapter() {
+    return new CloseOnFailure() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object message) {
         var bytes = (ByteBuf) message;
-        context.pipeline().remove(this);
-        if (bytes.getByte(bytes.readerIndex()) == GATEWAY) fromGateway.accept(bytes.skipBytes(1));
-        else fromReplica.accept(bytes);
-      }
-
-      @Override
-      public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        context.close();
+        if (bytes.getByte(bytes.readerIndex()) == GATEWAY) {
+          // The connection may be reset before its next thread has given it any handler.
+          context.pipeline().replace(this, null, new CloseOnFailure());
+          fromGateway.accept(bytes.skipBytes(1));
+        } else {
+          context.pipeline().remove(this);
+          fromReplica.accept(bytes);
+        }
       }
     };
+  }
+
+  private static class CloseOnFailure extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
   }
 }
