@@ -46,13 +46,7 @@ public final class InFlight {
 
   /** Call it only for a publish that will be refused if this says so. */
   public synchronized boolean admits(String project) {
-    if (shares.heldBy(project) < floodBytes || !project.startsWith(ownProjects)) {
-      return shares.admits(project);
-    }
-    forgetOldFloods();
-    if (shares.admits(project) && !floods.containsKey(project)) return true;
-    floods.put(project, clock.getAsLong());
-    return false;
+    return admits(project, 0);
   }
 
   public Usage usage() {
@@ -60,11 +54,23 @@ public final class InFlight {
   }
 
   synchronized boolean tryTake(String project, long bytes) {
-    return admits(project) && shares.tryTake(project, bytes);
+    return admits(project, bytes) && shares.tryTake(project, bytes);
   }
 
   void giveBack(String project, long bytes) {
     shares.giveBack(project, bytes);
+  }
+
+  /** A request counts before it is taken, or a large one could use up the room kept for others. */
+  private boolean admits(String project, long bytes) {
+    long held = shares.heldBy(project);
+    long left = shares.capacity() - shares.used();
+    boolean fits = held == 0 ? left > 0 : Shares.admits(held + bytes, left - bytes);
+    if (held < floodBytes || !project.startsWith(ownProjects)) return fits;
+    forgetOldFloods();
+    if (fits && !floods.containsKey(project)) return true;
+    floods.put(project, clock.getAsLong());
+    return false;
   }
 
   private void forgetOldFloods() {

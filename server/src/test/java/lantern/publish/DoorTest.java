@@ -43,10 +43,18 @@ final class DoorTest {
   void aFloodIsHeldToLittleUntilItLetsUpUnlessItsHomeIsFar() {
     long[] nowNanos = {0};
     var inFlight = new InFlight(36 << 20, 2, new Region("lisbon"), () -> nowNanos[0]);
-    assertEquals(List.of(32, 2), List.of(fill(inFlight, "lisbon/a"), fill(inFlight, "lisbon/a")));
-    assertEquals(List.of(32, 32), List.of(fill(inFlight, "sydney/a"), fill(inFlight, "sydney/a")));
+    assertEquals(List.of(31, 2), List.of(fill(inFlight, "lisbon/a"), fill(inFlight, "lisbon/a")));
+    assertEquals(List.of(31, 31), List.of(fill(inFlight, "sydney/a"), fill(inFlight, "sydney/a")));
     nowNanos[0] += 2_000_000_000;
-    assertEquals(32, fill(inFlight, "lisbon/a"));
+    assertEquals(31, fill(inFlight, "lisbon/a"));
+  }
+
+  @Test
+  void largeRequestsLeaveRoomInASmallProcess() {
+    var inFlight = new InFlight(8 << 20, 2, new Region("lisbon"), () -> 0);
+    for (int i = 0; i < 10; i++) inFlight.tryTake("lisbon/flood", 3 << 20);
+    assertTrue(inFlight.tryTake("lisbon/quiet", 1000));
+    assertTrue(inFlight.tryTake("lisbon/quiet", 1000));
   }
 
   /** Takes MiB until it is refused, and gives them back. */
