@@ -40,7 +40,7 @@ With only the old faults, the first 100 seeds passed. Everything below needed th
 | A catch-up fell behind for good, since no-op entries filled the backlog and were written only twice a second | 8 lanes and a tiny backlog | Seeds |
 | A lane was not applied for 40 s, since entries loaded for readers that had gone filled the read-ahead for a second each | Many lanes catching up | `StoreTest` |
 | Other regions stayed in the lost epoch for ever. A puller refetched the shared start, then took the dead rest from its neighbours | Any restored home with other regions | `NewEpochTest` |
-| A home started a new epoch every second, or never formed, while a follower was far behind or on another branch | A restored home | `RestoreTest` |
+| A home started a new epoch every second, or never formed, while a follower was far behind or on another branch | A restored home | `RestoreTest`, `NewEpochTest` |
 
 Healing every fault before asking for progress had hidden the hung disk and the detour. Some seeds
 now keep one fault for good. With a fix taken out, these catch it:

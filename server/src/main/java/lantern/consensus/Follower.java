@@ -142,6 +142,13 @@ final class Follower implements Role {
   /** Two committed histories differ only after most disks were lost, or wrongly vouched for. */
   private boolean hasOtherHistory(Append append) {
     Entry ours = group.lane.committed();
+    // A shorter leader that needs this replica for its majority never gets as far as committing.
+    if (append.previousPosition() > 0
+        && append.previousPosition() < ours.position()
+        && log.read(append.previousPosition(), 1) instanceof LaneLog.Read.Entries(var held)
+        && held.getFirst().chain() != append.previousChain()) {
+      return true;
+    }
     if (append.committedThrough() < ours.position()) {
       return append.asOfNanos().isPresent() && ours.term() < append.term();
     }

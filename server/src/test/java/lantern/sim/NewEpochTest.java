@@ -26,6 +26,22 @@ class NewEpochTest {
     loseHome(ofMinutes(10), (machine, _) -> machine.wipe(), true);
   }
 
+  @Test
+  void thoughTheLostBranchIsLongerAndItsHolderIsNeededForAMajority() {
+    try (var world = World.running(Settings.of(2).withLanes(1), 1)) {
+      var holder = world.machines.getLast();
+      world.runFor(ofSeconds(20));
+      var longer = holder.snapshot();
+      world.judge.excuseLoss(holder.region);
+      world.machines.forEach(Machine::wipe);
+      world.settle().machines.forEach(Machine::cutPower);
+
+      holder.restore(longer);
+
+      Auditor.readEverything(world.settle());
+    }
+  }
+
   private static void loseHome(
       Duration retention, BiConsumer<Machine, Machine.Snapshot> loss, boolean needsDetour) {
     var settings = Settings.of(1, 2, 2).withLanes(1).withRetention(retention, ofMinutes(30));
