@@ -27,20 +27,26 @@ const announce = (scene: string) =>
   console.log(`${(now() / 1000).toFixed(1)}  ${new Date().toISOString()}  ${part}: ${scene}`);
 const stopWatching = watchOwnStalls('clients', (stall) => run.stalls.push(stall));
 const cluster = new Cluster(run, folder, blueprint);
-const load = new Load(run, cluster, random.fork('load'));
-const crowd = new Crowd(run, cluster.replicas, recordFile(folder));
+const { restoredHome } = run.settings;
+const lasting = cluster.regions.filter((home) => home !== restoredHome);
+const load = new Load(run, cluster, lasting, random.fork('load'));
+const restored = restoredHome
+  ? new Load(run, cluster, [restoredHome], random.fork('restored'))
+  : undefined;
+const crowd = new Crowd(run, cluster.nodes, recordFile(folder));
 try {
   announce('starting');
   await cluster.open();
-  await load.start();
+  await Promise.all([load.start(), restored?.start()]);
   await play(new Stage(run, cluster, load, crowd, random.fork('script'), announce));
   announce('reading everything back');
   await crowd.windDown();
-  await crowd.catchUp(await load.finish());
+  const [heads] = await Promise.all([load.finish(), restored?.finish()]);
+  await crowd.catchUp(heads);
 } catch (error) {
   note(run, 'recovery', 'the run reaches its end', 'yes', error);
 }
-await Promise.all([load.stop(), crowd.stop()]);
+await Promise.all([load.stop(), restored?.stop(), crowd.stop()]);
 await cluster.close();
 stopWatching();
 appendRecord(recordFile(folder), run);

@@ -21,6 +21,10 @@ export interface Settings {
   maxHoldMs: number;
   drainMs: number;
   regions: Record<string, string[]>;
+  /** By region. The record names a gateway wherever it would name a replica. */
+  gateways?: Record<string, string[]>;
+  /** A home that is restored from copies. It has clients of its own, which use no other home. */
+  restoredHome?: string;
 }
 
 export interface Period {
@@ -33,6 +37,8 @@ export interface Attempt {
   digest: string;
   key?: string;
   seq?: number;
+  /** A requested reset. It has no data, so its digest is only a name. */
+  reset?: true;
 }
 
 export interface Answer {
@@ -103,13 +109,16 @@ export interface Census {
   stored: number;
   received: number;
   admitted: number;
+  repeatedBytes: number;
   routeChanges: number;
-  hasLinkFailed: boolean;
+  /** The scene since the census before, and whether a path fell silent in it. */
+  after: string;
+  hasFallenSilent: boolean;
   /** Set if packets were lost inside regions since the census before. */
   loss?: {
     /** How long the publishers ran between the two. */
     publishedMs: number;
-    /** What the region logged meanwhile, of this home's lanes being taken from a silent porter. */
+    /** What the region logged meanwhile, of this home's lanes being taken from a silent puller. */
     takeovers: string[];
   };
 }
@@ -149,8 +158,11 @@ export type Span = Period &
     | { what: 'served'; replicas: string[]; homes: string[] } // A majority, and a path to it.
     | { what: 'unreachable'; replicas: string[]; homes: string[] } // No majority, or no path.
     | { what: 'unfed'; replicas: string[]; homes: string[] } // The small side of a split region.
+    | { what: 'stranded'; replicas: string[]; homes: string[] } // Gateways that reach no replica.
+    | { what: 'restored'; replicas: string[]; copiedAt: number } // Dead, and put back to then.
     | { what: 'isolated' } // One region has no link to any other.
     | { what: 'healthy' }
+    | { what: 'released'; region: string } // It has been cut off for max_hold, and all else is well.
     | { what: 'storm'; cohort: string } // These subscribers all came back as it began.
     | { what: 'pressed'; by: string; bystanders: string[] } // Topics whose clients do no wrong.
     | { what: 'flood'; topic: string }
@@ -176,6 +188,13 @@ export function emptyRun(settings: Settings): Run {
     spans: [],
     stalls: [],
   };
+}
+
+/** Each replica and gateway, with its region. */
+export function nodesOf({ regions, gateways = {} }: Settings): { id: string; region: string }[] {
+  return [regions, gateways]
+    .flatMap((nodes) => Object.entries(nodes))
+    .flatMap(([region, ids]) => ids.map((id) => ({ id, region })));
 }
 
 export const now = () => Number(process.hrtime.bigint() / 10_000n) / 100;

@@ -4,7 +4,8 @@ import type { Random } from './random.ts';
 import { note, now, type Run } from './record.ts';
 import { each, sleep } from './wait.ts';
 import type { Cluster } from './world/cluster.ts';
-import { DAMAGES, Faults, ids, type Link } from './world/faults.ts';
+import { DAMAGES, type Damage, Faults, ids, type Link } from './world/faults.ts';
+import type { Node } from './world/node.ts';
 import type { Replica } from './world/replica.ts';
 
 /** The time given to an election or a reroute, before full service is expected again. */
@@ -14,6 +15,7 @@ export const FAILOVER_MS = 3000;
 export class Stage {
   readonly faults: Faults;
   readonly all: Replica[];
+  readonly nodes: Node[];
 
   constructor(
     readonly run: Run,
@@ -25,6 +27,7 @@ export class Stage {
   ) {
     this.faults = new Faults(run, cluster, random.fork('faults'));
     this.all = cluster.replicas;
+    this.nodes = cluster.nodes;
   }
 
   async scene(name: string, play: () => Promise<unknown>): Promise<void> {
@@ -52,8 +55,8 @@ export class Stage {
     return random.shuffle(this.cluster.regions).slice(0, 2) as Link;
   }
 
-  without(replicas: Replica[]): Replica[] {
-    return this.all.filter((replica) => !replicas.includes(replica));
+  without(lost: Node[]): Node[] {
+    return this.nodes.filter((node) => !lost.includes(node));
   }
 
   /** The largest minority of a region, and the rest. */
@@ -63,7 +66,7 @@ export class Stage {
   }
 
   async served(
-    replicas: Replica[],
+    replicas: Node[],
     meanwhile: () => Promise<unknown>,
     homes = this.cluster.regions,
   ): Promise<void> {
@@ -72,18 +75,18 @@ export class Stage {
     this.run.spans.push({ what: 'served', replicas: ids(replicas), homes, at, until: now() });
   }
 
-  async survive(lost: Replica[], homes = this.cluster.regions): Promise<void> {
+  async survive(lost: Node[], homes = this.cluster.regions): Promise<void> {
     await sleep(FAILOVER_MS);
     await this.served(this.without(lost), () => sleep(4000), homes);
   }
 
   async healthy(ms: number): Promise<void> {
     const at = now();
-    await this.served(this.all, () => sleep(ms));
+    await this.served(this.nodes, () => sleep(ms));
     this.run.spans.push({ what: 'healthy', at, until: now() });
   }
 
-  async unreachable(replicas: Replica[], homes: string[], ms: number): Promise<void> {
+  async unreachable(replicas: Node[], homes: string[], ms: number): Promise<void> {
     const at = now();
     await sleep(ms);
     await each(replicas, async (replica) => {
@@ -100,7 +103,7 @@ export class Stage {
 
   isolate(ms: number): Promise<void> {
     const region = this.region();
-    const inside = this.cluster.inside(region);
+    const inside = this.cluster.nodesOf(region);
     return this.faults.isolate(region, () =>
       Promise.all([
         this.unreachable(inside, this.others(region), ms),
@@ -124,6 +127,22 @@ export class Stage {
     const lost = this.cluster.regions.flatMap((region) => this.sides(region)[0]);
     await lose(lost);
     await this.survive(lost);
+  }
+
+  async starveMinorities(): Promise<void> {
+    const { frail } = this.faults;
+    await this.faults.starve(frail, () => this.survive(frail));
+  }
+
+  async hangMinorities(): Promise<void> {
+    const { frail } = this.faults;
+    await this.faults.hangDisks(frail, async () => {
+      await this.survive(frail);
+      await each(frail, async (replica) => {
+        const question = `/readyz of ${replica.id}, whose disk hangs`;
+        note(this.run, 'operation', question, 503, await replica.readiness());
+      });
+    });
   }
 
   async restartInTurn(): Promise<void> {
@@ -151,14 +170,14 @@ export class Stage {
    * Events commit on a bare majority. Then all of it dies, and the frail part returns on old disks,
    * beside the replicas that missed those events. Together they are a majority that lacks them.
    */
-  async temptOldDisk(): Promise<void> {
+  async temptOldDisk(damages: Damage[]): Promise<void> {
     const replicas = this.cluster.inside(this.region());
     const frail = replicas.filter((replica) => this.faults.frail.includes(replica));
     const [witness, ...lagging] = replicas.filter((replica) => !frail.includes(replica));
     await this.faults.kill(lagging);
     await sleep(FAILOVER_MS);
     await this.faults.kill(witness ? [witness] : []);
-    await each(frail, (replica) => this.faults.damage(replica, ['old disk']));
+    await each(frail, (replica) => this.faults.damage(replica, damages));
     await each([...frail, ...lagging], (replica) => replica.rejoin(8000));
     await sleep(FAILOVER_MS);
   }
@@ -179,7 +198,7 @@ export class Stage {
     });
   }
 
-  /** Each region's replicas, its inner links, and the links between regions fail independently. */
+  /** Each region's nodes, its inner links, and the links between regions fail independently. */
   async mayhem(ms: number): Promise<void> {
     const faults = this.faults;
     const end = now() + ms;
@@ -198,6 +217,8 @@ export class Stage {
         () => this.cutLink(awhile, random),
         () => faults.flap(this.link(random), 2),
         () => faults.cap(this.link(random), awhile),
+        () => faults.disorder(this.link(random), awhile),
+        () => faults.blockUdp(awhile),
         () => faults.delay(this.link(random), awhile),
         () => faults.isolate(random.pick(this.cluster.regions), awhile),
         () => faults.cutOneWay(this.link(random), awhile),
@@ -210,9 +231,12 @@ export class Stage {
       repeat(region, (random) => {
         const any = random.pick(this.cluster.inside(region));
         const frail = random.pick(faults.frail.filter((replica) => replica.region === region));
-        const harms: [Replica, () => unknown][] = [
-          [any, () => faults.kill([any])],
-          [any, () => faults.pause([any])],
+        const node = random.pick(this.cluster.nodesOf(region));
+        const harms: [Node, () => unknown][] = [
+          [node, () => faults.kill([node])],
+          [node, () => faults.pause([node])],
+          [node, () => faults.starve([node], () => sleep(2000))],
+          [any, () => faults.hangDisks([any], () => sleep(2000))],
           [any, () => faults.reboot([any])],
           [frail, () => faults.damage(frail, [random.pick(DAMAGES)])],
           [frail, () => faults.rot(frail)],

@@ -37,6 +37,7 @@ export class Edges {
     const topic = this.#topic;
     const good = { topic, data: null };
     const ofBytes = (count: number) => ({ topic: `${topic}/large`, data: 'x'.repeat(count - 2) });
+    const leap = { topic: `${topic}/leap`, reset: true };
     const cases: [string, unknown, string][] = [
       ['data of 256 KiB', ofBytes(256 * KIB), '200'],
       ['data of one byte more', ofBytes(256 * KIB + 1), '413 too_large'],
@@ -49,6 +50,13 @@ export class Edges {
       ],
       ['a key of 128 bytes', { ...good, key: 'k'.repeat(128) }, '200'],
       ['a key of 129 bytes', { ...good, key: 'k'.repeat(129) }, '400 bad_request'],
+      ['an empty key', { ...good, key: '' }, '400 bad_request'],
+      ['an unknown field', { ...good, keys: 'k' }, '400 bad_request'],
+      ['a null key and seq', { topic: `${topic}/null`, data: 1, key: null, seq: null }, '200'],
+      ['a reset with data', { ...leap, data: 1 }, '400 bad_request'],
+      ['a reset past 2^48', { ...leap, seq: 2 ** 48 + 1 }, '400 bad_request'],
+      ['a reset to 2^48', { ...leap, seq: 2 ** 48 }, '200'],
+      ['a reset to the same number', { ...leap, seq: 2 ** 48 }, '409 wrong_seq'],
       ['1,000 events', Array(1000).fill(good), '200'],
       ['1,001 events', Array(1001).fill(good), '413 too_large'],
       [

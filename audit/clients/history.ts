@@ -1,11 +1,11 @@
 import { now, type Page, type Read, type Run } from '../record.ts';
-import type { Replica } from '../world/replica.ts';
+import type { Node } from '../world/node.ts';
 import { digestsIn } from './data.ts';
 import { request } from './http.ts';
 
 export type Query = Pick<Read, 'topic' | 'cursor' | 'limit' | 'final'>;
 
-export async function readHistory(run: Run, replica: Replica, query: Query): Promise<Read> {
+export async function readHistory(run: Run, replica: Node, query: Query): Promise<Read> {
   const { topic, cursor, limit } = query;
   const search = new URLSearchParams({ topic, limit: `${limit}`, ...(cursor && { cursor }) });
   const at = now();

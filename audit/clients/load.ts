@@ -2,7 +2,7 @@ import type { Random } from '../random.ts';
 import { type Census, epochOf, homeOf, note, now, type Run, seqOf } from '../record.ts';
 import { each, eventually, sleep } from '../wait.ts';
 import type { Cluster } from '../world/cluster.ts';
-import { PATIENCE_MS, type Replica } from '../world/replica.ts';
+import { type Node, PATIENCE_MS } from '../world/node.ts';
 import { readHistory } from './history.ts';
 import { Publisher, type Wish } from './publisher.ts';
 import { type Habit, Subscriber } from './subscriber.ts';
@@ -10,6 +10,7 @@ import { type Habit, Subscriber } from './subscriber.ts';
 const BOARDS_PER_HOME = 12;
 const TAIL_EVENTS = 20;
 const HABITS: Habit[] = ['steady', 'steady', 'roaming', 'roaming', 'roaming', 'slow'];
+const RELOADING_HABITS: Habit[] = ['steady', 'roaming'];
 
 /** The clients that every part has. Publishes start on a schedule, however the earlier ones fare. */
 export class Load {
@@ -20,29 +21,32 @@ export class Load {
   readonly #outboxes: string[];
   /** Written at the start and at the end, and never between. */
   readonly #idle: string[];
+  /** Their viewers are told to reload every few seconds. */
+  readonly #reloaded: string[];
   /** A crowd's topics, which are browsed, counted and read back with the rest. */
   readonly #adopted: string[] = [];
   readonly #publisher: Publisher;
   readonly #subscribers: Subscriber[] = [];
   readonly #lives: Promise<void>[] = [];
   readonly #publishing = new Set<Promise<unknown>>();
+  #mayLeap = false;
   #isHeld = false;
   #isStopped = false;
 
   constructor(
     private readonly run: Run,
     private readonly cluster: Cluster,
+    private readonly homes: string[],
     private readonly random: Random,
   ) {
     const named = (path: string, count: number) =>
-      cluster.regions.flatMap((home) =>
-        Array.from({ length: count }, (_, n) => `${home}/${path}/${n}`),
-      );
+      homes.flatMap((home) => Array.from({ length: count }, (_, n) => `${home}/${path}/${n}`));
     this.#boards = named('bôard', BOARDS_PER_HOME);
     this.#bulky = named('bulky', 1);
     this.#outboxes = named('outbox', 1);
     this.#idle = named('idle', 2);
-    this.#publisher = new Publisher(run, cluster.replicas);
+    this.#reloaded = named('reloaded', 1);
+    this.#publisher = new Publisher(run, cluster.nodes);
   }
 
   get ownTopics(): string[] {
@@ -50,11 +54,16 @@ export class Load {
   }
 
   get #topics(): string[] {
-    return [...this.ownTopics, ...this.#adopted];
+    return [...this.ownTopics, ...this.#reloaded, ...this.#adopted];
   }
 
   adopt(topics: string[]): void {
     this.#adopted.push(...topics);
+  }
+
+  /** From now on resets may skip numbers. Heads then count no events, so no census may follow. */
+  letResetsLeap(): void {
+    this.#mayLeap = true;
   }
 
   /** Publishes one request, and retries it if it has keys. */
@@ -63,16 +72,30 @@ export class Load {
   }
 
   async start(): Promise<void> {
-    for (const replica of this.cluster.replicas) {
-      for (const [n, habit] of HABITS.entries())
-        this.#subscribe(`${habit}-${replica.index}.${n}`, habit, replica);
+    for (const node of this.cluster.nodes) {
+      const place = `${this.homes[0]}-${node.index}`;
+      for (const [n, habit] of HABITS.entries()) {
+        const name = `${habit}-${place}.${n}`;
+        this.#subscribe(
+          name,
+          habit,
+          node,
+          this.#usualTopics(habit, this.random.fork(`topics ${name}`)),
+        );
+      }
+      for (const habit of RELOADING_HABITS)
+        this.#subscribe(`reloading-${habit}-${place}`, habit, node, this.#reloaded);
     }
-    await this.#touchIdleTopics('first');
+    await this.#touch(this.#idle, 'first');
     this.#every(12, 'boards', (random) => this.publish(this.#boardEvents(random), random));
     this.#every(50, 'bulky', (random) => {
       const bytes = random.percent(1) ? 190_000 : 6000;
       return this.publish([{ topic: random.pick(this.#bulky), bytes }], random);
     });
+    this.#every(50, 'reloaded', (random) =>
+      this.publish([{ topic: random.pick(this.#reloaded), bytes: 9 }], random),
+    );
+    this.#every(1500, 'resets', (random) => this.#track(this.#requestReset(random)));
     this.#every(100, 'old keys', (random) => this.#repeatOldKey(random));
     this.#every(40, 'history', (random) => this.#browse(random));
     for (const topic of this.#outboxes) {
@@ -82,7 +105,8 @@ export class Load {
 
   /** Holds the publishers while it reads the relay counters. */
   async census(
-    hasLinkFailed: boolean,
+    after: string,
+    hasFallenSilent: boolean,
     lossOf?: (region: string, home: string) => Census['loss'],
   ): Promise<void> {
     const heads = await this.#quiesce(false);
@@ -99,7 +123,9 @@ export class Load {
           received: total('events_received'),
           admitted: total('events_admitted'),
           routeChanges: total('route_changes'),
-          hasLinkFailed,
+          repeatedBytes: total('repeated_bytes'),
+          after,
+          hasFallenSilent,
           loss: lossOf?.(region, home),
         });
       }
@@ -109,11 +135,14 @@ export class Load {
 
   /** Lets every subscriber catch up, reads all that each replica still keeps, and returns the heads. */
   async finish(): Promise<Map<string, number>> {
-    await this.#touchIdleTopics('last');
+    this.#isHeld = true;
+    await Promise.all(this.#publishing);
+    // An event comes last, since a reset of unknown outcome would hide the head from the judge.
+    await this.#touch([...this.#idle, ...this.#reloaded], 'last');
     for (const subscriber of this.#subscribers) subscriber.hurry();
     const heads = await this.#quiesce(true);
     await eventually(PATIENCE_MS, () => this.#subscribers.every((s) => s.hasReached(heads)));
-    await each(this.cluster.replicas, async (replica) => {
+    await each(this.cluster.nodes, async (replica) => {
       for (const topic of this.#topics) await this.#readAll(replica, topic);
     });
     return heads;
@@ -125,16 +154,28 @@ export class Load {
     await Promise.all([...this.#lives, ...this.#publishing]);
   }
 
-  #subscribe(name: string, habit: Habit, replica: Replica): void {
-    const random = this.random.fork(name);
-    const boards = this.cluster.regions.map((home) =>
+  #usualTopics(habit: Habit, random: Random): string[] {
+    const boards = this.homes.map((home) =>
       random.pick(this.#boards.filter((topic) => homeOf(topic) === home)),
     );
     const others =
       habit === 'slow' ? this.#bulky : [random.pick(this.#outboxes), random.pick(this.#idle)];
-    const subscriber = new Subscriber(name, habit, [...boards, ...others], this.run, random);
+    return [...boards, ...others];
+  }
+
+  #subscribe(name: string, habit: Habit, node: Node, topics: string[]): void {
+    const subscriber = new Subscriber(name, habit, topics, this.run, this.random.fork(name));
     this.#subscribers.push(subscriber);
-    this.#lives.push(subscriber.live(replica, this.cluster.replicas));
+    this.#lives.push(subscriber.live(node, this.cluster.nodes));
+  }
+
+  async #requestReset(random: Random): Promise<void> {
+    const query = { topic: random.pick(this.#reloaded), limit: 1, final: false };
+    const { page } = await readHistory(this.run, random.pick(this.cluster.nodes), query);
+    const key = random.bytes(9).toString('base64url');
+    const leaps = page && this.#mayLeap && random.percent(50);
+    const seq = leaps ? page.head + random.between(1, 60) : undefined;
+    await this.publish([{ topic: query.topic, key, seq, reset: true, bytes: 9 }], random);
   }
 
   #every(ms: number, name: string, act: (random: Random) => Promise<unknown>): void {
@@ -160,7 +201,8 @@ export class Load {
   /** Keys must outlast failovers, restarts and lost disks, so any earlier one may come again. */
   async #repeatOldKey(random: Random): Promise<void> {
     const { topic, key } = random.pick(random.pick(this.run.publishes).attempts);
-    if (key && !this.#idle.includes(topic)) await this.publish([{ topic, key, bytes: 9 }], random);
+    const isOwn = this.homes.includes(homeOf(topic)) && !this.#idle.includes(topic);
+    if (key && isOwn) await this.publish([{ topic, key, bytes: 9 }], random);
   }
 
   #track<T>(work: Promise<T>): Promise<T> {
@@ -168,8 +210,8 @@ export class Load {
     return work.finally(() => this.#publishing.delete(work));
   }
 
-  async #touchIdleTopics(key: string): Promise<void> {
-    await each(this.#idle, (topic) =>
+  async #touch(topics: string[], key: string): Promise<void> {
+    await each(topics, (topic) =>
       this.publish([{ topic, key, bytes: 9 }], this.random.fork(topic + key)),
     );
   }
@@ -184,11 +226,11 @@ export class Load {
   /** Takes the latest cursor from one replica, and reads from it, or from before it, on another. */
   async #browse(random: Random): Promise<void> {
     const query = { topic: random.pick(this.#topics), limit: random.between(1, 20), final: false };
-    const { page } = await readHistory(this.run, random.pick(this.cluster.replicas), query);
+    const { page } = await readHistory(this.run, random.pick(this.cluster.nodes), query);
     if (!page) return;
     const seq = Math.max(0, page.head - random.between(0, random.pick([0, 150, page.head])));
     const cursor = `${epochOf(page.cursor)}-${seq}`;
-    await readHistory(this.run, random.pick(this.cluster.replicas), { ...query, cursor });
+    await readHistory(this.run, random.pick(this.cluster.nodes), { ...query, cursor });
   }
 
   /** Holds the publishers, and returns the topics' heads once all replicas agree on them. */
@@ -198,7 +240,7 @@ export class Load {
     const heads = new Map<string, number>();
     const agree = async (topic: string) => {
       const query = { topic, limit: 1, final: false };
-      const reads = await each(this.cluster.replicas, (r) => readHistory(this.run, r, query));
+      const reads = await each(this.cluster.nodes, (r) => readHistory(this.run, r, query));
       const found = new Set(reads.map(({ page }) => page?.head ?? -1));
       heads.set(topic, Math.max(...found));
       return found.size === 1 && !found.has(-1);
@@ -217,7 +259,7 @@ export class Load {
     return heads;
   }
 
-  async #readAll(replica: Replica, topic: string): Promise<void> {
+  async #readAll(replica: Node, topic: string): Promise<void> {
     const query = { topic, limit: 1000, final: true };
     const { page: latest } = await readHistory(this.run, replica, query);
     let cursor = '0';
@@ -230,8 +272,9 @@ export class Load {
     });
     if (!isDone) throw new Error(`${replica.id} cannot read ${topic} after ${cursor}`);
     // Where the start has expired, the last events may be ones of unknown outcome that nobody saw.
-    if (latest && cursor === '0' && this.#adopted.includes(topic)) {
-      cursor = `${epochOf(latest.cursor)}-${Math.max(0, latest.head - TAIL_EVENTS)}`;
+    const tail = this.#reloaded.includes(topic) ? 1 : this.#adopted.includes(topic) && TAIL_EVENTS;
+    if (latest && cursor === '0' && tail) {
+      cursor = `${epochOf(latest.cursor)}-${Math.max(0, latest.head - tail)}`;
       await readHistory(this.run, replica, { ...query, cursor });
     }
   }

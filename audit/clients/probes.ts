@@ -1,7 +1,7 @@
 import { TRANSIT_MS } from '../judge/check.ts';
 import { type Frame, note, now, type ProbedPromise, type Run } from '../record.ts';
 import { eventually, sleep } from '../wait.ts';
-import type { Replica } from '../world/replica.ts';
+import type { Node } from '../world/node.ts';
 import { type Options, request } from './http.ts';
 import { openEvents, openSocket } from './streams.ts';
 import { expiryOf, sign, TOKEN } from './tokens.ts';
@@ -17,7 +17,7 @@ export class Probes {
 
   constructor(
     private readonly run: Run,
-    private readonly replica: Replica,
+    private readonly replica: Node,
   ) {
     this.#topic = `${replica.region}/probe/a`;
   }

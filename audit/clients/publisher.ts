@@ -26,6 +26,7 @@ export class Publisher {
       const padding = random.bytes(bytes).toString('base64') + 'x'.repeat(filler);
       const { text, digest } = makeData(this.serial++, padding);
       attempts.push({ ...fields, digest });
+      if (fields.reset) return JSON.stringify(fields);
       return `${JSON.stringify(fields).slice(0, -1)},"data":${text}}`;
     });
     const body = events.length > 1 ? `[${events.join()}]` : events.join();

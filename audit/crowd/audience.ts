@@ -3,7 +3,7 @@ import type { Address } from '../clients/transport.ts';
 import type { Random } from '../random.ts';
 import type { Run } from '../record.ts';
 import { eventually, sleep } from '../wait.ts';
-import { PATIENCE_MS } from '../world/replica.ts';
+import { PATIENCE_MS } from '../world/node.ts';
 
 /** Subscribers that behave alike, and leave and come back together. */
 export interface Cohort {

@@ -1,7 +1,7 @@
 import { connect, type Socket } from 'node:net';
 import { Duplex } from 'node:stream';
 import tls from 'node:tls';
-import { TOKEN } from '../clients/tokens.ts';
+import { OTHER_TOKEN } from '../clients/tokens.ts';
 import { transportTo } from '../clients/transport.ts';
 
 /** Opens a socket, sends half of something that is within a socket's limits, and says when it has. */
@@ -11,7 +11,7 @@ const KIB = 1024;
 
 const head = (line: string, ...headers: string[]) =>
   [`${line} HTTP/1.1`, 'Host: 127.0.0.1', ...headers, '', ''].join('\r\n');
-const BEARER = `Authorization: Bearer ${TOKEN}`;
+const BEARER = `Authorization: Bearer ${OTHER_TOKEN}`;
 const REQUEST = head('GET /v1/history?topic=lisbon/probe/a', BEARER);
 const ENDLESS_HEAD = head(
   `GET /v1/history?topic=${'a'.repeat(30 * KIB)}`,

@@ -1,22 +1,37 @@
 import type { Census, ProbedPromise } from '../record.ts';
 import { type AnswerCheck, type Check, SILENCE_MS, seconds } from './check.ts';
 
-const describe = ({ region, home, stored, received, admitted }: Census) =>
-  `${home} stored ${stored} events; ${region} received ${received} and admitted ${admitted}`;
+/** What each census added to the one before it, of the same region and home. */
+export function increases(censuses: Census[]): (Census & { since: number })[] {
+  return censuses.map((census, index) => {
+    const before = censuses
+      .slice(0, index)
+      .findLast(({ region, home }) => region === census.region && home === census.home);
+    const increase = { ...census, since: before?.at ?? 0 };
+    for (const count of [
+      'stored',
+      'received',
+      'admitted',
+      'repeatedBytes',
+      'routeChanges',
+    ] as const)
+      increase[count] -= before?.[count] ?? 0;
+    return increase;
+  });
+}
+
+const describe = ({ region, home, after, stored, received, admitted, repeatedBytes }: Census) =>
+  `in ${after}, ${home} stored ${stored} events; ${region} received ${received}, ` +
+  `admitted ${admitted}, and got ${repeatedBytes} bytes twice`;
 
 const LANES_PER_HOME = 8;
-/** A silent porter may be alone in holding this much of its lane. */
+/** A silent puller may be alone in holding this much of its lane. */
 const TAKEOVER_MS = 2000;
 
 /** How many events a region may admit again. A lane is taken to carry an even share of its home's. */
-function excused(census: Census, all: Census[]): number {
-  const { region, home, stored, loss } = census;
+function excused({ stored, loss }: Census): number {
   if (!loss) return 0;
-  const before = all
-    .slice(0, all.indexOf(census))
-    .filter((other) => other.region === region && other.home === home)
-    .at(-1);
-  const lanePerMs = (stored - (before?.stored ?? 0)) / loss.publishedMs / LANES_PER_HOME;
+  const lanePerMs = stored / loss.publishedMs / LANES_PER_HOME;
   return Math.floor(loss.takeovers.length * lanePerMs * TAKEOVER_MS);
 }
 
@@ -35,11 +50,11 @@ function probed(name: ProbedPromise, promise: string): AnswerCheck {
 export const CLUSTER_CHECKS: Check[] = [
   {
     name: 'enters-once',
-    promise: 'each event is admitted to each region once, but for what a silent porter held',
+    promise: 'each event is admitted to each region once, but for what a silent puller held',
     answers({ run }, expect) {
-      for (const census of run.censuses) {
+      for (const census of increases(run.censuses)) {
         const again = census.admitted - census.stored;
-        const most = excused(census, run.censuses);
+        const most = excused(census);
         expect(again >= 0 && again <= most, () => `${describe(census)}; takeovers excuse ${most}`);
       }
     },
@@ -47,11 +62,12 @@ export const CLUSTER_CHECKS: Check[] = [
   {
     // A promise about time, since a link that the machine silences has failed.
     name: 'no-second-copy',
-    promise: 'while no link fails, nothing is sent to a region twice, reroutes included',
+    promise:
+      'while no path falls silent, no piece enters a region twice, despite loss and reroutes',
     times({ run }, expect) {
-      const at = run.publishes[0]?.at ?? 0;
-      for (const census of run.censuses.filter(({ hasLinkFailed }) => !hasLinkFailed)) {
-        const overMs = census.received === census.stored ? 0 : SILENCE_MS;
+      for (const census of increases(run.censuses).filter((c) => !c.hasFallenSilent)) {
+        const at = census.since || (run.publishes[0]?.at ?? 0);
+        const overMs = census.received === census.stored && !census.repeatedBytes ? 0 : SILENCE_MS;
         expect(overMs, { at, until: census.at }, () => describe(census));
       }
     },

@@ -76,7 +76,7 @@ export const CROWD_CHECKS: Check[] = [
         for (const read of reads.filter((r) => begins(r, span))) {
           const { replica, at, until, status, error } = read;
           served(
-            status === 200,
+            status === 200 || error === 'requested',
             read,
             () =>
               `history on ${replica} at ${seconds(at)} got ${status} ${error} after ${seconds(until - at)}`,

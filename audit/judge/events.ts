@@ -1,4 +1,12 @@
-import { answerTo, type Connection, epochOf, type Read, type Run, seqOf } from '../record.ts';
+import {
+  answerTo,
+  type Connection,
+  epochOf,
+  nodesOf,
+  type Read,
+  type Run,
+  seqOf,
+} from '../record.ts';
 import { type AnswerCheck, seconds } from './check.ts';
 import { push } from './ledger.ts';
 import { asked, nameOf, walk } from './walk.ts';
@@ -32,13 +40,13 @@ export const EVENT_CHECKS: AnswerCheck[] = [
       for (const read of ledger.run.reads)
         if (read.final) push(finals, `${read.replica} ${read.topic}`, read);
       if (!finals.size) return; // The run broke off, which 'recovery' reports.
-      for (const replica of Object.values(ledger.run.settings.regions).flat()) {
+      for (const { id: replica } of nodesOf(ledger.run.settings)) {
         for (const topic of ledger.topics) {
           const reads = finals.get(`${replica} ${topic}`) ?? [];
           const wanted = ledger.head(topic);
           const head = reads.findLast((read) => read.page)?.page?.head;
           expect(head === wanted, () => `${replica} ends ${topic} at ${head}, not ${wanted}`);
-          if (reads.some((read) => read.error === 'expired')) continue; // 'resumable' judges that.
+          if (reads.some((read) => read.status === 410)) continue; // 'resumable' judges that.
           const count = reads.reduce((sum, read) => sum + (read.page?.events.length ?? 0), 0);
           expect(count === wanted, () => `${replica} gave back ${count} of ${wanted} in ${topic}`);
         }

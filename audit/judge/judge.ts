@@ -1,4 +1,4 @@
-import type { Period, Run } from '../record.ts';
+import { homeOf, type Period, type Run } from '../record.ts';
 import { type Check, seconds } from './check.ts';
 import { CLUSTER_CHECKS } from './cluster.ts';
 import { CROWD_CHECKS } from './crowd.ts';
@@ -6,12 +6,16 @@ import { EVENT_CHECKS } from './events.ts';
 import { LAG_CHECKS } from './lag.ts';
 import { Ledger, overlap } from './ledger.ts';
 import { PUBLISH_CHECKS } from './publishes.ts';
+import { RESET_CHECKS } from './resets.ts';
+import { RESTORE_CHECKS } from './restore.ts';
 import { RETENTION_CHECKS } from './retention.ts';
 
 export const CHECKS: Check[] = [
   ...EVENT_CHECKS,
   ...PUBLISH_CHECKS,
   ...RETENTION_CHECKS,
+  ...RESET_CHECKS,
+  ...RESTORE_CHECKS,
   ...LAG_CHECKS,
   ...CROWD_CHECKS,
   ...CLUSTER_CHECKS,
@@ -54,10 +58,22 @@ function apply(ledger: Ledger, verdict: Verdict): void {
   });
 }
 
+/** The part of a record that concerns its restored home, or else the rest. */
+function portion(run: Run, isRestored: boolean): Run {
+  const belongs = ({ topic }: { topic: string }) =>
+    (homeOf(topic) === run.settings.restoredHome) === isRestored;
+  return {
+    ...run,
+    publishes: run.publishes.filter(({ attempts }) => attempts.some(belongs)),
+    connections: run.connections.filter(({ asks }) => asks.some(belongs)),
+    reads: run.reads.filter(belongs),
+  };
+}
+
 export function judge(runs: Run[]): Verdict[] {
   const verdicts = CHECKS.map((check): Verdict => ({ check, cases: 0, broken: [], unsure: [] }));
   for (const run of runs) {
-    const ledger = new Ledger(run);
+    const ledger = new Ledger(portion(run, false), portion(run, true));
     for (const verdict of verdicts) apply(ledger, verdict);
   }
   return verdicts;

@@ -139,7 +139,8 @@ export const LAG_CHECKS: Check[] = [
     name: 'cut-off',
     promise: 'a replica that cannot hear a home says cut_off, and goes on serving what it has',
     times(ledger, expect) {
-      for (const span of [...ledger.spans('unreachable'), ...ledger.spans('unfed')]) {
+      const kinds = ['unreachable', 'unfed', 'stranded'] as const;
+      for (const span of kinds.flatMap((kind) => ledger.spans(kind))) {
         const period = { at: span.at + REPEAT_MS + TRANSIT_MS, until: span.until };
         for (const connection of promptReaders(ledger).filter((c) =>
           span.replicas.includes(c.replica),
@@ -154,6 +155,7 @@ export const LAG_CHECKS: Check[] = [
             );
           }
         }
+        if (span.what === 'stranded') continue; // A gateway keeps nothing to serve.
         for (const read of ledger.run.reads) {
           if (!within(read, span) || !span.replicas.includes(read.replica)) continue;
           const overMs = read.status === 200 || read.status === 410 ? 0 : Infinity;

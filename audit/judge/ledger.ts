@@ -36,12 +36,18 @@ export class Ledger {
   /** In order of time. */
   readonly sightings: Sighting[] = [];
   readonly sent = new Map<string, Sent>();
+  /** Each topic's attempts to request a reset. */
+  readonly resets = new Map<string, Sent[]>();
   readonly #firstByDigest = new Map<string, Sighting>();
   readonly #firstByNumber = new Map<string, Sighting[]>();
   /** For each topic, the moments at which its highest acknowledged number rose. */
   readonly #acks = new Map<string, { at: number; seq: number }[]>();
 
-  constructor(readonly run: Run) {
+  /** `restored` is what the clients of a restored home saw. Its numbers may mean several events. */
+  constructor(
+    readonly run: Run,
+    readonly restored: Run,
+  ) {
     for (const publish of [...run.publishes].sort((a, b) => a.until - b.until)) this.#add(publish);
     for (const { frames, replica } of run.connections) {
       for (const frame of frames) {
@@ -67,6 +73,7 @@ export class Ledger {
     for (const [index, attempt] of publish.attempts.entries()) {
       const { topic, digest } = attempt;
       this.sent.set(digest, { attempt, publish });
+      if (attempt.reset) push(this.resets, topic, { attempt, publish });
       const { seq, duplicate } = answerTo(publish, index) ?? {};
       if (seq === undefined) continue;
       const at = publish.until;

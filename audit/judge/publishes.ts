@@ -140,7 +140,7 @@ export const PUBLISH_CHECKS: Check[] = [
         if (answer.error !== 'wrong_seq') continue;
         const { head = -1 } = answer;
         const holds =
-          head + 1 !== attempt.seq &&
+          (attempt.reset ? head >= (attempt.seq ?? Infinity) : head + 1 !== attempt.seq) &&
           head >= ledger.ackedBefore(attempt.topic, publish.at) &&
           head <= ledger.head(attempt.topic) &&
           (ledger.origin(attempt.topic, head)?.publish.at ?? 0) < publish.until;
@@ -190,7 +190,7 @@ export const PUBLISH_CHECKS: Check[] = [
     name: 'refused-at-once',
     promise: 'from 2 s after a home loses its majority or every path, publishes get 503 at once',
     times(ledger, expect) {
-      for (const span of ledger.spans('unreachable')) {
+      for (const span of [...ledger.spans('unreachable'), ...ledger.spans('stranded')]) {
         const period = { at: span.at + 2000, until: span.until - TRANSIT_MS };
         for (const publish of ledger.run.publishes) {
           if (!within({ at: publish.at, until: publish.at }, period)) continue;

@@ -1,5 +1,6 @@
-import { answerTo, type Run } from '../record.ts';
+import { answerTo, type Census, type Run } from '../record.ts';
 import { seconds } from './check.ts';
+import { increases } from './cluster.ts';
 import type { Verdict } from './judge.ts';
 
 const EXAMPLES = 4;
@@ -34,31 +35,25 @@ function counts({
   const opened = connections.filter(({ frames }) => frames.length);
   const readBack = reads.reduce((sum, { page }) => sum + (page?.events.length ?? 0), 0);
   const longestMs = stalls.reduce((most, { lostMs }) => Math.max(most, lostMs), 0);
-  const beforeLoss = censuses.filter(({ loss }) => !loss);
-  const afterLoss = censuses.flatMap(({ region, home, stored, admitted, loss }) =>
-    loss ? [`${home} to ${region} ${number(admitted - stored)} (${loss.takeovers.length})`] : [],
-  );
-  const relayed = (field: 'received' | 'admitted' | 'routeChanges') =>
-    number(
-      [...new Map(beforeLoss.map((c) => [c.region + c.home, c[field]])).values()].reduce(
-        (a, b) => a + b,
-        0,
-      ),
+  const counted = increases(censuses);
+  const relayed = [...new Set(counted.map(({ after }) => after))].map((scene) => {
+    const sum = (count: (census: Census) => number) =>
+      number(
+        counted.reduce((all, census) => all + (census.after === scene ? count(census) : 0), 0),
+      );
+    return (
+      `  relayed  ${scene}: ${sum((c) => c.stored)} events, ` +
+      `${sum((c) => c.admitted - c.stored)} admitted and ${sum((c) => c.repeatedBytes)} bytes received twice, ` +
+      `${sum((c) => c.routeChanges)} route changes, ${sum((c) => c.loss?.takeovers.length ?? 0)} takeovers`
     );
+  });
   return [
     `Part ${settings.part}, seed ${settings.seed}, retention ${settings.retentionMs / 1000} s`,
     `  events   ${tally(outcomes)}`,
     `  clients  ${new Set(opened.map(({ client }) => client)).size} subscribers, on connections: ${tally(opened.map((c) => c.transport))}`,
     `  frames   ${tally(opened.flatMap(({ frames }) => frames.map((f) => (f.type === 'status' ? f.state : f.type))))}`,
     `  history  ${number(reads.length)} reads, ${number(readBack)} events`,
-    ...(censuses.length
-      ? [
-          `  relayed  ${relayed('received')} received, ${relayed('admitted')} admitted, ${relayed('routeChanges')} route changes, before any replica failed`,
-        ]
-      : []),
-    ...(afterLoss.length
-      ? [`  again    admitted twice (takeovers) after loss on every link: ${afterLoss.join(', ')}`]
-      : []),
+    ...relayed,
     `  faults   ${tally(faults.map(({ kind }) => kind))}`,
     `  stalls   ${number(stalls.length)} of the machine's, the longest ${seconds(longestMs)}`,
     '',

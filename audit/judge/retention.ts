@@ -1,14 +1,18 @@
-import { type Period, seqOf } from '../record.ts';
-import { type Check, seconds } from './check.ts';
+import { homeOf, nodesOf, type Period, seqOf } from '../record.ts';
+import { type Check, seconds, type TimeCheck } from './check.ts';
 import { type Ledger, within } from './ledger.ts';
+import { wasRequested } from './resets.ts';
 import { asked, nameOf, walk } from './walk.ts';
 
 /** A cursor that was presented or held, and whether it got a reset. */
 interface Resume extends Period {
   who: string;
+  replica: string;
   topic: string;
   seq: number;
   reset?: string;
+  /** The number that a reset moved it to, if it said. */
+  to?: number;
 }
 
 /** A region's last word may be this much older than its cut, and max_hold may count from then. */
@@ -25,13 +29,23 @@ function resumes({ run }: Ledger): Resume[] {
       const reset = frame.type === 'reset' ? frame.reason : undefined;
       if (seq === undefined && !reset) return;
       const who = nameOf(connection);
-      found.push({ who, topic, seq: seq ?? Infinity, reset, at: connection.at, until: frame.at });
+      found.push({
+        who,
+        replica: connection.replica,
+        topic,
+        seq: seq ?? Infinity,
+        reset,
+        to: frame.seq,
+        at: connection.at,
+        until: frame.at,
+      });
     });
   }
   for (const { replica, topic, cursor, status, error, at, until } of run.reads) {
     if (!cursor || (status !== 200 && status !== 410)) continue;
     found.push({
       who: `history on ${replica}`,
+      replica,
       topic,
       seq: seqOf(cursor),
       reset: error,
@@ -54,10 +68,9 @@ function earliestExpiry(ledger: Ledger, topic: string, seq: number): number {
   return Math.max(sentAt + retentionMs, heldUntil);
 }
 
-/** Gives a time by which an event had surely reached every region. */
-function arrivals(ledger: Ledger): (topic: string, seq: number) => number {
-  const regions = Object.entries(ledger.run.settings.regions);
-  const regionOf = new Map(regions.flatMap(([region, ids]) => ids.map((id) => [id, region])));
+/** Gives a time by which an event had surely reached each of the regions. */
+function arrivals(ledger: Ledger, regions: string[]): (topic: string, seq: number) => number {
+  const regionOf = new Map(nodesOf(ledger.run.settings).map(({ id, region }) => [id, region]));
   const firstSeen = new Map<string, number[]>();
   const see = (replica: string, topic: string, seq: number, at: number) => {
     const key = `${regionOf.get(replica)} ${topic}`;
@@ -72,18 +85,45 @@ function arrivals(ledger: Ledger): (topic: string, seq: number) => number {
   for (const { replica, topic, page, until } of ledger.run.reads)
     see(replica, topic, page?.head ?? 0, until);
   return (topic, seq) =>
-    Math.max(...regions.map(([region]) => firstSeen.get(`${region} ${topic}`)?.[seq] ?? Infinity));
+    Math.max(...regions.map((region) => firstSeen.get(`${region} ${topic}`)?.[seq] ?? Infinity));
+}
+
+/** Cursors age from the start of the span at the earliest, in every region but the one it names. */
+function expectExpiry(
+  ledger: Ledger,
+  span: Period & { region?: string },
+  expect: Parameters<TimeCheck['times']>[1],
+): void {
+  const { settings } = ledger.run;
+  const counted = Object.keys(settings.regions).filter((region) => region !== span.region);
+  const away = nodesOf(settings).filter(({ region }) => region === span.region);
+  const reachedAllBy = arrivals(ledger, counted);
+  for (const resume of resumes(ledger).filter((period) => within(period, span))) {
+    const { who, replica, topic, seq, reset, at } = resume;
+    if (homeOf(topic) === span.region || away.some(({ id }) => id === replica)) continue;
+    const since = Math.max(span.at, reachedAllBy(topic, seq + 1));
+    const overMs = at - since - settings.retentionMs - 5000;
+    if (overMs <= 0) continue;
+    expect(
+      reset ? 0 : overMs,
+      { at: since, until: at },
+      () => `${who} took ${topic} #${seq} at ${seconds(at)}, ${seconds(at - since)} old`,
+    );
+  }
 }
 
 export const RETENTION_CHECKS: Check[] = [
   {
     name: 'resumable',
     promise:
-      'a cursor younger than retention is never reset, and a cut-off region holds its age at 0',
+      'a cursor younger than retention is never reset unasked, and a cut-off region holds its age at 0',
     answers(ledger, expect) {
-      for (const { who, topic, seq, reset, until } of resumes(ledger)) {
+      for (const { who, topic, seq, reset, to, until } of resumes(ledger)) {
         const earlyMs = reset ? earliestExpiry(ledger, topic, seq + 1) - until : 0;
-        const holds = !reset || (reset === 'expired' && earlyMs <= 0);
+        const holds =
+          reset === 'requested'
+            ? wasRequested(ledger, topic, seq, to, until)
+            : !reset || (reset === 'expired' && earlyMs <= 0);
         expect(
           holds,
           () =>
@@ -100,7 +140,10 @@ export const RETENTION_CHECKS: Check[] = [
         walk(connection, (frame, places) => {
           const place = 'seq' in frame && places.get(frame.topic);
           if (!place || place.seq >= place.head) return;
-          const holds = frame.type !== 'reset' || frame.at >= connection.at + REPLAY_MS;
+          const holds =
+            frame.type !== 'reset' ||
+            frame.reason === 'requested' ||
+            frame.at >= connection.at + REPLAY_MS;
           expect(
             holds,
             () =>
@@ -114,21 +157,14 @@ export const RETENTION_CHECKS: Check[] = [
     name: 'expires',
     promise: 'with all regions healthy, a cursor older than retention + 5 s is reset',
     times(ledger, expect) {
-      const reachedAllBy = arrivals(ledger);
-      const healthy = ledger.spans('healthy');
-      for (const resume of resumes(ledger)) {
-        const { who, topic, seq, reset, at } = resume;
-        const span = healthy.find((period) => within(resume, period));
-        if (!span) continue;
-        const since = Math.max(span.at, reachedAllBy(topic, seq + 1));
-        const overMs = at - since - ledger.run.settings.retentionMs - 5000;
-        if (overMs <= 0) continue;
-        expect(
-          reset ? 0 : overMs,
-          { at: since, until: at },
-          () => `${who} took ${topic} #${seq} at ${seconds(at)}, ${seconds(at - since)} old`,
-        );
-      }
+      for (const span of ledger.spans('healthy')) expectExpiry(ledger, span, expect);
+    },
+  },
+  {
+    name: 'hold-ends',
+    promise: 'a region stops counting once it has been unreachable for max_hold, despite a restart',
+    times(ledger, expect) {
+      for (const span of ledger.spans('released')) expectExpiry(ledger, span, expect);
     },
   },
 ];

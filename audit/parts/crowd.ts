@@ -1,7 +1,7 @@
 import { now } from '../record.ts';
 import type { Stage } from '../stage.ts';
 import { each, sleep } from '../wait.ts';
-import type { Replica } from '../world/replica.ts';
+import type { Node } from '../world/node.ts';
 
 const BOARDS_PER_HOME = 500;
 const COHORTS = [
@@ -20,12 +20,12 @@ const TAKEOVER = /lane (\S+)\/\d+ is taken over from \S+: it went silent/;
 export async function playCrowd(stage: Stage): Promise<void> {
   await stage.scene('the crowd arrives', () => gather(stage));
   await stage.scene('storms in calm', () => stormInCalm(stage));
-  await census(stage, false);
+  await census(stage, 'storms in calm', false);
   await stage.crowd.depart('expired');
   await Promise.all([breakThings(stage), storm(stage, 'old', OLD_MS)]);
 }
 
-async function gather({ cluster, crowd, load, all }: Stage): Promise<void> {
+async function gather({ cluster, crowd, load, nodes }: Stage): Promise<void> {
   const named = (path: string, count: number) =>
     cluster.regions.map((home) => Array.from({ length: count }, (_, n) => `${home}/${path}/${n}`));
   const boards = named('crowd', BOARDS_PER_HOME);
@@ -57,16 +57,16 @@ async function gather({ cluster, crowd, load, all }: Stage): Promise<void> {
   });
   await each(COHORTS, (cohort) => {
     const topics = [boards.flat(), cohort.habit === 'viewer' ? hot : heavy];
-    return crowd.admit({ ...cohort, topics, first: all });
+    return crowd.admit({ ...cohort, topics, first: nodes });
   });
   await sleep(3000);
 }
 
 async function storm(
-  { crowd, all }: Stage,
+  { crowd, nodes }: Stage,
   cohort: string,
   awayMs: number,
-  to = all,
+  to = nodes,
 ): Promise<void> {
   await crowd.depart(cohort);
   await sleep(awayMs);
@@ -77,11 +77,11 @@ async function stormInCalm(stage: Stage): Promise<void> {
   const expiredMs = stage.run.settings.retentionMs + 9000;
   const young = async () => {
     const one = stage.random.pick(stage.all);
-    const storms: [number, Replica[]][] = [
+    const storms: [number, Node[]][] = [
       [5000, [one]],
-      [1000, stage.all],
-      [20_000, stage.cluster.inside(one.region)],
-      [1000, stage.all],
+      [1000, stage.nodes],
+      [20_000, stage.cluster.nodesOf(one.region)],
+      [1000, stage.cluster.gateways],
     ];
     for (const [awayMs, to] of storms) {
       await sleep(8000);
@@ -96,13 +96,17 @@ async function stormInCalm(stage: Stage): Promise<void> {
   ]);
 }
 
-async function census({ crowd, load }: Stage, hasLinkFailed: boolean): Promise<void> {
+async function census(
+  { crowd, load }: Stage,
+  after: string,
+  hasFallenSilent: boolean,
+): Promise<void> {
   await crowd.press.hold();
-  await load.census(hasLinkFailed);
+  await load.census(after, hasFallenSilent);
   await crowd.press.release();
 }
 
-/** A porter that its neighbours cannot hear has failed, so this census notes each takeover. */
+/** A puller that its neighbours cannot hear has failed, so this census notes each takeover. */
 async function censusAfterLoss(
   { all, crowd, load }: Stage,
   lose: () => Promise<void>,
@@ -113,7 +117,7 @@ async function censusAfterLoss(
   const publishedMs = now() - at;
   const lines = logs.flatMap(({ region, read }) => read().map((line) => ({ region, line })));
   await crowd.press.hold();
-  await load.census(true, (region, home) => ({
+  await load.census('loss on every link', true, (region, home) => ({
     publishedMs,
     takeovers: lines
       .filter((logged) => logged.region === region && TAKEOVER.exec(logged.line)?.[1] === home)
@@ -134,7 +138,7 @@ async function breakThings(stage: Stage): Promise<void> {
   await stormy('a cut link', () => stage.cutLink(() => stage.survive([])));
   await losePackets('between regions');
   await stormy('a region cut off', () => stage.isolate(7000));
-  await census(stage, true);
+  await census(stage, 'cuts and loss between regions', true);
   await censusAfterLoss(stage, () => losePackets('on every link'));
   await faults.keepCopies();
   await stormy('killed minorities', () => stage.loseMinorities((lost) => faults.kill(lost)));

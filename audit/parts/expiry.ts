@@ -1,17 +1,39 @@
+import { now } from '../record.ts';
 import type { Stage } from '../stage.ts';
-import { sleep } from '../wait.ts';
+import { each, sleep } from '../wait.ts';
 
 /** Retention is a few seconds in this part, and most faults outlast it. */
 export async function playExpiry(stage: Stage): Promise<void> {
   const { all, faults } = stage;
-  const { retentionMs, maxHoldMs } = stage.run.settings;
+  stage.load.letResetsLeap();
+  const { retentionMs } = stage.run.settings;
   await stage.shaken('calm', () => stage.healthy(retentionMs + 12_000));
   await stage.shaken('a region cut off past retention', () => stage.isolate(retentionMs * 2));
+  await stage.shaken('the same, while a minority of disks is full', () =>
+    faults.fullDisks(faults.frail, () =>
+      faults.isolate(stage.region(), () => sleep(retentionMs * 2)),
+    ),
+  );
   await faults.keepCopies();
   await stage.shaken('a region cut off past max_hold, and damaged disks', async () => {
-    await faults.isolate(stage.region(), () => sleep(maxHoldMs + retentionMs));
+    await outlastHold(stage);
     await stage.damageFrailDisks();
   });
   await stage.shaken('a loss of power everywhere', () => faults.reboot(all));
   await stage.shaken('calm again', () => stage.healthy(retentionMs + 8000));
+}
+
+/** Another home restarts late in the hold. If that renewed it, old cursors would still be taken. */
+function outlastHold(stage: Stage): Promise<void> {
+  const { cluster, faults, run } = stage;
+  const { retentionMs, maxHoldMs } = run.settings;
+  const [region, home] = stage.link();
+  return faults.isolate(region, async () => {
+    const at = now() + maxHoldMs;
+    await sleep(maxHoldMs * 0.7);
+    await faults.kill(cluster.inside(home));
+    await each(cluster.inside(home), (replica) => replica.rejoin());
+    await sleep(at + retentionMs + 9000 - now());
+    run.spans.push({ what: 'released', region, at, until: now() });
+  });
 }

@@ -4,8 +4,11 @@ import type { Blueprint } from '../world/blueprint.ts';
 import { playCrowd } from './crowd.ts';
 import { playExpiry } from './expiry.ts';
 import { playFaults } from './faults.ts';
+import { playGateways } from './gateways.ts';
+import { playLinks } from './links.ts';
 import { playPressure } from './pressure.ts';
 import { playRepair } from './repair.ts';
+import { playRestore, RESTORED_HOME } from './restore.ts';
 import { playUpkeep } from './upkeep.ts';
 
 interface Part {
@@ -17,17 +20,23 @@ interface Part {
 const HOUR_MS = 3_600_000;
 const USUAL: Blueprint = { heapMib: 384, hasTls: false, links: 'proxied', hasExactClocks: false };
 
+function named(sizes: Record<string, number>, mark = ''): Record<string, string[]> {
+  const entries = Object.entries(sizes).map(([region, size]) => [
+    region,
+    Array.from({ length: size }, (_, n) => `${region}-${mark}${n + 1}`),
+  ]);
+  return Object.fromEntries(entries);
+}
+
 function settings(
   sizes: Record<string, number>,
   retentionMs = HOUR_MS,
   maxHoldMs = HOUR_MS,
 ): Part['settings'] {
-  const regions = Object.entries(sizes).map(([region, size]) => [
-    region,
-    Array.from({ length: size }, (_, n) => `${region}-${n + 1}`),
-  ]);
-  return { regions: Object.fromEntries(regions), retentionMs, maxHoldMs, drainMs: 2000 };
+  return { regions: named(sizes), retentionMs, maxHoldMs, drainMs: 2000 };
 }
+
+const gateways = (sizes: Record<string, number>) => named(sizes, 'gateway-');
 
 export const PARTS = {
   faults: {
@@ -35,8 +44,33 @@ export const PARTS = {
     blueprint: USUAL,
     play: playFaults,
   },
+  links: {
+    settings: settings({ lisbon: 3, mumbai: 3, sydney: 3 }),
+    blueprint: USUAL,
+    play: playLinks,
+  },
+  gateways: {
+    settings: {
+      ...settings({ lisbon: 5, sydney: 3 }),
+      gateways: gateways({ lisbon: 2, sydney: 2 }),
+    },
+    blueprint: USUAL,
+    play: playGateways,
+  },
+  restore: {
+    settings: {
+      ...settings({ lisbon: 3, mumbai: 3 }),
+      gateways: gateways({ lisbon: 1, mumbai: 1 }),
+      restoredHome: RESTORED_HOME,
+    },
+    blueprint: USUAL,
+    play: playRestore,
+  },
   expiry: {
-    settings: settings({ lisbon: 5, mumbai: 3, sydney: 3 }, 6000, 20_000),
+    settings: {
+      ...settings({ lisbon: 5, mumbai: 3, sydney: 3 }, 6000, 20_000),
+      gateways: gateways({ sydney: 1 }),
+    },
     blueprint: USUAL,
     play: playExpiry,
   },
@@ -46,7 +80,10 @@ export const PARTS = {
     play: playRepair,
   },
   crowd: {
-    settings: settings({ lisbon: 3, mumbai: 3, sydney: 3 }, 75_000),
+    settings: {
+      ...settings({ lisbon: 3, mumbai: 3, sydney: 3 }, 75_000),
+      gateways: gateways({ lisbon: 1, sydney: 1 }),
+    },
     blueprint: { ...USUAL, hasTls: true },
     play: playCrowd,
   },
@@ -69,8 +106,8 @@ export const PARTS = {
 
 export type PartName = keyof typeof PARTS;
 
-/** Rounds, one after another. A round's queues play side by side, on about twelve cores. */
+/** Rounds, one after another. A round's queues play side by side, on about sixteen cores. */
 export const SCHEDULE: PartName[][][] = [
-  [['faults', 'expiry'], ['upkeep'], ['pressure', 'pressure-tls'], ['repair']],
-  [['crowd']],
+  [['faults', 'restore'], ['upkeep'], ['pressure', 'pressure-tls'], ['repair', 'expiry']],
+  [['crowd'], ['gateways'], ['links']],
 ];

@@ -28,10 +28,8 @@ export async function playPressure(stage: Stage): Promise<void> {
   for (const half of Object.keys(halves)) {
     await press(stage, `sockets holding half of ${half}`, () => loiter(stage, victim, half));
   }
-  // History is rationed for all alike, so here bystanders have only the general promises.
   for (const asked of Object.keys(UNREAD)) {
-    await stage.scene(`sockets that never read ${asked}`, async () => {
-      stage.run.faults.push({ at: now(), kind: 'unread answers', target: asked });
+    await press(stage, `sockets that never read ${asked}`, async () => {
       const newcomers: Promise<void>[] = [];
       const timer = setInterval(() => newcomers.push(newcomerPublishes(stage, victim)), 250);
       await loiter(stage, victim, asked);

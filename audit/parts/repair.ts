@@ -5,7 +5,8 @@ import type { Stage } from '../stage.ts';
 import { each, eventually, sleep } from '../wait.ts';
 import { ANY_FILE } from '../world/disk.ts';
 import type { Damage } from '../world/faults.ts';
-import { PATIENCE_MS, type Replica } from '../world/replica.ts';
+import { PATIENCE_MS } from '../world/node.ts';
+import type { Replica } from '../world/replica.ts';
 
 /** By then a restart skips the first minute: its index is in a file, and its keys have expired. */
 const AGEING_MS = 115_000;

@@ -22,6 +22,7 @@ export function checkOrigins(run: Run, annex: Annex): Promise<void> {
     'https://boards.example.other.example': 403,
     null: 403,
   };
+  const hosts = { localhost: 200, 'boards.example': 200, 'other.example': 403 };
   return annex.with(['auth: none', 'allowed_origins: ["https://boards.example"]'], async () => {
     await eventually(ANSWER_MS, async () => (await statusOf(annex, { token: '' })) === 200);
     for (const [origin, expected] of Object.entries(origins)) {
@@ -34,11 +35,25 @@ export function checkOrigins(run: Run, annex: Annex): Promise<void> {
       });
       note(run, 'access', `a WebSocket from ${origin} is served`, expected === 200, isServed);
     }
+    for (const [host, expected] of Object.entries(hosts)) {
+      const status = await statusOf(annex, { token: '', headers: { host } });
+      note(run, 'access', `history at ${host}, with auth off`, expected, status);
+    }
   });
 }
 
-function token(alg: string, key: KeyObject | undefined, aud?: string | string[]): string {
-  const claims = { exp: Math.floor(Date.now() / 1000) + 600, aud, lantern: { subscribe: ['*'] } };
+function token(
+  alg: string,
+  key: KeyObject | undefined,
+  aud?: string | string[],
+  iss = 'login',
+): string {
+  const claims = {
+    exp: Math.floor(Date.now() / 1000) + 600,
+    aud,
+    iss,
+    lantern: { subscribe: ['*'] },
+  };
   const signed = [{ alg, typ: 'JWT' }, claims]
     .map((part) => Buffer.from(JSON.stringify(part)).toString('base64url'))
     .join('.');
@@ -63,21 +78,25 @@ export function checkPublicKeys(run: Run, annex: Annex): Promise<void> {
     ['a token that lists the audience', token('ES256', ec.privateKey, ['a', 'boards']), 200],
     ['a token for another audience', token('ES256', ec.privateKey, 'other'), 401],
     ['a token with no audience', token('ES256', ec.privateKey), 401],
+    ['a token of another issuer', token('ES256', ec.privateKey, 'boards', 'other'), 401],
     ['an unsigned token', token('none', undefined, 'boards'), 401],
     ['a token of an unknown key', fresh, 401],
   ];
   install(ec.publicKey);
-  return annex.with([`auth: {public_key_file: "${file}", audience: boards}`], async () => {
-    await eventually(ANSWER_MS, async () => (await statusOf(annex, { token: old })) === 200);
-    for (const [question, token, expected] of cases) {
-      note(run, 'access', question, expected, await statusOf(annex, { token }));
-    }
-    const socket = openSocket(annex.port('east'), [{ type: 'auth', token: old }], () => {});
-    await sleep(1000);
-    install(rsa.publicKey);
-    const fate = await Promise.race([socket.closed, sleep(RELOAD_MS, 'open')]);
-    note(run, 'rotation', 'a connection whose key was replaced', 'open', fate);
-    note(run, 'rotation', 'a token of the new key', 200, await statusOf(annex, { token: fresh }));
-    note(run, 'rotation', 'a token of the old key', 401, await statusOf(annex, { token: old }));
-  });
+  return annex.with(
+    [`auth: {public_key_file: "${file}", audience: boards, issuer: login}`],
+    async () => {
+      await eventually(ANSWER_MS, async () => (await statusOf(annex, { token: old })) === 200);
+      for (const [question, token, expected] of cases) {
+        note(run, 'access', question, expected, await statusOf(annex, { token }));
+      }
+      const socket = openSocket(annex.port('east'), [{ type: 'auth', token: old }], () => {});
+      await sleep(1000);
+      install(rsa.publicKey);
+      const fate = await Promise.race([socket.closed, sleep(RELOAD_MS, 'open')]);
+      note(run, 'rotation', 'a connection whose key was replaced', 'open', fate);
+      note(run, 'rotation', 'a token of the new key', 200, await statusOf(annex, { token: fresh }));
+      note(run, 'rotation', 'a token of the old key', 401, await statusOf(annex, { token: old }));
+    },
+  );
 }

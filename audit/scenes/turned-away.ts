@@ -41,23 +41,23 @@ async function publish(port: number, topic: string): Promise<string> {
   return `${status} ${status ? (JSON.parse(text).error ?? 'stored') : text}`;
 }
 
-/** Asks a replica that has just been sent SIGTERM, and has enough subscribers to take over 1 s. */
+/** Asks a replica that has just been sent SIGTERM, and has enough subscribers to take all of `drain`. */
 export async function askWhileDraining(run: Run, replica: Replica): Promise<void> {
   const [port, topic] = [replica.clientPort, `${replica.region}/probe/a`];
+  const ask = async (half: string, expected: string) => {
+    const answers = await Promise.all([
+      replica.readiness(),
+      publish(port, topic),
+      listen(port, topic),
+    ]);
+    const question = `/readyz, a publish and an event stream in the ${half} half of a drain`;
+    note(run, 'operation', question, [503, expected, '200 retry: N'], answers);
+  };
   await eventually(ANSWER_MS, async () => (await replica.readiness()) !== 200);
-  const answers = await Promise.all([
-    replica.readiness(),
-    publish(port, topic),
-    listen(port, topic),
+  await Promise.all([
+    ask('first', '200 stored'),
+    sleep(run.settings.drainMs * 0.6).then(() => ask('second', '503 not_ready')),
   ]);
-  const expected = [503, '503 not_ready', '200 retry: N'];
-  note(
-    run,
-    'operation',
-    '/readyz, a publish and an event stream during a drain',
-    expected,
-    answers,
-  );
 }
 
 export function fillReplica(run: Run, annex: Annex): Promise<void> {

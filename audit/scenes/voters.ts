@@ -3,7 +3,8 @@ import { note, now } from '../record.ts';
 import { FAILOVER_MS, type Stage } from '../stage.ts';
 import { each, eventually, sleep } from '../wait.ts';
 import { command } from '../world/command.ts';
-import { PATIENCE_MS, type Replica } from '../world/replica.ts';
+import { PATIENCE_MS } from '../world/node.ts';
+import type { Replica } from '../world/replica.ts';
 
 const HOME = 'lisbon';
 

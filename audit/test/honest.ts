@@ -147,7 +147,9 @@ export function honest() {
       received: 4,
       admitted: 4,
       routeChanges: 0,
-      hasLinkFailed: false,
+      repeatedBytes: 0,
+      after: 'calm',
+      hasFallenSilent: false,
     },
     deadline: {
       what: 'deadline' as const,
@@ -163,6 +165,7 @@ export function honest() {
     parts.deadline,
     { what: 'healthy', at: 0, until: 19_000 },
     { what: 'served', replicas: ['h', 'f'], homes: ['home'], at: 0, until: 19_000 },
+    { what: 'released', region: 'far', at: 0, until: 19_000 },
     { what: 'isolated', at: 20_000, until: 26_000 },
     { what: 'unreachable', replicas: ['f'], homes: ['home'], at: 20_000, until: 26_000 },
   );

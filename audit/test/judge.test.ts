@@ -6,8 +6,13 @@ import { exitCode } from '../judge/report.ts';
 import { note, type ProbedPromise } from '../record.ts';
 import { crowded } from './crowded.ts';
 import { event, honest, status, subscribed, TOPIC } from './honest.ts';
+import { reloaded } from './reloaded.ts';
 
-type Doctor = (record: ReturnType<typeof honest>, crowd: ReturnType<typeof crowded>) => unknown;
+type Doctor = (
+  record: ReturnType<typeof honest>,
+  crowd: ReturnType<typeof crowded>,
+  resets: ReturnType<typeof reloaded>,
+) => unknown;
 
 const set = <T extends object>(target: T | undefined, change: Partial<T>) =>
   Object.assign(target ?? assert.fail(), change);
@@ -32,7 +37,7 @@ const afterLoss =
       ...census,
       stored: census.stored + 800,
       admitted: census.stored + 800 + again,
-      hasLinkFailed: true,
+      hasFallenSilent: true,
       loss: { publishedMs: 10_000, takeovers: Array(takeovers).fill('a takeover') },
     });
 
@@ -63,6 +68,7 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
     'a start with no cursor before the latest event': (r) =>
       set(r.browser.asks[0], { cursor: undefined }),
     'an event before subscribed': (r) => r.browser.frames.shift(),
+    'a requested reset skipped': (_, __, s) => s.viewer.frames.splice(2, 1),
     'a reset that goes back': (r) => r.watcher.frames.push(reset(26_200, 3, 'expired')),
   },
   numbered: {
@@ -121,6 +127,10 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
     'a quiet topic reset': (r) => r.expire(r.read('h', 90_000, 5, [], 5, 20)),
     'a cursor that aged while a region was cut off': (r) =>
       r.expire(r.read('f', 31_000, 4, [], 5, 20)),
+    'a reset that nobody requested': (r) => r.watcher.frames.push(reset(26_200, 5, 'requested')),
+    'a reset whose request was refused': (_, __, s) =>
+      set(s.request, { status: 409, body: { error: 'wrong_seq', head: 5 } }),
+    'a reset of a cursor that is past it': (_, __, s) => set(s.early, { cursor: 'e-5' }),
     'a true cursor called unknown': (r) =>
       r.watcher.frames.push(reset(26_200, 5, 'unknown_cursor')),
   },
@@ -128,6 +138,28 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
     'a replay cut short': (r) => r.browser.frames.splice(2, 1, reset(26_600, 5, 'expired')),
   },
   expires: { 'an old cursor accepted': (r) => r.read('h', 15_500, 0, [1], 4, 20) },
+  'hold-ends': { 'a hold that goes on': (r) => r.read('h', 15_500, 0, [1], 4, 20) },
+  requested: {
+    'a page from before a reset': (_, __, s) =>
+      set(s.early, { page: { events: [], cursor: 'e-0', head: 6, lag_ms: 0 } }),
+    'a replay from before a reset': (_, __, s) => set(s.viewer.frames[0], { head: 6 }),
+  },
+  'restored-epoch': {
+    'an acknowledgement in the old epoch': (_, __, s) =>
+      set(s.fresh, { body: { seq: 3, cursor: 'e-3' } }),
+    'a page in the old epoch': (_, __, s) => set(s.whole.page, { cursor: 'e-2' }),
+    'a new epoch with no restore': (_, __, s) => s.run.spans.pop(),
+  },
+  'restored-cursor': {
+    'a number given out again': (_, __, s) => set(s.fresh, { body: { seq: 2, cursor: 'e-2' } }),
+    'a subscriber carried over with no reset': (_, __, s) => s.witness.frames.splice(3, 1),
+    'an old cursor accepted': (_, __, s) => set(s.witness.asks[0], { cursor: 'd-0' }),
+    'an old cursor read from': (_, __, s) => set(s.whole, { cursor: 'e-0' }),
+  },
+  'restored-kept': {
+    'a copied event dropped': (_, __, s) => s.whole.page?.events.shift(),
+    'a subscriber left in the old epoch': (_, __, s) => s.witness.frames.splice(3),
+  },
   'lag-bound': {
     'a page that hides its lag': (r) => set(r.cutOff.page, { lag_ms: 3000 }),
     'live with a long lag': (r) => r.watcher.frames.push(status(26_200, 'live', 1500)),
@@ -186,7 +218,10 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
     'more second copies than the lanes taken over carried': afterLoss(2, 41),
     'an event never admitted, beside a takeover': afterLoss(1, -1),
   },
-  'no-second-copy': { 'a second copy': (r) => set(r.census, { received: 5 }) },
+  'no-second-copy': {
+    'a second copy': (r) => set(r.census, { received: 5 }),
+    'a piece that arrived twice': (r) => set(r.census, { repeatedBytes: 1 }),
+  },
   deadlines: { 'a late end': (r) => set(r.deadline, { until: 1001 }) },
   input: wrongProbe('input'),
   protocol: wrongProbe('protocol'),
@@ -201,9 +236,9 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
 };
 
 function verdictsAfter(doctor: Doctor) {
-  const [record, crowd] = [honest(), crowded()];
-  doctor(record, crowd);
-  return judge([record.run, crowd.run]);
+  const records = [honest(), crowded(), reloaded()] as const;
+  doctor(...records);
+  return judge(records.map(({ run }) => run));
 }
 
 test('an honest record passes, and gives every check a case', () => {
@@ -238,9 +273,9 @@ test('each takeover excuses 2 s of one lane', () => {
 });
 
 function exitCodeWithStall(lostMs: number, doctor: Doctor): number {
-  const verdicts = verdictsAfter((record, crowd) => {
+  const verdicts = verdictsAfter((record, ...others) => {
     record.run.stalls.push({ who: 'h', at: 0, until: 30_000, lostMs });
-    doctor(record, crowd);
+    doctor(record, ...others);
   });
   return exitCode(verdicts, true);
 }

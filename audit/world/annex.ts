@@ -5,7 +5,7 @@ import { join } from 'node:path';
 import { request } from '../clients/http.ts';
 import { FIRST_PLAIN_PORT } from '../clients/transport.ts';
 import { each, eventually } from '../wait.ts';
-import { PATIENCE_MS, SMALL_JVM } from './replica.ts';
+import { PATIENCE_MS, SMALL_JVM } from './node.ts';
 
 const REGIONS = ['east', 'west'] as const;
 type Region = (typeof REGIONS)[number];

@@ -2,7 +2,8 @@ import { X509Certificate } from 'node:crypto';
 import { readFileSync, renameSync } from 'node:fs';
 import { join } from 'node:path';
 import { exec } from './disk.ts';
-import { fakeTimeLibrary, type Replica } from './replica.ts';
+import { Gateway } from './gateway.ts';
+import { fakeTimeLibrary, type Node } from './node.ts';
 
 const NEW_KEY = ['-newkey', 'ec', '-pkeyopt', 'ec_paramgen_curve:P-256', '-nodes'];
 
@@ -19,16 +20,19 @@ export class Certificates {
   }
 
   /** Writes new keys and certificates, over any that are in use. */
-  async issue(replicas: Replica[]): Promise<void> {
+  async issue(nodes: Node[]): Promise<void> {
     await this.#sign('client', 'IP:127.0.0.1');
-    for (const { id } of replicas) await this.#sign(id, `DNS:${id}`);
+    for (const node of nodes) {
+      const name = node instanceof Gateway ? 'gateway.lantern.invalid' : node.id;
+      await this.#sign(node.id, `DNS:${name}`);
+    }
   }
 
   get clientSerial(): string {
     return new X509Certificate(readFileSync(join(this.folder, 'client.pem'))).serialNumber;
   }
 
-  settings({ id }: Replica): string[] {
+  settings({ id }: Node): string[] {
     return [
       'client_tls: {cert: client.pem, key: client.key}',
       `peer_tls: {ca: ca.pem, cert: ${id}.pem, key: ${id}.key}`,

@@ -14,11 +14,13 @@ export class Disk {
   readonly #volume: string;
   readonly #device: string;
   readonly #copy: string;
+  readonly #markerCopy: string;
 
   constructor(private readonly folder: string) {
     this.#volume = join(folder, 'volume');
     this.#device = join(folder, 'device');
     this.#copy = join(folder, 'copy');
+    this.#markerCopy = join(folder, 'shm-copy');
     this.data = join(this.#volume, 'data');
     this.sharedMemory = join(folder, 'shm');
   }
@@ -50,13 +52,25 @@ export class Disk {
   }
 
   async keepCopy(): Promise<void> {
-    await rm(this.#copy, { recursive: true, force: true });
+    await exec('rm', ['-rf', this.#copy, this.#markerCopy]);
     await exec('cp', ['-a', this.data, this.#copy]);
+    await exec('cp', ['-a', this.sharedMemory, this.#markerCopy]);
   }
 
   async restoreCopy(): Promise<void> {
     await this.empty();
     await exec('cp', ['-a', this.#copy, this.data]);
+  }
+
+  /** In place, so that a marker that is still there keeps its inode. */
+  async restoreMarker(): Promise<void> {
+    await exec('cp', ['-aT', this.#markerCopy, this.sharedMemory]);
+  }
+
+  /** Every write waits, in a sleep that no signal ends, until `meanwhile` is over. */
+  async hang(meanwhile: () => Promise<unknown>): Promise<void> {
+    await exec('fsfreeze', ['--freeze', this.#volume]);
+    await meanwhile().finally(() => exec('fsfreeze', ['--unfreeze', this.#volume]));
   }
 
   async flipBits(random: Random, among = ANY_FILE): Promise<void> {

@@ -7,13 +7,17 @@ import type { Cluster } from './cluster.ts';
 import { ANY_FILE } from './disk.ts';
 import { losePackets } from './loss.ts';
 import { proxyPort, usualDelayMs } from './network.ts';
+import type { Node } from './node.ts';
 import type { Replica } from './replica.ts';
 
 export const DAMAGES = ['empty disk', 'old disk', 'flipped bits', 'truncated files'] as const;
-export type Damage = (typeof DAMAGES)[number] | 'deleted files';
+export type Damage = (typeof DAMAGES)[number] | 'deleted files' | 'old marker';
 export type Link = [string, string];
 
-export const ids = (replicas: Replica[]) => replicas.map(({ id }) => id);
+export const ids = (nodes: Node[]) => nodes.map(({ id }) => id);
+
+const STARVED_MS = 270;
+const FED_MS = 30;
 
 /** Each way to break a cluster, noted in the record as it happens. */
 export class Faults {
@@ -31,8 +35,8 @@ export class Faults {
     });
   }
 
-  async kill(replicas: Replica[]): Promise<void> {
-    await each(replicas, (replica) => this.#note('kill', replica.id) && replica.end('SIGKILL'));
+  async kill(nodes: Node[]): Promise<void> {
+    await each(nodes, (node) => this.#note('kill', node.id) && node.end('SIGKILL'));
   }
 
   /** Kills them, and takes away all that they had not synced. */
@@ -44,11 +48,34 @@ export class Faults {
     });
   }
 
-  pause(replicas: Replica[]): void {
-    for (const replica of replicas) this.#note('pause', replica.id) && replica.pause();
+  pause(nodes: Node[]): void {
+    for (const node of nodes) this.#note('pause', node.id) && node.pause();
   }
 
-  async terminate(replica: Replica): Promise<void> {
+  /** They run for a tenth of the time, in spells too close together to pass for a death. */
+  async starve(nodes: Node[], meanwhile: () => Promise<unknown>): Promise<void> {
+    let isOver = false;
+    const starved = each(nodes, async (node) => {
+      for (this.#note('starvation', node.id); !isOver; await sleep(FED_MS)) {
+        node.pause();
+        await sleep(STARVED_MS);
+        node.resume();
+      }
+    });
+    await meanwhile();
+    isOver = true;
+    await starved;
+  }
+
+  /** They do not count as away, so every promise still applies to their own clients. */
+  async hangDisks(replicas: Replica[], meanwhile: () => Promise<unknown>): Promise<void> {
+    const [replica, ...rest] = replicas;
+    if (!replica) return void (await meanwhile());
+    this.#note('hung disk', replica.id);
+    await replica.disk.hang(() => this.hangDisks(rest, meanwhile));
+  }
+
+  async terminate(replica: Node): Promise<void> {
     this.#note('SIGTERM', replica.id);
     const at = now();
     const exit = replica.end('SIGTERM');
@@ -72,9 +99,9 @@ export class Faults {
     }
   }
 
-  /** Copies the frail disks, each as of one instant, for a later 'old disk'. */
-  async keepCopies(): Promise<void> {
-    await each(this.frail, async (replica) => {
+  /** Copies disks with their markers, each as of one instant, for a later 'old disk'. */
+  async keepCopies(replicas = this.frail): Promise<void> {
+    await each(replicas, async (replica) => {
       this.pause([replica]);
       await sleep(100);
       await replica.disk.keepCopy();
@@ -85,11 +112,13 @@ export class Faults {
   /** Kills it and harms its disk. Half the time the machine has not even rebooted. */
   async damage(replica: Replica, damages: Damage[], among = ANY_FILE): Promise<void> {
     const random = this.random.fork(`${replica.id} ${this.random.between(0, 1e9)}`);
-    await (random.percent(50) ? this.kill([replica]) : this.reboot([replica]));
+    const staysUp = random.percent(50) || damages.includes('old marker');
+    await (staysUp ? this.kill([replica]) : this.reboot([replica]));
     for (const damage of damages) {
       this.#note(damage, replica.id);
       if (damage === 'empty disk') await replica.disk.empty();
       if (damage === 'old disk') await replica.disk.restoreCopy();
+      if (damage === 'old marker') await replica.disk.restoreMarker();
       if (damage === 'flipped bits') await replica.disk.flipBits(random, among);
       if (damage === 'truncated files') await replica.disk.truncateFiles(random, among);
       if (damage === 'deleted files') await replica.disk.deleteFiles(random, among);
@@ -114,7 +143,7 @@ export class Faults {
 
   /** Sets every wall clock wrong, by seconds to a year either way. */
   jumpClocks(): void {
-    for (const replica of this.cluster.replicas) {
+    for (const replica of this.cluster.nodes) {
       const seconds =
         this.random.pick([5, 400, 3600, 86_400, 365 * 86_400]) * this.random.pick([-1, 1]);
       this.#note('clock jump', `${replica.id} ${seconds} s`);
@@ -188,20 +217,35 @@ export class Faults {
     await this.cluster.network.set([a], [b], { capKbit: 0 });
   }
 
+  async disorder([a, b]: Link, meanwhile: () => Promise<unknown>): Promise<void> {
+    this.#note('datagrams reordered and repeated', `${a} | ${b}`);
+    await this.cluster.network.set([a], [b], { disorderPercent: 5 });
+    await meanwhile();
+    await this.cluster.network.set([a], [b], { disorderPercent: 0 });
+  }
+
+  async blockUdp(meanwhile: () => Promise<unknown>): Promise<void> {
+    this.#note('UDP blocked', 'everywhere');
+    const { network, regions } = this.cluster;
+    await network.set(regions, regions, { isUdpBlocked: true });
+    await meanwhile();
+    await network.set(regions, regions, { isUdpBlocked: false });
+  }
+
   async packetLoss(
     where: 'between regions' | 'on every link',
     percent: number,
     meanwhile: () => Promise<unknown>,
   ): Promise<void> {
     this.#note('packet loss', `${percent}% ${where}`);
-    const { replicas } = this.cluster;
-    const ports = replicas.flatMap((from) =>
+    const { nodes, replicas } = this.cluster;
+    const ports = nodes.flatMap((from) =>
       replicas
         .filter((to) => where === 'on every link' || to.region !== from.region)
         .map((to) => proxyPort(from, to)),
     );
-    const dropped = await losePackets(ports, percent, meanwhile);
-    note(this.run, 'staging', 'packets were dropped', true, dropped > 0);
+    const hit = await losePackets(ports, percent, meanwhile);
+    note(this.run, 'staging', 'the protocols that lost packets', 'tcp,udp', hit);
   }
 
   #note(kind: string, target: string): true {

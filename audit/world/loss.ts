@@ -1,22 +1,31 @@
+import { each } from '../wait.ts';
 import { exec } from './disk.ts';
 
-/** Has the kernel drop packets to and from some ports for a while. Returns how many it did. */
+const PROTOCOLS = ['tcp', 'udp'];
+
+/** Has the kernel drop packets to and from some ports for a while. Returns the protocols it hit. */
 export async function losePackets(
   ports: number[],
   percent: number,
   meanwhile: () => Promise<unknown>,
-): Promise<number> {
-  const drop = `{ ${ports} } numgen random mod 100 < ${percent} counter name dropped drop`;
+): Promise<string[]> {
+  const drop = (protocol: string, end: string) =>
+    `add rule inet loss input ${protocol} ${end} { ${ports} } ` +
+    `numgen random mod 100 < ${percent} counter name lost_${protocol} drop`;
   const rules = [
     'add table inet loss',
-    'add counter inet loss dropped',
+    ...PROTOCOLS.map((protocol) => `add counter inet loss lost_${protocol}`),
     'add chain inet loss input { type filter hook input priority 0; }',
-    `add rule inet loss input tcp dport ${drop}`,
-    `add rule inet loss input tcp sport ${drop}`,
+    drop('tcp', 'dport'),
+    drop('tcp', 'sport'),
+    drop('udp', 'dport'),
   ];
   await exec('nft', [rules.join('; ')]);
   await meanwhile();
-  const { stdout } = await exec('nft', ['list counter inet loss dropped']);
+  const hit = await each(PROTOCOLS, async (protocol) => {
+    const { stdout } = await exec('nft', [`list counter inet loss lost_${protocol}`]);
+    return /packets [1-9]/.test(stdout) ? [protocol] : [];
+  });
   await exec('nft', ['delete table inet loss']);
-  return Number(/packets (\d+)/.exec(stdout)?.[1]);
+  return hit.flat();
 }

@@ -1,7 +1,8 @@
 import { type ChildProcess, fork } from 'node:child_process';
 import type { Run, Stall } from '../record.ts';
 import { each } from '../wait.ts';
-import type { Condition, Order, Route } from './proxy.ts';
+import type { Node } from './node.ts';
+import type { Condition, Datagrams, Order, Route } from './proxy.ts';
 import type { Replica } from './replica.ts';
 
 const DELAYS_MS: Record<string, number> = {
@@ -13,31 +14,31 @@ const DELAYS_MS: Record<string, number> = {
 export const usualDelayMs = (a: string, b: string) => DELAYS_MS[[a, b].sort().join(' ')] ?? 0;
 
 /** The port that `from` is told to dial for `to`. */
-export const proxyPort = (from: Replica, to: Replica) => 10_000 + from.index * 100 + to.index;
+export const proxyPort = (from: Node, to: Replica) => 10_000 + from.index * 100 + to.index;
 
-/** Regions share one wire each way. Inside a region, each pair of replicas has its own. */
-function wireName(from: Replica, to: Replica): string {
+/** Regions share one wire each way. Inside a region, each pair of nodes has its own. */
+function wireName(from: Node, to: Node): string {
   return from.region === to.region ? `${from.id}>${to.id}` : `${from.region}>${to.region}`;
 }
 
-/** Every link between two replicas, with a process for those inside regions and one for the rest. */
+/** Every link between two nodes, with a process for those inside regions and one for the rest. */
 export class Network {
   readonly #proxies: ChildProcess[];
-  readonly #waiting = new Map<ChildProcess, (() => void)[]>();
+  readonly #waiting = new Map<ChildProcess, ((datagrams: Datagrams) => void)[]>();
 
   constructor(run: Run) {
     this.#proxies = [0, 1].map(() => fork(new URL('proxy.ts', import.meta.url)));
     for (const proxy of this.#proxies) {
       this.#waiting.set(proxy, []);
-      proxy.on('message', (message: Stall | 'done') => {
-        if (message === 'done') this.#waiting.get(proxy)?.shift()?.();
+      proxy.on('message', (message: Stall | Datagrams) => {
+        if ('carried' in message) this.#waiting.get(proxy)?.shift()?.(message);
         else run.stalls.push(message);
       });
     }
   }
 
-  async open(replicas: Replica[]): Promise<void> {
-    const pairs = replicas.flatMap((from) => replicas.map((to) => ({ from, to })));
+  async open(nodes: Node[], replicas: Replica[]): Promise<void> {
+    const pairs = nodes.flatMap((from) => replicas.map((to) => ({ from, to })));
     await each(this.#proxies, (proxy, index) => {
       const routes = pairs
         .filter(({ from, to }) => from !== to && (from.region === to.region) === (index === 0))
@@ -57,7 +58,7 @@ export class Network {
     }
   }
 
-  /** Changes both directions between two sets of regions, or of one region's replicas. */
+  /** Changes both directions between two sets of regions, or of one region's nodes. */
   async set(these: string[], those: string[], change: Partial<Condition>): Promise<void> {
     const wires = these.flatMap((a) => those.flatMap((b) => [`${a}>${b}`, `${b}>${a}`]));
     await each(this.#proxies, (proxy) => this.#order(proxy, { wires, change }));
@@ -67,11 +68,20 @@ export class Network {
     await each(this.#proxies, (proxy) => this.#order(proxy, { wires: [`${from}>${to}`], change }));
   }
 
+  /** How many datagrams have crossed so far, and how many a cut or a cap has dropped. */
+  async datagrams(): Promise<Datagrams> {
+    const all = await each(this.#proxies, (proxy) => this.#order(proxy, { routes: [] }));
+    return all.reduce((a, b) => ({
+      carried: a.carried + b.carried,
+      dropped: a.dropped + b.dropped,
+    }));
+  }
+
   close(): void {
     for (const proxy of this.#proxies) proxy.kill('SIGKILL');
   }
 
-  #order(proxy: ChildProcess, order: Order): Promise<void> {
+  #order(proxy: ChildProcess, order: Order): Promise<Datagrams> {
     return new Promise((done) => {
       this.#waiting.get(proxy)?.push(done);
       proxy.send(order);

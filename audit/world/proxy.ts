@@ -1,4 +1,5 @@
-/** A process that carries replicas' connections to each other, and delays, caps or holds them. */
+/** A process that carries nodes' connections and datagrams, and delays, caps, holds or drops them. */
+import { createSocket } from 'node:dgram';
 import { connect, createServer, type Socket } from 'node:net';
 import { now } from '../record.ts';
 import { sleep } from '../wait.ts';
@@ -17,22 +18,73 @@ export interface Condition {
   delayMs: number;
   /** 0 for no cap. */
   capKbit: number;
+  isUdpBlocked: boolean;
+  /** This share of the datagrams is overtaken by later ones, and as many arrive twice. */
+  disorderPercent: number;
+}
+
+export interface Datagrams {
+  carried: number;
+  dropped: number;
 }
 
 export type Order = { routes: Route[] } | { wires: string[]; change: Partial<Condition> };
 
 const PACKET_BYTES = 1500;
+const UDP_HEADER_BYTES = 28;
 const WINDOW_BYTES = 2 << 20;
+/** A capped wire drops a datagram that would wait longer. */
+const QUEUE_MS = 100;
+const OVERTAKEN_MS = 10;
+
+const datagrams: Datagrams = { carried: 0, dropped: 0 };
 
 class Wire {
-  condition: Condition = { isCut: false, delayMs: 0, capKbit: 0 };
+  condition: Condition = {
+    isCut: false,
+    delayMs: 0,
+    capKbit: 0,
+    isUdpBlocked: false,
+    disorderPercent: 0,
+  };
   #freeAt = 0;
+  #inOrder = Promise.resolve();
 
   /** Waits for the packet's turn, so that connections share a cap evenly. */
   async admit(bytes: number): Promise<void> {
     if (!this.condition.capKbit) return;
+    const waitMs = this.#enqueue(bytes);
+    if (waitMs > 10) await sleep(waitMs);
+  }
+
+  /** Datagrams share the cap with connections. A cut loses them, even those already on the wire. */
+  send(bytes: number, deliver: () => void): void {
+    if (bytes > PACKET_BYTES) return;
+    const { capKbit, delayMs, disorderPercent } = this.condition;
+    if (capKbit && this.#freeAt > now() + QUEUE_MS) {
+      datagrams.dropped++;
+      return;
+    }
+    const due = now() + delayMs + (capKbit && this.#enqueue(bytes));
+    const arrive = () => {
+      const isLost = this.condition.isCut || this.condition.isUdpBlocked;
+      datagrams[isLost ? 'dropped' : 'carried']++;
+      if (!isLost) deliver();
+    };
+    const isDisordered = () => Math.random() * 100 < disorderPercent;
+    const arriveLate = () => setTimeout(arrive, OVERTAKEN_MS);
+    this.#inOrder = this.#inOrder.then(async () => {
+      if (due > now()) await sleep(due - now());
+      if (isDisordered()) arriveLate();
+      else arrive();
+      if (isDisordered()) arriveLate();
+    });
+  }
+
+  /** Returns how long the packet takes to leave a capped wire. */
+  #enqueue(bytes: number): number {
     this.#freeAt = Math.max(this.#freeAt, now()) + (bytes * 8) / this.condition.capKbit;
-    if (this.#freeAt > now() + 10) await sleep(this.#freeAt - now());
+    return this.#freeAt - now();
   }
 
   /** A cut holds bytes, even those of a sender that gave up, and lets them through on healing. */
@@ -84,11 +136,18 @@ function listen(route: Route): void {
     void carry(dialler, target, wire(route.out));
     void carry(target, dialler, wire(route.back));
   }).listen(route.port, '127.0.0.1');
+
+  // No datagram is answered: each direction goes to the address in its sender's config.
+  const socket = createSocket({ type: 'udp4', recvBufferSize: WINDOW_BYTES });
+  socket.bind(route.port, '127.0.0.1').on('message', (datagram) => {
+    const deliver = () => socket.send(datagram, route.targetPort, '127.0.0.1');
+    wire(route.out).send(datagram.length + UDP_HEADER_BYTES, deliver);
+  });
 }
 
 process.on('message', (order: Order) => {
   if ('routes' in order) order.routes.forEach(listen);
   else for (const name of order.wires) Object.assign(wire(name).condition, order.change);
-  process.send?.('done');
+  process.send?.(datagrams);
 });
 watchOwnStalls(`links ${process.pid}`, (stall) => process.send?.(stall));

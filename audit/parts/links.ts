@@ -1,0 +1,58 @@
+import { note } from '../record.ts';
+import type { Stage } from '../stage.ts';
+import { sleep } from '../wait.ts';
+
+/** Only links fail in this part, so the relay's counters can be read after every scene. */
+export async function playLinks(stage: Stage): Promise<void> {
+  const { faults, nodes } = stage;
+  const working = (name: string, play: () => Promise<unknown>) => counted(stage, name, false, play);
+  const failing = (name: string, play: () => Promise<unknown>) => counted(stage, name, true, play);
+  const serve = () => stage.served(nodes, () => sleep(7000));
+  const survive = () => stage.survive([]);
+  const hitting = (fate: 'carried' | 'dropped', play: () => Promise<unknown>) => async () => {
+    const before = await stage.cluster.network.datagrams();
+    await play();
+    const after = await stage.cluster.network.datagrams();
+    note(stage.run, 'staging', `datagrams were ${fate}`, true, after[fate] > before[fate]);
+  };
+
+  await working('calm', hitting('carried', serve));
+  await working('a slow link', () => faults.delay(stage.link(), survive));
+  await working(
+    'a thin link',
+    hitting('dropped', () => faults.cap(stage.link(), () => sleep(10_000))),
+  );
+  await working('2% of packets lost', () => faults.packetLoss('between regions', 2, serve));
+  await working('datagrams out of order', () => faults.disorder(stage.link(), serve));
+  await failing('15% of packets lost', () =>
+    faults.packetLoss('between regions', 15, () => sleep(6000)),
+  );
+  await failing(
+    'a cut link',
+    hitting('dropped', () => stage.cutLink(survive)),
+  );
+  await failing('a link cut one way', () => faults.cutOneWay(stage.link(), survive));
+  await failing('a flapping link', () => faults.flap(stage.link(), 5));
+  await failing('a region cut off', () => stage.isolate(7000));
+  await failing(
+    'TCP alone, and then a cut link',
+    hitting('dropped', () =>
+      faults.blockUdp(async () => {
+        await survive();
+        await stage.cutLink(survive);
+      }),
+    ),
+  );
+  await failing('UDP again', hitting('carried', survive));
+  await working('calm again', serve);
+}
+
+async function counted(
+  stage: Stage,
+  name: string,
+  hasFallenSilent: boolean,
+  play: () => Promise<unknown>,
+): Promise<void> {
+  await stage.shaken(name, play);
+  await stage.load.census(name, hasFallenSilent);
+}
