@@ -5,6 +5,7 @@ import { playCrowd } from './crowd.ts';
 import { playExpiry } from './expiry.ts';
 import { playFaults } from './faults.ts';
 import { playGateways } from './gateways.ts';
+import { playIdle } from './idle.ts';
 import { playLinks } from './links.ts';
 import { playPressure } from './pressure.ts';
 import { playRepair } from './repair.ts';
@@ -97,6 +98,11 @@ export const PARTS = {
     blueprint: { ...USUAL, heapMib: 128, hasTls: true },
     play: playPressure,
   },
+  idle: {
+    settings: settings({ lisbon: 3 }, 6000),
+    blueprint: { ...USUAL, heapMib: 128 },
+    play: playIdle,
+  },
   upkeep: {
     settings: settings({ lisbon: 5, sydney: 1 }),
     blueprint: { ...USUAL, hasTls: true, links: 'named', hasExactClocks: true },
@@ -108,6 +114,11 @@ export type PartName = keyof typeof PARTS;
 
 /** Rounds, one after another. A round's queues play side by side, on about sixteen cores. */
 export const SCHEDULE: PartName[][][] = [
-  [['faults', 'restore'], ['upkeep'], ['pressure', 'pressure-tls'], ['repair', 'expiry']],
-  [['crowd'], ['gateways'], ['links']],
+  [
+    ['faults', 'expiry'],
+    ['upkeep', 'restore'],
+    ['links', 'gateways', 'idle'],
+    ['pressure', 'pressure-tls', 'repair'],
+  ],
+  [['crowd']],
 ];
