@@ -48,7 +48,7 @@ final class Admission {
   /** Of publishes that await their answer, by project. They run short before requestBytes. */
   final InFlight publishBytes;
 
-  final Quota historyBytes;
+  final Allowance historyBytes;
   final Counters refusals = new Counters(Stream.of(Reason.values()).map(JsonWriter::wireName));
 
   private final BooleanSupplier ready;
@@ -67,14 +67,14 @@ final class Admission {
             limits.shards(),
             region,
             System::nanoTime);
-    this.historyBytes = new Quota(limits.historyBytes());
+    this.historyBytes = new Allowance(limits.historyBytes());
     this.ready = ready;
     meters.watch(sockets::usage);
     meters.watch(() -> new Usage("sockets_without_token", strangers.sum(), limits.sockets()));
     meters.watch(() -> subscriptions.total().usage("subscriptions"));
     meters.watch(() -> requestBytes.usage("request_bytes"));
     meters.watch(publishBytes::usage);
-    meters.watch(() -> historyBytes.usage("history_bytes"));
+    meters.watch(() -> historyBytes.total().usage("history_bytes"));
   }
 
   void stop() {

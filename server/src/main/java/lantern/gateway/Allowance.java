@@ -4,8 +4,8 @@ import lantern.fairness.Shares;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sockets or subscriptions, shared out one at a time, so that the user or project that holds most
- * is refused first. Safe on any thread.
+ * Sockets, subscriptions or bytes of history, shared out so that the user or project that holds
+ * most is refused first. Safe on any thread.
  */
 final class Allowance {
   private final Quota total;
@@ -19,24 +19,29 @@ final class Allowance {
     byProject = new Shares<>(limit + limit / 16);
   }
 
-  /** A party is null if it is not known. */
-  boolean tryTake(@Nullable String user, @Nullable String project) {
-    if (!total.tryTake(1)) return false;
-    if (user != null && !byUser.tryTake(user, 1)) {
-      giveBack(null, null);
+  /**
+   * A party is null if it is not known. The total comes last, so that a party past its share does
+   * not fill it even for a moment.
+   */
+  boolean tryTake(@Nullable String user, @Nullable String project, long amount) {
+    if (user != null && !byUser.tryTake(user, amount)) return false;
+    if (project != null && !byProject.tryTake(project, amount)) {
+      giveBackShares(user, null, amount);
       return false;
     }
-    if (project != null && !byProject.tryTake(project, 1)) {
-      giveBack(user, null);
-      return false;
-    }
-    return true;
+    if (total.tryTake(amount)) return true;
+    giveBackShares(user, project, amount);
+    return false;
   }
 
-  void giveBack(@Nullable String user, @Nullable String project) {
-    total.giveBack(1);
-    if (user != null) byUser.giveBack(user, 1);
-    if (project != null) byProject.giveBack(project, 1);
+  void giveBack(@Nullable String user, @Nullable String project, long amount) {
+    giveBackShares(user, project, amount);
+    total.giveBack(amount);
+  }
+
+  private void giveBackShares(@Nullable String user, @Nullable String project, long amount) {
+    if (user != null) byUser.giveBack(user, amount);
+    if (project != null) byProject.giveBack(project, amount);
   }
 
   Quota total() {

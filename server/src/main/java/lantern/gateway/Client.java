@@ -55,7 +55,7 @@ abstract class Client extends ChannelInboundHandlerAdapter {
       user = token.user();
       project = token.grant().project().orElse(null);
     }
-    hasShare = shard.admission.connections.tryTake(user, project);
+    hasShare = shard.admission.connections.tryTake(user, project, 1);
     if (hasShare) shard.evictions.remove(this);
     else if (project != null)
       shard.admission.meters.refusals.add(project, "sockets", 1, System.nanoTime());
@@ -101,7 +101,7 @@ abstract class Client extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void handlerRemoved(ChannelHandlerContext context) {
-    if (hasShare) shard.admission.connections.giveBack(user, project);
+    if (hasShare) shard.admission.connections.giveBack(user, project, 1);
     hasShare = false;
     shard.evictions.remove(this);
     shard.heldInput.forget(this);

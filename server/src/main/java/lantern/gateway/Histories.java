@@ -17,6 +17,7 @@ import lantern.topic.Freshness.Standing;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
 import lantern.topic.Topics.Page;
+import org.jspecify.annotations.Nullable;
 
 /** Answers {@code GET /v1/history}. */
 record Histories(
@@ -35,29 +36,37 @@ record Histories(
   private static final long AHEAD_MAX_NANOS = SECONDS.toNanos(2);
   private static final long AHEAD_POLL_MILLIS = 25;
 
-  private record Call(Topics.Read read, long askedNanos, Exchange exchange) {}
+  /** The user is null while auth is off. */
+  record Reader(@Nullable String user, Object connection) {
+    Topics.Asker asker() {
+      return new Topics.Asker(user == null ? connection : user, connection);
+    }
+  }
 
-  void read(Query query, Grant grant, Topics.Asker asker, Exchange exchange) throws Refusal {
+  private record Call(
+      Topics.Read read, @Nullable String user, long askedNanos, Exchange exchange) {}
+
+  void read(Query query, Grant grant, Reader reader, Exchange exchange) throws Refusal {
     List<Topic> named = query.topics(names);
     if (named.size() > 1) throw Refusal.badRequest("history reads one topic at a time");
     Topic topic = named.getFirst();
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
-    fetch(topic, start, limit(query), asker, exchange);
+    fetch(topic, start, limit(query), reader, exchange);
   }
 
-  private void fetch(Topic topic, Start start, int limit, Topics.Asker asker, Exchange exchange) {
-    if (!topics.fetch(topic, () -> loop.execute(() -> fetch(topic, start, limit, asker, exchange))))
-      return;
+  private void fetch(Topic topic, Start start, int limit, Reader reader, Exchange exchange) {
+    if (!topics.fetch(
+        topic, () -> loop.execute(() -> fetch(topic, start, limit, reader, exchange)))) return;
     try {
-      begin(topic, start, limit, asker, exchange);
+      begin(topic, start, limit, reader, exchange);
     } catch (Refusal refusal) {
       exchange.answer(Reply.of(refusal));
     }
   }
 
-  private void begin(Topic topic, Start start, int limit, Topics.Asker asker, Exchange exchange)
+  private void begin(Topic topic, Start start, int limit, Reader reader, Exchange exchange)
       throws Refusal {
     Standing standing = freshness.of(topic.home());
     Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
@@ -65,9 +74,11 @@ record Histories(
     if (after.equals(head)) {
       exchange.answer(page(List.of(), after, head, standing));
     } else {
-      draw(exchange, BYTES_WHILE_READING);
-      var read = new Topics.Read(topic, after, limit, PAGE_MAX_BYTES, false, asker);
-      ask(new Call(read, System.nanoTime(), exchange));
+      var read = new Topics.Read(topic, after, limit, PAGE_MAX_BYTES, false, reader.asker());
+      var call = new Call(read, reader.user, System.nanoTime(), exchange);
+      if (!tryTake(call, BYTES_WHILE_READING)) throw admission.refuse(Admission.Reason.MEMORY);
+      giveBackWhenOver(call, BYTES_WHILE_READING);
+      ask(call);
     }
   }
 
@@ -92,11 +103,11 @@ record Histories(
   /** On the reader's thread, so that pages cannot pile up uncounted on their way to the loop. */
   private Runnable admit(Call call, Standing standing, Page page) {
     long bytes = page.heapBytes();
-    if (!admission.historyBytes.tryTake(bytes)) {
+    if (!tryTake(call, bytes)) {
       return () -> call.exchange.answer(Reply.of(admission.refuse(Admission.Reason.MEMORY)));
     }
     return () -> {
-      call.exchange.whenOver(() -> admission.historyBytes.giveBack(bytes));
+      giveBackWhenOver(call, bytes);
       answer(call, standing, page);
     };
   }
@@ -131,9 +142,13 @@ record Histories(
     call.exchange.answer(page(events, after, head, standing));
   }
 
-  private void draw(Exchange exchange, int bytes) throws Refusal {
-    if (!admission.historyBytes.tryTake(bytes)) throw admission.refuse(Admission.Reason.MEMORY);
-    exchange.whenOver(() -> admission.historyBytes.giveBack(bytes));
+  private boolean tryTake(Call call, long bytes) {
+    return admission.historyBytes.tryTake(call.user, call.read.topic().project(), bytes);
+  }
+
+  private void giveBackWhenOver(Call call, long bytes) {
+    String project = call.read.topic().project();
+    call.exchange.whenOver(() -> admission.historyBytes.giveBack(call.user, project, bytes));
   }
 
   private static Reply page(List<Event> events, Cursor after, Cursor head, Standing standing) {

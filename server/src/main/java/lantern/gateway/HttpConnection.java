@@ -25,7 +25,6 @@ import lantern.access.Verdict;
 import lantern.delivery.ErrorCode;
 import lantern.gateway.wire.Transport;
 import lantern.gateway.wire.Wire;
-import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's HTTP requests, until one of them turns it into a subscriber. */
@@ -189,7 +188,7 @@ final class HttpConnection extends Client {
         if (!hasShare()) shard.evictions.addReader(this);
         Admission.Reason bar = shard.admission.barToReading().orElse(null);
         if (bar != null) throw Admission.asRefusal(bar);
-        shard.histories.read(Query.of(request.uri()), token.grant(), asker(token), exchange);
+        shard.histories.read(Query.of(request.uri()), token.grant(), reader(token), exchange);
         // A page is costly, so a client that does not read gets one made, and little of it sent.
         if (replies.size() > 0) Transport.limitUnsentBytes(wire.channel());
         replies.finishFirst();
@@ -276,8 +275,8 @@ final class HttpConnection extends Client {
     return Refusal.unlessAccepted(verdict);
   }
 
-  private Topics.Asker asker(Verdict.Accepted token) {
-    return new Topics.Asker(shard.parts.access().isOn() ? token.user() : this, this);
+  private Histories.Reader reader(Verdict.Accepted token) {
+    return new Histories.Reader(shard.parts.access().isOn() ? token.user() : null, this);
   }
 
   private static void requireMethod(HttpRequest request, HttpMethod method) throws Refusal {

@@ -98,14 +98,14 @@ abstract class Subscriber extends Client implements Outlet {
   @Override
   public boolean tryTakeSubscription(Topic topic) {
     String project = topic.project();
-    if (shard.admission.subscriptions.tryTake(user(), project)) return true;
+    if (shard.admission.subscriptions.tryTake(user(), project, 1)) return true;
     shard.admission.meters.refusals.add(project, "subscriptions", 1, System.nanoTime());
     return false;
   }
 
   @Override
   public void giveBackSubscription(Topic topic) {
-    shard.admission.subscriptions.giveBack(user(), topic.project());
+    shard.admission.subscriptions.giveBack(user(), topic.project(), 1);
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import lantern.access.Grant;
 import lantern.gateway.wire.Transport;
+import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +96,37 @@ class AdmissionTest {
       port.viewer("Authorization: Bearer other");
       greedy.close();
       Port.await(() -> usage(port, "subscriptions") == 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theUserOrProjectWithMostUnreadHistoryIsRefusedFirst(boolean byUser) throws Exception {
+    try (var port = new Port()) {
+      if (byUser)
+        for (String user : List.of("greedy", "other")) port.grants.put(user, Grant.EVERYTHING);
+      String other = byUser ? "lisbon/board/other" : "lisbon/other";
+      port.topics.publish(Topic.parse(other).orElseThrow(), new byte[250_000]);
+      for (int i = 0; i < 2; i++) port.topics.publish(Port.BOARD, new byte[250_000]);
+      String read = "GET /v1/history?cursor=0&topic=";
+
+      var heldInEachRound = new ArrayList<Integer>();
+      for (int round = 0; round < 2; round++) {
+        var stalled = new ArrayList<Caller>();
+        String status;
+        do {
+          stalled.add(
+              port.connect().request(read + Port.BOARD.name(), "Authorization: Bearer greedy"));
+          status = stalled.getLast().line();
+        } while (status.contains("200"));
+        assertTrue(status.contains("429"), status);
+        heldInEachRound.add(stalled.size());
+
+        port.connect().request(read + other, "Authorization: Bearer other").expect(200, "'seq':1");
+        for (Caller caller : stalled) caller.close();
+        Port.await(() -> usage(port, "history_bytes") == 0);
+      }
+      assertEquals(heldInEachRound.getFirst(), heldInEachRound.getLast());
     }
   }
 
