@@ -22,14 +22,14 @@ final class RateControl {
   /** The target of a flow that just keeps up. */
   private static final long QUEUE_NANOS = MILLISECONDS.toNanos(30);
 
-  /** A limit, or a record of loss, is forgotten after this long without cause. */
+  /** A limit is forgotten after this long without cause. */
   private static final long FORGET_NANOS = SECONDS.toNanos(30);
 
   private static final double POLICED_SHARE = 0.06;
 
-  // A link is lossy from the first share on. Loss beyond the second is none that parity could mend.
-  private static final double LOSSY_SHARE = 0.002;
-  private static final double STRAY_SHARE = 0.02;
+  // A link is lossy once it has lost this many of about so many datagrams: one in 500.
+  private static final int LOSSY_COUNT = 4;
+  private static final double LOSSY_SAMPLE = 2000;
 
   private static final double BACK_OFF = 0.9;
 
@@ -42,7 +42,7 @@ final class RateControl {
   private double step = MAX_STEP;
   private boolean limited;
   private boolean hasRisen;
-  private double recentlySent;
+  private boolean lossy;
   private double recentlyLost;
   private long queueNanos;
 
@@ -55,7 +55,6 @@ final class RateControl {
   private long roundEndsNanos = Long.MIN_VALUE;
 
   Grant grant(long extraDelayNanos) {
-    boolean lossy = recentlyLost > 1 + LOSSY_SHARE * recentlySent;
     return new Grant(rate, limited, lossy, extraDelayNanos);
   }
 
@@ -63,13 +62,7 @@ final class RateControl {
    * @param roundNanos how long a change of rate takes to show in a whole window
    */
   void review(Window window, long roundNanos, long nowNanos) {
-    double kept = Math.max(0, 1 - (double) window.nanos() / FORGET_NANOS);
-    recentlySent = recentlySent * kept + window.sent();
-    recentlyLost =
-        recentlyLost * kept
-            + Math.min(
-                (double) (window.lost() + window.rebuilt()), 1 + STRAY_SHARE * window.sent());
-
+    noteStrayLoss(window);
     boolean queued = window.queueNanos() > QUEUE_NANOS / 4;
     boolean losing = (queued && window.lost() > 0) || window.lostOver(POLICED_SHARE);
     lostNanos = losing ? lostNanos + window.nanos() * window.lost() / window.sent() : lostNanos / 2;
@@ -96,6 +89,13 @@ final class RateControl {
       rate = START_RATE;
       step = MAX_STEP;
     }
+  }
+
+  /** One window counts for little, so that a burst of loss at a full link does not linger. */
+  private void noteStrayLoss(Window window) {
+    recentlyLost *= Math.exp(-window.sent() / LOSSY_SAMPLE);
+    recentlyLost += Math.min(LOSSY_COUNT / 2, window.lost() + window.rebuilt());
+    lossy = recentlyLost >= (lossy ? LOSSY_COUNT / 2 : LOSSY_COUNT);
   }
 
   private void steer(Window window, boolean losing, long roundNanos) {
