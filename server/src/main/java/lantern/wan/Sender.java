@@ -135,7 +135,7 @@ final class Sender {
     openPriority = Priority.CONTROL;
     int place = parity.count();
     if (place == 0) groupEndsNanos = nowNanos + GROUP_NANOS;
-    if (place > 0) {
+    if (place > 0 || (priority != Priority.CONTROL && !grant.isFull(2 * demand))) {
       parityBudgetBytes =
           Math.min(MAX_BURST_BYTES, parityBudgetBytes + datagram.length / DATA_PER_PARITY);
       parity.add(datagram, Header.BYTES, datagram.length - Header.BYTES);
