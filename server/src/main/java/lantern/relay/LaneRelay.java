@@ -298,6 +298,7 @@ final class LaneRelay implements Children.Host {
     var source = inCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers);
     if (duty.role() == Role.FOLLOWER) {
       if (puller != null) puller.close(nowNanos);
+      rejoinedAtNanos = nowNanos;
       puller = null;
     } else {
       if (puller == null) puller = new Puller(context, supply, bulletins, tally, nowNanos);
@@ -317,7 +318,8 @@ final class LaneRelay implements Children.Host {
    * When a split heals, the side that was not fed waits until it must have met the other's puller.
    */
   private boolean isOutranked(long nowNanos) {
-    boolean isOutranked = bulletins.isOutranked(context.self(), nowNanos);
+    if (duty.role() != Role.PULLER) rejoinedAtNanos = nowNanos;
+    boolean isOutranked = duty.role() == Role.PULLER && bulletins.isOutranked(context.self(), nowNanos);
     if (isOutranked) rejoinedAtNanos = nowNanos + STRANDED_NANOS;
     return isOutranked
         || (context.neighbourhood().side().isMajority() && nowNanos < rejoinedAtNanos);

@@ -46,6 +46,7 @@ final class RoutePolicy {
   private final Sources sources;
   private final HoldDowns holdDowns;
   private final Streak offered = new Streak();
+  private final Streak full = new Streak();
   private Set<Region> heard = Set.of();
 
   RoutePolicy(Context context, Supply supply, Sources sources) {
@@ -92,7 +93,7 @@ final class RoutePolicy {
       holdDowns.fellSilent(parent.region(), nowNanos);
       return new Move(null, Reason.BEHIND);
     }
-    if (parent.isFull()) {
+    if (isShortOfRoom(parent, nowNanos)) {
       holdDowns.wasFull(parent.region(), nowNanos);
       var other = best(parent, source -> hasRoom(source, parent, nowNanos), nowNanos);
       if (other != null) return new Move(other, Reason.FULL);
@@ -189,6 +190,16 @@ final class RoutePolicy {
   private static boolean isFed(Source source) {
     var advert = source.advert();
     return advert != null && Supply.isFed(advert.unfedNanos());
+  }
+
+  /** Skipping covers a slight and brief shortage, and a light lane gets its share regardless. */
+  private boolean isShortOfRoom(Source parent, long nowNanos) {
+    var advert = parent.advert();
+    var grant = parent.link().inbound();
+    boolean isLight = advert != null && advert.rate() < grant.rate() / 16;
+    full.note(parent.isFull() && !isLight, nowNanos);
+    boolean isSevere = grant.isFull(parent.link().peerDemand() * 3 / 4);
+    return full.hasLasted(isSevere ? 0 : Beats.LEASE_NANOS, nowNanos);
   }
 
   private boolean hasRoom(Source source, Source parent, long nowNanos) {

@@ -19,6 +19,9 @@ final class RateControl {
   static final long START_RATE = 1_000_000;
   static final long MAX_RATE = 500_000_000;
 
+  /** Below this a rate rises quickly, used or not, since a single large publish would wait on it. */
+  private static final long SMALL_RATE = START_RATE / 4;
+
   /** The target of a flow that just keeps up. */
   private static final long QUEUE_NANOS = MILLISECONDS.toNanos(30);
 
@@ -76,12 +79,16 @@ final class RateControl {
     boolean isSteering = limited && (window.paced() || nowNanos < roundEndsNanos);
     delivered += (window.rate() - delivered) * (isSteering ? Math.min(0.4, 2 * rounds) : 1);
     if (window.paced() && !limited) rate = Math.max(rate, 2 * window.demand());
+    // A burst may have begun late in the window, which then shows far less than the link carried.
+    if (window.paced() && !isSteering) {
+      delivered = Math.max(delivered, rate / 2.0 * (window.sent() - window.lost()) / window.sent());
+    }
 
     boolean inUse = window.bytes() > 0 && (window.paced() || window.demand() > 0);
     if (inUse && (overloaded || (window.paced() && (queued || losing)))) {
       steer(window, losing, roundNanos);
       if (losing || !isSteering) roundEndsNanos = nowNanos + roundNanos;
-    } else if (window.paced() && nowNanos >= roundEndsNanos) {
+    } else if ((window.paced() || (rate < START_RATE && !queued && !losing)) && nowNanos >= roundEndsNanos) {
       rise(window.demand(), roundNanos, rounds);
     } else if (calmNanos > FORGET_NANOS) {
       limited = false;
@@ -113,7 +120,7 @@ final class RateControl {
   private void rise(long demand, long roundNanos, double rounds) {
     // Beyond what keeps up, a round's rise must not overflow a queue that live flows share.
     double surplusStep = Math.max(2 * MIN_STEP, 2.0 * QUEUE_NANOS / roundNanos);
-    double factor = Math.pow(1 + (rate < demand ? step : Math.min(step, surplusStep)), rounds);
+    double factor = Math.pow(1 + (rate < Math.max(demand, SMALL_RATE) ? step : Math.min(step, surplusStep)), rounds);
     rate = Math.min(MAX_RATE, (long) ((double) rate * factor));
     step = Math.min(MAX_STEP, step * Math.pow(2, rounds));
     hasRisen = true;

@@ -67,17 +67,28 @@ class FarPublishTest {
   }
 
   private void publishFor(int seconds) {
-    var topics =
-        world.topics.stream().filter(topic -> topic.home().equals(home.getFirst().region)).toList();
     for (long sent = 0; sent < seconds * RATE; sent += EVENT_BYTES) {
-      byte[] data = (serial++ + " ".repeat(EVENT_BYTES)).getBytes(UTF_8);
-      long askedNanos = world.time.nowNanos();
-      world.author.publish(
-          world.any(far),
-          List.of(new Draft(world.any(topics), data, null, OptionalLong.empty())),
-          answers -> note(answers.getFirst(), (world.time.nowNanos() - askedNanos) / 1_000_000));
+      publish(EVENT_BYTES);
       world.runFor(ofMillis(1000 * EVENT_BYTES / RATE));
     }
+  }
+
+  private void trickleFor(int seconds) {
+    for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+      publish(tenth % 30 == 0 ? 250_000 : 100);
+      world.runFor(ofMillis(100));
+    }
+  }
+
+  private void publish(int bytes) {
+    var topics =
+        world.topics.stream().filter(topic -> topic.home().equals(home.getFirst().region)).toList();
+    byte[] data = (serial++ + " ".repeat(bytes)).getBytes(UTF_8);
+    long askedNanos = world.time.nowNanos();
+    world.author.publish(
+        world.any(far),
+        List.of(new Draft(world.any(topics), data, null, OptionalLong.empty())),
+        answers -> note(answers.getFirst(), (world.time.nowNanos() - askedNanos) / 1_000_000));
   }
 
   private void note(Outcome outcome, long tookMs) {
@@ -150,6 +161,21 @@ class FarPublishTest {
     outcomes.clear();
     publishFor(10);
     assertNoneInDoubtAndStoredAtLeast(250);
+  }
+
+  @Test
+  void aTrickleWithSomeLargeEventsRecoversSoonAfterACap() {
+    start(Settings.of(3, 3), 200);
+    each(home, far, path -> path.loss = 0.02);
+    var lift = Bottleneck.cap(world, far, home, 30_000);
+    trickleFor(10);
+    lift.run();
+    trickleFor(7);
+    world.runFor(ofSeconds(1));
+    outcomes.clear();
+    slowestMs = 0;
+    trickleFor(15);
+    assertAllStoredWithin(2500);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -136,7 +137,7 @@ final class Machine extends Host {
 
   boolean isDiskAiling() {
     return isDiskHung()
-        || syncNanos > USUAL_SYNC_NANOS
+        || syncNanos > MILLISECONDS.toNanos(250)
         || (isUp() && process.disk.room() != Room.PLENTY);
   }
 

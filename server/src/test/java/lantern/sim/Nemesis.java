@@ -47,6 +47,8 @@ final class Nemesis implements Watcher {
     REGION_LINK_CUT,
     REGION_CUT_OFF,
     LOSS,
+    FULL_LINK,
+    REORDERING,
     CHANGE_OF_VOTERS,
     READER_STALLS,
     READER_MOVES
@@ -180,6 +182,14 @@ final class Nemesis implements Watcher {
         double loss = world.random.nextDouble(0.1);
         eachPath(home, elsewhere, path -> path.loss = loss);
         later(() -> eachPath(home, elsewhere, path -> path.loss = 0));
+      }
+      case FULL_LINK -> {
+        long bytesPerSecond = 5000L << world.random.nextInt(6);
+        if (!elsewhere.equals(home)) later(Bottleneck.cap(world, home, elsewhere, bytesPerSecond));
+      }
+      case REORDERING -> {
+        eachPath(home, elsewhere, path -> path.jitterNanos = MILLISECONDS.toNanos(10));
+        later(() -> eachPath(home, elsewhere, path -> path.jitterNanos = 0));
       }
       case CHANGE_OF_VOTERS -> {
         if (world.settings.changesVoters()) changeVoters(victim.region);

@@ -66,6 +66,26 @@ class PullerTest {
   }
 
   @Test
+  void aStandbyThatWasLatelyCutOffTakesOverAtOnce() {
+    var feeds = new Feeds(Settings.of(1, 3).withLanes(3)).load(FEED);
+    var world = feeds.world;
+    var region = world.in(VIRGINIA);
+    for (int victim = 0; victim < 3; victim++) {
+      var outcast = region.get((victim + 2) % 3);
+      var heal = world.cut(List.of(outcast), region.stream().filter(it -> !it.equals(outcast)).toList());
+      feeds.run(4);
+      outcast.kill();
+      heal.run();
+      outcast.start();
+      feeds.run(5);
+      region.get(victim).kill();
+
+      assertBelow(800, feeds.worstLagMillis(region.stream().filter(Machine::isUp).toList(), 4));
+      world.settle().runFor(Duration.ofSeconds(5));
+    }
+  }
+
+  @Test
   void ofTwoEqualSidesOneGetsEveryLane() {
     var feeds = new Feeds(Settings.of(1, 2)).load(FEED);
     var region = feeds.world.in(VIRGINIA);

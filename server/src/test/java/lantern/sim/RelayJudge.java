@@ -25,6 +25,8 @@ final class RelayJudge implements Watcher {
   /** A connection that was cut may stay silent for this long after the cut has healed. */
   private static final long AFTERMATH_NANOS = SECONDS.toNanos(6);
 
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(125);
+
   private static final long CENSUS_NANOS = MILLISECONDS.toNanos(330);
 
   private record Delivery(Region to, int laneKey, long position, int entryBytes) {}
@@ -41,6 +43,8 @@ final class RelayJudge implements Watcher {
   /** When something last failed between two regions, or inside one. */
   private final long[][] failedAtNanos;
 
+  private final long[][] arrivedAtNanos;
+  private final long[][] droppedAtNanos;
   private long secondCopies;
 
   RelayJudge(World world) {
@@ -49,6 +53,8 @@ final class RelayJudge implements Watcher {
     this.regionOf = world.machines.stream().mapToInt(it -> regions.indexOf(it.region)).toArray();
     this.processes = new Instance[world.machines.size()];
     this.failedAtNanos = new long[regions.size()][regions.size()];
+    this.arrivedAtNanos = new long[world.machines.size()][world.machines.size()];
+    this.droppedAtNanos = new long[world.machines.size()][world.machines.size()];
     world.machines.forEach(_ -> parents.add(new HashMap<>()));
     if (regions.size() > 1) survey();
     world.time.after(CENSUS_NANOS, this::requireOnePuller);
@@ -83,13 +89,14 @@ final class RelayJudge implements Watcher {
     }
   }
 
-  /** A full link that drops enough falls silent. */
+  /** A full link has failed only if its drops leave one machine hearing nothing of another. */
   void dropped(Machine from, Machine to) {
-    failedAtNanos[regionOf[from.number]][regionOf[to.number]] = world.time.nowNanos();
+    droppedAtNanos[from.number][to.number] = world.time.nowNanos();
   }
 
   /** A datagram has crossed a link, whether or not its process will ever read it. */
   void arrived(Machine from, Machine to, byte[] datagram) {
+    arrivedAtNanos[from.number][to.number] = world.time.nowNanos();
     Inspection.forEachSlice(datagram, slice -> requireOneCopy(from.region, to.region, slice));
   }
 
@@ -161,7 +168,10 @@ final class RelayJudge implements Watcher {
       processes[from.number] = process;
       for (var to : world.machines) {
         var path = world.wires.path(from, to);
-        if (path.cuts > 0 || path.loss > 0 || path.extraNanos > 0) {
+        boolean isChoked =
+            nowNanos - arrivedAtNanos[from.number][to.number] > SILENCE_NANOS
+                && nowNanos - droppedAtNanos[from.number][to.number] < path.delayNanos + 2 * SILENCE_NANOS;
+        if (path.cuts > 0 || path.loss > 0 || path.extraNanos > 0 || isChoked) {
           failedAtNanos[region][regionOf[to.number]] = nowNanos;
         }
       }
