@@ -199,7 +199,7 @@ final class RoutePolicy {
     boolean isLight = advert != null && advert.rate() < grant.rate() / 16;
     full.note(parent.isFull() && !isLight, nowNanos);
     boolean isSevere = grant.isFull(parent.link().peerDemand() * 3 / 4);
-    return full.hasLasted(isSevere ? 0 : Beats.LEASE_NANOS, nowNanos);
+    return full.hasLasted(isSevere ? 0 : 2 * Beats.POLL_NANOS, nowNanos);
   }
 
   private boolean hasRoom(Source source, Source parent, long nowNanos) {

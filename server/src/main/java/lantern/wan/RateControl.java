@@ -19,7 +19,7 @@ final class RateControl {
   static final long START_RATE = 1_000_000;
   static final long MAX_RATE = 500_000_000;
 
-  /** Below this a rate rises quickly, used or not, since a single large publish would wait on it. */
+  /** Below this a rate rises quickly, since a single large publish would wait on it. */
   private static final long SMALL_RATE = START_RATE / 4;
 
   /** The target of a flow that just keeps up. */
@@ -84,11 +84,13 @@ final class RateControl {
       delivered = Math.max(delivered, rate / 2.0 * (window.sent() - window.lost()) / window.sent());
     }
 
+    // A thin flow never presses on its limit for long enough to raise it.
+    boolean isStale = rate < START_RATE && window.demand() < SMALL_RATE / 2 && !queued && !losing;
     boolean inUse = window.bytes() > 0 && (window.paced() || window.demand() > 0);
     if (inUse && (overloaded || (window.paced() && (queued || losing)))) {
       steer(window, losing, roundNanos);
       if (losing || !isSteering) roundEndsNanos = nowNanos + roundNanos;
-    } else if ((window.paced() || (rate < START_RATE && !queued && !losing)) && nowNanos >= roundEndsNanos) {
+    } else if ((window.paced() || isStale) && nowNanos >= roundEndsNanos) {
       rise(window.demand(), roundNanos, rounds);
     } else if (calmNanos > FORGET_NANOS) {
       limited = false;

@@ -71,7 +71,7 @@ final class Judge implements Watcher, AutoCloseable {
       var fresh = batches.endingWith(newest, entry -> !committedIn.containsKey(entry.chain()));
       var truth = truthFor(lane, newest.epoch(), fresh.getFirst());
       for (var entry : fresh) {
-        commit(lane, truth, entry);
+        commit(lane, truth, entry, !entry.epoch().equals(newest.epoch()));
         // A leader acknowledges its last entries of one epoch once the next has committed them.
         var own = epochs(lane).getOrDefault(entry.epoch(), truth);
         if (entry.follows(own.last())) record(own, entry);
@@ -101,11 +101,19 @@ final class Judge implements Watcher, AutoCloseable {
     return truth;
   }
 
-  private void commit(LaneId lane, Truth truth, Entry entry) {
+  private void commit(LaneId lane, Truth truth, Entry entry, boolean isInherited) {
     var previous = truth.last();
     require(entry.follows(previous), "within an epoch, a committed entry is never replaced");
     int votersBefore = truth.voters;
-    for (var event : batches.eventsOf(entry)) checkIsNew(truth, Batches.name(event.data()));
+    for (var event : batches.eventsOf(entry)) {
+      String data = Batches.name(event.data());
+      // A restored disk may hold an entry that the lost history replaced, and then stored again.
+      boolean isLostCopy =
+          isInherited
+              && truth.events(event.topic()).stream().noneMatch(it -> it.data().equals(data));
+      if (isLostCopy) stored.remove(data);
+      checkIsNew(truth, data);
+    }
     record(truth, entry);
     committedIn.put(entry.chain(), truth);
     // An inherited entry commits under the configuration that follows it, which may have one seat
