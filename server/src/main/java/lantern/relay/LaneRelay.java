@@ -319,7 +319,8 @@ final class LaneRelay implements Children.Host {
    */
   private boolean isOutranked(long nowNanos) {
     if (duty.role() != Role.PULLER) rejoinedAtNanos = nowNanos;
-    boolean isOutranked = duty.role() == Role.PULLER && bulletins.isOutranked(context.self(), nowNanos);
+    boolean isOutranked =
+        duty.role() == Role.PULLER && bulletins.isOutranked(context.self(), nowNanos);
     if (isOutranked) rejoinedAtNanos = nowNanos + STRANDED_NANOS;
     return isOutranked
         || (context.neighbourhood().side().isMajority() && nowNanos < rejoinedAtNanos);

@@ -122,7 +122,9 @@ final class RateControl {
   private void rise(long demand, long roundNanos, double rounds) {
     // Beyond what keeps up, a round's rise must not overflow a queue that live flows share.
     double surplusStep = Math.max(2 * MIN_STEP, 2.0 * QUEUE_NANOS / roundNanos);
-    double factor = Math.pow(1 + (rate < Math.max(demand, SMALL_RATE) ? step : Math.min(step, surplusStep)), rounds);
+    double factor =
+        Math.pow(
+            1 + (rate < Math.max(demand, SMALL_RATE) ? step : Math.min(step, surplusStep)), rounds);
     rate = Math.min(MAX_RATE, (long) ((double) rate * factor));
     step = Math.min(MAX_STEP, step * Math.pow(2, rounds));
     hasRisen = true;

@@ -72,7 +72,8 @@ class PullerTest {
     var region = world.in(VIRGINIA);
     for (int victim = 0; victim < 3; victim++) {
       var outcast = region.get((victim + 2) % 3);
-      var heal = world.cut(List.of(outcast), region.stream().filter(it -> !it.equals(outcast)).toList());
+      var heal =
+          world.cut(List.of(outcast), region.stream().filter(it -> !it.equals(outcast)).toList());
       feeds.run(4);
       outcast.kill();
       heal.run();

@@ -170,7 +170,8 @@ final class RelayJudge implements Watcher {
         var path = world.wires.path(from, to);
         boolean isChoked =
             nowNanos - arrivedAtNanos[from.number][to.number] > SILENCE_NANOS
-                && nowNanos - droppedAtNanos[from.number][to.number] < path.delayNanos + 2 * SILENCE_NANOS;
+                && nowNanos - droppedAtNanos[from.number][to.number]
+                    < path.delayNanos + 2 * SILENCE_NANOS;
         if (path.cuts > 0 || path.loss > 0 || path.extraNanos > 0 || isChoked) {
           failedAtNanos[region][regionOf[to.number]] = nowNanos;
         }
