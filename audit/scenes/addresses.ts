@@ -14,16 +14,26 @@ export async function moveMachines(stage: Stage): Promise<void> {
   const replaced = random.pick(faults.frail);
   for (const replica of [replaced, replaced, ...cluster.inside('sydney')]) {
     await (replica === replaced ? faults.damage(replica, ['empty disk']) : faults.kill([replica]));
-    const address = `${cluster.hosts.move(replica)}:${replica.peerPort}`;
+    const address = cluster.hosts.move(replica);
+    const isSentTo = await countPackets(address, replica.peerPort);
     replica.start();
-    const isDialled = await eventually(REDIAL_MS, async () => {
-      const { stdout } = await exec('ss', ['-Htn', 'state', 'established', 'dst', address]);
-      return stdout !== '';
-    });
-    note(run, 'addresses', `${replica.id} is dialled at ${address}`, true, isDialled);
+    const question = `${replica.id} is sent to at ${address}`;
+    note(run, 'addresses', question, true, await eventually(REDIAL_MS, isSentTo));
     await cluster.recover(`the move of ${replica.id}`);
   }
   await stage.survive([]);
+}
+
+/** Either end may open a connection, so the others' new lookup may show only in their datagrams. */
+async function countPackets(address: string, port: number): Promise<() => Promise<boolean>> {
+  const chain = `inet moves to_${address.replaceAll('.', '_')}`;
+  const rules = [
+    'add table inet moves',
+    `add chain ${chain} { type filter hook input priority 0; }`,
+    `add rule ${chain} ip daddr ${address} meta l4proto { tcp, udp } th dport ${port} counter`,
+  ];
+  await exec('nft', [rules.join('; ')]);
+  return async () => /packets [1-9]/.test((await exec('nft', [`list chain ${chain}`])).stdout);
 }
 
 export async function bindEverywhere(stage: Stage): Promise<void> {
