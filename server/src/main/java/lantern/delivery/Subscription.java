@@ -83,6 +83,7 @@ final class Subscription extends Bag.Member {
       accept(head);
     }
     stir();
+    if (answered && epoch.equals(feed.epoch()) && seq < feed.head()) startBehind(head);
   }
 
   boolean isAnswered() {
@@ -214,7 +215,10 @@ final class Subscription extends Bag.Member {
   private boolean sendPage(Page received, long nowNanos) {
     switch (received) {
       case Page.Events(List<Event> events, Cursor head) -> {
-        if (!answered) startReplay(head);
+        if (!answered) {
+          accept(head);
+          startBehind(head);
+        }
         if (events.isEmpty()) return postpone(nowNanos);
         int next = (int) (seq + 1 - events.getFirst().seq());
         while (next < events.size() && session.hasRoom()) {
@@ -260,11 +264,13 @@ final class Subscription extends Bag.Member {
     session.deliver(frame);
   }
 
-  /** What a cursor from elsewhere lacks may be of any age, until it has reached this head. */
-  private void startReplay(Cursor head) {
-    accept(head);
+  /**
+   * What a cursor from elsewhere lacks may be of any age, in the tail as in the log, until it has
+   * reached both this head and the feed's.
+   */
+  private void startBehind(Cursor head) {
     completeAsOfNanos = OptionalLong.empty();
-    milestoneSeq = head.seq();
+    milestoneSeq = Math.max(head.seq(), feed.head());
   }
 
   private void accept(Cursor head) {

@@ -406,6 +406,22 @@ class DeliveryTest {
   }
 
   @Test
+  void aReplayFromTheTailIsNotLiveUntilItReachesTheHead() {
+    scene.following(BOARD).stall();
+    topics.publish(BOARD, 30);
+    scene.settle();
+    var reader = scene.reader();
+    reader.session.subscribe(BOARD, scene.after(BOARD, 0));
+    scene.settle();
+    assertEquals(0, topics.reads());
+    assertEquals(
+        List.of(new Frame.Status(BOARD.home(), Frame.State.LAGGING, OptionalLong.empty())),
+        reader.frames.stream().filter(Frame.Status.class::isInstance).toList());
+    scene.pass(500);
+    assertEquals("LIVE", reader.take().getLast());
+  }
+
+  @Test
   void theStatusesOfAllHomesAreRepeatedInOneWrite() {
     scene.cutOff = true;
     var reader = scene.following(BOARD);
