@@ -1,6 +1,7 @@
 package lantern.relay;
 
 import lantern.log.Entry;
+import lantern.relay.WanMessage.Head;
 import lantern.relay.WanMessage.Order;
 import lantern.relay.WanMessage.Piece;
 import lantern.relay.WanMessage.Report;
@@ -34,6 +35,8 @@ final class Child {
   private long beatAtNanos;
   private long demand;
   private boolean wantsHeads;
+  private boolean promisedHead;
+  private long promisedBeatNanos;
 
   Child(WanLink link, Supply supply, LaneRate rate, Context context, long nowNanos) {
     this.link = link;
@@ -69,7 +72,19 @@ final class Child {
     return !requests.isEmpty() || (outflow != null && outflow.isWatched(nowNanos));
   }
 
-  boolean needsHeads() {
+  /** A promise of a fast beat is kept even if it is no longer needed, or it would look like a cut. */
+  boolean isOwedHead() {
+    return needsHeads() || promisedHead;
+  }
+
+  /** Call it only to send the result. */
+  Head head() {
+    promisedHead = needsHeads();
+    long beatNanos = Relay.TEND_NANOS + (promisedHead ? 0 : Beats.POLL_NANOS);
+    return new Head(supply.position(), supply.lane().committed().clockMillis(), beatNanos);
+  }
+
+  private boolean needsHeads() {
     return wantsHeads && beatNanos() == Beats.FAST_NANOS;
   }
 
@@ -159,15 +174,16 @@ final class Child {
     boolean hasMoved = outflow.next() != toldNext;
     // Going early with a piece saves a datagram of its own. Any lane's datagram serves as a beat.
     boolean mayRide = hasMoved && nowNanos - toldAtNanos >= beatNanos / 2;
-    if (mayRide || nowNanos >= beatAtNanos || link.idleNanos(nowNanos) >= beatNanos) {
+    if (mayRide || nowNanos >= beatAtNanos || link.idleNanos(nowNanos) >= promisedBeatNanos) {
       codec.send(link, outflow.progress(beatNanos, nowNanos), nowNanos);
+      promisedBeatNanos = beatNanos;
       toldAtNanos = nowNanos;
       toldNext = outflow.next();
       beatAtNanos = nowNanos + Math.max(beatNanos, Beats.SLOW_NANOS);
     } else if (hasMoved) {
       beatAtNanos = Math.min(beatAtNanos, toldAtNanos + beatNanos);
     }
-    long idleAtNanos = nowNanos - link.idleNanos(nowNanos) + beatNanos;
+    long idleAtNanos = nowNanos - link.idleNanos(nowNanos) + promisedBeatNanos;
     return Math.min(nextNanos, Math.min(beatAtNanos, idleAtNanos));
   }
 

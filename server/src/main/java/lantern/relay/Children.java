@@ -97,7 +97,7 @@ final class Children {
       if (silenceNanos > Beats.FORGET_NANOS + child.link().roundTripNanos()) each.remove();
       if (silenceNanos > Beats.LEASE_NANOS + Beats.POLL_NANOS) continue;
       if (isPollDue || !isHeard(child, nowNanos)) advertise(child, nowNanos);
-      else if (child.needsHeads()) codec.send(child.link(), head(child), nowNanos);
+      else if (child.isOwedHead()) codec.send(child.link(), child.head(), nowNanos);
     }
   }
 
@@ -105,16 +105,11 @@ final class Children {
   private void advertise(Child child, long nowNanos) {
     boolean serves = isHeard(child, nowNanos) && host.serves(child.link().peer(), nowNanos);
     codec.send(
-        child.link(), host.advert(serves, head(child), rate.bytesPerSecond(), nowNanos), nowNanos);
+        child.link(), host.advert(serves, child.head(), rate.bytesPerSecond(), nowNanos), nowNanos);
   }
 
   private static boolean isHeard(Child child, long nowNanos) {
     return child.silenceNanos(nowNanos) < Beats.LEASE_NANOS - Relay.TEND_NANOS;
-  }
-
-  private Head head(Child child) {
-    long beatNanos = Relay.TEND_NANOS + (child.needsHeads() ? 0 : Beats.POLL_NANOS);
-    return new Head(supply.position(), supply.lane().committed().clockMillis(), beatNanos);
   }
 
   /** A region has one puller, so the newest to subscribe has taken over. */

@@ -79,7 +79,8 @@ final class Puller {
   boolean isPulling(long nowNanos) {
     if (snapshot != null) return true;
     for (var source : sources.all()) if (source.owesAnything()) return true;
-    return reassembly.isUnfinished() && repairs.canProgress(parent, nowNanos);
+    return reassembly.isUnfinished()
+        && (reassembly.hasNextEntry() || repairs.canProgress(parent, nowNanos));
   }
 
   /** The replica that feeds this one, once it has accepted. */
@@ -251,7 +252,9 @@ final class Puller {
   }
 
   private void startOverIfNeeded(long nowNanos) {
-    if (!reassembly.fitsLane()) startOver(nowNanos);
+    if (reassembly.fitsLane()) return;
+    startOver(nowNanos);
+    mayPull = false; // Until it is known again that no neighbour has more.
   }
 
   private void startOver(long nowNanos) {

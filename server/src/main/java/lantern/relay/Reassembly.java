@@ -59,6 +59,10 @@ final class Reassembly {
     return Offsets.position(guard) > mark.position() + 1;
   }
 
+  boolean hasNextEntry() {
+    return isWhole(mark.position() + 1);
+  }
+
   /** Leaves out the entry that is next and not yet whole, so that no size of entry can block it. */
   long heldBytesBefore(long offset) {
     long sum = bytes;

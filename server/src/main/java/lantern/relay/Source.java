@@ -175,7 +175,9 @@ final class Source {
   }
 
   void dropSubscriptionIfDone() {
-    if (subscription != null && subscription.isDone()) subscription = null;
+    if (subscription == null || !subscription.isDone()) return;
+    head = new Head(position(), head.clockMillis(), head.beatNanos());
+    subscription = null;
   }
 
   /** Expects nothing more from it, so that what it owed can be asked of others. */

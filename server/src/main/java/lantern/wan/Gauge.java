@@ -91,11 +91,12 @@ final class Gauge {
       restart(nowNanos);
       return null;
     }
+    long extraNanos = Math.max(0, delayNanos); // Less only after a clock has jumped.
     received++;
     if (header.isData()) bytes += sizeBytes;
     if (header.paced()) paced++;
-    leastDelayNanos = Math.min(leastDelayNanos, delayNanos);
-    extraDelayNanos = Math.min(extraDelayNanos, delayNanos);
+    leastDelayNanos = Math.min(leastDelayNanos, extraNanos);
+    extraDelayNanos = Math.min(extraDelayNanos, extraNanos);
     long nanos = nowNanos - startNanos;
     if (nanos < (received < MIN_DATAGRAMS ? 5 * WINDOW_NANOS : WINDOW_NANOS)) return null;
 

@@ -12,6 +12,7 @@ final class Bottleneck {
   private final long queueNanos;
   private long bytesPerSecond;
   private long busyUntilNanos;
+  private long fullUntilNanos = Long.MIN_VALUE / 2;
 
   long passedBytes;
   long droppedBytes;
@@ -38,6 +39,11 @@ final class Bottleneck {
     resize(Long.MAX_VALUE);
   }
 
+  /** Whether it has lately dropped a datagram, or made one wait for over 20 ms. */
+  boolean wasFullWithin(long nanos) {
+    return world.time.nowNanos() - fullUntilNanos < nanos;
+  }
+
   /** False if the datagram is dropped. */
   boolean admits(int bytes) {
     long waitNanos = busyUntilNanos - world.time.nowNanos();
@@ -45,6 +51,7 @@ final class Bottleneck {
         bytesPerSecond == Long.MAX_VALUE
             || waitNanos + nanosFor(bytes) <= Math.max(queueNanos, nanosFor(MIN_QUEUE_BYTES));
     if (!admits) droppedBytes += bytes;
+    if (!admits || waitNanos > USUAL_QUEUE.toNanos() / 5) fullUntilNanos = busyUntilNanos;
     return admits;
   }
 

@@ -44,10 +44,7 @@ final class DatagramSocket implements Datagrams {
     if (path.cuts > 0 || peer == null || !hasKeys(peer, path)) return;
     long delayNanos = path.delayNanos + path.extraNanos;
     if (path.bottleneck != null) {
-      if (!path.bottleneck.admits(datagram.length + PACKET_OVERHEAD_BYTES)) {
-        world.relayJudge.dropped(process.machine, remote);
-        return;
-      }
+      if (!path.bottleneck.admits(datagram.length + PACKET_OVERHEAD_BYTES)) return;
       delayNanos += path.bottleneck.enqueue(datagram.length + PACKET_OVERHEAD_BYTES);
     }
     if (path.loss > 0 && world.random.nextDouble() < path.loss) return;

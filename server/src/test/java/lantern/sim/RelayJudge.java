@@ -44,7 +44,6 @@ final class RelayJudge implements Watcher {
   private final long[][] failedAtNanos;
 
   private final long[][] arrivedAtNanos;
-  private final long[][] droppedAtNanos;
   private long secondCopies;
 
   RelayJudge(World world) {
@@ -54,7 +53,6 @@ final class RelayJudge implements Watcher {
     this.processes = new Instance[world.machines.size()];
     this.failedAtNanos = new long[regions.size()][regions.size()];
     this.arrivedAtNanos = new long[world.machines.size()][world.machines.size()];
-    this.droppedAtNanos = new long[world.machines.size()][world.machines.size()];
     world.machines.forEach(_ -> parents.add(new HashMap<>()));
     if (regions.size() > 1) survey();
     world.time.after(CENSUS_NANOS, this::requireOnePuller);
@@ -87,11 +85,6 @@ final class RelayJudge implements Watcher {
         requireNoCycle(machine, lane.id());
       }
     }
-  }
-
-  /** A full link has failed only if its drops leave one machine hearing nothing of another. */
-  void dropped(Machine from, Machine to) {
-    droppedAtNanos[from.number][to.number] = world.time.nowNanos();
   }
 
   /** A datagram has crossed a link, whether or not its process will ever read it. */
@@ -154,6 +147,10 @@ final class RelayJudge implements Watcher {
     return Math.max(failedAtNanos[sender][receiver], failedAtNanos[receiver][sender]);
   }
 
+  private static boolean isDamaged(Instance process) {
+    return process.lanes.stream().anyMatch(lane -> lane.log().damagedPosition().isPresent());
+  }
+
   private void survey() {
     long nowNanos = world.time.nowNanos();
     for (var from : world.machines) {
@@ -162,16 +159,17 @@ final class RelayJudge implements Watcher {
       if (process == null
           || process != processes[from.number]
           || process.isPaused()
-          || from.isDiskAiling()) {
+          || from.isDiskAiling() || isDamaged(process)) {
         failedAtNanos[region][region] = nowNanos;
       }
       processes[from.number] = process;
       for (var to : world.machines) {
         var path = world.wires.path(from, to);
+        // A full link has failed only if it leaves one machine hearing nothing of another.
         boolean isChoked =
-            nowNanos - arrivedAtNanos[from.number][to.number] > SILENCE_NANOS
-                && nowNanos - droppedAtNanos[from.number][to.number]
-                    < path.delayNanos + 2 * SILENCE_NANOS;
+            path.bottleneck != null
+                && nowNanos - arrivedAtNanos[from.number][to.number] > SILENCE_NANOS
+                && path.bottleneck.wasFullWithin(path.delayNanos + SILENCE_NANOS);
         if (path.cuts > 0 || path.loss > 0 || path.extraNanos > 0 || isChoked) {
           failedAtNanos[region][regionOf[to.number]] = nowNanos;
         }
