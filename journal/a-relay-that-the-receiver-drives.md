@@ -48,6 +48,18 @@ Simulated, 3 replicas a region, a feed of 1 MB/s unless said. Worst 5 s, p99.
 
 The load changed from even bursts to random arrivals between the third row and the fourth.
 
+## With parity and without
+
+Both were built; 2830382 has none. On real processes, with 48 Mbit/s on an only link that loses 0.5%,
+six runs each:
+
+| | Worst 5 s p99, ms | Bytes, against the feed | Calm p99, ms |
+|---|---|---|---|
+| Without | 712 to 947 | not recorded | 218, 224 |
+| With | 224 to 246, and once 465 | 1.37; 1.23 with no loss | 229, 229 |
+
+The whole cluster's CPU varied more between runs (2.6 to 5 cores) than between the two.
+
 ## Wrong guesses
 
 | Guess | What happened |
@@ -60,3 +72,6 @@ The load changed from even bursts to random arrivals between the third row and t
 | Two parity blocks for every group | With 8,400-byte datagrams a thin feed's parity was as large as its data. Hence the budget |
 | Parity can wait until loss is seen | By arithmetic: the first round trip of 0.5% loss is 9 packets, which delays a twelfth of a 5 s window. So some is always sent |
 | Any long queue means a full link | A starved process made lanes move. Only a growing one counts |
+| A standby can remember that it was outranked | It then waited 3 s after its puller died |
+| A limit need rise only while it is pressed on | A thin flow of publishes kept 10 kB/s long after the cap had gone, and got 429 |
+| A fast beat can simply stop when a lane goes quiet | The puller took that for a cut, and some pieces came twice |

@@ -72,7 +72,9 @@ final class Child {
     return !requests.isEmpty() || (outflow != null && outflow.isWatched(nowNanos));
   }
 
-  /** A promise of a fast beat is kept even if it is no longer needed, or it would look like a cut. */
+  /**
+   * A promise of a fast beat is kept even if it is no longer needed, or it would look like a cut.
+   */
   boolean isOwedHead() {
     return needsHeads() || promisedHead;
   }

@@ -159,7 +159,8 @@ final class RelayJudge implements Watcher {
       if (process == null
           || process != processes[from.number]
           || process.isPaused()
-          || from.isDiskAiling() || isDamaged(process)) {
+          || from.isDiskAiling()
+          || isDamaged(process)) {
         failedAtNanos[region][region] = nowNanos;
       }
       processes[from.number] = process;
