@@ -100,11 +100,18 @@ final class Follower implements Role {
         .ifPresent(asOf -> group.lane.vouch(append.committedThrough(), link.toLocalNanos(asOf)));
   }
 
-  /** Takes the leader's word on an entry that is too old for an append to name. */
+  /** Takes the leader's word on a committed entry that its appends do not name. */
   void compare(Link link, LogId committed, long nowNanos) {
+    if (hasCommittedOther(committed.position(), committed.chain())) startOver(link, nowNanos);
+  }
+
+  private boolean hasCommittedOther(long position, long chain) {
     Entry ours = group.lane.committed();
-    if (ours.position() == committed.position() && ours.chain() != committed.chain())
-      startOver(link, nowNanos);
+    if (position == ours.position()) return ours.chain() != chain;
+    return position > 0
+        && position < ours.position()
+        && log.read(position, 1) instanceof LaneLog.Read.Entries(var held)
+        && held.getFirst().chain() != chain;
   }
 
   private void startOver(Link leader, long nowNanos) {
@@ -143,10 +150,8 @@ final class Follower implements Role {
   private boolean hasOtherHistory(Append append) {
     Entry ours = group.lane.committed();
     // A shorter leader that needs this replica for its majority never gets as far as committing.
-    if (append.previousPosition() > 0
-        && append.previousPosition() < ours.position()
-        && log.read(append.previousPosition(), 1) instanceof LaneLog.Read.Entries(var held)
-        && held.getFirst().chain() != append.previousChain()) {
+    if (append.previousPosition() < ours.position()
+        && hasCommittedOther(append.previousPosition(), append.previousChain())) {
       return true;
     }
     if (append.committedThrough() < ours.position()) {

@@ -124,8 +124,10 @@ final class FollowerStream {
             inMemory.isEmpty(),
             others),
         nowNanos);
-    if (inMemory.isEmpty() && isStuck && isHeard(nowNanos))
-      tellCommitted(nextPosition - 1, nowNanos);
+    // A follower doubts a leader that has yet to commit, unless their committed entries differ.
+    boolean isDoubted = asOfNanos.isEmpty() && nextPosition - 1 > log.committedThrough();
+    if ((inMemory.isEmpty() || isDoubted) && isStuck && isHeard(nowNanos))
+      tellCommitted(Math.min(nextPosition - 1, log.committedThrough()), nowNanos);
   }
 
   private void tellCommitted(long position, long nowNanos) {

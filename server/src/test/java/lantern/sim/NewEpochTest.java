@@ -42,6 +42,32 @@ class NewEpochTest {
     }
   }
 
+  /** A restart forgets the last few commits, so one of these lengths makes the ends meet. */
+  @Test
+  void thoughTheLostBranchEndsAtTheEntryThatTheLeaderCannotCommit() {
+    var usual = Settings.of(2);
+    var littleMemory = new Settings(usual.replicas(), 1, usual.retention(), true, true, false);
+    for (int shorterBy = 0; shorterBy < 6; shorterBy++) {
+      try (var world = World.running(littleMemory, 1)) {
+        var lane = world.topology.lanes().getFirst();
+        var survivor = world.machines.getFirst();
+        var holder = world.machines.getLast();
+        world.runFor(ofSeconds(10));
+        var lost = holder.snapshot();
+        long length = holder.logs.get(lane).committedThrough() - shorterBy;
+        world.judge.excuseLoss(holder.region);
+        world.machines.forEach(Machine::wipe);
+        world.settle();
+        world.runUntil("it is as long", () -> survivor.logs.get(lane).syncedThrough() >= length);
+        world.machines.forEach(Machine::cutPower);
+
+        holder.restore(lost);
+
+        Auditor.readEverything(world.settle());
+      }
+    }
+  }
+
   private static void loseHome(
       Duration retention, BiConsumer<Machine, Machine.Snapshot> loss, boolean needsDetour) {
     var settings = Settings.of(1, 2, 2).withLanes(1).withRetention(retention, ofMinutes(30));
