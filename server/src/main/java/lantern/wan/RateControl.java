@@ -122,6 +122,8 @@ final class RateControl {
   private void rise(long demand, long roundNanos, double rounds) {
     // Beyond what keeps up, a round's rise must not overflow a queue that live flows share.
     double surplusStep = Math.max(2 * MIN_STEP, 2.0 * QUEUE_NANOS / roundNanos);
+    // The further the flow is above its demand, the nearer it is to filling the link.
+    surplusStep *= Math.clamp(2.0 * demand / rate, 0.5, 2);
     double factor =
         Math.pow(
             1 + (rate < Math.max(demand, SMALL_RATE) ? step : Math.min(step, surplusStep)), rounds);
