@@ -55,6 +55,8 @@ final class Downstream {
   /** Null while this replica is only its spare. */
   private @Nullable Census census;
 
+  private Reply.@Nullable Progress reported;
+
   Downstream(Link link, GatewayService.Source source, Fanout fanout, Inbox inbox) {
     this.name = Request.label(link.peer().name());
     this.link = link;
@@ -95,7 +97,7 @@ final class Downstream {
   boolean turn(Reply.@Nullable Progress progress, long nowNanos) {
     for (int i = 0; i < CHORES_PER_TURN && !chores.isEmpty(); i++) chores.remove().accept(nowNanos);
     while (!behind.isEmpty() && isClear()) sendHead(behind.getFirst(), nowNanos);
-    if (progress != null && behind.isEmpty()) outbox.add(progress, nowNanos);
+    if (progress != null && behind.isEmpty()) report(progress, nowNanos);
     while (pages.hasNext() && isClear()) outbox.add(pages.next(), nowNanos);
     pages.startReads(CHORES_PER_TURN);
     outbox.flush(nowNanos);
@@ -143,7 +145,18 @@ final class Downstream {
 
   private void sendHead(Watch watch, long nowNanos) {
     behind.remove(watch);
-    outbox.add(new Reply.Head(watch.id(), fanout.head(watch.topic()).orElseThrow()), nowNanos);
+    var head = fanout.head(watch.topic()).orElseThrow();
+    // The gateway trusts a head by the last report, which a lane fetched again has made untrue.
+    var home = watch.topic().home();
+    if (reported != null) {
+      reported.setBack(home, source.freshness().of(home)).ifPresent(it -> report(it, nowNanos));
+    }
+    outbox.add(new Reply.Head(watch.id(), head), nowNanos);
+  }
+
+  private void report(Reply.Progress progress, long nowNanos) {
+    reported = progress;
+    outbox.add(progress, nowNanos);
   }
 
   private void unwatch(long id) {

@@ -3,6 +3,7 @@ package lantern.remote;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import lantern.cluster.Region;
 import lantern.peer.WireReader;
@@ -23,7 +24,20 @@ sealed interface Reply extends Message {
    *     this message, and for every head that is sent after it.
    */
   record Progress(Fitness fitness, int gateways, Map<Region, Standing> standings)
-      implements Reply {}
+      implements Reply {
+    /** This report with the home's present standing, if that is worse than the one it gave. */
+    Optional<Progress> setBack(Region home, Standing present) {
+      var given = standings.get(home);
+      if (given == null || given.asOfNanos().isEmpty()) return Optional.empty();
+      var asOf = present.asOfNanos();
+      if (asOf.isPresent() && asOf.getAsLong() - given.asOfNanos().getAsLong() >= 0) {
+        return Optional.empty();
+      }
+      var corrected = new LinkedHashMap<>(standings);
+      corrected.put(home, present);
+      return Optional.of(new Progress(fitness, gateways, corrected));
+    }
+  }
 
   /** A watched topic's head: at first, and whenever it moves with no event sent. */
   record Head(long watchId, Cursor head) implements Reply {}

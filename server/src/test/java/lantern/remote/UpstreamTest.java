@@ -78,6 +78,21 @@ class UpstreamTest {
   }
 
   @Test
+  void norDoesASpareThatDroppedTheLaneSinceItsLastReport() {
+    for (int phaseMillis = 0; phaseMillis < 50; phaseMillis += 7) {
+      var rig = new Rig();
+      rig.watch(BOARD);
+      rig.run(1000 + phaseMillis);
+      rig.first.kill();
+      rig.second.stalledAtNanos = OptionalLong.of(0);
+      rig.second.topics.loseHistory();
+      rig.run(1000);
+
+      assertEquals(List.of(), rig.changes);
+    }
+  }
+
+  @Test
   void norDoesOneThatPassesThroughAnotherWhileItFetchesALaneAgain() {
     second.kill();
     rig.run(100);
