@@ -23,8 +23,7 @@ sealed interface Reply extends Message {
    * @param standings on the replica's clock. They hold for every watch that was answered before
    *     this message, and for every head that is sent after it.
    */
-  record Progress(Fitness fitness, int gateways, Map<Region, Standing> standings)
-      implements Reply {
+  record Progress(Fitness fitness, int gateways, Map<Region, Standing> standings) implements Reply {
     /** This report with the home's present standing, if that is worse than the one it gave. */
     Optional<Progress> setBack(Region home, Standing present) {
       var given = standings.get(home);

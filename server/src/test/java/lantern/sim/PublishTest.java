@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import lantern.delivery.Frame;
+import lantern.index.IndexLimits;
 import lantern.log.Room;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
@@ -149,6 +150,21 @@ class PublishTest {
     assertInstanceOf(Stored.class, world.publish(lisbon.getFirst(), neighbour));
     assertInstanceOf(Stored.class, flood.getFirst());
     assertTrue(Collections.frequency(flood, Refused.OVERLOADED) > 20);
+  }
+
+  @Test
+  void aHomeWithNoRoomForTopicsRefusesOnlyNewOnes() {
+    assertInstanceOf(Stored.class, publish(draft(topic, "first")).getFirst());
+    world.indexLimits = new IndexLimits(1 << 20, 0, 1 << 20, 1 << 20, 1);
+    for (var machine : lisbon) {
+      machine.kill();
+      machine.start();
+    }
+    world.runFor(ofSeconds(5));
+
+    var outcomes = publish(draft(topic, "second"), draft(neighbour, "first"));
+    assertInstanceOf(Stored.class, outcomes.getFirst());
+    assertEquals(Refused.TOO_MANY_TOPICS, outcomes.getLast());
   }
 
   @Test
