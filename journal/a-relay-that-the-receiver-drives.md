@@ -48,6 +48,16 @@ Simulated, 3 replicas a region, a feed of 1 MB/s unless said. Worst 5 s, p99.
 
 The load changed from even bursts to random arrivals between the third row and the fourth.
 
+A catch-up that rose by a fixed share of its rate overflowed a queue that a live region shared. Nine
+rules were tried in the simulator, on three or four seeds each; these four show the trade.
+
+| The rise above demand | The live region's p99, ms | Catching up, s |
+|---|---|---|
+| A fixed share | 142 to 389 | 9.6 |
+| Three quarters of that | 155 to 422 | 9.6 to 9.7 |
+| Half of it, once the link has been full | 125 to 140 | 9.7 to over 10 |
+| Scaled by demand over rate (chosen) | 110 to 166 | 9.6 to just under 10 |
+
 ## With parity and without
 
 Both were built; 2830382 has none. On real processes, with 48 Mbit/s on an only link that loses 0.5%,
