@@ -44,6 +44,7 @@ final class RateControl {
   private double delivered;
   private double step = MAX_STEP;
   private boolean limited;
+  private boolean full;
   private boolean hasRisen;
   private boolean lossy;
   private double recentlyLost;
@@ -59,6 +60,11 @@ final class RateControl {
 
   Grant grant(long extraDelayNanos) {
     return new Grant(rate, limited, lossy, extraDelayNanos);
+  }
+
+  /** Whether the network held back waiting bytes in the last window. */
+  boolean isFull() {
+    return full;
   }
 
   /**
@@ -87,7 +93,8 @@ final class RateControl {
     // A thin flow never presses on its limit for long enough to raise it.
     boolean isStale = rate < START_RATE && window.demand() < SMALL_RATE / 2 && !queued && !losing;
     boolean inUse = window.bytes() > 0 && (window.paced() || window.demand() > 0);
-    if (inUse && (overloaded || (window.paced() && (queued || losing)))) {
+    full = inUse && (overloaded || (window.paced() && (queued || losing)));
+    if (full) {
       steer(window, losing, roundNanos);
       if (losing || !isSteering) roundEndsNanos = nowNanos + roundNanos;
     } else if ((window.paced() || isStale) && nowNanos >= roundEndsNanos) {

@@ -20,7 +20,8 @@ public final class Wan {
   /** Who a message is for. The order is part of the peer format. */
   public enum User {
     RELAY,
-    PUBLISH
+    PUBLISH,
+    PLAN
   }
 
   public interface Listener {

@@ -100,6 +100,12 @@ public final class WanLink {
     return receiver == null ? Grant.INITIAL : receiver.grant;
   }
 
+  /** Of what the peer sends, or null if too little has lately arrived to tell. */
+  public @Nullable Congestion congestion(long nowNanos) {
+    if (receiver == null) return null;
+    return nowNanos - receiver.reviewedAtNanos < Wan.RETRY_NANOS ? receiver.congestion : null;
+  }
+
   /** With the queues as they are now. */
   public long roundTripNanos() {
     if (receiver == null) return 0;
@@ -194,6 +200,8 @@ public final class WanLink {
     final Gauge gauge;
     Grant grant = Grant.INITIAL;
     long peerDemand;
+    @Nullable Congestion congestion;
+    long reviewedAtNanos;
 
     Receiver(Header first, long nowNanos) {
       this.session = first.session();
@@ -225,6 +233,9 @@ public final class WanLink {
 
     private void review(Gauge.Window window, long nowNanos) {
       rates.review(window, roundTripNanos() + Gauge.WINDOW_NANOS, nowNanos);
+      double loss = (double) window.lost() / window.sent();
+      congestion = new Congestion(rates.isFull(), window.queueNanos(), loss);
+      reviewedAtNanos = nowNanos;
       var before = grant;
       grant = rates.grant(gauge.extraDelayNanos());
       boolean changed = grant.rate() != before.rate() || grant.lossy() != before.lossy();
