@@ -25,6 +25,20 @@ import org.jspecify.annotations.Nullable;
  * they are exact, and the history whole, once the entries have caught up.
  */
 final class History implements AutoCloseable {
+  /** Why a history has to be replaced. */
+  enum Flaw {
+    OTHER_HISTORY("The index of {0} is of another history"),
+    UNREADABLE_HEADS("Some heads of {0} cannot be read"),
+    LOST_START("The start of {0} is lost");
+
+    /** Its argument is the lane. */
+    final String message;
+
+    Flaw(String message) {
+      this.message = message;
+    }
+  }
+
   final Heads heads;
   final Runs runs;
   final @Nullable Keys keys;
@@ -36,6 +50,7 @@ final class History implements AutoCloseable {
   volatile long lostThrough;
 
   private final long headsThrough;
+  private volatile @Nullable Flaw flaw;
 
   // Changed under the lock, which the core thread must not wait for.
   private volatile long wholeAtPosition;
@@ -68,12 +83,25 @@ final class History implements AutoCloseable {
     wholeAtPosition = Math.max(wholeAtPosition, position);
   }
 
-  /** False, with nothing changed, if it is closed or the entry is of another history. */
+  /** From any thread. It answers and applies nothing more, and the core thread will replace it. */
+  void condemn(Flaw why) {
+    flaw = why;
+  }
+
+  /** Null while it is fit for use. */
+  @Nullable Flaw flaw() {
+    return heads.isDamaged() ? Flaw.UNREADABLE_HEADS : flaw;
+  }
+
+  /** False, with nothing applied, if it is closed or unfit, or if this entry shows it to be. */
   synchronized boolean apply(Entry entry, @Nullable Batch batch) {
-    if (runs.isRetired()) return false;
+    if (!isInUse()) return false;
     check(entry.position() == appliedThrough + 1, "entries are applied in order");
     while (!expected.isEmpty() && expected.getFirst().position() == entry.position()) {
-      if (!expected.getFirst().equals(entry.logId())) return false;
+      if (!expected.getFirst().equals(entry.logId())) {
+        condemn(Flaw.OTHER_HISTORY);
+        return false;
+      }
       expected.removeFirst();
     }
     if (keys != null) keys.advanceTo(entry.clockMillis());
@@ -136,7 +164,7 @@ final class History implements AutoCloseable {
   Optional<View> view(TopicDigest topic, Consumer<View> action) {
     do {
       synchronized (this) {
-        if (!isServing() || runs.isRetired()) break;
+        if (!isServing() || !isInUse()) break;
         var head = heads.peek(topic);
         var reset = heads.peek(topic.resets());
         if (head.isEmpty() || reset.isEmpty()) continue;
@@ -164,6 +192,10 @@ final class History implements AutoCloseable {
     runs.retire();
     heads.close();
     if (keys != null) keys.close();
+  }
+
+  private boolean isInUse() {
+    return !runs.isRetired() && flaw() == null;
   }
 
   private void raiseHeads(Batch batch) {

@@ -1,9 +1,10 @@
 package lantern.index;
 
+import static lantern.cluster.Invariants.check;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -12,7 +13,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import lantern.batch.Batch;
 import lantern.batch.Packer;
 import lantern.batch.TopicDigest;
 import lantern.batch.Unpacker;
@@ -27,12 +27,15 @@ import lantern.topic.Cursor;
 import lantern.topic.KeyDigest;
 import lantern.topic.TapQueue;
 import lantern.topic.Topic;
-import lantern.topic.Topics.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One lane's index. The core thread hands it entries, the lane's apply thread adds them to the
  * history, and its append thread prepares batches from that.
+ *
+ * <p>Only the core thread replaces the history. Another that finds it unfit {@linkplain
+ * History#condemn condemns} it. So the core can always tell whether a worker's result came from the
+ * history that is still in use.
  */
 final class Indexer implements LaneIndex, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Indexer.class.getName());
@@ -44,12 +47,10 @@ final class Indexer implements LaneIndex, AutoCloseable {
   /** The hold outlasts the wait, since the last to be served must then read what they lack. */
   private static final Duration HOLD_AFTER_BACKLOG = Duration.ofSeconds(30);
 
-  /** An apply stops after the entry that passes this, so that other lanes get their turn. */
-  private static final long TOLD_BYTES_AT_A_TIME = 4 << 20;
-
   /** What the lanes of a replica have in common. */
   record Shared(
       Executor background,
+      Runnable wakeCore,
       int workers,
       Supplier<Usage> keys,
       Supplier<Usage> topics,
@@ -60,29 +61,22 @@ final class Indexer implements LaneIndex, AutoCloseable {
    */
   record Threads(LaneThread apply, Unpacker unpacker, LaneThread append) {}
 
-  private record Packed(byte[] body, List<Numbered> events) {}
-
   private final Shelf shelf;
   private final Shared shared;
   private final Threads threads;
   private final Transfers transfers;
   private final Keeper keeper;
   private final Watches watches = new Watches();
-  private final LiveFeed feed;
+  private final Applier applier;
+
+  /** Written by the core thread, or by {@link #restore} before that starts. */
   private volatile History history;
+
   private volatile boolean isApplying;
-  private volatile @Nullable Packed packed;
+  private long holdUntilMillis;
+
+  /** The append thread's. */
   private @Nullable Packer packer;
-  private volatile long holdUntilMillis;
-
-  /** The history that the feed's dictionary is from. */
-  private History fed;
-
-  /** Its log ends before its heads do, so it cannot yet tell how far the lane has expired. */
-  private @Nullable History checksStartOnceWhole;
-
-  /** As found on opening. See {@link FoundIndex#unreadableThrough}. */
-  private long unreadableThrough;
 
   Indexer(Shelf shelf, Shared shared, Threads threads, Transfers transfers) {
     this.shelf = shelf;
@@ -90,9 +84,8 @@ final class Indexer implements LaneIndex, AutoCloseable {
     this.threads = threads;
     this.transfers = transfers;
     this.keeper = new Keeper(shelf);
-    this.feed = new LiveFeed(threads.unpacker);
+    this.applier = new Applier(shelf, watches, threads.unpacker);
     this.history = shelf.newHistory(new Heads(), 0);
-    this.fed = history;
   }
 
   /** Reads the lane's files and then its log, as far as that is committed and sound. */
@@ -107,9 +100,9 @@ final class Indexer implements LaneIndex, AutoCloseable {
             instanceof LaneLog.Read.Entries(var entries)
         && !entries.isEmpty()) {
       for (var entry : entries) {
-        var batch = batchIn(entry);
+        var batch = Applier.batchIn(entry);
         if (!history.apply(entry, batch)) {
-          startOver(history, "The index of {0} is of another history");
+          startOverIfUnfit();
           break;
         }
         if (batch != null) dictionaryPosition = batch.dictionaryPosition();
@@ -119,14 +112,18 @@ final class Indexer implements LaneIndex, AutoCloseable {
     }
     history.shownThrough = history.appliedThrough();
     if (history.keys != null) history.keys.settle();
-    long committed = shelf.log().committedThrough();
-    unreadableThrough = FoundIndex.unreadableThrough(shelf);
-    if (wholeAtPosition() > committed) checksStartOnceWhole = history;
-    else FoundIndex.entryAt(shelf, committed).ifPresent(last -> clearIfStartIsLost(history, last));
-    fed = history;
-    if (dictionaryPosition > 0 && appliedThrough() > 0) {
-      FoundIndex.entryAt(shelf, dictionaryPosition).ifPresent(feed::takeDictionary);
-    }
+    applier.resume(history, dictionaryPosition);
+    startOverIfUnfit();
+  }
+
+  @Override
+  public void startOverIfUnfit() {
+    if (!(history.flaw() instanceof History.Flaw flaw)) return;
+    LOG.log(System.Logger.Level.WARNING, flaw.message + "; starting over", shelf.lane());
+    var fresh = shelf.newHistory(new Heads(), 0);
+    // Until it is level again its heads are old ones, and a good cursor would seem to lie ahead.
+    fresh.notWholeBefore(shelf.log().committedThrough());
+    replace(fresh);
   }
 
   @Override
@@ -137,17 +134,13 @@ final class Indexer implements LaneIndex, AutoCloseable {
   @Override
   public void apply(List<Entry> entries) {
     var target = history;
-    // A worker may have made the lane start over since these were read.
-    if (entries.getFirst().position() != target.shownThrough + 1) return;
+    check(entries.getFirst().position() == target.shownThrough + 1, "entries come in order");
     isApplying = true;
     threads.apply.add(
         new LaneThread.Job() {
           @Override
           public void run() {
-            long untilBytes = feed.toldBytes() + TOLD_BYTES_AT_A_TIME;
-            for (var entry : entries) {
-              if (!apply(target, entry) || feed.toldBytes() > untilBytes) return;
-            }
+            applier.apply(target, entries);
           }
 
           @Override
@@ -229,8 +222,8 @@ final class Indexer implements LaneIndex, AutoCloseable {
   @Override
   public byte[] encode(List<Numbered> events) {
     if (packer == null) packer = new Packer(shared.background);
-    byte[] body = packer.pack(events, feed.dictionary(), history.last());
-    packed = new Packed(body, events);
+    byte[] body = packer.pack(events, applier.dictionary(), history.last());
+    applier.expect(body, events);
     return body;
   }
 
@@ -271,8 +264,8 @@ final class Indexer implements LaneIndex, AutoCloseable {
   /** Looks after the lane's files. Call it on the background thread. */
   void tend() {
     var current = history;
-    if (current.heads.isDamaged()) startOver(current, "Some heads of {0} cannot be read");
-    keeper.tend(history);
+    if (current.flaw() == null) keeper.tend(current);
+    else shared.wakeCore.run();
     transfers.forgetAbandoned();
     keeper.sweep(allHeads());
   }
@@ -287,7 +280,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   public void close() {
     history.close();
     transfers.close();
-    feed.close();
+    applier.close();
     if (packer != null) packer.close();
   }
 
@@ -296,70 +289,6 @@ final class Indexer implements LaneIndex, AutoCloseable {
     // Read second, so that an import which is installed meanwhile is not missed.
     all.add(history.heads);
     return all;
-  }
-
-  /** On the apply thread. False if the history has been replaced. */
-  private boolean apply(History target, Entry entry) {
-    if (!fed.equals(target)) feed.close();
-    fed = target;
-    if (target.equals(checksStartOnceWhole) && entry.position() >= target.wholeAtPosition()) {
-      clearIfStartIsLost(target, entry);
-    }
-    var batch = batchIn(entry);
-    boolean flows = target.isServing() && target.last().epoch().equals(entry.epoch());
-    List<LiveFeed.Watched> watched = List.of();
-    boolean fits;
-    synchronized (target) {
-      fits = target.apply(entry, batch);
-      if (fits && flows && batch != null) watched = watches.in(batch);
-    }
-    if (!fits) {
-      startOver(target, "The index of {0} is of another history");
-      return false;
-    }
-    if (!flows && target.isServing()) watches.all().forEach(watch -> tellHead(target, watch));
-    if (batch == null) return true;
-    if (batch.carriesDictionary()) feed.takeDictionary(entry);
-    var events = takePacked(entry);
-    for (var next : watched) feed.tell(entry, batch, next, events);
-    return true;
-  }
-
-  /** The entry's events if they were encoded here, and otherwise none. */
-  private List<Numbered> takePacked(Entry entry) {
-    var last = packed;
-    packed = null;
-    if (last == null) return List.of();
-    boolean isSame =
-        Arrays.equals(
-            entry.bytes(), Entry.HEADER_BYTES, entry.sizeBytes(), last.body, 0, last.body.length);
-    return isSame ? last.events : List.of();
-  }
-
-  private void tellHead(History target, Watch watch) {
-    target
-        .view(TopicDigest.of(watch.topic()))
-        .ifPresentOrElse(
-            view -> watch.tap().add(new Change.Jumped(watch.topic(), view.head())),
-            () -> startOver(target, "Some heads of {0} cannot be read"));
-  }
-
-  /**
-   * Readers here, and the replicas that copy this one, would be told that it had expired. With no
-   * other copy in the home that is still better than losing the rest, and the epoch with it.
-   */
-  private void clearIfStartIsLost(History target, Entry newest) {
-    checksStartOnceWhole = null;
-    if (unreadableThrough <= newest.expiredThrough()) return;
-    if (!shelf.isOnlyCopy()) {
-      startOver(target, "The start of {0} is lost");
-      return;
-    }
-    LOG.log(
-        System.Logger.Level.WARNING,
-        "The oldest events of {0} are lost, and count as expired",
-        shelf.lane());
-    target.lostThrough = unreadableThrough;
   }
 
   private void install(Optional<HeadsReader.Copy> found, long firstPosition, long wholeAtPosition) {
@@ -377,23 +306,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
     shared.background.execute(this::tend);
   }
 
-  /** Does nothing if the core has replaced that history already. */
-  private synchronized void startOver(History unfit, String why) {
-    if (!history.equals(unfit)) return;
-    LOG.log(System.Logger.Level.WARNING, why + "; starting over", shelf.lane());
-    var fresh = shelf.newHistory(new Heads(), 0);
-    // Until it is level again its heads are old ones, and a good cursor would seem to lie ahead.
-    fresh.notWholeBefore(shelf.log().committedThrough());
-    replace(fresh);
-  }
-
-  private synchronized void replace(History next) {
-    history.close();
+  /** A closed history knows no topic, so the next one is published first. */
+  private void replace(History next) {
+    var old = history;
     history = next;
+    old.close();
     holdUntilMillis = 0;
-  }
-
-  private static @Nullable Batch batchIn(Entry entry) {
-    return entry.kind() == Entry.Kind.BATCH ? Batch.ofCommitted(entry) : null;
   }
 }

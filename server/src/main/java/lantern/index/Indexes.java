@@ -72,7 +72,12 @@ public final class Indexes implements AutoCloseable {
     this.topics = new AllTopics(topology, lanes, replayer, readers, this::newTap);
     var shared =
         new Indexer.Shared(
-            background, limits.threads(), this::keys, this::topicsInMemory, replayer::isBacklogged);
+            background,
+            wakeCore,
+            limits.threads(),
+            this::keys,
+            this::topicsInMemory,
+            replayer::isBacklogged);
     var filterBytesLeft = new AtomicLong(limits.filterBytes());
     for (var lane : topology.lanes()) {
       var files = folder.folder(lane.home() + "." + lane.number());

@@ -6,7 +6,10 @@ import lantern.log.LaneIndex;
 import lantern.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
-/** Work for a lane's append thread. Its result holds only while the history adds no event. */
+/**
+ * Work for a lane's append thread. Its result holds only while the history stays in use and adds no
+ * event, which the core thread checks as it takes the result.
+ */
 final class Preparation<T> implements LaneIndex.Prepared<T>, LaneThread.Job {
   private record Basis(History history, Epoch epoch, long postings) {
     static Basis of(History history) {
@@ -17,22 +20,18 @@ final class Preparation<T> implements LaneIndex.Prepared<T>, LaneThread.Job {
   private final Supplier<T> work;
   private final Supplier<History> current;
   private final Basis basis;
-  private final boolean isSound;
   private @Nullable T result;
   private volatile boolean isDone;
 
   Preparation(Supplier<T> work, Supplier<History> current) {
     this.work = work;
     this.current = current;
-    var history = current.get();
-    this.basis = Basis.of(history);
-    // Another thread may have made the lane start over since the core last looked.
-    this.isSound = history.isServing();
+    this.basis = Basis.of(current.get());
   }
 
   @Override
   public void run() {
-    if (isSound) result = work.get();
+    result = work.get();
   }
 
   @Override

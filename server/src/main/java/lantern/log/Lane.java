@@ -153,6 +153,7 @@ public final class Lane {
 
   /** Has the index apply some committed entries. Returns whether more can be applied at once. */
   public boolean apply() {
+    index.startOverIfUnfit();
     clearIfHeadsAreLost();
     noteApplied();
     long from = index.appliedThrough() + 1;

@@ -115,6 +115,12 @@ public interface LaneIndex {
     void finish(long firstPosition, long wholeAtPosition);
   }
 
+  /**
+   * Forgets everything if a worker has found the index damaged, or of another history. Its applied
+   * position goes back only here, in {@link #clear} and in {@link Import#finish}.
+   */
+  void startOverIfUnfit();
+
   /** Forgets everything. The next entry applied is position 1. */
   void clear();
 }
