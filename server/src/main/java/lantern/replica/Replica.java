@@ -128,6 +128,11 @@ public final class Replica {
     publishing.publish(drafts, askedAtNanos, answer, nowNanos);
   }
 
+  /** False while a publish to that home would be refused at once, for want of a way to it. */
+  public boolean canPublish(Region home, long nowNanos) {
+    return !publishing.isHomeLost(home, nowNanos);
+  }
+
   /** Says, before a turn, how much processor time this thread has used since the last began. */
   public void worked(long cpuNanos) {
     health.worked(cpuNanos);
@@ -186,7 +191,7 @@ public final class Replica {
 
   /** A home is as fresh as its stalest lane. */
   public Standing standing(Region home, long nowNanos) {
-    boolean lost = publishing.isHomeLost(home, nowNanos);
+    boolean lost = !canPublish(home, nowNanos);
     boolean cutOff = home.equals(region) ? lost : relay.isCutOff(home, lost, nowNanos);
     long asOfNanos = nowNanos;
     for (var lane : lanes) {
