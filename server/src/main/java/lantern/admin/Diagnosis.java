@@ -42,7 +42,7 @@ final class Diagnosis {
     everyone.forEach(diagnosis::checkLanes);
     regions.forEach(diagnosis::checkAnswers);
     everyone.forEach(diagnosis::checkHealth);
-    everyone.forEach(diagnosis::checkFormats);
+    everyone.forEach(diagnosis::checkRefusedPeers);
     everyone.forEach(diagnosis::checkDisk);
     everyone.forEach(diagnosis::checkLimits);
     Set<String> stalledHomes =
@@ -140,8 +140,9 @@ final class Diagnosis {
     }
   }
 
-  private void checkFormats(ReplicaState state) {
+  private void checkRefusedPeers(ReplicaState state) {
     if (!(state.peers() instanceof ReplicaState.Peers peers)) return;
+    peers.otherClusters().forEach(stranger -> note(state, stranger.advice()));
     peers
         .otherFormats()
         .forEach(

@@ -120,7 +120,9 @@ record Reading(
     var formats = new TreeMap<String, Long>();
     network.otherFormats().forEach((id, format) -> formats.put(regionOf(id), format));
     return new ReplicaState.Peers(
-        network.onTcp().stream().map(this::regionOf).distinct().sorted().toList(), formats);
+        network.onTcp().stream().map(this::regionOf).distinct().sorted().toList(),
+        formats,
+        network.strangers());
   }
 
   private String regionOf(ReplicaId id) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import lantern.meter.Refusals;
 import lantern.meter.Usage;
+import lantern.net.NetworkReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,8 +94,17 @@ public record ReplicaState(
   /**
    * @param udpBlockedTo the regions that it reaches by TCP alone
    * @param otherFormats the regions with replicas that it refuses for their peer format, and which
+   * @param otherClusters the processes that it refuses for their cluster's name
    */
-  public record Peers(List<String> udpBlockedTo, Map<String, Long> otherFormats) {}
+  public record Peers(
+      List<String> udpBlockedTo,
+      Map<String, Long> otherFormats,
+      List<NetworkReport.Stranger> otherClusters) {
+    /** A replica on peer format 2 reports only the first two. */
+    public Peers {
+      otherClusters = Objects.requireNonNullElse(otherClusters, List.of());
+    }
+  }
 
   public record Clients(
       long connections, long subscriptions, long publishes, long deliveries, long resets) {}

@@ -48,7 +48,7 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences)
     var voters = new TreeMap<ReplicaId, Voter>();
     while (in.hasMore()) {
       String name = in.text();
-      if (name.isEmpty()) return new Configuration(voters, in.list(() -> Absence.read(in)));
+      if (name.isEmpty()) return new Configuration(voters, in.packed(() -> Absence.read(in)));
       voters.put(new ReplicaId(name), new Voter(in.int64(), in.int64(), in.flag()));
     }
     return new Configuration(voters, List.of());
@@ -62,7 +62,7 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences)
                 .int64(voter.incarnation)
                 .int64(voter.joinToken)
                 .flag(voter.trusted));
-    if (!absences.isEmpty()) out.text("").list(absences, absence -> absence.write(out));
+    if (!absences.isEmpty()) out.text("").packed(absences, absence -> absence.write(out));
     return out.toBytes();
   }
 

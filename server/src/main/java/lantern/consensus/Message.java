@@ -83,7 +83,7 @@ sealed interface Message {
     switch (this) {
       case Append m -> {
         out.number(0).number(m.term).number(m.previousPosition).int64(m.previousChain);
-        out.list(m.entries, out::entry).number(m.committedThrough).flag(m.asOfNanos.isPresent());
+        out.packed(m.entries, out::entry).number(m.committedThrough).flag(m.asOfNanos.isPresent());
         m.asOfNanos.ifPresent(out::int64);
         out.flag(m.catchUp).number(m.others);
       }
@@ -109,13 +109,13 @@ sealed interface Message {
 
   /** Reads what follows the lane's number. */
   static Message decode(WireReader in) {
-    return switch (in.below(7)) {
+    return switch (in.kind(7)) {
       case 0 ->
           new Append(
               in.count(),
               in.count(),
               in.int64(),
-              in.list(in::entry),
+              in.packed(in::entry),
               in.count(),
               in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
               in.flag(),

@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import lantern.access.PeerTls;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
@@ -132,22 +133,42 @@ final class Acceptor {
     Consumer<byte[]> firstFrame =
         frame -> {
           var greeting = Greeting.decode(frame);
-          admit(channel, greeting, isGateway);
-          deadline.cancel(false);
-          var connection = channels.newConnection(greeting.from());
-          channels.attach(channel, connection, sink.framesOf(connection, greeting));
-          connection.connected(channel);
-          sink.opened(connection, greeting);
+          checkFormat(channel, greeting);
+          String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
+          if (!channels.isOfCluster(greeting, host)) {
+            // It hangs up once it has read why. A close from here could overtake the answer.
+            answer(channel, greeting, _ -> _ -> {});
+          } else if (!greeting.isForKnownPurpose()) {
+            channel.close();
+          } else {
+            admit(channel, greeting, isGateway);
+            deadline.cancel(false);
+            sink.opened(
+                answer(channel, greeting, opened -> sink.framesOf(opened, greeting)), greeting);
+          }
         };
     channel.pipeline().addLast(channels.receiver(channel, firstFrame)).fireChannelRead(firstBytes);
   }
 
-  private void admit(Channel channel, Greeting greeting, boolean isGateway) {
+  private Connection answer(
+      Channel channel, Greeting greeting, Function<Connection, Consumer<byte[]>> framesOf) {
+    var connection = channels.newConnection(greeting.from());
+    channels.attach(channel, connection, framesOf.apply(connection));
+    connection.connected(channel);
+    connection.send(greeting.answer(self, channels.cluster).encode(), new byte[0]);
+    connection.flush();
+    return connection;
+  }
+
+  private void checkFormat(Channel channel, Greeting greeting) {
     if (greeting.format() != Greeting.PEER_FORMAT) {
       if (topology.has(greeting.from()) && channels.isCertified(channel, greeting.from()))
         refusals.put(greeting.from(), new Refusal(greeting.format(), System.nanoTime()));
       throw new WireReader.Malformed(NetworkReport.otherFormat(greeting.format()));
     }
+  }
+
+  private void admit(Channel channel, Greeting greeting, boolean isGateway) {
     if (isGateway != greeting.isFromGateway()) {
       throw new WireReader.Malformed("it asks for a service that is not for its kind");
     }

@@ -29,10 +29,13 @@ final class Channels {
   private static final long COMPLAIN_EVERY_NANOS = SECONDS.toNanos(10);
 
   final Optional<PeerTls> tls;
+  final String cluster;
+  final Strangers strangers = new Strangers();
   private final List<Connection> unflushed = new ArrayList<>();
   private long complainAtNanos = System.nanoTime();
 
-  Channels(Optional<PeerTls> tls) {
+  Channels(Optional<PeerTls> tls, String cluster) {
+    this.cluster = cluster;
     this.tls = tls;
   }
 
@@ -47,6 +50,14 @@ final class Channels {
 
   boolean isCertified(Channel channel, ReplicaId id) {
     return tls.isEmpty() || tls.get().names(tlsSession(channel), id);
+  }
+
+  /** Whether the greeting is from this cluster. If not, operators are told. */
+  boolean isOfCluster(Greeting greeting, String address) {
+    if (greeting.cluster().equals(cluster)) return true;
+    strangers.refused(
+        new NetworkReport.Stranger(greeting.from() + " at " + address, greeting.cluster()));
+    return false;
   }
 
   static SSLSession tlsSession(Channel channel) {

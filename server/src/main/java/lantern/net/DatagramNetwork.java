@@ -53,6 +53,11 @@ final class DatagramNetwork implements Datagrams {
     return sessions.maxBytes(to);
   }
 
+  @Override
+  public boolean isReliable(ReplicaId to) {
+    return sessions.isReliable(to, System.nanoTime());
+  }
+
   List<ReplicaId> onTcp() {
     return onTcp;
   }

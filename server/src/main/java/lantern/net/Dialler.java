@@ -37,7 +37,8 @@ final class Dialler {
    */
   void dial(
       Connection connection, @Nullable Service service, Consumer<byte[]> frames, Runnable greeted) {
-    var greeting = new Greeting(self, connection.peer(), Optional.ofNullable(service));
+    var greeting =
+        new Greeting(self, connection.peer(), channels.cluster, Optional.ofNullable(service));
     lookUp(connection.peer(), address -> connect(address, connection, greeting, frames, greeted));
   }
 
@@ -70,7 +71,7 @@ final class Dialler {
               channels.tls.ifPresent(
                   peerTls -> channel.pipeline().addLast(peerTls.dialling(channel.alloc())));
               channel.pipeline().addLast(channels.receiver(channel, _ -> {}));
-              channels.attach(channel, connection, frames);
+              channels.attach(channel, connection, afterAnswer(address, connection, frames));
             }));
     var connecting = client.connect(address);
     var channel = connecting.channel();
@@ -85,6 +86,25 @@ final class Dialler {
           (secure == null ? connected : secure.handshakeFuture())
               .addListener(done -> greet(done.isSuccess(), channel, connection, greeting, greeted));
         });
+  }
+
+  /** Passes frames on once the first has shown that the peer is of this cluster. */
+  private Consumer<byte[]> afterAnswer(
+      InetSocketAddress address, Connection connection, Consumer<byte[]> frames) {
+    return new Consumer<>() {
+      private boolean isAnswered;
+
+      @Override
+      public void accept(byte[] frame) {
+        if (isAnswered) {
+          frames.accept(frame);
+          return;
+        }
+        isAnswered = true;
+        String where = address.getHostString() + ":" + address.getPort();
+        if (!channels.isOfCluster(Greeting.decode(frame), where)) connection.close();
+      }
+    };
   }
 
   private void greet(

@@ -9,11 +9,27 @@ import lantern.cluster.ReplicaId;
  *
  * @param onTcp the replicas that TCP reaches and UDP does not
  * @param otherFormats the replicas that were lately refused for their peer format, and that format
+ * @param strangers the processes that were lately refused for their cluster's name
  */
-public record NetworkReport(List<ReplicaId> onTcp, Map<ReplicaId, Long> otherFormats) {
+public record NetworkReport(
+    List<ReplicaId> onTcp, Map<ReplicaId, Long> otherFormats, List<Stranger> strangers) {
+  /**
+   * A process of another cluster.
+   *
+   * @param peer its name, and where it is
+   * @param cluster its cluster's name, or empty if that has none
+   */
+  public record Stranger(String peer, String cluster) {
+    /** Why it is refused, and what to do. */
+    public String advice() {
+      return "refuses %s, which is of another cluster (%s); check `cluster` and the peer addresses in both config files"
+          .formatted(peer, cluster.isEmpty() ? "unnamed" : '"' + cluster + '"');
+    }
+  }
+
   /** Why a replica on that format is refused, and what to do. */
   public static String otherFormat(long format) {
-    return "it speaks peer format %d, not %d, and counts as cut off until the upgrade is finished"
-        .formatted(format, Greeting.PEER_FORMAT);
+    return "it speaks another peer format (%d), and counts as cut off until the upgrade is finished"
+        .formatted(format);
   }
 }

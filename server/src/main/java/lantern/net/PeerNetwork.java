@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import lantern.access.PeerTls;
 import lantern.cluster.ReplicaId;
 import lantern.config.Config;
@@ -28,11 +29,12 @@ public final class PeerNetwork implements Network, Datagrams {
   private final Dialler dialler;
   private final Acceptor acceptor;
   private final DatagramNetwork datagrams;
+  private volatile List<PeerNetwork> forGateways = List.of();
 
   public PeerNetwork(
       EventLoop loop, Config config, ReplicaId self, Optional<PeerTls> tls, Inbox inbox) {
     this.inbox = inbox;
-    this.channels = new Channels(tls);
+    this.channels = new Channels(tls, config.cluster().orElse(""));
     this.dialler = new Dialler(loop, config, self, channels);
     this.acceptor = new Acceptor(loop, config.topology(), self, channels, new Accepted());
     this.datagrams = new DatagramNetwork(loop, self, dialler, channels, inbox);
@@ -40,6 +42,7 @@ public final class PeerNetwork implements Network, Datagrams {
 
   /** Has each gateway served by the next of these, which run on other threads. Call it first. */
   public void passGatewaysTo(List<PeerNetwork> networks) {
+    forGateways = List.copyOf(networks);
     networks.forEach(network -> acceptor.passGatewaysTo(network.acceptor));
   }
 
@@ -71,6 +74,11 @@ public final class PeerNetwork implements Network, Datagrams {
     return datagrams.maxBytes(to);
   }
 
+  @Override
+  public boolean isReliable(ReplicaId to) {
+    return datagrams.isReliable(to);
+  }
+
   /** Ends a turn. */
   public void flush() {
     channels.flush();
@@ -79,20 +87,26 @@ public final class PeerNetwork implements Network, Datagrams {
 
   /** Safe on any thread. */
   public NetworkReport report() {
-    return new NetworkReport(datagrams.onTcp(), acceptor.otherFormats());
+    var strangers =
+        Stream.concat(Stream.of(this), forGateways.stream())
+            .flatMap(network -> network.channels.strangers.recent().stream())
+            .distinct()
+            .toList();
+    return new NetworkReport(datagrams.onTcp(), acceptor.otherFormats(), strangers);
   }
 
   private final class Accepted implements Acceptor.Sink {
     @Override
     public Consumer<byte[]> framesOf(Connection connection, Greeting greeting) {
-      if (greeting.service().isEmpty()) return frame -> datagrams.receive(connection, frame);
+      if (greeting.isForDatagrams()) return frame -> datagrams.receive(connection, frame);
       var link = new Link(connection);
-      return frame -> inbox.receive(greeting.service().get(), link, frame);
+      var service = greeting.service().orElseThrow();
+      return frame -> inbox.receive(service, link, frame);
     }
 
     @Override
     public void opened(Connection connection, Greeting greeting) {
-      if (greeting.service().isEmpty()) datagrams.opened(connection);
+      if (greeting.isForDatagrams()) datagrams.opened(connection);
     }
   }
 }

@@ -52,6 +52,10 @@ final class Sessions {
     return session == null ? Datagrams.MIN_BYTES : session.maxBytes();
   }
 
+  boolean isReliable(ReplicaId to, long nowNanos) {
+    return sessions.get(to) instanceof Session session && session.isOnTcp(nowNanos);
+  }
+
   /** Takes a connection, dialled by either end, once it is known who is at the other. */
   void opened(Pipe pipe, long nowNanos) {
     session(pipe.peer(), nowNanos).opened(pipe, nowNanos);
@@ -59,7 +63,8 @@ final class Sessions {
 
   void receiveFrame(Pipe pipe, byte[] frame, long nowNanos) {
     try {
-      session(pipe.peer(), nowNanos).receive(pipe, Signal.decode(frame), nowNanos);
+      var session = session(pipe.peer(), nowNanos);
+      new WireReader(frame).readOrSkip(in -> session.receive(pipe, Signal.decode(in), nowNanos));
     } catch (WireReader.Malformed e) {
       pipe.close();
     }

@@ -64,9 +64,8 @@ sealed interface Signal {
     return frame.length > 0 && frame[0] == 0;
   }
 
-  static Signal decode(byte[] frame) {
-    var in = new WireReader(frame);
-    return switch (in.below(5)) {
+  static Signal decode(WireReader in) {
+    return switch (in.kind(5)) {
       case 0 -> new Carried(bytes(in, 1, Carriage.JUMBO_UDP.maxBytes));
       case 1 -> new Key(in.int64(), bytes(in, DatagramKey.SECRET_BYTES, DatagramKey.SECRET_BYTES));
       case 2 -> {

@@ -22,4 +22,12 @@ public interface Datagrams {
 
   /** At least {@link #MIN_BYTES}. It may change between turns. */
   int maxBytes(ReplicaId to);
+
+  /**
+   * Whether datagrams go over TCP for now. They then arrive in order, perhaps after a pause, and
+   * are lost only if the connection ends or has long been behind.
+   */
+  default boolean isReliable(ReplicaId to) {
+    return false;
+  }
 }

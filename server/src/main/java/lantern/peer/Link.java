@@ -109,7 +109,8 @@ public final class Link {
       clock.learn(in.int64(), in.int64(), nowNanos);
       if (isUp() && clock.hasJumped()) close();
       if (!wasUp) ping(nowNanos);
-      if (isUp() && in.hasMore()) endpoint.receive(this, in, nowNanos);
+      if (isUp() && in.hasMore())
+        in.readOrSkip(message -> endpoint.receive(this, message, nowNanos));
     } catch (WireReader.Malformed e) {
       close();
     }

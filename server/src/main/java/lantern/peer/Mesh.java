@@ -71,7 +71,7 @@ public final class Mesh implements Endpoint {
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
     var slot = slots.get(link.peer());
-    int tag = in.below(channels.size() + 1);
+    int tag = in.kind(channels.size() + 1);
     if (slot != null && tag == 0) accept(slot, link, nowNanos);
     else if (slot == null || !link.equals(slot.link)) link.close();
     else channels.get(tag - 1).receive(link.peer(), in, nowNanos);

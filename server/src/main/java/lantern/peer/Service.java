@@ -1,6 +1,9 @@
 package lantern.peer;
 
-/** The part of a replica that a link talks to. The order is part of the peer format. */
+/**
+ * The part of a replica that a link talks to. The order is part of the peer format, so a new one
+ * goes last. A peer that does not know it closes that link alone.
+ */
 public enum Service {
   /** Heartbeats and consensus, inside a region. */
   CONTROL,

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import lantern.log.Entry;
 import lantern.log.LogId;
@@ -12,12 +13,23 @@ import lantern.topic.Epoch;
 
 /**
  * Takes apart what {@link WireWriter} built. Bad input throws {@link Malformed} and nothing else.
+ *
+ * <p>A newer peer may send more than this release knows. Fields that are left unread at the end of
+ * a message or of a list's item are skipped. So is a whole message whose {@link #kind} or {@link
+ * #choice} is unknown. A reader of a field that was added later asks {@link #hasMore} first.
  */
 public final class WireReader {
   /** The message does not follow the format. */
-  public static final class Malformed extends RuntimeException {
+  public static sealed class Malformed extends RuntimeException {
     public Malformed(String what) {
       super(what);
+    }
+  }
+
+  /** Ends the reading of one message, which {@link #readOrSkip} then skips. */
+  private static final class Unknown extends Malformed {
+    Unknown() {
+      super("a message is of an unknown kind");
     }
   }
 
@@ -27,6 +39,28 @@ public final class WireReader {
     this.in = ByteBuffer.wrap(message);
   }
 
+  /**
+   * Hands the rest to a handler as one message, which it must decode before it acts on it. One of
+   * an unknown kind is skipped.
+   */
+  public void readOrSkip(Consumer<WireReader> handler) {
+    try {
+      handler.accept(this);
+    } catch (Unknown _) {
+      in.position(in.limit());
+    }
+  }
+
+  /** Like {@link #readOrSkip}, for each of the {@link WireWriter#nested} messages that are left. */
+  public void forEachMessage(Consumer<WireReader> handler) {
+    while (hasMore()) {
+      int outerLimit = enter();
+      readOrSkip(handler);
+      leave(outerLimit);
+    }
+  }
+
+  /** Whether the message, or the nested record that is being read, has another field. */
   public boolean hasMore() {
     return in.hasRemaining();
   }
@@ -69,8 +103,16 @@ public final class WireReader {
     return below(2) == 1;
   }
 
+  /** A message's tag, of which this release knows so many. Any other skips the message. */
+  public int kind(int known) {
+    long value = count();
+    if (value >= known) throw new Unknown();
+    return (int) value;
+  }
+
+  /** A value that this release does not know skips the message. */
   public <E extends Enum<E>> E choice(E[] values) {
-    return values[below(values.length)];
+    return values[kind(values.length)];
   }
 
   public byte[] bytes() {
@@ -92,10 +134,36 @@ public final class WireReader {
     return Entry.read(in).orElseThrow(() -> new Malformed("an entry is damaged"));
   }
 
-  /** Each item takes at least one byte. */
+  /** Reads what {@link WireWriter#nested} wrote, and skips any fields that are left of it. */
+  public <T> T nested(Supplier<T> read) {
+    int outerLimit = enter();
+    try {
+      return read.get();
+    } finally {
+      leave(outerLimit);
+    }
+  }
+
   public <T> List<T> list(Supplier<T> read) {
+    return packed(() -> nested(read));
+  }
+
+  /** Reads what {@link WireWriter#packed} wrote. Each item takes at least one byte. */
+  public <T> List<T> packed(Supplier<T> read) {
     var items = new ArrayList<T>();
     for (int left = below(in.remaining()); left > 0; left--) items.add(read.get());
     return items;
+  }
+
+  private int enter() {
+    long length = count();
+    if (length > in.remaining()) throw new Malformed("the message is cut short");
+    int outerLimit = in.limit();
+    in.limit(in.position() + (int) length);
+    return outerLimit;
+  }
+
+  private void leave(int outerLimit) {
+    in.position(in.limit()).limit(outerLimit);
   }
 }

@@ -71,7 +71,28 @@ public final class WireWriter {
     return this;
   }
 
+  /** Leads what is written with its length, so that a later release can add fields at its end. */
+  public WireWriter nested(Runnable write) {
+    int at = out.position();
+    number(0);
+    write.run();
+    int length = out.position() - at - 1;
+    int lengthBytes = Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(length | 1), 7);
+    byte[] array = reserve(10).array();
+    if (lengthBytes > 1) System.arraycopy(array, at + 1, array, at + lengthBytes, length);
+    out.position(at);
+    number(length);
+    out.position(at + lengthBytes + length);
+    return this;
+  }
+
+  /** Each item is {@link #nested}. */
   public <T> WireWriter list(Collection<T> items, Consumer<T> write) {
+    return packed(items, item -> nested(() -> write.accept(item)));
+  }
+
+  /** A list whose items can never gain a field, such as numbers, entries, or what is on disk. */
+  public <T> WireWriter packed(Collection<T> items, Consumer<T> write) {
     number(items.size());
     items.forEach(write);
     return this;

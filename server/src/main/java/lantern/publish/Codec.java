@@ -37,7 +37,7 @@ public final class Codec {
   }
 
   public static Outcome readOutcome(WireReader in) {
-    return switch (in.below(4)) {
+    return switch (in.kind(4)) {
       case 0 -> new Outcome.Stored(new Cursor(new Epoch(in.int64()), in.count()), in.flag());
       case 1 -> new Outcome.WrongSeq(in.count());
       case 2 -> in.choice(Outcome.Refused.values());

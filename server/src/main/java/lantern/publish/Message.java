@@ -44,7 +44,7 @@ sealed interface Message {
   }
 
   static Message decode(WireReader in) {
-    return switch (in.below(3)) {
+    return switch (in.kind(3)) {
       case 0 -> in.choice(Status.values());
       case 1 -> new Forward(in.count(), in.int64(), in.list(() -> Codec.readDraft(in)));
       default -> new Reply(in.count(), in.list(() -> Codec.readOutcome(in)));

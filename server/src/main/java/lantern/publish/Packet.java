@@ -67,7 +67,7 @@ sealed interface Packet {
   }
 
   static Packet decode(WireReader in) {
-    return switch (in.below(3)) {
+    return switch (in.kind(3)) {
       case 0 -> new Watch();
       case 1 -> new Reach(in.list(() -> readOffer(in)));
       default -> new Routed(readIds(in), readMillis(in), in.int64(), in.int64(), readBody(in));
@@ -75,7 +75,7 @@ sealed interface Packet {
   }
 
   private static Body readBody(WireReader in) {
-    return switch (in.below(3)) {
+    return switch (in.kind(3)) {
       case 0 -> new Segment(in.count(), in.bytes());
       case 1 -> new Ack(in.count(), BitSet.valueOf(in.bytes()));
       default -> new Close();

@@ -79,7 +79,8 @@ public final class GatewayService implements Endpoint {
       gateways.put(link, gateway);
       progressAtNanos = nowNanos;
     }
-    while (in.hasMore()) gateway.receive(Request.readFrom(in), nowNanos);
+    var from = gateway;
+    in.forEachMessage(message -> from.receive(Request.readFrom(message), nowNanos));
   }
 
   @Override

@@ -5,7 +5,7 @@ import lantern.peer.WireWriter;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
 
-/** What passes between a gateway and a replica. A frame holds any number, end to end. */
+/** What passes between a gateway and a replica. A frame holds any number, each nested. */
 sealed interface Message permits Request, Reply {
   int PAGE_MAX_EVENTS = 1000;
   int PAGE_MAX_BYTES = 512 << 10;

@@ -18,8 +18,9 @@ final class Outbox<M extends Message> {
 
   void add(M message, long nowNanos) {
     if (frame == null) frame = new WireWriter();
-    message.writeTo(frame);
-    if (frame.sizeBytes() >= FRAME_BYTES) flush(nowNanos);
+    var out = frame;
+    out.nested(() -> message.writeTo(out));
+    if (out.sizeBytes() >= FRAME_BYTES) flush(nowNanos);
   }
 
   void flush(long nowNanos) {

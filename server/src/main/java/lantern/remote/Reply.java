@@ -114,7 +114,7 @@ sealed interface Reply extends Message {
   }
 
   static Reply readFrom(WireReader in) {
-    return switch (in.below(7)) {
+    return switch (in.kind(7)) {
       case 0 -> new Live(in.count(), in.count(), in.bytes());
       case 1 -> new Head(in.count(), Message.readCursor(in));
       case 2 -> new NoHead(in.count());

@@ -54,7 +54,7 @@ sealed interface Request extends Message {
   }
 
   static Request readFrom(WireReader in) {
-    return switch (in.below(7)) {
+    return switch (in.kind(7)) {
       case 0 -> new Attach(readCensus(in));
       case 1 -> new StandBy();
       case 2 -> new Watch(in.count(), readTopic(in));

@@ -126,18 +126,20 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
     var from = failover.on(link);
-    while (from != null && in.hasMore()) {
-      switch (Reply.readFrom(in)) {
-        case Reply.Live live -> mirror.take(live);
-        case Reply.Head head -> mirror.take(head, from, nowNanos).ifPresent(reads::jumped);
-        case Reply.NoHead(long watchId) -> mirror.refuse(watchId);
-        case Reply.Paged page -> reads.take(page, nowNanos);
-        case Reply.NoPage none -> reads.take(none);
-        case Reply.Outcomes outcomes -> forwarder.take(from, outcomes);
-        case Reply.Progress progress -> {
-          from.note(progress);
-          if (from.equals(failover.active())) show(from);
-        }
+    if (from != null) in.forEachMessage(message -> take(from, Reply.readFrom(message), nowNanos));
+  }
+
+  private void take(Contact from, Reply reply, long nowNanos) {
+    switch (reply) {
+      case Reply.Live live -> mirror.take(live);
+      case Reply.Head head -> mirror.take(head, from, nowNanos).ifPresent(reads::jumped);
+      case Reply.NoHead(long watchId) -> mirror.refuse(watchId);
+      case Reply.Paged page -> reads.take(page, nowNanos);
+      case Reply.NoPage none -> reads.take(none);
+      case Reply.Outcomes outcomes -> forwarder.take(from, outcomes);
+      case Reply.Progress progress -> {
+        from.note(progress);
+        if (from.equals(failover.active())) show(from);
       }
     }
   }

@@ -109,7 +109,12 @@ public final class GatewayServer {
   private Optional<String> notReady() {
     if (stopping) return Optional.of("stopping");
     if (!links.core.isReady()) {
-      return Optional.of("it reaches no ready replica; check their peer ports, and peer_tls");
+      return links.network.report().strangers().stream()
+          .findFirst()
+          .map(stranger -> "it " + stranger.advice())
+          .or(
+              () ->
+                  Optional.of("it reaches no ready replica; check their peer ports, and peer_tls"));
     }
     if (!security.hasKeys()) return Optional.of("it has no token keys; check auth.jwks_url");
     return Optional.empty();

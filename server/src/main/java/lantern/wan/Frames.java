@@ -37,7 +37,7 @@ final class Frames {
     for (var in = ByteBuffer.wrap(body); in.hasRemaining(); ) {
       int flags = in.get();
       int length = in.remaining() < Short.BYTES ? -1 : Short.toUnsignedInt(in.getShort());
-      if (length < 0 || length > in.remaining() || (flags & USER_BITS) >= USERS.length) {
+      if (length < 0 || length > in.remaining()) {
         throw new WireReader.Malformed("a datagram's messages do not fit it");
       }
       byte[] before = (flags & CONTINUES) == 0 ? new byte[0] : begun;
@@ -49,7 +49,7 @@ final class Frames {
       byte[] message = Arrays.copyOf(before, before.length + length);
       in.get(message, before.length, length);
       if ((flags & UNFINISHED) != 0) begun = message;
-      else sink.accept(USERS[flags & USER_BITS], message);
+      else if ((flags & USER_BITS) < USERS.length) sink.accept(USERS[flags & USER_BITS], message);
     }
   }
 }

@@ -269,7 +269,9 @@ public final class WanLink {
         reader.read(
             body,
             (user, message) ->
-                wan.listener(user).receive(WanLink.this, new WireReader(message), late, nowNanos));
+                new WireReader(message)
+                    .readOrSkip(
+                        in -> wan.listener(user).receive(WanLink.this, in, late, nowNanos)));
       } catch (WireReader.Malformed e) {
         reader.dropUnfinished(); // The rest of the datagram is as good as lost.
       }

@@ -14,6 +14,7 @@ import lantern.admin.ReplicaState.Home;
 import lantern.admin.States;
 import lantern.meter.Refusals;
 import lantern.meter.Usage;
+import lantern.net.NetworkReport;
 import org.junit.jupiter.api.Test;
 
 class StatusScreenTest {
@@ -94,14 +95,21 @@ class StatusScreenTest {
   }
 
   @Test
-  void saysWhereUdpIsBlockedAndWhoIsOnAnotherFormat() {
+  void saysWhereUdpIsBlockedAndWhoIsOnAnotherFormatOrCluster() {
     var lisbon = new States("lisbon", 1);
-    lisbon.peers = new ReplicaState.Peers(List.of("mumbai", "sydney"), Map.of("oregon", 1L));
+    lisbon.peers =
+        new ReplicaState.Peers(
+            List.of("mumbai", "sydney"),
+            Map.of("oregon", 1L),
+            List.of(new NetworkReport.Stranger("lisbon-1 at 10.0.0.7", "staging")));
 
     String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
 
     assertTrue(screen.contains("lisbon-1: reaches mumbai, sydney by TCP alone"), screen);
-    assertTrue(screen.contains("of oregon: it speaks peer format 1, not 2"), screen);
+    assertTrue(screen.contains("of oregon: it speaks another peer format (1)"), screen);
+    assertTrue(
+        screen.contains("refuses lisbon-1 at 10.0.0.7, which is of another cluster (\"staging\")"),
+        screen);
   }
 
   private static Home home(String name, String state, long lagMillis) {

@@ -6,6 +6,7 @@ import static lantern.net.Loopback.A;
 import static lantern.net.Loopback.B;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.DataOutputStream;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import lantern.config.Config;
+import lantern.net.NetworkReport.Stranger;
 import lantern.peer.WireWriter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,9 +34,10 @@ import org.junit.jupiter.api.io.TempDir;
 class PeerNetworkTest {
   private final BlockingQueue<byte[]> atB = new LinkedBlockingQueue<>();
   private Config config;
+  @TempDir private Path folder;
 
   @BeforeEach
-  void choosePorts(@TempDir Path folder) throws IOException {
+  void choosePorts() throws IOException {
     try (var one = new ServerSocket(0);
         var two = new ServerSocket(0)) {
       config = Loopback.config(folder, one.getLocalPort(), two.getLocalPort());
@@ -74,6 +78,25 @@ class PeerNetworkTest {
         assertArrayEquals(sent, arrived);
       }
       assertEquals(List.of(), a.network.report().onTcp());
+    }
+  }
+
+  @Test
+  void replicasOfTwoClustersRefuseEachOtherAndBothSaySo() throws Exception {
+    Path file = folder.resolve("lantern.yaml");
+    var staging =
+        Config.load(Files.writeString(file, "cluster: staging\n" + Files.readString(file)));
+    try (var a = new Loopback(staging, A, _ -> {});
+        var b = new Loopback(config, B, atB::add)) {
+      while (a.network.report().strangers().isEmpty()) {
+        send(a, List.of(new byte[1]));
+        assertNull(atB.poll(20, MILLISECONDS));
+      }
+      String addressOfB = "127.0.0.1:" + config.replica(B).peer().getPort();
+      assertEquals(List.of(new Stranger("b at " + addressOfB, "")), a.network.report().strangers());
+      assertEquals(
+          List.of(new Stranger("a at 127.0.0.1", "staging")), b.network.report().strangers());
+      assertNull(atB.poll());
     }
   }
 

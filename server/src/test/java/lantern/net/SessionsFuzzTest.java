@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SessionsFuzzTest {
   static Stream<byte[]> samples() {
-    var greeting = new Greeting(new ReplicaId("a"), new ReplicaId("b"), Optional.empty());
+    var greeting = new Greeting(new ReplicaId("a"), new ReplicaId("b"), "boards", Optional.empty());
     return Stream.concat(
         Stream.of(greeting.encode(), new byte[24]),
         Stream.<Signal>of(
@@ -49,8 +49,8 @@ class SessionsFuzzTest {
   void signalsAndGreetingsAreRefusedOrSurviveARoundTrip(byte[] input) {
     byte[] bytes = input == null ? new byte[0] : input;
     try {
-      byte[] once = Signal.decode(bytes).encode();
-      assertArrayEquals(once, Signal.decode(once).encode());
+      byte[] once = Signal.decode(new WireReader(bytes)).encode();
+      assertArrayEquals(once, Signal.decode(new WireReader(once)).encode());
     } catch (WireReader.Malformed notASignal) {
       Greeting greeting;
       try {
