@@ -7,12 +7,20 @@
 folder=$(mktemp -d)
 pids=()
 admins=()
-trap 'kill "${pids[@]}" 2>/dev/null || true; wait; rm -rf "$folder"' EXIT
+peer_tls=none
+trap '{ kill -KILL "${pids[@]}" || true; wait; } 2>/dev/null; rm -rf "$folder"' EXIT
+
+# Call it before configure. All share one certificate, which is fit for a benchmark and nothing else.
+use_peer_tls() {
+  openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 1 -subj /CN=bench \
+    -addext subjectAltName=IP:127.0.0.1 -keyout "$folder/tls.key" -out "$folder/tls.pem" 2>/dev/null
+  peer_tls='{ca: tls.pem, cert: tls.pem, key: tls.key}'
+}
 
 # configure REGION:REPLICAS...
 configure() {
   local region i port=$((10000 + RANDOM % 200 * 30)) # Below the ports that connections take.
-  printf '%s\n' 'auth: none' 'client_tls: none' 'peer_tls: none' \
+  printf '%s\n' 'auth: none' 'client_tls: none' "peer_tls: $peer_tls" \
     "retention: ${RETENTION:-10m}" 'regions:'
   for region; do
     echo "  ${region%:*}:"

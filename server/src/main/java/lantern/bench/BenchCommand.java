@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import lantern.bench.light.LightGateways;
 import lantern.bench.load.Plan;
 import lantern.bench.report.Plot;
 import lantern.bench.report.Result;
@@ -64,6 +65,12 @@ public final class BenchCommand implements Callable<Integer> {
   private List<String> changes = new ArrayList<>();
 
   @Mixin private Target target = new Target();
+
+  @Option(
+      names = "--light-gateways",
+      paramLabel = "N",
+      description = "Hold all viewers on so many gateways in this process, with no sockets.")
+  private int lightGateways;
 
   @Option(names = "--out", paramLabel = "FILE", description = "Save the result as JSON.")
   private @Nullable Path out;
@@ -123,8 +130,10 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private int lead() throws IOException, InterruptedException {
-    Workload workload =
-        WorkloadFile.parse(workloadFile == null ? "" : Files.readString(workloadFile), changes);
+    String yaml = workloadFile == null ? "" : Files.readString(workloadFile);
+    Workload whole = WorkloadFile.parse(yaml, changes);
+    if (lightGateways > 0) changes.add("viewers.count=0");
+    Workload workload = WorkloadFile.parse(yaml, changes);
     int viewers = workload.viewers().count() + workload.slow().viewers();
     int enough =
         Math.max(
@@ -141,11 +150,23 @@ public final class BenchCommand implements Callable<Integer> {
       // The workers end by themselves when the leader's connections close.
       fork(local, new InetSocketAddress(bind.getAddress(), leader.port()));
       leader.gather();
+      LightGateways light = lightGateways > 0 ? startLightGateways(whole, plan) : null;
       Result result = leader.run(startAt);
       if (out != null) new JsonMapper().writeValue(out.toFile(), result);
       new Summary(terminal).print(result);
-      return result.violations() == 0 ? 0 : 1;
+      long violations = result.violations() + (light == null ? 0 : light.report(terminal));
+      return violations == 0 ? 0 : 1;
     }
+  }
+
+  /** Also fixes the start, so that they and the publishers go through the phases together. */
+  private LightGateways startLightGateways(Workload workload, Plan plan) throws IOException {
+    var clock = new SharedClock();
+    var catalog = new Plan(plan.run(), plan.dialect(), workload, plan.sites()).catalog();
+    var light = new LightGateways(lightGateways, target.config(), workload, catalog, clock);
+    startAt = Math.max(startAt, clock.getAsLong() / 1_000_000 + 3);
+    light.start(startAt * 1_000_000);
+    return light;
   }
 
   @Command(name = "plot", description = "Draws a saved result's latency over time.")

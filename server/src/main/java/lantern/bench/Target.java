@@ -122,7 +122,7 @@ final class Target {
     return SslContextBuilder.forClient().trustManager(certificates.toFile()).build();
   }
 
-  private Config config() {
+  Config config() {
     if (configFile == null) throw new ConfigException("name the cluster with --config FILE");
     return Config.load(configFile);
   }

@@ -7,6 +7,7 @@ import java.time.InstantSource;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Supplier;
 import lantern.access.Origins;
 import lantern.access.Security;
 import lantern.admin.GatewayAdmin;
@@ -39,23 +40,7 @@ public final class GatewayServer {
     this.security = Security.open(config);
     var topology = config.topology();
     String name = Notation.hostAndPort(adminAddress);
-    long maxTopics = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC;
-    links =
-        new LinkThread<>(
-            "upstream",
-            config,
-            new ReplicaId(name),
-            security.peerTls(),
-            (network, wake) ->
-                new Upstream(
-                    topology,
-                    region,
-                    network,
-                    this::census,
-                    maxTopics,
-                    wake,
-                    new SplittableRandom(),
-                    System.nanoTime()));
+    links = linksOf(config, region, name, security, this::census);
     var upstream = links.core;
     port =
         Gateway.start(
@@ -100,6 +85,35 @@ public final class GatewayServer {
     Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
     LOG.log(System.Logger.Level.INFO, "a gateway of {0} started", region);
     Thread.currentThread().join();
+  }
+
+  /** Starts only a gateway's links to its replicas, to put those under load. */
+  public static Upstream withoutClients(Config config, Region region, String name)
+      throws IOException {
+    var census = new Census("", "", 0, 0, 0, 0, 0, 0);
+    var links = linksOf(config, region, name, Security.open(config), () -> census);
+    links.start();
+    return links.core;
+  }
+
+  private static LinkThread<Upstream> linksOf(
+      Config config, Region region, String name, Security security, Supplier<Census> census) {
+    long maxTopics = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC;
+    return new LinkThread<>(
+        "upstream",
+        config,
+        new ReplicaId(name),
+        security.peerTls(),
+        (network, wake) ->
+            new Upstream(
+                config.topology(),
+                region,
+                network,
+                census,
+                maxTopics,
+                wake,
+                new SplittableRandom(),
+                System.nanoTime()));
   }
 
   private Census census() {
