@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import lantern.batch.PlainReader;
 import lantern.batch.Unpacker;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
@@ -130,6 +131,11 @@ public final class Indexes implements AutoCloseable {
 
   public Topics topics() {
     return topics;
+  }
+
+  /** For one gateway, whose reads wait while it has that many bytes of pages unreleased. */
+  public Topics.Reader packedReader(long budgetBytes) {
+    return new PlainReader(topics);
   }
 
   /** Starts the work that was asked for in this turn. The core calls it at the end of each. */

@@ -3,6 +3,7 @@ package lantern.topic;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a gateway may ask of the stored events. Safe on any thread; nothing waits for a disk,
@@ -33,6 +34,18 @@ public interface Topics {
    */
   default void backlog(long moreBytes) {}
 
+  /** Reads for one gateway, which is given {@link Page.Packed} in place of events. Any thread. */
+  interface Reader {
+    /** As {@link Topics#read}. The cursor is judged now, however long the read then waits. */
+    void read(Read read, Consumer<Answer> answer);
+
+    /** Call it once for each answer. While too many bytes are unreleased, further reads wait. */
+    void release(Answer answer);
+
+    /** Reads that still wait are never answered. */
+    void close();
+  }
+
   /** Opens a live feed. {@code sink} is called on one thread at a time and must not block. */
   Tap tap(Consumer<List<Change>> sink);
 
@@ -51,10 +64,37 @@ public interface Topics {
     public static final Asker ANYONE = new Asker("", "");
   }
 
+  /** What a {@link Reader} gives: packed events, or a page that has none. */
+  sealed interface Answer {
+    /** About what it takes in memory. */
+    long heapBytes();
+  }
+
   /** The answer to a read. */
-  sealed interface Page {
+  sealed interface Page extends Answer {
     /** Consecutive events from the cursor on; none if it is at or past {@code head}. */
     record Events(List<Event> events, Cursor head) implements Page {}
+
+    /**
+     * Consecutive events as they are stored, which only a {@link Reader} gives. They include the
+     * one after the cursor, and may start before it and go on past the read's limits.
+     */
+    record Packed(long firstSeq, List<Part> parts, Cursor head) implements Answer {
+      @Override
+      public long heapBytes() {
+        long bytes = 0;
+        for (Part part : parts) bytes += part.blobs.length + 64;
+        return bytes;
+      }
+    }
+
+    /**
+     * Events that share a dictionary. Never modify the arrays.
+     *
+     * @param dictionary equal ones are nearly always the same array
+     * @param blobs as in a batch's series
+     */
+    record Part(byte @Nullable [] dictionary, int count, byte[] blobs) {}
 
     /** The first event that the cursor lacks has expired. */
     record Expired(Cursor head) implements Page {}
@@ -67,7 +107,8 @@ public interface Topics {
     /** The lane is not here yet, is being repaired, or too many reads wait. Ask again later. */
     record Unavailable() implements Page {}
 
-    /** About what it takes in memory, and no less than its events take as JSON. */
+    /** No less than its events take as JSON. */
+    @Override
     default long heapBytes() {
       long bytes = 0;
       if (this instanceof Events(List<Event> events, _)) {

@@ -41,8 +41,7 @@ final class LightGateway {
    * @param latencyMicros of the events for those who stay
    * @param violations events that were out of order, damaged or of another topic, and resets
    */
-  record Counts(
-      Recorder latencyMicros, LongAdder live, LongAdder replayed, LongAdder violations) {}
+  record Counts(Recorder latencyMicros, LongAdder live, LongAdder replayed, LongAdder violations) {}
 
   private static final class Feed {
     final Topic topic;
