@@ -18,7 +18,8 @@ import java.util.logging.SimpleFormatter;
 
 /**
  * Writes each log record as one line. Past a quota, records of one source and level are only
- * counted, so a storm neither buries other news nor blocks a thread on a full pipe.
+ * counted, so a storm buries no other news. Lines are dropped, and counted, while the log's reader
+ * is far behind.
  */
 public final class Logs extends Handler {
   static final int QUOTA_LINES = 50;
@@ -33,12 +34,13 @@ public final class Logs extends Handler {
     public void reset() {}
   }
 
-  private final PrintStream out;
+  private final LineWriter out;
   private final Map<String, Integer> countBySource = new HashMap<>();
   private Instant windowStart = Instant.EPOCH;
+  private long droppedLines;
 
   Logs(PrintStream out) {
-    this.out = out;
+    this.out = new LineWriter(out);
   }
 
   /** Call before anything logs. */
@@ -46,7 +48,9 @@ public final class Logs extends Handler {
     System.setProperty("java.util.logging.manager", Manager.class.getName());
     Logger root = Logger.getLogger("");
     for (Handler handler : root.getHandlers()) root.removeHandler(handler);
-    root.addHandler(new Logs(System.err));
+    var logs = new Logs(System.err);
+    root.addHandler(logs);
+    Runtime.getRuntime().addShutdownHook(new Thread(logs::flush, "flush-log"));
   }
 
   @Override
@@ -78,7 +82,16 @@ public final class Logs extends Handler {
 
   private void print(Instant at, String source, String text) {
     String cut = text.length() > LINE_MAX_CHARS ? text.substring(0, LINE_MAX_CHARS) + "..." : text;
-    out.println(TIME.format(at) + " " + source + ": " + Terminal.oneLine(cut));
+    String lines = line(at, source, cut);
+    if (droppedLines > 0) {
+      String loss = "dropped " + droppedLines + " lines, since the log was not being read";
+      lines = line(at, "WARN cli", loss) + System.lineSeparator() + lines;
+    }
+    droppedLines = out.offer(lines) ? 0 : droppedLines + 1;
+  }
+
+  private static String line(Instant at, String source, String text) {
+    return TIME.format(at) + " " + source + ": " + Terminal.oneLine(text);
   }
 
   private static String level(LogRecord record) {

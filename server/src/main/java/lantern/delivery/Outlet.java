@@ -7,6 +7,14 @@ public interface Outlet {
   /** Whether this turn's write should take another frame. True at the start of every turn. */
   boolean hasRoom();
 
+  /**
+   * As {@link #hasRoom}, for an event. A large one may be refused first in a turn, and the flush
+   * then fails.
+   */
+  default boolean hasRoomFor(byte[] data) {
+    return hasRoom();
+  }
+
   /** Always accepts the frame, room or not. */
   void send(Frame frame);
 

@@ -163,6 +163,10 @@ public final class Session extends Bag.Member {
     return outlet.hasRoom();
   }
 
+  boolean hasRoomFor(byte[] data) {
+    return outlet.hasRoomFor(data);
+  }
+
   Topics.Asker asker() {
     return new Topics.Asker(user, this);
   }

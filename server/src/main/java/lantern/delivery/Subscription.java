@@ -205,7 +205,8 @@ final class Subscription extends Bag.Member {
     Frame.Published first = feed.after(epoch, seq);
     if (first == null) return;
     long before = seq;
-    for (Frame.Published frame; session.hasRoom() && (frame = feed.after(epoch, seq)) != null; ) {
+    for (Frame.Published frame;
+        (frame = feed.after(epoch, seq)) != null && session.hasRoomFor(frame.data()); ) {
       send(frame);
     }
     session.timeLiveEvents(first, seq - before);
@@ -221,7 +222,7 @@ final class Subscription extends Bag.Member {
         }
         if (events.isEmpty()) return postpone(nowNanos);
         int next = (int) (seq + 1 - events.getFirst().seq());
-        while (next < events.size() && session.hasRoom()) {
+        while (next < events.size() && session.hasRoomFor(events.get(next).data())) {
           send(new Frame.Published(feed, events.get(next++), nowNanos));
         }
         if (next < events.size()) return true;

@@ -117,13 +117,17 @@ final class Segments {
 
   /** Gives up the segments that lie wholly before a position. */
   void retireBefore(long position, Queue<SegmentName> retired) {
-    while (segments.size() > 1 && segments.get(1).firstPosition() <= position) {
-      retireFirst(retired);
+    synchronized (writeLock) {
+      while (segments.size() > 1 && segments.get(1).firstPosition() <= position) {
+        retireFirst(retired);
+      }
     }
   }
 
   void retireAll(Queue<SegmentName> retired) {
-    while (!segments.isEmpty()) retireFirst(retired);
+    synchronized (writeLock) {
+      while (!segments.isEmpty()) retireFirst(retired);
+    }
   }
 
   boolean needsSync() {
@@ -286,12 +290,11 @@ final class Segments {
     return count == 0 ? Optional.empty() : Optional.of(held.get(count - 1));
   }
 
+  /** Under the write lock. */
   private void retireFirst(Queue<SegmentName> retired) {
-    synchronized (writeLock) {
-      SegmentName name = segments.getFirst().name();
-      segments = List.copyOf(segments.subList(1, segments.size()));
-      retired.add(name);
-    }
+    SegmentName name = segments.getFirst().name();
+    segments = List.copyOf(segments.subList(1, segments.size()));
+    retired.add(name);
   }
 
   private void release(Segment segment) throws IOException {

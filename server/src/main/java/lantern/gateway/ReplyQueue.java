@@ -64,6 +64,7 @@ final class ReplyQueue {
       Reply reply = first.reply();
       if (reply == null) break;
       if (wire.channel().isActive()) {
+        if (!firstWritten && !wire.hasRoomFor(reply.body())) break;
         if (!firstWritten) reply.writeTo(wire, first);
         firstWritten = true;
         if (!wire.flush()) break;

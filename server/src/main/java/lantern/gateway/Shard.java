@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,7 +46,7 @@ final class Shard {
   private final WriteBuffer writeBuffer;
   private final ArrayDeque<Arrival> lobby = new ArrayDeque<>();
   private final AtomicBoolean woken = new AtomicBoolean();
-  private final Runnable work = this::work;
+  private final Runnable work = fatal(this::work);
   private final Pressure pressure;
   private boolean hasAlarm;
   private volatile Tally tally = Tally.ZERO;
@@ -78,7 +77,7 @@ final class Shard {
         new Delivery(
             parts.topics(), parts.freshness(), limits.tailsBytes(), this::wake, System.nanoTime());
     long tickNanos = Delivery.TICK.toNanos();
-    loop.scheduleAtFixedRate(this::tick, tickNanos, tickNanos, NANOSECONDS);
+    loop.scheduleAtFixedRate(fatal(this::tick), tickNanos, tickNanos, NANOSECONDS);
   }
 
   /** Safe on any thread. */
@@ -122,21 +121,28 @@ final class Shard {
   private void work() {
     woken.set(false);
     long nowNanos = System.nanoTime();
-    try {
-      subscribers.rejectExpired();
-      boolean more = delivery.work(nowNanos);
-      if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
-      startArrivals(nowNanos);
-      // The loop runs a plain task at once, and a scheduled one only after it has polled the
-      // sockets.
-      if ((more || !lobby.isEmpty()) && !woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
-      else if (delivery.isLingering()) nap();
-    } catch (RuntimeException | Error broken) {
-      // The loop would swallow it, and leave subscribers waiting on a core in an unknown state.
-      System.getLogger(Shard.class.getName()).log(Level.ERROR, "delivery has failed", broken);
-      Thread thread = Thread.currentThread();
-      thread.getUncaughtExceptionHandler().uncaughtException(thread, broken);
-    }
+    subscribers.rejectExpired();
+    boolean more = delivery.work(nowNanos);
+    if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
+    startArrivals(nowNanos);
+    // The loop runs a plain task at once, and a scheduled one only after it has polled the sockets.
+    if ((more || !lobby.isEmpty()) && !woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
+    else if (delivery.isLingering()) nap();
+  }
+
+  /**
+   * Passes a task's failure to the uncaught exception handler, which ends the process. The loop
+   * would swallow it, cancel a periodic task, and leave subscribers on a core in an unknown state.
+   */
+  private static Runnable fatal(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error broken) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, broken);
+      }
+    };
   }
 
   private void nap() {

@@ -119,6 +119,11 @@ abstract class Subscriber extends Client implements Outlet {
   }
 
   @Override
+  public boolean hasRoomFor(byte[] data) {
+    return wire.hasRoom() && wire.hasRoomFor(data);
+  }
+
+  @Override
   public boolean flush() {
     return wire.flush();
   }

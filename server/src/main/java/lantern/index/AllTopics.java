@@ -3,7 +3,6 @@ package lantern.index;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import lantern.batch.TopicDigest;
@@ -17,16 +16,12 @@ import lantern.topic.Topic;
 import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The {@link Topics} that a replica's lanes add up to.
- *
- * @param readers fetch the heads of idle topics from the disk
- */
+/** The {@link Topics} that a replica's lanes add up to. */
 record AllTopics(
     Topology topology,
     Map<LaneId, Indexer> lanes,
     Replayer replayer,
-    List<? extends Executor> readers,
+    HeadFetcher fetcher,
     Function<Consumer<List<Change>>, TapQueue> newTap)
     implements Topics {
   static Optional<View> view(@Nullable Indexer lane, Topic topic) {
@@ -35,29 +30,22 @@ record AllTopics(
 
   @Override
   public Optional<Cursor> head(Topic topic) {
-    return view(laneOf(topic), topic).map(View::head);
+    return view(answeringLaneOf(topic), topic).map(View::head);
   }
 
   @Override
   public boolean fetch(Topic topic, Runnable then) {
     var lane = laneOf(topic);
-    if (lane == null) return true;
-    var history = lane.history();
-    var digest = TopicDigest.of(topic);
-    if (history.isFetched(digest)) return true;
-    readers
-        .get(Math.floorMod(topic.hashCode(), readers.size()))
-        .execute(
-            () -> {
-              history.fetch(digest);
-              then.run();
-            });
-    return false;
+    return lane == null || !fetcher.start(lane.history(), TopicDigest.of(topic), then);
   }
 
   @Override
   public void read(Read read, Consumer<Page> answer) {
-    Runnable replay = () -> replayer.read(read, answer);
+    Runnable replay =
+        () -> {
+          if (answeringLaneOf(read.topic()) == null) answer.accept(new Page.Unavailable());
+          else replayer.read(read, answer);
+        };
     if (fetch(read.topic(), replay)) replay.run();
   }
 
@@ -67,7 +55,9 @@ record AllTopics(
     return new Tap() {
       @Override
       public Optional<Cursor> watch(Topic topic) {
-        return laneOf(topic) instanceof Indexer lane ? lane.watch(topic, queue) : Optional.empty();
+        return answeringLaneOf(topic) instanceof Indexer lane
+            ? lane.watch(topic, queue)
+            : Optional.empty();
       }
 
       @Override
@@ -80,6 +70,12 @@ record AllTopics(
         queue.taken(changes);
       }
     };
+  }
+
+  /** Null also if the topic's head is on disk and cannot be fetched now. */
+  private @Nullable Indexer answeringLaneOf(Topic topic) {
+    var lane = laneOf(topic);
+    return lane == null || fetcher.refuses(lane.history(), TopicDigest.of(topic)) ? null : lane;
   }
 
   private @Nullable Indexer laneOf(Topic topic) {

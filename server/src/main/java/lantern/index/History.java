@@ -141,7 +141,7 @@ final class History implements AutoCloseable {
 
   /** Whether {@link #view} needs no read. */
   boolean isFetched(TopicDigest topic) {
-    return heads.peek(topic).isPresent() && heads.peek(topic.resets()).isPresent();
+    return !isInUse() || (heads.peek(topic).isPresent() && heads.peek(topic.resets()).isPresent());
   }
 
   /** May wait for the disk. False if it cannot be read. */

@@ -70,7 +70,7 @@ public final class Indexes implements AutoCloseable {
     this.replayer =
         new Replayer(
             workers, topology, topic -> AllTopics.view(lanes.get(topic.lane(topology)), topic));
-    this.topics = new AllTopics(topology, lanes, replayer, readers, this::newTap);
+    this.topics = new AllTopics(topology, lanes, replayer, new HeadFetcher(readers), this::newTap);
     var shared =
         new Indexer.Shared(
             background,

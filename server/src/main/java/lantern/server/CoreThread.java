@@ -120,7 +120,7 @@ final class CoreThread {
       work.accept(System.nanoTime());
     } catch (RuntimeException | Error e) {
       LOG.log(System.Logger.Level.ERROR, "the process is stopping, to be safe", e);
-      Runtime.getRuntime().halt(BROKEN_EXIT_CODE);
+      Exit.halt(BROKEN_EXIT_CODE);
     }
   }
 }

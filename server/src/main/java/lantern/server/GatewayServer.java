@@ -139,6 +139,6 @@ public final class GatewayServer {
     port.drain(config.drain());
     LOG.log(System.Logger.Level.INFO, "stopped");
     // A signal would otherwise set the exit code.
-    Runtime.getRuntime().halt(0);
+    Exit.halt(0);
   }
 }

@@ -107,7 +107,7 @@ public final class Server {
   /** A replica that has lost a thread may give wrong answers, and a restart costs only time. */
   private static void crash(Thread thread, Throwable cause) {
     LOG.log(System.Logger.Level.ERROR, "stopping, after a fault in " + thread.getName(), cause);
-    Runtime.getRuntime().halt(1);
+    Exit.halt(1);
   }
 
   private void stop() {
@@ -120,7 +120,7 @@ public final class Server {
     disk.close();
     LOG.log(System.Logger.Level.INFO, "stopped");
     // A signal would otherwise set the exit code.
-    Runtime.getRuntime().halt(0);
+    Exit.halt(0);
   }
 
   static InetSocketAddress bound(InetSocketAddress listed, Optional<String> bindHost)

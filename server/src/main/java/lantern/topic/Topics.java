@@ -22,7 +22,8 @@ public interface Topics {
   /**
    * Whether {@link #head} and {@link Tap#watch} can answer for the topic now. If not, its head is
    * being fetched, by a gateway from a replica or by a replica from its disk, and {@code then} runs
-   * once, on any thread, when it is worth calling this again.
+   * once, on any thread, when it is worth calling this again. If no fetch can be started, this is
+   * true and they answer with nothing.
    */
   default boolean fetch(Topic topic, Runnable then) {
     return true;

@@ -3,14 +3,17 @@ package lantern.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class LogsTest {
   private final ByteArrayOutputStream written = new ByteArrayOutputStream();
@@ -44,6 +47,29 @@ class LogsTest {
         lines().stream().skip(Logs.QUOTA_LINES).toList());
   }
 
+  @Test
+  @Timeout(value = 30, threadMode = SEPARATE_THREAD)
+  void aReaderThatStallsHoldsUpNobodyAndIsToldWhatItMissed() {
+    int records = 1000;
+    // The stream takes no bytes while its lock is held.
+    synchronized (written) {
+      var core =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int i = 0; i < records; i++) {
+                  logs.publish(record(i, "lantern.net.Dial", "x".repeat(4000)));
+                }
+              });
+      core.join();
+    }
+    int kept = lines().size();
+    logs.publish(record(records, "lantern.net.Dial", "connected"));
+
+    assertTrue(kept * 4000 <= LineWriter.MAX_WAITING_CHARS);
+    assertTrue(lines().get(kept).contains("dropped " + (records - kept) + " lines"));
+    assertTrue(lines().getLast().endsWith("connected"));
+  }
+
   private static LogRecord record(long atSeconds, String logger, String message) {
     var record = new LogRecord(Level.INFO, message);
     record.setLoggerName(logger);
@@ -52,6 +78,7 @@ class LogsTest {
   }
 
   private List<String> lines() {
+    logs.flush();
     return written.toString(UTF_8).lines().toList();
   }
 }

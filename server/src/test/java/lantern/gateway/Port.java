@@ -60,7 +60,10 @@ final class Port implements AutoCloseable {
   final Gateway.Parts parts;
   final Gateway gateway;
   volatile boolean ready = true;
-  volatile boolean diskHasRoom = true;
+
+  /** Asked before each write to the spill file. */
+  volatile BooleanSupplier diskHasRoom = () -> true;
+
   volatile Duration clockJump = Duration.ZERO;
   final Path folder = Files.createTempDirectory("lantern-port");
   volatile Publisher publisher = (drafts, answer) -> answer.accept(store(drafts));
@@ -104,7 +107,7 @@ final class Port implements AutoCloseable {
             new Origins(List.of("https://boards.example"), List.of("lantern")),
             () -> Instant.now().plus(clockJump),
             folder.resolve("spill"),
-            () -> diskHasRoom,
+            () -> diskHasRoom.getAsBoolean(),
             meters);
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     gateway = Gateway.start(anyPort, parts, limits, transport);

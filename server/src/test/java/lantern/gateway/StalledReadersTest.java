@@ -1,6 +1,7 @@
 package lantern.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,6 +12,10 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.gateway.wire.Transport;
 import lantern.topic.Event;
@@ -77,7 +82,7 @@ class StalledReadersTest {
         new Limits(
             1, 1000, 1000, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 700_000, Port.ROOMY.tailsBytes());
     try (var port = new Port(limits, Transport.best())) {
-      port.diskHasRoom = false;
+      port.diskHasRoom = () -> false;
       var readers = new ArrayList<Caller>();
       for (int i = 0; i < 20; i++) readers.add(port.viewer());
       for (int i = 0; i < EVENTS; i++) port.topics.publish(Port.BOARD, new byte[256 * 1024]);
@@ -92,7 +97,7 @@ class StalledReadersTest {
   @ValueSource(booleans = {false, true})
   void ifTheDiskFailsTooAReaderIsClosedRatherThanSentWrongBytes(boolean isFull) throws Exception {
     try (var port = new Port(TIGHT, Transport.best())) {
-      if (isFull) port.diskHasRoom = false;
+      if (isFull) port.diskHasRoom = () -> false;
       else Files.delete(port.folder);
       Caller first = stall(port).getFirst();
       assertThrows(
@@ -103,6 +108,37 @@ class StalledReadersTest {
               assertTrue(frame(0, seq).startsWith(frame));
             }
           });
+    }
+  }
+
+  @Test
+  void whileTheDiskIsBehindLargeFramesWaitAndSmallOnesDoNot() throws Exception {
+    int count = 100;
+    try (var port = new Port(TIGHT, Transport.best())) {
+      var writes = new AtomicInteger();
+      var isSlow = new AtomicBoolean(true);
+      port.diskHasRoom =
+          () -> {
+            if (isSlow.get()) LockSupport.parkNanos(MILLISECONDS.toNanos(100));
+            return writes.incrementAndGet() > 0;
+          };
+      Caller viewer = port.viewer();
+      var readers = new ArrayList<Caller>();
+      for (int i = 0; i < count; i++) {
+        readers.add(port.webSocket().say("{'type':'subscribe','topic':'" + topic(i) + "'}"));
+        readers.getLast().expectFrame("subscribed");
+      }
+      var events = IntStream.range(0, count).mapToObj(i -> data(i, 1).getBytes(UTF_8)).toList();
+      for (int i = 0; i < count; i++) {
+        for (int seq = 1; seq <= 3; seq++) port.topics.publish(topic(i), events.get(i));
+      }
+      Port.await(() -> port.gateway.report().laggards() == count);
+      port.topics.publish(Port.BOARD, "1".getBytes(UTF_8));
+      viewer.expectFrame("'data':1");
+      assertTrue(writes.get() < 25, "the loop waited for " + writes + " writes");
+
+      isSlow.set(false);
+      for (int i = 0; i < count; i++) assertEquals(frame(i, 1), readers.get(i).event());
     }
   }
 

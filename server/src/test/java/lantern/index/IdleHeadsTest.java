@@ -1,5 +1,6 @@
 package lantern.index;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import lantern.log.Entry;
@@ -68,6 +70,51 @@ final class IdleHeadsTest {
     assertEquals("heads-read", fetchedOn.orTimeout(1, TimeUnit.MINUTES).join().getName());
     assertTrue(rig.topics().fetch(idle, () -> {}));
     assertEquals(Optional.of(new Cursor(rig.epoch, 1)), rig.topics().head(idle));
+  }
+
+  @Test
+  void fetchesPastTheLimitAreRefusedAndTheRestAreAnswered() {
+    var idle = Rig.topic(TWICE);
+    var diskIsBusy = new CompletableFuture<Void>();
+    long held =
+        IntStream.range(TWICE + 1, TOPICS)
+            .mapToObj(Rig::topic)
+            .limit(100)
+            .filter(topic -> !rig.topics().fetch(topic, diskIsBusy::join))
+            .count();
+    assertTrue(held > 0, "every thread that reads heads is now held up");
+    var answers = new Semaphore(0);
+    int waiting = 0;
+    while (waiting <= HeadFetcher.MAX_WAITING && !rig.topics().fetch(idle, answers::release)) {
+      waiting++;
+    }
+    var whileFull = rig.topics().head(idle);
+    diskIsBusy.complete(null);
+
+    assertEquals(Optional.empty(), whileFull);
+    answers.acquireUninterruptibly(waiting);
+    assertEquals(Optional.of(new Cursor(rig.epoch, 1)), rig.topics().head(idle));
+  }
+
+  /** A link to itself fails to open as a file does when the process has no descriptor left. */
+  @Test
+  void aFileThatCannotBeOpenedIsNotTriedInALoopAndLosesNothing() throws Exception {
+    var idle = Rig.topic(TWICE);
+    var files = rig.files(".idle");
+    rig.volume.close();
+    for (var file : files) {
+      Files.move(file, folder.resolve(file.getFileName()));
+      Files.createSymbolicLink(file, file);
+    }
+    var tried = new Semaphore(0);
+    assertFalse(rig.topics().fetch(idle, tried::release));
+    tried.acquire();
+    assertTrue(rig.topics().fetch(idle, tried::release));
+    assertEquals(Optional.empty(), rig.topics().head(idle));
+
+    for (var file : files) Files.move(folder.resolve(file.getFileName()), file, REPLACE_EXISTING);
+    rig.applyAll();
+    assertEveryNumber(rig);
   }
 
   @Test

@@ -48,6 +48,7 @@ final class Rig implements AutoCloseable {
   static final int TAP_BYTES = 1 << 20;
 
   final Path folder;
+  private final Workers workers;
   IndexLimits limits;
   MemoryLog log = new MemoryLog();
   FileVolume volume;
@@ -67,6 +68,11 @@ final class Rig implements AutoCloseable {
   }
 
   Rig(Path folder, long topicsInMemory) {
+    this(folder, topicsInMemory, new InlineApply());
+  }
+
+  Rig(Path folder, long topicsInMemory, Workers workers) {
+    this.workers = workers;
     this.limits = new IndexLimits(1 << 20, topicsInMemory, 1 << 20, TAP_BYTES, 1);
     this.folder = folder;
     start();
@@ -89,14 +95,7 @@ final class Rig implements AutoCloseable {
       volume = new FileVolume(folder, _ -> {});
       indexes =
           new Indexes(
-              volume,
-              new InlineApply(),
-              _ -> new Reader(),
-              HOME,
-              TOPOLOGY,
-              RETENTION,
-              limits,
-              () -> {});
+              volume, workers, _ -> new Reader(), HOME, TOPOLOGY, RETENTION, limits, () -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

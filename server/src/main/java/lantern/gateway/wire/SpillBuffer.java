@@ -3,7 +3,9 @@ package lantern.gateway.wire;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -71,11 +73,26 @@ final class SpillBuffer {
   private final SpillFile file;
   private final Executor loop;
   private long memoryBytes;
+  private List<Runnable> waitingForRoom = new ArrayList<>();
 
   SpillBuffer(long memoryMaxBytes, SpillFile file, Executor loop) {
     this.memoryMaxBytes = memoryMaxBytes;
     this.file = file;
     this.loop = loop;
+  }
+
+  /** False if holding the array would add to the writes that the disk is behind with. */
+  boolean hasRoomFor(byte[] array) {
+    return memoryBytes + array.length <= memoryMaxBytes
+        || !file.isBehind()
+        || inMemory.containsKey(array)
+        || (onDisk.get(array) instanceof Item item && item.holders > 0);
+  }
+
+  /** Runs an action on the loop, after those given earlier, when it is worth asking again. */
+  void awaitRoom(Runnable action) {
+    if (waitingForRoom.isEmpty()) file.afterWrites(() -> loop.execute(this::wakeAll));
+    waitingForRoom.add(action);
   }
 
   /** Keeps an array until the item is released. */
@@ -90,5 +107,11 @@ final class SpillBuffer {
       onDisk.put(oldest.getKey(), oldest.getValue());
     }
     return item;
+  }
+
+  private void wakeAll() {
+    var woken = waitingForRoom;
+    waitingForRoom = new ArrayList<>();
+    woken.forEach(Runnable::run);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.Closeable;
 import java.io.EOFException;
@@ -15,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -24,17 +26,21 @@ import lantern.log.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scratch space on disk, in checksummed blocks, that ends with the process. Any thread may call.
- * The work is done in the order of the calls, on a thread that owns all the state.
+ * Scratch space on disk, in checksummed blocks, that ends with the process. Any thread may call,
+ * and none waits. The work is done in the order of the calls, on a thread that owns all the state.
  */
 public final class SpillFile implements Closeable {
   private static final System.Logger LOG = System.getLogger(SpillFile.class.getName());
   private static final int BLOCK_BYTES = 16 * 1024;
 
-  /** Past this, a caller waits for the disk, but only for one that is making progress. */
+  /** Past this the disk is behind, and callers should wait for it while it makes progress. */
+  static final int BEHIND_BYTES = 4 << 20;
+
+  /** Past this an array is not kept. */
   private static final int UNWRITTEN_MAX_BYTES = 16 << 20;
 
-  private static final long PATIENCE_MILLIS = 500;
+  /** A disk that finishes no write in this time is not waited for. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
 
   private final Path path;
   private final BooleanSupplier diskHasRoom;
@@ -44,7 +50,9 @@ public final class SpillFile implements Closeable {
   private final BitSet usedBlocks = new BitSet();
   private @Nullable FileChannel channel;
   private boolean isFailing;
-  private volatile boolean isStuck;
+
+  /** When the last write ended, or the first came after a quiet spell. */
+  private volatile long progressNanos;
 
   /** The file is made when it is first needed. */
   public SpillFile(Path path, BooleanSupplier diskHasRoom) {
@@ -126,14 +134,28 @@ public final class SpillFile implements Closeable {
   /** The array must not change. A write that fails shows when its bytes are read. */
   Extent write(byte[] array) {
     var extent = new Extent(array.length);
-    if (!awaitRoom(array.length)) return extent;
+    if (unwrittenBytes() == 0) progressNanos = System.nanoTime();
+    if (!roomForUnwritten.tryAcquire(array.length)) return extent;
     thread.execute(
         () -> {
           extent.store(array);
+          progressNanos = System.nanoTime();
           roomForUnwritten.release(array.length);
-          isStuck = false;
         });
     return extent;
+  }
+
+  /** Whether it is worth waiting before the next write. A disk that hangs is not waited for. */
+  boolean isBehind() {
+    return unwrittenBytes() > BEHIND_BYTES && System.nanoTime() - progressNanos < PATIENCE_NANOS;
+  }
+
+  /** Runs an action, on any thread, when it is worth asking {@link #isBehind} again. */
+  void afterWrites(Runnable action) {
+    var _ =
+        CompletableFuture.runAsync(() -> {}, thread)
+            .completeOnTimeout(null, PATIENCE_NANOS, NANOSECONDS)
+            .thenRun(action);
   }
 
   @Override
@@ -143,16 +165,8 @@ public final class SpillFile implements Closeable {
     shrink();
   }
 
-  private boolean awaitRoom(int bytes) {
-    try {
-      boolean hasRoom =
-          roomForUnwritten.tryAcquire(bytes, isStuck ? 0 : PATIENCE_MILLIS, MILLISECONDS);
-      isStuck = !hasRoom;
-      return hasRoom;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return false;
-    }
+  private int unwrittenBytes() {
+    return UNWRITTEN_MAX_BYTES - roomForUnwritten.availablePermits();
   }
 
   private FileChannel file() throws IOException {

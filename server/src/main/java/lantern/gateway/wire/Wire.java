@@ -35,6 +35,10 @@ public final class Wire {
   private @Nullable Overflow overflow;
 
   private boolean blocked;
+
+  /** Its next frame is a large one, and waits for room in the spill buffer. */
+  private boolean isHeldBack;
+
   private long drainedNanos = System.nanoTime();
 
   public Wire(Channel channel, WriteBuffer writeBuffer) {
@@ -65,7 +69,24 @@ public final class Wire {
   }
 
   public boolean hasRoom() {
-    return writeBuffer.hasRoom() && overflow == null && !blocked;
+    return writeBuffer.hasRoom() && overflow == null && !blocked && !isHeldBack;
+  }
+
+  /**
+   * Whether a frame that carries this array may start, so that its rest can be kept if the client
+   * stalls. If not, the wire acts as a blocked one until it is worth asking again.
+   */
+  public boolean hasRoomFor(byte[] array) {
+    if (isHeldBack) return false;
+    boolean isSmall = array.length <= WriteBuffer.SMALL_BYTES || fits(array.length);
+    if (isSmall || writeBuffer.spillBuffer.hasRoomFor(array)) return true;
+    isHeldBack = true;
+    writeBuffer.spillBuffer.awaitRoom(
+        () -> {
+          isHeldBack = false;
+          if (!blocked) carryOn(true);
+        });
+    return false;
   }
 
   /** The caller must flush before it lets another connection run. */
@@ -105,7 +126,7 @@ public final class Wire {
       if (overflow != null) refill(overflow);
       if (gathered.position() > 0) writeGathered();
     }
-    return !blocked;
+    return !blocked && !isHeldBack;
   }
 
   /** Closes after a failure. Bytes left on the write buffer would go to the next client. */
