@@ -2,6 +2,7 @@ package lantern.admin;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
@@ -153,12 +154,28 @@ final class Diagnosis {
   }
 
   private void checkUdp(ReplicaState state) {
-    if (!(state.peers() instanceof ReplicaState.Peers peers) || peers.udpBlockedTo().isEmpty())
-      return;
-    note(
-        state,
-        "reaches %s by TCP alone, which is slower when packets are lost; let UDP through to their peer ports"
-            .formatted(String.join(", ", peers.udpBlockedTo())));
+    if (!(state.peers() instanceof ReplicaState.Peers peers)) return;
+    peers.udpBlockedTo().stream()
+        .collect(
+            groupingBy(
+                to -> udpAdvice(peers.tcpCauses().getOrDefault(to, "blocked")),
+                TreeMap::new,
+                joining(", ")))
+        .forEach(
+            (advice, regions) ->
+                note(
+                    state,
+                    "reaches %s by TCP alone, which is slower when packets are lost; %s"
+                        .formatted(regions, advice)));
+  }
+
+  private static String udpAdvice(String tcpCause) {
+    return switch (tcpCause) {
+      case "small_packets" ->
+          "the path drops UDP packets of 1,200 bytes, so raise its MTU to 1,280 or more";
+      case "policed" -> "the path holds UDP to a lower rate than TCP, so lift its limit on UDP";
+      default -> "let UDP through to their peer ports";
+    };
   }
 
   private void checkDisk(ReplicaState state) {

@@ -119,10 +119,11 @@ record Reading(
   private ReplicaState.Peers peers() {
     var formats = new TreeMap<String, Long>();
     network.otherFormats().forEach((id, format) -> formats.put(regionOf(id), format));
+    var causes = new TreeMap<String, String>();
+    new TreeMap<>(network.onTcp())
+        .forEach((id, cause) -> causes.put(regionOf(id), cause.name().toLowerCase(Locale.ROOT)));
     return new ReplicaState.Peers(
-        network.onTcp().stream().map(this::regionOf).distinct().sorted().toList(),
-        formats,
-        network.strangers());
+        List.copyOf(causes.keySet()), causes, formats, network.strangers());
   }
 
   private String regionOf(ReplicaId id) {

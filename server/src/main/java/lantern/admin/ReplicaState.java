@@ -93,15 +93,18 @@ public record ReplicaState(
 
   /**
    * @param udpBlockedTo the regions that it reaches by TCP alone
+   * @param tcpCauses for each of those, {@code blocked}, {@code small_packets} or {@code policed}
    * @param otherFormats the regions with replicas that it refuses for their peer format, and which
    * @param otherClusters the processes that it refuses for their cluster's name
    */
   public record Peers(
       List<String> udpBlockedTo,
+      Map<String, String> tcpCauses,
       Map<String, Long> otherFormats,
       List<NetworkReport.Stranger> otherClusters) {
-    /** A replica on peer format 2 reports only the first two. */
+    /** A replica on peer format 2 reports neither causes nor clusters. */
     public Peers {
+      tcpCauses = Objects.requireNonNullElse(tcpCauses, Map.of());
       otherClusters = Objects.requireNonNullElse(otherClusters, List.of());
     }
   }

@@ -3,12 +3,14 @@ package lantern.net;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Datagrams;
 import lantern.peer.Pipe;
@@ -22,8 +24,9 @@ final class DatagramNetwork implements Datagrams {
   private final PeerNetwork.Inbox inbox;
   private final Sessions sessions;
   private final Map<ReplicaId, InetSocketAddress> addresses = new HashMap<>();
+  private final Set<ReplicaId> lookingUp = new HashSet<>();
   private volatile @Nullable UdpSocket socket;
-  private volatile List<ReplicaId> onTcp = List.of();
+  private volatile Map<ReplicaId, TcpCause> onTcp = Map.of();
 
   DatagramNetwork(
       EventLoop loop, ReplicaId self, Dialler dialler, Channels channels, PeerNetwork.Inbox inbox) {
@@ -40,7 +43,17 @@ final class DatagramNetwork implements Datagrams {
         UdpSocket.bind(loop, address, packet -> sessions.receivePacket(packet, System.nanoTime()));
     bound.checkBuffer();
     socket = bound;
-    loop.scheduleWithFixedDelay(this::tick, 0, Session.TICK_NANOS, NANOSECONDS);
+    loop.scheduleWithFixedDelay(this::tick, 0, Session.TICK_NANOS, NANOSECONDS)
+        .addListener(DatagramNetwork::rethrow);
+  }
+
+  /**
+   * A tick that throws is never run again, so the failure is the thread's, which ends the process.
+   */
+  private static void rethrow(Future<?> ticks) {
+    var thread = Thread.currentThread();
+    if (!ticks.isCancelled())
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, ticks.cause());
   }
 
   @Override
@@ -58,17 +71,16 @@ final class DatagramNetwork implements Datagrams {
     return sessions.isReliable(to, System.nanoTime());
   }
 
-  List<ReplicaId> onTcp() {
+  @Override
+  public void fallsBehind(ReplicaId to) {
+    sessions.fallsBehind(to);
+  }
+
+  Map<ReplicaId, TcpCause> onTcp() {
     return onTcp;
   }
 
-  /** A new connection may be from a new machine, so the name is looked up again. */
   void opened(Connection connection) {
-    dialler.lookUp(
-        connection.peer(),
-        address -> {
-          if (!address.isUnresolved()) addresses.put(connection.peer(), address);
-        });
     sessions.opened(connection, System.nanoTime());
     channels.flush();
   }
@@ -103,6 +115,17 @@ final class DatagramNetwork implements Datagrams {
     }
 
     @Override
+    public void lookUp(ReplicaId peer) {
+      if (!lookingUp.add(peer)) return;
+      dialler.lookUp(
+          peer,
+          address -> {
+            lookingUp.remove(peer);
+            if (!address.isUnresolved()) addresses.put(peer, address);
+          });
+    }
+
+    @Override
     public void sendPacket(ReplicaId to, byte[] packet) {
       var address = addresses.get(to);
       var bound = socket;
@@ -111,7 +134,7 @@ final class DatagramNetwork implements Datagrams {
 
     @Override
     public boolean neverFragments() {
-      return UdpSocket.neverFragments();
+      return socket instanceof UdpSocket bound && bound.neverFragments();
     }
 
     @Override

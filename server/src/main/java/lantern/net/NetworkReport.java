@@ -7,12 +7,12 @@ import lantern.cluster.ReplicaId;
 /**
  * What operators should know of the peer port.
  *
- * @param onTcp the replicas that TCP reaches and UDP does not
+ * @param onTcp the replicas to which datagrams go over TCP, and why
  * @param otherFormats the replicas that were lately refused for their peer format, and that format
  * @param strangers the processes that were lately refused for their cluster's name
  */
 public record NetworkReport(
-    List<ReplicaId> onTcp, Map<ReplicaId, Long> otherFormats, List<Stranger> strangers) {
+    Map<ReplicaId, TcpCause> onTcp, Map<ReplicaId, Long> otherFormats, List<Stranger> strangers) {
   /**
    * A process of another cluster.
    *

@@ -1,78 +1,116 @@
 package lantern.net;
 
-import java.util.Optional;
+import java.util.TreeMap;
 import lantern.cluster.ReplicaId;
+import lantern.net.Signal.Udp;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receiving end of a UDP path under one key: lets in authentic packets, and judges the path.
+ * The receiving end of a UDP path under one key: lets in authentic packets, and says what arrives.
  */
 final class Opener {
   private static final long NEVER = Long.MIN_VALUE;
 
   final ReplicaId peer;
   final DatagramKey key;
+  final long givenAtNanos;
 
-  private final ReplayWindow window = new ReplayWindow();
+  private final ReplayWindow opened = new ReplayWindow();
 
-  // The newest number heard in a packet of at least that size.
-  private long newestSmall;
-  private long newestFull;
-  private long newestJumbo;
+  /** By UDP, or as a copy by TCP. */
+  private final ReplayWindow delivered = new ReplayWindow();
 
-  private int largestBytes;
+  /** The newest packet of each size, less those that a larger and newer one has made needless. */
+  private final TreeMap<Integer, Long> numbersBySize = new TreeMap<>();
+
+  private long newestNumber;
+  private long udpBytes;
+  private long copiedBytes;
   private long heardAtNanos = NEVER;
-  private long datagramAtNanos = NEVER;
   private long missingSinceNanos = NEVER;
 
-  Opener(ReplicaId peer, DatagramKey key) {
+  private long newestBeforeTick;
+  private int packetsThisTick;
+  private boolean datagramThisTick;
+
+  Opener(ReplicaId peer, DatagramKey key, long nowNanos) {
     this.peer = peer;
     this.key = key;
+    this.givenAtNanos = nowNanos;
   }
 
   long heardAtNanos() {
     return heardAtNanos;
   }
 
-  boolean isFlowing(long nowNanos) {
-    return datagramAtNanos != NEVER && nowNanos - datagramAtNanos <= Session.TICK_NANOS;
+  /** Says whether datagrams came in the tick, and three in four of the packets that were sent. */
+  boolean endTick() {
+    long sent = newestNumber / 2 - newestBeforeTick / 2;
+    boolean flows = datagramThisTick && 4L * packetsThisTick >= 3 * sent;
+    newestBeforeTick = newestNumber;
+    packetsThisTick = 0;
+    datagramThisTick = false;
+    return flows;
   }
 
   /** The datagram in a packet. Null for a probe, a repeat or a forgery. */
   byte @Nullable [] open(byte[] packet, long nowNanos) {
     long number = DatagramKey.numberOf(packet);
-    byte[] payload = window.isNew(number / 2) ? key.open(packet) : null;
+    byte[] payload = opened.isNew(number / 2) ? key.open(packet) : null;
     if (payload == null) return null;
-    window.add(number / 2);
-    // What a cut lost says nothing about the sizes that the path carries.
-    boolean afterCut =
-        heardAtNanos != NEVER && nowNanos - heardAtNanos > Session.TICK_NANOS * 3 / 2;
-    var size = Size.of(payload.length);
-    newestSmall = Math.max(newestSmall, number);
-    if (size != Size.SMALL || afterCut) newestFull = Math.max(newestFull, number);
-    if (size == Size.JUMBO) newestJumbo = Math.max(newestJumbo, number);
-    largestBytes = Math.max(largestBytes, payload.length);
+    opened.add(number / 2);
+    noteSize(payload.length, number);
+    newestNumber = Math.max(newestNumber, number);
     heardAtNanos = nowNanos;
+    packetsThisTick++;
     if (number % 2 != 0) return null;
-    datagramAtNanos = nowNanos;
-    return payload;
+    datagramThisTick = true;
+    udpBytes += payload.length;
+    return isFirst(number) ? payload : null;
+  }
+
+  /** Says whether the copy has come before its packet. */
+  boolean take(Signal.Copy copy) {
+    copiedBytes += copy.datagram().length;
+    return isFirst(copy.number());
+  }
+
+  Signal.Receipt receipt(Signal.Report report, long nowNanos) {
+    int largestBytes = -1;
+    for (var each : numbersBySize.entrySet()) {
+      if (each.getValue() < report.expected().fromNumber()) break;
+      largestBytes = each.getKey();
+    }
+    return new Signal.Receipt(
+        report, judge(report, nowNanos), largestBytes, nowNanos, udpBytes, copiedBytes);
   }
 
   /**
    * Holds what TCP says was sent against what UDP brought. A cut stops both, so it changes nothing.
-   * When it heals either may come first, so UDP is given until the next report. Empty while in
-   * doubt.
+   * When it heals either may come first, so UDP is given until the next report.
    */
-  Optional<Carriage> judge(Signal.Report sent, long nowNanos) {
-    if (newestSmall < sent.since(Size.SMALL) || newestFull < sent.since(Size.FULL)) {
+  private Udp judge(Signal.Report report, long nowNanos) {
+    if (newestNumber < report.sinceNumber()) {
       if (missingSinceNanos == NEVER) missingSinceNanos = nowNanos;
       boolean lasts = nowNanos - missingSinceNanos >= Session.TICK_NANOS * 3 / 4;
-      return lasts ? Optional.of(Carriage.TCP) : Optional.empty();
+      return lasts ? Udp.BLOCKED : Udp.IN_DOUBT;
     }
     missingSinceNanos = NEVER;
-    if (heardAtNanos == NEVER) return Optional.empty();
-    boolean jumbo =
-        largestBytes >= Carriage.JUMBO_UDP.maxBytes && newestJumbo >= sent.since(Size.JUMBO);
-    return Optional.of(jumbo ? Carriage.JUMBO_UDP : Carriage.UDP);
+    return heardAtNanos == NEVER ? Udp.IN_DOUBT : Udp.ARRIVES;
+  }
+
+  private boolean isFirst(long number) {
+    if (!delivered.isNew(number / 2)) return false;
+    delivered.add(number / 2);
+    return true;
+  }
+
+  private void noteSize(int bytes, long number) {
+    var larger = numbersBySize.ceilingEntry(bytes);
+    if (larger != null && larger.getValue() > number) return;
+    numbersBySize.put(bytes, number);
+    for (var smaller = numbersBySize.lowerEntry(bytes);
+        smaller != null && smaller.getValue() < number;
+        smaller = numbersBySize.lowerEntry(bytes)) numbersBySize.remove(smaller.getKey());
   }
 }

@@ -79,6 +79,11 @@ public final class PeerNetwork implements Network, Datagrams {
     return datagrams.isReliable(to);
   }
 
+  @Override
+  public void fallsBehind(ReplicaId to) {
+    datagrams.fallsBehind(to);
+  }
+
   /** Ends a turn. */
   public void flush() {
     channels.flush();

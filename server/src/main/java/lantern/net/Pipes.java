@@ -104,6 +104,11 @@ final class Pipes {
     calls.add(dial.get());
   }
 
+  void closeAll() {
+    close(dialled);
+    close(accepted);
+  }
+
   private @Nullable Open first() {
     return prefersDialled ? dialled : accepted;
   }

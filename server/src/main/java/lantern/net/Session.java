@@ -3,20 +3,15 @@ package lantern.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.random.RandomGenerator;
 import lantern.cluster.ReplicaId;
+import lantern.net.Signal.Udp;
 import lantern.peer.Pipe;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Datagrams to and from one replica. They go as sealed UDP packets. A TCP connection beside them
- * brings the keys, finds out whether UDP arrives, and carries the datagrams where it does not. Keys
+ * brings the keys, finds out what UDP carries, and takes the datagrams where UDP will not do. Keys
  * outlive that connection, so UDP flows the moment a cut heals.
  */
 final class Session {
@@ -27,160 +22,152 @@ final class Session {
   private static final long QUIET_REPORT_NANOS = SECONDS.toNanos(15);
 
   /** So many reports follow a change at once, sending or not, to learn what the path carries. */
-  private static final int TRIAL_REPORTS = 5;
-
-  private static final int PROBE_JUMBO_EVERY_REPORTS = 30;
-
-  /** Each connection brings a key, and the peer uses the last that reached it. */
-  private static final int KEYS_MAX = 4;
+  private static final int PROMPT_REPORTS = 5;
 
   private static final int TCP_QUEUE_MAX_BYTES = 512 << 10;
   private static final int TCP_UNSENT_BYTES = 32 << 10;
 
   private final ReplicaId peer;
   private final Sessions.Edge edge;
-  private final Map<Long, Opener> openersById;
-  private final RandomGenerator random;
+  private final Inbound inbound;
   private final Pipes pipes;
-  private final List<Opener> openers = new ArrayList<>();
+  private final PathMtu mtu;
+  private final CarrierTrial trial;
   private @Nullable Sealer sealer;
-  private Carriage carriage = Carriage.UDP;
-  private long keyGivenAtNanos;
+  private boolean isUdpBlocked;
   private long tcpDrainedAtNanos;
   private long reportedAtNanos;
   private boolean sentThisTick;
   private int busyTicks;
-  private int flowingTicks;
+  private int promptReportsLeft;
 
-  /** Since the last new key, new carriage or silence. */
-  private long reports = TRIAL_REPORTS;
-
-  /**
-   * @param openersById shared by all sessions
-   */
-  Session(
-      ReplicaId self,
-      ReplicaId peer,
-      Sessions.Edge edge,
-      Map<Long, Opener> openersById,
-      RandomGenerator random,
-      long nowNanos) {
+  Session(ReplicaId self, ReplicaId peer, Sessions.Edge edge, Inbound inbound, long nowNanos) {
     this.peer = peer;
     this.edge = edge;
-    this.openersById = openersById;
-    this.random = random;
+    this.inbound = inbound;
     this.pipes = new Pipes(() -> edge.dial(peer), self.compareTo(peer) < 0, nowNanos);
+    this.mtu = new PathMtu(edge::neverFragments, nowNanos);
+    this.trial = new CarrierTrial(nowNanos);
     this.reportedAtNanos = nowNanos;
   }
 
   int maxBytes() {
-    return carriage.maxBytes;
+    return mtu.maxBytes();
   }
 
-  boolean isOnTcp(long nowNanos) {
-    return carriage == Carriage.TCP && pipes.working(nowNanos) != null;
+  void fallsBehind() {
+    if (tcpCause() == null) trial.fallsBehind();
+  }
+
+  /** Why datagrams go over TCP, if they do. */
+  Optional<TcpCause> onTcp(long nowNanos) {
+    return Optional.ofNullable(tcpCause()).filter(_ -> pipes.working(nowNanos) != null);
+  }
+
+  private @Nullable TcpCause tcpCause() {
+    if (isUdpBlocked) return TcpCause.BLOCKED;
+    if (mtu.isBelowBase()) return TcpCause.SMALL_PACKETS;
+    return trial.prefersTcp() ? TcpCause.POLICED : null;
   }
 
   void send(byte[] datagram, long nowNanos) {
     sentThisTick = true;
-    boolean needsTcp = sealer == null || carriage == Carriage.TCP;
-    pipes.tend(needsTcp, nowNanos);
-    var pipe = needsTcp ? pipes.working(nowNanos) : null;
-    if (pipe != null) carry(pipe, datagram, nowNanos);
-    else if (sealer != null) edge.sendPacket(peer, sealer.seal(datagram));
+    boolean needsTcp = sealer == null || tcpCause() != null;
+    // A peer that needs TCP may be unable to call, as when this region can only call out.
+    pipes.tend(needsTcp || inbound.isOnTcp(), nowNanos);
+    var pipe = needsTcp || trial.isRunning() ? pipes.working(nowNanos) : null;
+    if (pipe != null && (sealer == null || !trial.isRunning())) {
+      carry(new Signal.Carried(datagram), pipe, nowNanos);
+    } else if (sealer != null) {
+      long number = sealer.nextNumber();
+      edge.sendPacket(peer, sealer.seal(datagram));
+      if (!needsTcp) mtu.sent(number, datagram.length, nowNanos);
+      if (pipe != null) carry(new Signal.Copy(sealer.key.id(), number, datagram), pipe, nowNanos);
+    }
   }
 
   /** Drops as a router would, so that a backlog stays with the cores, which can reroute it. */
-  private void carry(Pipe pipe, byte[] datagram, long nowNanos) {
-    if (carriage == Carriage.TCP) pipe.tolerateLoss();
+  private void carry(Signal datagram, Pipe pipe, long nowNanos) {
+    if (sealer != null) pipe.tolerateLoss();
     if (pipe.queuedBytes() == 0) tcpDrainedAtNanos = nowNanos;
     if (nowNanos - tcpDrainedAtNanos < TICK_NANOS && pipe.queuedBytes() < TCP_QUEUE_MAX_BYTES)
-      new Signal.Carried(datagram).sendOn(pipe);
+      datagram.sendOn(pipe);
   }
 
   void opened(Pipe pipe, long nowNanos) {
     pipes.opened(pipe, nowNanos);
     pipe.limitUnsent(TCP_UNSENT_BYTES);
-    giveKey(pipe, nowNanos);
-  }
-
-  private void giveKey(Pipe pipe, long nowNanos) {
-    if (openers.size() == KEYS_MAX) {
-      var inUse = Collections.max(openers, Comparator.comparingLong(Opener::heardAtNanos));
-      openersById.remove(openers.remove(openers.getFirst().equals(inUse) ? 1 : 0).key.id());
-    }
-    var opener = new Opener(peer, DatagramKey.generate(random));
-    openers.add(opener);
-    openersById.put(opener.key.id(), opener);
-    new Signal.Key(opener.key.id(), opener.key.secret()).sendOn(pipe);
-    keyGivenAtNanos = nowNanos;
+    inbound.giveKey(pipe, false, nowNanos);
   }
 
   void receive(Pipe pipe, Signal signal, long nowNanos) {
     switch (signal) {
-      case Signal.Carried(var datagram) -> edge.deliver(peer, datagram);
-      case Signal.Key(long id, var secret) -> {
-        sealer = new Sealer(new DatagramKey(id, secret));
-        reports = 0;
+      case Signal.Carried(var datagram) -> {
+        inbound.noteCarried();
+        edge.deliver(peer, datagram);
       }
-      case Signal.Report report ->
-          new Signal.Verdict(report.sentAtNanos(), judge(pipe, report, nowNanos)).sendOn(pipe);
+      case Signal.Copy copy -> {
+        if (inbound.take(copy)) edge.deliver(peer, copy.datagram());
+      }
+      case Signal.Key(long id, var secret, boolean isRenewal) -> {
+        sealer = new Sealer(new DatagramKey(id, secret), nowNanos + Inbound.KEY_LIFE_NANOS);
+        mtu.renumber();
+        if (!isRenewal) promptReportsLeft = PROMPT_REPORTS;
+      }
+      case Signal.Report report -> inbound.answer(report, pipe, nowNanos);
       case Signal.Silence _ -> {
-        reports = 0;
-        if (sealer != null) report(sealer, nowNanos);
+        promptReportsLeft = PROMPT_REPORTS;
+        if (sealer != null && !mtu.isSearching()) report(sealer, nowNanos);
       }
-      case Signal.Verdict verdict -> {
-        pipes.answered(pipe, nowNanos - verdict.sentAtNanos());
-        var found = verdict.carriage().orElse(carriage);
-        if (found != carriage) reports = 0;
-        if (verdict.carriage().isEmpty()) busyTicks = BUSY_TICKS_PER_REPORT;
-        carriage = found;
+      case Signal.Receipt receipt -> {
+        pipes.answered(pipe, nowNanos - receipt.report().sentAtNanos());
+        if (sealer != null && sealer.key.id() == receipt.report().keyId())
+          learn(receipt, sealer, nowNanos);
       }
     }
   }
 
-  private Optional<Carriage> judge(Pipe pipe, Signal.Report report, long nowNanos) {
-    var opener = openersById.get(report.keyId());
-    if (opener != null && opener.peer.equals(peer)) return opener.judge(report, nowNanos);
-    // A key from before a restart. The one given since may still be on its way.
-    if (nowNanos - keyGivenAtNanos > Pipes.ANSWER_NANOS) giveKey(pipe, nowNanos);
-    return Optional.empty();
+  private void learn(Signal.Receipt receipt, Sealer sealer, long nowNanos) {
+    var causeBefore = tcpCause();
+    if (receipt.udp() == Udp.IN_DOUBT) promptReportsLeft = Math.max(1, promptReportsLeft);
+    else isUdpBlocked = receipt.udp() == Udp.BLOCKED;
+    // The peer may have moved, and called before its name did.
+    if (isUdpBlocked) edge.lookUp(peer);
+    mtu.learn(receipt.report().expected(), receipt.largestBytes(), sealer.nextNumber(), nowNanos);
+    trial.learn(receipt, nowNanos);
+    if (tcpCause() != causeBefore) promptReportsLeft = PROMPT_REPORTS;
   }
 
   void tick(long nowNanos) {
-    noticeSilence(nowNanos);
+    if (inbound.tick(nowNanos) && pipes.working(nowNanos) instanceof Pipe pipe) {
+      new Signal.Silence().sendOn(pipe);
+      promptReportsLeft = PROMPT_REPORTS;
+    }
+    trial.tick(nowNanos);
     if (sentThisTick) busyTicks++;
     boolean isDue =
-        reports < TRIAL_REPORTS
+        promptReportsLeft > 0
+            || mtu.isSearching()
             || busyTicks >= BUSY_TICKS_PER_REPORT
             || (sentThisTick && nowNanos - reportedAtNanos > QUIET_REPORT_NANOS);
     sentThisTick = false;
+    if (sealer != null && nowNanos - sealer.expiresAtNanos >= 0) {
+      sealer = null;
+      pipes.closeAll();
+    }
     if (sealer == null) return;
     if (isDue) report(sealer, nowNanos);
     sealer.endTick();
+    mtu.endTick();
   }
 
-  /** A flow that stops may have been blocked, and only the sender's reports can tell. */
-  private void noticeSilence(long nowNanos) {
-    if (openers.stream().anyMatch(opener -> opener.isFlowing(nowNanos))) {
-      flowingTicks++;
-      return;
-    }
-    if (flowingTicks >= BUSY_TICKS_PER_REPORT && pipes.working(nowNanos) instanceof Pipe pipe) {
-      new Signal.Silence().sendOn(pipe);
-      reports = 0;
-    }
-    flowingTicks = 0;
-  }
-
+  /** In doubt, an empty probe tells a path that drops large packets from one that drops all. */
   private void report(Sealer sealer, long nowNanos) {
-    if (carriage == Carriage.TCP) edge.sendPacket(peer, sealer.probe(Carriage.UDP.maxBytes));
-    else if (!sealer.hasSentThisTick()) edge.sendPacket(peer, sealer.probe(0));
-    if (carriage == Carriage.UDP
-        && reports % PROBE_JUMBO_EVERY_REPORTS == 0
-        && edge.neverFragments()) edge.sendPacket(peer, sealer.probe(Carriage.JUMBO_UDP.maxBytes));
-    pipes.ask(sealer.report(nowNanos), nowNanos);
-    reports++;
+    boolean isRoutine = promptReportsLeft == 0 && !mtu.isSearching() && !isUdpBlocked;
+    if (!isRoutine || !sealer.hasSentThisTick()) edge.sendPacket(peer, sealer.probe(0));
+    var expected = mtu.probe(bytes -> edge.sendPacket(peer, sealer.probe(bytes)));
+    pipes.ask(sealer.report(expected, nowNanos), nowNanos);
+    promptReportsLeft = Math.max(0, promptReportsLeft - 1);
     reportedAtNanos = nowNanos;
     busyTicks = 0;
   }

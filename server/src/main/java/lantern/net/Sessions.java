@@ -1,7 +1,6 @@
 package lantern.net;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import lantern.cluster.ReplicaId;
@@ -19,6 +18,9 @@ final class Sessions {
   interface Edge {
     /** The pipe is later given to {@link Sessions#opened}, or closes. */
     Pipe dial(ReplicaId peer);
+
+    /** Finds the peer's address anew, for later packets. */
+    void lookUp(ReplicaId peer);
 
     void sendPacket(ReplicaId to, byte[] packet);
 
@@ -53,11 +55,17 @@ final class Sessions {
   }
 
   boolean isReliable(ReplicaId to, long nowNanos) {
-    return sessions.get(to) instanceof Session session && session.isOnTcp(nowNanos);
+    return sessions.get(to) instanceof Session session && session.onTcp(nowNanos).isPresent();
+  }
+
+  void fallsBehind(ReplicaId to) {
+    if (sessions.get(to) instanceof Session session) session.fallsBehind();
   }
 
   /** Takes a connection, dialled by either end, once it is known who is at the other. */
   void opened(Pipe pipe, long nowNanos) {
+    // A new connection may be from a new machine.
+    edge.lookUp(pipe.peer());
     session(pipe.peer(), nowNanos).opened(pipe, nowNanos);
   }
 
@@ -84,16 +92,16 @@ final class Sessions {
     sessions.values().forEach(session -> session.tick(nowNanos));
   }
 
-  /** The replicas that TCP reaches and UDP does not. */
-  List<ReplicaId> onTcp(long nowNanos) {
-    return sessions.entrySet().stream()
-        .filter(entry -> entry.getValue().isOnTcp(nowNanos))
-        .map(Map.Entry::getKey)
-        .toList();
+  /** The replicas to which datagrams go over TCP, and why. */
+  Map<ReplicaId, TcpCause> onTcp(long nowNanos) {
+    var causes = new HashMap<ReplicaId, TcpCause>();
+    sessions.forEach(
+        (id, session) -> session.onTcp(nowNanos).ifPresent(why -> causes.put(id, why)));
+    return causes;
   }
 
   private Session session(ReplicaId peer, long nowNanos) {
     return sessions.computeIfAbsent(
-        peer, _ -> new Session(self, peer, edge, openers, random, nowNanos));
+        peer, _ -> new Session(self, peer, edge, new Inbound(peer, openers, random), nowNanos));
   }
 }

@@ -1,8 +1,6 @@
 package lantern.net;
 
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Optional;
+import lantern.net.PathMtu.Expectation;
 import lantern.peer.Pipe;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
@@ -13,29 +11,44 @@ sealed interface Signal {
   /** A datagram, where UDP will not do. */
   record Carried(byte[] datagram) implements Signal {}
 
-  /** Each end's first frame: seal packets to me with this. */
-  record Key(long id, byte[] secret) implements Signal {}
+  /** A datagram that also went by UDP, under this key and number. The first to arrive counts. */
+  record Copy(long keyId, long number, byte[] datagram) implements Signal {}
+
+  /**
+   * Seal packets to me with this. Each end sends one as a connection opens.
+   *
+   * @param isRenewal it only replaces one that has grown old
+   */
+  record Key(long id, byte[] secret, boolean isRenewal) implements Signal {}
 
   /**
    * Says what UDP should have brought.
    *
-   * @param since for each size, a packet number: if UDP carries that size, then that packet or a
-   *     later one has arrived
+   * @param sinceNumber unless UDP is blocked, this packet or a later one has arrived
    */
-  record Report(long sentAtNanos, long keyId, Map<Size, Long> since) implements Signal {
-    long since(Size size) {
-      return since.getOrDefault(size, 0L);
-    }
+  record Report(long sentAtNanos, long keyId, long sinceNumber, Expectation expected)
+      implements Signal {}
+
+  /** Whether UDP arrives. The order is part of the peer format. */
+  enum Udp {
+    IN_DOUBT,
+    ARRIVES,
+    BLOCKED
   }
 
   /**
-   * Answers the report that was sent at that time.
+   * Answers a report with what has arrived under its key.
    *
-   * @param carriage empty while the receiver is in doubt
+   * @param largestBytes of the packets that the report asked about, or -1 if none has arrived
+   * @param atNanos on the receiver's clock
+   * @param udpBytes in all datagrams that came by UDP
+   * @param copiedBytes in all their copies that came by TCP
    */
-  record Verdict(long sentAtNanos, Optional<Carriage> carriage) implements Signal {}
+  record Receipt(
+      Report report, Udp udp, int largestBytes, long atNanos, long udpBytes, long copiedBytes)
+      implements Signal {}
 
-  /** Your packets have stopped coming: report now. */
+  /** Your packets have stopped coming, or many of them: report now. */
   record Silence() implements Signal {}
 
   default void sendOn(Pipe pipe) {
@@ -46,16 +59,15 @@ sealed interface Signal {
     var out = new WireWriter();
     switch (this) {
       case Carried(var datagram) -> out.number(0).bytes(datagram);
-      case Key(long id, var secret) -> out.number(1).int64(id).bytes(secret);
-      case Report report -> {
-        out.number(2).int64(report.sentAtNanos()).int64(report.keyId());
-        for (var size : Size.values()) out.number(report.since(size));
+      case Key key -> out.number(1).int64(key.id).bytes(key.secret).flag(key.isRenewal);
+      case Report report -> write(report, out.number(2));
+      case Receipt receipt -> {
+        out.number(3).nested(() -> write(receipt.report, out));
+        out.choice(receipt.udp).number(receipt.largestBytes + 1).int64(receipt.atNanos);
+        out.number(receipt.udpBytes).number(receipt.copiedBytes);
       }
       case Silence _ -> out.number(4);
-      case Verdict(long sentAtNanos, var carriage) -> {
-        out.number(3).int64(sentAtNanos);
-        carriage.ifPresent(out::choice);
-      }
+      case Copy copy -> out.number(5).int64(copy.keyId).number(copy.number).bytes(copy.datagram);
     }
     return out.toBytes();
   }
@@ -65,22 +77,36 @@ sealed interface Signal {
   }
 
   static Signal decode(WireReader in) {
-    return switch (in.kind(5)) {
-      case 0 -> new Carried(bytes(in, 1, Carriage.JUMBO_UDP.maxBytes));
-      case 1 -> new Key(in.int64(), bytes(in, DatagramKey.SECRET_BYTES, DatagramKey.SECRET_BYTES));
-      case 2 -> {
-        long sentAtNanos = in.int64();
-        long keyId = in.int64();
-        var since = new EnumMap<Size, Long>(Size.class);
-        for (var size : Size.values()) since.put(size, in.count());
-        yield new Report(sentAtNanos, keyId, since);
-      }
-      case 4 -> new Silence();
-      default ->
-          new Verdict(
+    return switch (in.kind(6)) {
+      case 0 -> new Carried(bytes(in, 1, PathMtu.MAX_BYTES));
+      case 1 ->
+          new Key(
+              in.int64(), bytes(in, DatagramKey.SECRET_BYTES, DatagramKey.SECRET_BYTES), in.flag());
+      case 2 -> readReport(in);
+      case 3 ->
+          new Receipt(
+              in.nested(() -> readReport(in)),
+              in.choice(Udp.values()),
+              in.below(Integer.MAX_VALUE) - 1,
               in.int64(),
-              in.hasMore() ? Optional.of(in.choice(Carriage.values())) : Optional.empty());
+              in.count(),
+              in.count());
+      case 4 -> new Silence();
+      default -> new Copy(in.int64(), in.count(), bytes(in, 1, PathMtu.MAX_BYTES));
     };
+  }
+
+  private static void write(Report report, WireWriter out) {
+    out.int64(report.sentAtNanos).int64(report.keyId).number(report.sinceNumber);
+    out.number(report.expected.fromNumber()).number(report.expected.bytes());
+  }
+
+  private static Report readReport(WireReader in) {
+    return new Report(
+        in.int64(),
+        in.int64(),
+        in.count(),
+        new Expectation(in.count(), in.below(Integer.MAX_VALUE)));
   }
 
   private static byte[] bytes(WireReader in, int atLeast, int atMost) {

@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -51,6 +52,7 @@ public final class UdpSocket {
   private static final int EIO = -5;
 
   private final Channel channel;
+  private final boolean neverFragments;
   private final List<byte[]> run = new ArrayList<>();
   private @Nullable InetSocketAddress runTo;
   private int runBytes;
@@ -60,6 +62,21 @@ public final class UdpSocket {
 
   private UdpSocket(Channel channel) {
     this.channel = channel;
+    this.neverFragments =
+        Epoll.isAvailable()
+            && trySet(IP_MTU_DISCOVER, PMTUDISC_PROBE)
+            && (!Socket.isIPv6Preferred() || trySet(IPV6_MTU_DISCOVER, PMTUDISC_PROBE));
+    if (segments) trySet(EpollChannelOption.UDP_GRO, true);
+  }
+
+  /** For an option that only adds speed. A kernel or a sandbox may refuse it. */
+  <T> boolean trySet(ChannelOption<T> option, T value) {
+    try {
+      return channel.config().setOption(option, value);
+    } catch (ChannelException refused) {
+      LOG.log(System.Logger.Level.WARNING, "UDP will cost more: the kernel refuses {0}", option);
+      return false;
+    }
   }
 
   /** Call it off the loop, which must use {@link Sockets#ioHandler}. All else runs on the loop. */
@@ -80,11 +97,7 @@ public final class UdpSocket {
       readBytes *= READS_PER_CALL;
       socket
           .channel(EpollDatagramChannel.class)
-          .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, READ_BYTES)
-          .option(IP_MTU_DISCOVER, PMTUDISC_PROBE);
-      if (Socket.isIPv6Preferred()) socket.option(IPV6_MTU_DISCOVER, PMTUDISC_PROBE);
-      if (EpollDatagramChannel.isSegmentedDatagramPacketSupported())
-        socket.option(EpollChannelOption.UDP_GRO, true);
+          .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, READ_BYTES);
     } else {
       socket.channel(NioDatagramChannel.class);
     }
@@ -107,8 +120,8 @@ public final class UdpSocket {
             + BUFFER_BYTES);
   }
 
-  static boolean neverFragments() {
-    return Epoll.isAvailable();
+  boolean neverFragments() {
+    return neverFragments;
   }
 
   /** The packet leaves at the next flush, unless too many are waiting. */

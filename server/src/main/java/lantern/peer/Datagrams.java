@@ -10,8 +10,8 @@ import lantern.cluster.ReplicaId;
  * agree on keys, which takes three round trips.
  */
 public interface Datagrams {
-  /** Every path carries this much. Sealed, it fits a 1,500-byte packet over IPv6 or a tunnel. */
-  int MIN_BYTES = 1350;
+  /** Every path carries this much. Sealed, it is the 1,200 bytes that RFC 8899 starts from. */
+  int MIN_BYTES = 1168;
 
   /**
    * Never blocks: a turn's datagrams leave together when it ends.
@@ -20,7 +20,7 @@ public interface Datagrams {
    */
   void send(ReplicaId to, byte[] datagram);
 
-  /** At least {@link #MIN_BYTES}. It may change between turns. */
+  /** At least {@link #MIN_BYTES}. It may grow or shrink between turns. */
   int maxBytes(ReplicaId to);
 
   /**
@@ -30,4 +30,10 @@ public interface Datagrams {
   default boolean isReliable(ReplicaId to) {
     return false;
   }
+
+  /**
+   * Says that the path now carries less than the caller must send. If that lasts, the path may be
+   * policing UDP, and TCP is tried.
+   */
+  default void fallsBehind(ReplicaId to) {}
 }

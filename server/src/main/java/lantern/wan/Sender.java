@@ -62,6 +62,7 @@ final class Sender {
 
   void obey(Grant grant) {
     this.grant = grant;
+    if (grant.isFull(demand)) datagrams.fallsBehind(peer);
   }
 
   long demand() {

@@ -66,7 +66,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 () -> clients,
                 () -> new DiskReport(1, 2, new Histogram().snapshot(), 0, 0, 0),
                 () -> new IndexReport(1, 2, 3, 4, 5),
-                () -> new NetworkReport(List.of(), Map.of(), List.of()),
+                () -> new NetworkReport(Map.of(), Map.of(), List.of()),
                 List::of,
                 meters));
   }

@@ -22,7 +22,8 @@ public final class States {
   public String configId = "same";
   public List<Home> homes = List.of();
   public List<ReplicaState.Feed> feeds = List.of();
-  public ReplicaState.Peers peers = new ReplicaState.Peers(List.of(), Map.of(), List.of());
+  public ReplicaState.Peers peers =
+      new ReplicaState.Peers(List.of(), Map.of(), Map.of(), List.of());
   public Map<String, Long> certificateExpiries = Map.of();
 
   private final String region;

@@ -99,13 +99,17 @@ class StatusScreenTest {
     var lisbon = new States("lisbon", 1);
     lisbon.peers =
         new ReplicaState.Peers(
-            List.of("mumbai", "sydney"),
+            List.of("mumbai", "paris", "sydney", "tokyo"),
+            Map.of("mumbai", "blocked", "paris", "policed", "tokyo", "small_packets"),
             Map.of("oregon", 1L),
             List.of(new NetworkReport.Stranger("lisbon-1 at 10.0.0.7", "staging")));
 
     String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
 
     assertTrue(screen.contains("lisbon-1: reaches mumbai, sydney by TCP alone"), screen);
+    assertTrue(
+        screen.matches("(?s).*reaches paris by TCP[^!]*holds UDP to a lower rate.*"), screen);
+    assertTrue(screen.matches("(?s).*reaches tokyo by TCP[^!]*raise its MTU.*"), screen);
     assertTrue(screen.contains("of oregon: it speaks another peer format (1)"), screen);
     assertTrue(
         screen.contains("refuses lisbon-1 at 10.0.0.7, which is of another cluster (\"staging\")"),

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import lantern.cluster.ReplicaId;
@@ -48,7 +49,8 @@ final class Path {
   }
 
   /**
-   * Sends a datagram that holds the time, every so often, while {@link #datagramBytes} is not 0.
+   * Sends a datagram that holds the time, every so often, while {@link #datagramBytes} is not 0. It
+   * is no larger than the session allows.
    */
   final class Host implements Sessions.Edge {
     final ReplicaId id;
@@ -59,10 +61,32 @@ final class Path {
     final List<Integer> received = new ArrayList<>();
 
     Sessions sessions;
-    int datagramBytes = 1350;
+    int datagramBytes = PathMtu.MAX_BYTES;
     int packetMaxBytes = 1472;
     double packetLoss;
     int everyMs = 10;
+    boolean neverFragments = true;
+
+    /** Where it is, and where its name says that it is. */
+    int address;
+
+    int namedAddress;
+
+    /** A firewall drops all that it has not asked for: calls, and UDP. */
+    boolean onlyCallsOut;
+
+    /** Bytes a millisecond that it may send by UDP, beyond which packets are dropped. */
+    int udpRate = Integer.MAX_VALUE;
+
+    /** How long all that it sends by TCP waits in a queue. */
+    int tcpQueueMs;
+
+    /** It says that it falls behind. */
+    boolean isBehind;
+
+    long tcpBytes;
+    private long udpCreditBytes;
+    private int knownAddress;
     int dials;
     int frames;
 
@@ -92,9 +116,20 @@ final class Path {
       return firstMs + 10 - sinceMs;
     }
 
+    int maxBytes() {
+      return sessions.maxBytes(other().id);
+    }
+
+    Optional<TcpCause> tcpCause() {
+      return Optional.ofNullable(sessions.onTcp(nowNanos()).get(other().id));
+    }
+
     private void step() {
+      udpCreditBytes = Math.min(udpCreditBytes + udpRate, 100L * udpRate);
+      if (isBehind) sessions.fallsBehind(other().id);
       if (datagramBytes > 0 && nowMs % everyMs == 0) {
-        byte[] datagram = ByteBuffer.allocate(datagramBytes).putInt(nowMs).array();
+        byte[] datagram =
+            ByteBuffer.allocate(Math.min(datagramBytes, maxBytes())).putInt(nowMs).array();
         sessions.send(other().id, datagram, nowNanos());
       }
       if (nowNanos() % Session.TICK_NANOS == 0) sessions.tick(nowNanos());
@@ -105,21 +140,29 @@ final class Path {
     public Pipe dial(ReplicaId peer) {
       dials++;
       var near = new End(this);
-      if (cut) after(7000, near::close);
+      if (cut || other().onlyCallsOut) after(7000, near::close);
       else after(4 * oneWayMs, near::greet);
       return near;
+    }
+
+    @Override
+    public void lookUp(ReplicaId peer) {
+      knownAddress = other().namedAddress;
     }
 
     @Override
     public void sendPacket(ReplicaId to, byte[] packet) {
       packetsSent.add(packet);
       if (cut || packet.length > packetMaxBytes || random.nextDouble() < packetLoss) return;
+      if (knownAddress != other().address || other().onlyCallsOut) return;
+      if (packet.length > udpCreditBytes) return;
+      udpCreditBytes -= packet.length;
       after(oneWayMs, () -> other().sessions.receivePacket(packet, nowNanos()));
     }
 
     @Override
     public boolean neverFragments() {
-      return true;
+      return neverFragments;
     }
 
     @Override
@@ -158,6 +201,7 @@ final class Path {
     @Override
     public void send(byte[] head, byte[] body) {
       host.frames++;
+      host.tcpBytes += body.length;
       if (!closed) transmit(() -> far.host.sessions.receiveFrame(far, body, nowNanos()));
     }
 
@@ -171,7 +215,7 @@ final class Path {
       while (!cut && !stalled.isEmpty()) {
         var arrival = stalled.remove();
         after(
-            oneWayMs,
+            oneWayMs + host.tcpQueueMs,
             () -> {
               far.heardAtNanos = nowNanos();
               if (!far.closed) arrival.run();

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.epoll.Epoll;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,6 +33,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(30)
 class PeerNetworkTest {
+  /** Large enough to start a search for larger sizes. */
+  private static final int KNOCK_BYTES = 1000;
+
   private final BlockingQueue<byte[]> atB = new LinkedBlockingQueue<>();
   private Config config;
   @TempDir private Path folder;
@@ -53,13 +57,13 @@ class PeerNetworkTest {
   }
 
   private void knockUntilHeard(Loopback a) throws InterruptedException {
-    do send(a, List.of(new byte[1]));
+    do send(a, List.of(new byte[KNOCK_BYTES]));
     while (atB.poll(20, MILLISECONDS) == null);
   }
 
   @Test
   void aBurstOfMixedSizesArrivesWholeOverUdp() throws Exception {
-    assumeTrue(UdpSocket.neverFragments(), "only Linux finds larger sizes");
+    assumeTrue(Epoll.isAvailable(), "only Linux finds larger sizes");
     try (var a = new Loopback(config, A, _ -> {});
         var _ = new Loopback(config, B, atB::add)) {
       do knockUntilHeard(a);
@@ -74,10 +78,10 @@ class PeerNetworkTest {
       for (byte[] sent : burst) {
         byte[] arrived;
         do arrived = atB.poll(10, SECONDS);
-        while (arrived.length == 1);
+        while (arrived.length == KNOCK_BYTES);
         assertArrayEquals(sent, arrived);
       }
-      assertEquals(List.of(), a.network.report().onTcp());
+      assertEquals(Map.of(), a.network.report().onTcp());
     }
   }
 

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import lantern.cluster.ReplicaId;
@@ -16,13 +15,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SessionsFuzzTest {
   static Stream<byte[]> samples() {
     var greeting = new Greeting(new ReplicaId("a"), new ReplicaId("b"), "boards", Optional.empty());
+    var report = new Signal.Report(5, 7, 4, new PathMtu.Expectation(4, 1168));
     return Stream.concat(
         Stream.of(greeting.encode(), new byte[24]),
         Stream.<Signal>of(
                 new Signal.Carried(new byte[40]),
-                new Signal.Key(7, new byte[DatagramKey.SECRET_BYTES]),
-                new Signal.Report(5, 7, Map.of(Size.FULL, 4L)),
-                new Signal.Verdict(5, Optional.of(Carriage.TCP)))
+                new Signal.Key(7, new byte[DatagramKey.SECRET_BYTES], false),
+                new Signal.Copy(7, 4, new byte[40]),
+                report,
+                new Signal.Receipt(report, Signal.Udp.ARRIVES, 1168, 9, 100, 0))
             .map(Signal::encode));
   }
 

@@ -2,22 +2,24 @@ package lantern.net;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.peer.Datagrams;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionsTest {
-  private static Path settled(int oneWayMs) {
+  static Path settled(int oneWayMs) {
     var path = new Path(oneWayMs);
     path.run(3000 + 10 * oneWayMs);
     return path;
   }
 
-  private static void assertWholeWithin(int limitMs, Path.Host receiver, int sinceMs) {
+  static void assertWholeWithin(int limitMs, Path.Host receiver, int sinceMs) {
     int tookMs = receiver.wholeAfter(sinceMs);
     assertTrue(tookMs <= limitMs, "took " + tookMs + " ms");
   }
@@ -90,18 +92,19 @@ class SessionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1280})
-  void usesTcpInJustTheDirectionAndWhileUdpIsDropped(int packetMaxBytes) {
+  @CsvSource({"0, BLOCKED, 1300", "1100, SMALL_PACKETS, 3500"})
+  void usesTcpInJustTheDirectionAndWhileUdpIsDropped(
+      int packetMaxBytes, TcpCause cause, int limitMs) {
     var path = settled(200);
     path.a.packetMaxBytes = packetMaxBytes;
     int blockedMs = path.nowMs;
     path.run(10_000);
-    assertTrue(path.a.isOnTcp());
+    assertEquals(Optional.of(cause), path.a.tcpCause());
     assertFalse(path.b.isOnTcp());
     path.a.packetMaxBytes = 1472;
     path.run(2000);
     assertFalse(path.a.isOnTcp());
-    assertWholeWithin(1300, path.b, blockedMs);
+    assertWholeWithin(limitMs, path.b, blockedMs);
     assertWholeWithin(0, path.a, blockedMs);
   }
 
@@ -131,16 +134,70 @@ class SessionsTest {
   }
 
   @Test
-  void datagramsGrowOnlyWhileThePathCarriesThem() {
-    var path = new Path(50);
-    path.a.packetMaxBytes = 8972;
-    path.run(2000);
-    assertEquals(Datagrams.MIN_BYTES, path.b.sessions.maxBytes(path.a.id));
-    assertEquals(8400, path.a.sessions.maxBytes(path.b.id));
-    path.a.datagramBytes = 8400;
-    path.a.packetMaxBytes = 1472;
+  void aRegionThatCanOnlyCallOutIsReachedOverItsOwnConnectionEvenAfterACut() {
+    var path = new Path(200);
+    path.b.onlyCallsOut = true;
+    path.run(10_000);
+    assertEquals(Optional.of(TcpCause.BLOCKED), path.a.tcpCause());
+    for (int cutMs = 20_000; cutMs < 27_000; cutMs += 1000) {
+      path.cut = true;
+      path.run(cutMs);
+      path.cut = false;
+      int healedMs = path.nowMs;
+      path.run(12_000);
+      assertWholeWithin(0, path.a, healedMs);
+      assertWholeWithin(1000 + 5 * 200, path.b, healedMs);
+    }
+  }
+
+  @Test
+  void udpFindsAPeerThatCalledFromItsNewAddressBeforeItsNameMoved() {
+    var path = settled(200);
+    path.b.address = 1;
+    path.b.restart();
+    path.run(5000);
+    assertTrue(path.a.isOnTcp());
+    path.b.namedAddress = 1;
     path.run(3000);
-    assertEquals(Datagrams.MIN_BYTES, path.a.sessions.maxBytes(path.b.id));
+    assertFalse(path.a.isOnTcp());
+  }
+
+  @Test
+  void keysAreRenewedWithNoLossAndAnOldOneIsRefused() {
+    var path = settled(200);
+    int settledMs = path.nowMs;
+    path.a.packetMaxBytes = 0;
+    path.run(10);
+    byte[] withheld = path.a.packetsSent.getLast();
+    path.a.packetMaxBytes = 1472;
+    path.a.everyMs = 1000;
+    path.run(320_000);
+    assertNotEquals(DatagramKey.idOf(withheld), DatagramKey.idOf(path.a.packetsSent.getLast()));
+    assertWholeWithin(0, path.a, settledMs);
+    assertEquals(1420, path.b.maxBytes());
+
+    int received = path.b.received.size();
+    path.b.sessions.receivePacket(withheld, path.nowNanos());
+    assertEquals(received, path.b.received.size());
+  }
+
+  @Test
+  void aPeerThatCannotConnectIsShutOutOnceItsKeyExpires() {
+    var path = settled(200);
+    path.a.everyMs = 1000;
+    path.cut = true;
+    path.run(590_000);
+    byte[] late = path.a.packetsSent.getLast();
+    path.run(10_000);
+    int received = path.b.received.size();
+    path.b.sessions.receivePacket(late, path.nowNanos());
+    assertEquals(received, path.b.received.size());
+
+    path.a.everyMs = 10;
+    path.cut = false;
+    int healedMs = path.nowMs;
+    path.run(5000);
+    assertWholeWithin(1000 + 4 * 200, path.b, healedMs);
   }
 
   @Test

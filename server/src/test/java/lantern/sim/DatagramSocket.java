@@ -12,6 +12,9 @@ import lantern.peer.Datagrams;
  * drops what is in flight. The first to each process are lost while the two agree on keys.
  */
 final class DatagramSocket implements Datagrams {
+  /** About what a search finds on an ordinary path. */
+  private static final int MAX_BYTES = 1350;
+
   private static final int PACKET_OVERHEAD_BYTES = 60;
   private static final int HANDSHAKE_TRIPS = 6;
 
@@ -32,12 +35,12 @@ final class DatagramSocket implements Datagrams {
 
   @Override
   public int maxBytes(ReplicaId to) {
-    return MIN_BYTES;
+    return MAX_BYTES;
   }
 
   @Override
   public void send(ReplicaId to, byte[] datagram) {
-    require(datagram.length <= MIN_BYTES, "a datagram fits a packet");
+    require(datagram.length <= MAX_BYTES, "a datagram fits a packet");
     var remote = world.machine(to);
     var peer = remote.process;
     var path = world.wires.path(process.machine, remote);

@@ -187,7 +187,7 @@ class WanLinkTest {
 
     @Override
     public void send(ReplicaId to, byte[] datagram) {
-      assertTrue(datagram.length <= MIN_BYTES);
+      assertTrue(datagram.length <= maxBytes(to));
       if (random.nextDouble() < loss) return;
       long delayNanos = (100 + random.nextInt(jitterMillis + 1)) * MILLI;
       flying.add(new Packet(nowNanos + delayNanos, packets++, this, datagram));
@@ -195,7 +195,7 @@ class WanLinkTest {
 
     @Override
     public int maxBytes(ReplicaId to) {
-      return MIN_BYTES;
+      return 1350;
     }
   }
 }
