@@ -3,7 +3,6 @@ package lantern.relay;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,7 @@ final class Repair {
   private final Context context;
   private final Supply supply;
   private final LaneLog log;
-  private final List<ReplicaId> donors;
+  private final Donors donors;
 
   /** The latest request of each peer, if its entries are still on their way from the disk. */
   private final Map<ReplicaId, Asked> loading = new LinkedHashMap<>();
@@ -37,7 +36,7 @@ final class Repair {
   /** Ours when the link was made. Answers on it are good only for that history. */
   private Epoch epoch;
 
-  private int nextDonor;
+  private boolean hasAnswered;
   private long wantedPosition;
   private long askAtNanos;
   private long giveUpAtNanos;
@@ -47,13 +46,7 @@ final class Repair {
     this.supply = supply;
     this.epoch = supply.mark().epoch();
     this.log = supply.lane().log();
-    var topology = context.topology();
-    this.donors =
-        new ArrayList<>(topology.preferenceOrder(context.region(), supply.id()).reversed());
-    donors.remove(context.self());
-    for (var region : topology.regions()) {
-      if (!region.equals(context.region())) donors.addAll(topology.replicas(region));
-    }
+    this.donors = new Donors(context, supply.id());
   }
 
   /**
@@ -90,7 +83,9 @@ final class Repair {
     var damaged = log.damagedPosition();
     if (!from.equals(link) || damaged.isEmpty()) return;
     if (!fetched.entries().isEmpty()) {
-      if (fetched.position() == damaged.getAsLong()) supply.lane().repair(epoch, fetched.entries());
+      if (fetched.position() != damaged.getAsLong()) return;
+      supply.lane().repair(epoch, fetched.entries());
+      hasAnswered = true;
       return;
     }
     if (isOurs() && supply.lane().doWithout(fetched.position())) supply.timeline().clear();
@@ -105,13 +100,11 @@ final class Repair {
       link.close();
       link = null;
     }
-    if (link != null || donors.isEmpty()) return;
-    if (!isDamaged) {
-      nextDonor = 0;
-      return;
-    }
-    link = context.network().dial(donors.get(nextDonor), Service.RELAY);
-    nextDonor = (nextDonor + 1) % donors.size();
+    if (link != null || !isDamaged) return;
+    var donor = donors.next();
+    if (donor.isEmpty()) return;
+    link = context.network().dial(donor.get(), Service.RELAY);
+    hasAnswered = false;
     epoch = supply.mark().epoch();
     wantedPosition = 0;
     giveUpAtNanos = nowNanos + PATIENCE_NANOS;
@@ -128,6 +121,7 @@ final class Repair {
     long position = log.damagedPosition().orElse(0);
     boolean isNew = position != wantedPosition;
     wantedPosition = position;
+    if (isNew && hasAnswered) donors.helped(link.peer());
     if (position == 0 || (!isNew && nowNanos < askAtNanos)) return;
     if (isNew) giveUpAtNanos = nowNanos + PATIENCE_NANOS;
     askAtNanos = nowNanos + ASK_AGAIN_NANOS + link.roundTripNanos();

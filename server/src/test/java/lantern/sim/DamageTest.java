@@ -57,6 +57,31 @@ class DamageTest {
     assertTrue(megabytes >= 10 && took.toMillis() < 1_000, megabytes + " MB took " + took);
   }
 
+  /** The first region in the config file is cut off, and each try of its replicas times out. */
+  @Test
+  void aDonorThatHasHelpedIsAskedFirstForTheNextStretch() {
+    begin(Settings.of(5, 1, 1));
+    world.author.fields = 2_000;
+    var cursors = new ArrayList<Cursor>();
+    for (int i = 0; i < 60; i++) cursors.add(store());
+    var victim = world.runFor(ofSeconds(5)).machines.getLast();
+    world.cut(List.of(victim), world.in(0));
+
+    var oldest = segments(victim).subList(0, 3);
+    for (String file : oldest) {
+      victim.disk.volume.replace(file, new byte[0]);
+      var took =
+          world.runUntil(
+              "the damage is repaired",
+              () ->
+                  cursors.stream()
+                      .allMatch(it -> read(victim, it) instanceof Topics.Page.Events));
+      long limitMillis = file.equals(oldest.getFirst()) ? 4_500 : 2_000;
+      assertTrue(took.toMillis() < limitMillis, file + " took " + took);
+      world.runFor(ofSeconds(5));
+    }
+  }
+
   @Test
   void entriesThatANewEpochKeptAreRepaired() {
     begin(Settings.of(1, 2));
@@ -136,7 +161,7 @@ class DamageTest {
   private Topics.Page read(Machine machine, Cursor after) {
     var pages = new ArrayList<Topics.Page>();
     machine.process.topics.read(new Topics.Read(topic, after, 1, 1, false), pages::add);
-    world.runFor(ofMillis(100));
+    world.time.run(ofSeconds(10).toNanos(), () -> !pages.isEmpty());
     return pages.getFirst();
   }
 
