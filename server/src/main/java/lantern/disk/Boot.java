@@ -9,7 +9,9 @@ import java.util.UUID;
 /**
  * The kernel's present run, as it describes it now.
  *
- * @param atSeconds the wall clock less the uptime. Only setting the wall clock moves it.
+ * @param atSeconds the time of day less the uptime, by the wall clock or the hardware clock,
+ *     whichever is later. After a revert, NTP may take days to slew the wall clock right, but a
+ *     hypervisor's hardware clock follows its host at once.
  */
 record Boot(long id, long atSeconds, Duration uptime) {
   private static final Duration LEAST_REVERT = Duration.ofSeconds(10);
@@ -23,17 +25,35 @@ record Boot(long id, long atSeconds, Duration uptime) {
   }
 
   static Boot ofLinux() throws IOException {
-    var id = UUID.fromString(Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip());
-    String at =
-        Files.readAllLines(Path.of("/proc/stat")).stream()
+    return read(Path.of("/"));
+  }
+
+  /** From the {@code proc} and {@code sys} file systems under a root. */
+  static Boot read(Path root) throws IOException {
+    String id = Files.readString(root.resolve("proc/sys/kernel/random/boot_id")).strip();
+    String btime =
+        Files.readAllLines(root.resolve("proc/stat")).stream()
             .filter(line -> line.startsWith("btime "))
             .findFirst()
             .orElseThrow(() -> new IOException("/proc/stat has no boot time"));
-    String uptime = Files.readString(Path.of("/proc/uptime"));
+    // Read before the uptime, so that a pause between the two cannot make the boot seem later.
+    long hardwareSeconds = hardwareClockSeconds(root);
+    String uptime = Files.readString(root.resolve("proc/uptime"));
+    long upSeconds = Long.parseLong(uptime.substring(0, uptime.indexOf('.')));
     return new Boot(
-        id.getLeastSignificantBits(),
-        Long.parseLong(at.substring("btime ".length())),
-        Duration.ofSeconds(Long.parseLong(uptime.substring(0, uptime.indexOf('.')))));
+        UUID.fromString(id).getLeastSignificantBits(),
+        Math.max(Long.parseLong(btime.substring("btime ".length())), hardwareSeconds - upSeconds),
+        Duration.ofSeconds(upSeconds));
+  }
+
+  /** Zero on a machine that has none. */
+  private static long hardwareClockSeconds(Path root) {
+    try {
+      return Long.parseLong(
+          Files.readString(root.resolve("sys/class/rtc/rtc0/since_epoch")).strip());
+    } catch (IOException absent) {
+      return 0;
+    }
   }
 
   /** A machine that goes back to a snapshot takes up its old uptime, and then the right time. */

@@ -4,8 +4,6 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -21,7 +19,7 @@ import java.util.Set;
  */
 final class MarkerFile implements Marker {
   private static final int BYTES = 4 * Long.BYTES;
-  private static final long CLOCK_STEP_MILLIS = 1_000;
+  private static final long READ_BOOT_EVERY_MILLIS = 1_000;
 
   private final FileChannel channel;
   private final InstantSource wallClock;
@@ -30,7 +28,7 @@ final class MarkerFile implements Marker {
   private final long bootId;
   private long token = NO_TOKEN;
   private long bootedAtSeconds;
-  private long wallAheadMillis = Long.MAX_VALUE / 2;
+  private long readAtMillis = Long.MAX_VALUE / 2;
 
   private MarkerFile(FileChannel channel, long inode, InstantSource wallClock, Boot.Source boots)
       throws IOException {
@@ -81,14 +79,14 @@ final class MarkerFile implements Marker {
     this.token = token;
   }
 
-  /** Asking the kernel is slow, so that is done only at first and when the clocks have parted. */
+  /** Asking the kernel is slow, so that is done once a second, and when the wall clock is set. */
   @Override
   public boolean noticesRevert() throws IOException {
-    long aheadMillis = wallClock.millis() - NANOSECONDS.toMillis(System.nanoTime());
-    if (Math.abs(aheadMillis - wallAheadMillis) < CLOCK_STEP_MILLIS) return false;
+    long nowMillis = wallClock.millis();
+    if (Math.abs(nowMillis - readAtMillis) < READ_BOOT_EVERY_MILLIS) return false;
     Boot boot = boots.read();
     boolean isReverted = boot.showsRevertSince(bootedAtSeconds);
-    wallAheadMillis = aheadMillis;
+    readAtMillis = nowMillis;
     bootedAtSeconds = boot.atSeconds();
     return isReverted;
   }

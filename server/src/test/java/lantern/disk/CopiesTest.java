@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.stream.Stream;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
@@ -143,6 +144,30 @@ class CopiesTest {
     try (var marker = marker(path)) {
       assertTrue(marker.noticesRevert(), "also while no process ran");
     }
+  }
+
+  @Test
+  void soDoesALeapOfTheHardwareClockWhileTheWallClockIsOnlySlewed() throws IOException {
+    Path root = temporary.resolve("root");
+    String hardwareClock = "sys/class/rtc/rtc0/since_epoch";
+    write(root, "proc/sys/kernel/random/boot_id", UUID.randomUUID() + "\n");
+    write(root, "proc/stat", "cpu 1 2 3\nbtime 1000\n");
+    write(root, "proc/uptime", "3600.25 7000.50\n");
+    Path path = temporary.resolve("marker");
+    try (var marker = MarkerFile.open(path, temporary, () -> now, () -> Boot.read(root))) {
+      assertFalse(marker.noticesRevert(), "with no hardware clock");
+      // It is slow, then set right, and then shows that the machine has missed a minute.
+      for (long aheadSeconds : List.of(-900L, 0L, 60L)) {
+        write(root, hardwareClock, (4_600 + aheadSeconds) + "\n");
+        now = now.plusSeconds(1);
+        assertEquals(aheadSeconds > 0, marker.noticesRevert());
+      }
+    }
+  }
+
+  private static void write(Path root, String file, String text) throws IOException {
+    Files.createDirectories(root.resolve(file).getParent());
+    Files.writeString(root.resolve(file), text);
   }
 
   @Test
