@@ -104,8 +104,7 @@ final class FollowerStream {
     link = group.host.mesh.link(follower);
     if (link == null || link.queuedBytes() > QUEUED_MAX_BYTES) return;
 
-    // Position 0 is in every memory, even that of a log which starts later.
-    var inMemory = log.recent(nextPosition - 1).filter(_ -> nextPosition >= log.firstPosition());
+    var inMemory = log.recent(nextPosition - 1).filter(_ -> nextPosition > 1 || mayStartAtOne());
     flowing &= inMemory.isPresent();
     var previous = inMemory.orElse(log.last());
     var entries = flowing ? entriesFrom(nextPosition) : List.<Entry>of();
@@ -128,6 +127,10 @@ final class FollowerStream {
     boolean isDoubted = asOfNanos.isEmpty() && nextPosition - 1 > log.committedThrough();
     if ((inMemory.isEmpty() || isDoubted) && isStuck && isHeard(nowNanos))
       tellCommitted(Math.min(nextPosition - 1, log.committedThrough()), nowNanos);
+  }
+
+  private boolean mayStartAtOne() {
+    return log.recent(1).filter(group.lane::mayBeCopiedFrom).isPresent();
   }
 
   private void tellCommitted(long position, long nowNanos) {

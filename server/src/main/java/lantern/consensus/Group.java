@@ -107,7 +107,7 @@ final class Group {
   /** Notices what happened to the log, here or in a catch-up from a neighbour. */
   void refresh(long nowNanos) {
     if (log.hardState().incarnation() == 0) {
-      var found = log.last().position() == 0 ? log.hardState().suspect() : log.hardState();
+      var found = log.last().position() == 0 ? log.hardState().emptied() : log.hardState();
       lane.store(new HardState(term(), host.drawName(), found.joinToken()));
       role = new Follower(this, nowNanos);
     }
@@ -137,8 +137,7 @@ final class Group {
     var voter = configuration.voter(host.self).orElse(Configuration.Voter.VACANT);
     if (voter.incarnation() != hardState.incarnation()
         || voter.joinToken() == hardState.joinToken()) return;
-    boolean headsAreSafe = lane.index().durableThrough() >= log.firstPosition() - 1;
-    if (headsAreSafe && (voter.trusted() || isConfigurationCommitted())) {
+    if (lane.survivesRestart() && (voter.trusted() || isConfigurationCommitted())) {
       lane.store(new HardState(hardState.term(), hardState.incarnation(), voter.joinToken()));
     }
   }

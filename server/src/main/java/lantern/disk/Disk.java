@@ -88,10 +88,7 @@ public final class Disk implements AutoCloseable {
             host.random,
             topology.regionOf(self),
             topology.lanes());
-    if (origin.isCopy()) {
-      store.suspect("its folder is a copy");
-      store.syncWal();
-    }
+    if (origin.isCopy()) store.suspectAsCopy(() -> origin.renewIfDue(host.workers.nanoTime()));
     renewOrigin();
     wal.start(() -> store.syncWal() ? WHEN_WOKEN : AFTER_A_PAUSE);
     writer.start(() -> store.write() ? AT_ONCE : WHEN_WOKEN);

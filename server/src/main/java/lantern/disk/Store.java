@@ -29,7 +29,7 @@ final class Store {
   /** A round that writes this much is followed by the next at once. */
   private static final int BUSY_ROUND_BYTES = 2 << 20;
 
-  private static final String REVERTED = "its wall clock leapt, as when a machine is reverted";
+  private static final String REVERTED = "its clock leapt, as when a machine is reverted";
 
   /** Ways to say that a thread has work. */
   record Wakes(Runnable core, Runnable wal, Runnable maintainer, Runnable loader) {}
@@ -102,11 +102,21 @@ final class Store {
   }
 
   /** The home's lanes may lack entries that they acknowledged, so they must join again. */
-  void suspect(String reason) {
+  private void suspect(String reason) {
     if (homeLanes.stream().anyMatch(lane -> lane.last().position() > 0)) {
       DiskHealth.LOG.log(WARNING, "This replica must catch up before it votes: {0}", reason);
     }
     for (DiskLog lane : homeLanes) lane.store(lane.hardState().suspect());
+  }
+
+  /**
+   * The signs of a copy must stay until the write-ahead log has recorded the verdict. They must be
+   * gone before the replica votes, or its next start would take a sound folder for a copy again.
+   */
+  void suspectAsCopy(DiskHealth.Attempt removeSigns) {
+    suspect("its folder is a copy");
+    wal.beforeReporting(removeSigns);
+    syncWal();
   }
 
   boolean areHardStatesSynced() {

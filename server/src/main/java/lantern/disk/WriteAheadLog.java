@@ -35,6 +35,7 @@ final class WriteAheadLog {
   private boolean isCurrentFileSure = true;
   private int namedFiles;
   private volatile long longestFileBytes;
+  private DiskHealth.Attempt beforeReporting = () -> {};
 
   /**
    * Reads the newest file whose first frame is whole, up to its first frame that is not.
@@ -78,6 +79,11 @@ final class WriteAheadLog {
     mustRotate = true;
   }
 
+  /** Has this done once the next frame is on disk. No sync succeeds until it has. */
+  void beforeReporting(DiskHealth.Attempt work) {
+    beforeReporting = work;
+  }
+
   /** Syncs what the lanes have changed, and tells them. Returns whether there was anything. */
   boolean sync(List<DiskLog> lanes) throws IOException {
     boolean rotates = mustRotate || offset - firstFrameBytes > rotateAtBytes;
@@ -90,6 +96,8 @@ final class WriteAheadLog {
     ByteBuffer frame = frame(rotates ? rotation + 1 : rotation, nextToken, changes);
     if (rotates) rotate(frame);
     else append(frame);
+    beforeReporting.run();
+    beforeReporting = () -> {};
     marker.set(nextToken);
     token = nextToken;
     mustRotate = false;

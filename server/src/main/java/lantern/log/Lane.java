@@ -28,6 +28,7 @@ public final class Lane {
   private Entry nextTrim = Entry.NONE;
   private List<Entry> applying = List.of();
   private long eventsApplied;
+  private boolean isInstalling;
 
   public Lane(LaneId id, LaneLog log, LaneIndex index) {
     this.id = id;
@@ -54,6 +55,19 @@ public final class Lane {
     return log.recent(log.committedThrough()).orElseThrow();
   }
 
+  /**
+   * Whether a replica with nothing may be sent the entries from position 1. It shows each one to
+   * its subscribers as it comes, so none may be of a dead epoch. Otherwise it needs a snapshot.
+   *
+   * @param first the entry at position 1
+   */
+  public boolean mayBeCopiedFrom(Entry first) {
+    long committedThrough = log.committedThrough();
+    return committedThrough == 0
+        || (first.epoch().equals(committed().epoch())
+            && index.wholeAtPosition() <= committedThrough);
+  }
+
   /** Takes an entry that another replica knows to be committed, and that follows ours. */
   public void adopt(Entry entry) {
     check(entry.follows(committed()), "a lane has no gaps");
@@ -63,15 +77,42 @@ public final class Lane {
 
   /** Stores an entry whose predecessor is here, in place of an uncommitted tail that differs. */
   public void put(Entry entry) {
-    var held = log.recent(entry.position());
-    if (held.isPresent() && held.get().chain() == entry.chain()) return;
-    if (held.isPresent()) log.truncateAfter(entry.position() - 1);
+    if (holds(entry)) return;
+    if (log.recent(entry.position()).isPresent()) log.truncateAfter(entry.position() - 1);
     log.append(entry);
+  }
+
+  /**
+   * Returns whether {@link #install} may be called. Ask again on each turn, or call {@link
+   * #cancelInstall}. The log and the heads reach the disk at different times, and a crash between
+   * them loses both, so a voter first records that it may do without them.
+   */
+  public boolean prepareToInstall(Entry first) {
+    if (!isVoter() || holds(first) || first.position() <= log.committedThrough()) return true;
+    isInstalling = true;
+    var superseded = log.hardState().superseded();
+    if (!superseded.equals(log.hardState())) log.store(superseded);
+    return log.isHardStateSynced();
+  }
+
+  public void cancelInstall() {
+    isInstalling = false;
+  }
+
+  /** Whether the heads on disk and the log are enough to start from, as a vote needs. */
+  public boolean survivesRestart() {
+    return !isInstalling && index.durableThrough() >= log.firstPosition() - 1;
   }
 
   /** Replaces the lane with another replica's heads and the oldest entry that it holds. */
   public void install(
       LaneIndex.Import heads, long wholeAtPosition, Entry first, Entry configuration) {
+    isInstalling = false;
+    if (isVoter() && holds(first)) {
+      // It may have helped to commit that entry and those after it, so it keeps them.
+      log.commit(first.position());
+      return;
+    }
     dropLog();
     log.startAt(first, configuration);
     heads.finish(first.position(), wholeAtPosition);
@@ -92,7 +133,9 @@ public final class Lane {
 
   /** Takes proof that what has committed here is not the home's history. */
   public void yieldToOtherHistory() {
-    if (log.last().position() > 0) drop("it holds a history that the home does not");
+    if (log.last().position() == 0) return;
+    if (isVoter()) log.store(log.hardState().suspect());
+    drop("it holds a history that the home does not");
   }
 
   /**
@@ -101,6 +144,7 @@ public final class Lane {
    */
   public boolean dropIfUnfinished() {
     if (index.wholeAtPosition() <= log.last().position()) return false;
+    log.store(log.hardState().suspect());
     drop("no whole copy of it is left");
     return true;
   }
@@ -192,8 +236,19 @@ public final class Lane {
     if (index.appliedThrough() < log.firstPosition() - 1) drop("its topics' numbers are lost");
   }
 
+  /** Only the lanes of this replica's own home have a hard state. */
+  private boolean isVoter() {
+    return !log.hardState().equals(HardState.NONE);
+  }
+
+  private boolean holds(Entry entry) {
+    return log.recent(entry.position()).filter(it -> it.chain() == entry.chain()).isPresent();
+  }
+
+  /** A voter that drops entries is no better than one with a new disk, so it must join again. */
   private void drop(String why) {
     LOG.log(System.Logger.Level.WARNING, "lane {0} starts over: {1}", id, why);
+    if (isVoter()) log.store(log.hardState().emptied());
     dropLog();
     index.clear();
   }
@@ -204,9 +259,7 @@ public final class Lane {
     nextTrim = applied;
   }
 
-  /** A voter that drops entries is no better than one with a new disk, so it must join again. */
   private void dropLog() {
-    if (!log.hardState().equals(HardState.NONE)) log.store(log.hardState().suspect());
     log.clear();
     applying = List.of();
     nextTrim = Entry.NONE;

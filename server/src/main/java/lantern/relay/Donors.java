@@ -30,7 +30,8 @@ final class Donors {
     for (var region : topology.regions()) {
       if (!region.equals(context.region())) remote.addAll(topology.replicas(region));
     }
-    remote.sort(Comparator.comparingInt(id -> topology.replicas(topology.regionOf(id)).indexOf(id)));
+    remote.sort(
+        Comparator.comparingInt(id -> topology.replicas(topology.regionOf(id)).indexOf(id)));
   }
 
   /** After the last it starts again. Empty if there is nobody to ask, or it is too soon to know. */

@@ -107,9 +107,15 @@ final class Inlet {
 
   /** Moves what is held into the log, as far as that has room. */
   void store(long nowNanos) {
-    while (!held.isEmpty() && lane.log().canAppend() && (heads == null || heads.hasRoom())) {
+    while (!held.isEmpty() && canTake(held.element())) {
       if (!take(held.remove(), nowNanos)) abandon(nowNanos);
     }
+  }
+
+  private boolean canTake(Flow flow) {
+    return lane.log().canAppend()
+        && (heads == null || heads.hasRoom())
+        && (!(flow instanceof Install install) || lane.prepareToInstall(install.first()));
   }
 
   /** Lets the sender be this far ahead. Small changes are not worth a packet. */
@@ -131,6 +137,7 @@ final class Inlet {
     stop(nowNanos);
     ended = true;
     held.clear();
+    lane.cancelInstall();
   }
 
   /** False if the message does not fit the lane. */
@@ -148,11 +155,6 @@ final class Inlet {
   }
 
   private boolean take(Entries message, long nowNanos) {
-    if (message.afresh()) {
-      if (supply.isHome()) return false;
-      lane.yieldToOtherHistory();
-      supply.timeline().clear();
-    }
     for (Entry entry : message.entries()) {
       takenBytes += entry.sizeBytes();
       movedAtNanos = nowNanos;

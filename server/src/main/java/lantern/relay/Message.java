@@ -46,15 +46,10 @@ sealed interface Message {
   /**
    * The next entries, or none as a sign of life.
    *
-   * @param afresh they start a history that replaces the receiver's
    * @param unfedNanos how long the sender has had no sign of a working home
    */
   record Entries(
-      LaneId lane,
-      boolean afresh,
-      List<Entry> entries,
-      Timeline.@Nullable Point vouched,
-      long unfedNanos)
+      LaneId lane, List<Entry> entries, Timeline.@Nullable Point vouched, long unfedNanos)
       implements Flow {}
 
   /** A piece of the topics' last numbers, which stand in for entries that were trimmed. */

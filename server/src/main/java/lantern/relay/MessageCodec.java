@@ -91,7 +91,6 @@ final class MessageCodec {
       case ENTRIES ->
           new Entries(
               lane(in),
-              in.flag(),
               in.list(in::entry),
               in.flag() ? new Timeline.Point(in.count(), in.int64()) : null,
               span(in));
@@ -108,7 +107,7 @@ final class MessageCodec {
   }
 
   private static WireWriter write(WireWriter out, Entries m) {
-    out.flag(m.afresh()).list(m.entries(), out::entry);
+    out.list(m.entries(), out::entry);
     var vouched = m.vouched();
     out.flag(vouched != null);
     if (vouched != null) out.number(vouched.position()).int64(vouched.asOfNanos());

@@ -31,9 +31,6 @@ final class Outlet {
   /** The heads are sent. The entry at this position is next. */
   private record Installing(long position, long wholeAtPosition) implements Phase {}
 
-  /** The next entries replace the subscriber's history. */
-  private record Restarting() implements Phase {}
-
   private record Streaming() implements Phase {}
 
   private record Ended() implements Phase {}
@@ -109,7 +106,7 @@ final class Outlet {
     boolean moved = false;
     while (hasWork() && !hasStartedRegion() && step(nowNanos)) moved = true;
     if (hasStartedRegion()) end(nowNanos);
-    if (isAccepted() && nowNanos >= heartbeatAtNanos) send(false, List.of(), nowNanos);
+    if (isAccepted() && nowNanos >= heartbeatAtNanos) send(List.of(), nowNanos);
     return moved;
   }
 
@@ -131,11 +128,8 @@ final class Outlet {
     if (sent.epoch().equals(supply.mark().epoch())) {
       // Numbers would be reused within one epoch. The home must change it first.
       end(true, nowNanos);
-    } else if (log.firstPosition() > 1) {
-      copyHeads();
     } else {
-      sent = Entry.NONE.logId();
-      phase = new Restarting();
+      copyHeads();
     }
   }
 
@@ -150,7 +144,7 @@ final class Outlet {
       case CopyingHeads copying ->
           throttle.isOpen(nowNanos) && copying.export.isReady() && sendHeads(copying, nowNanos);
       case Installing installing -> sendInstall(installing, nowNanos);
-      case Restarting _, Streaming _ -> sendEntries(nowNanos);
+      case Streaming _ -> sendEntries(nowNanos);
     };
   }
 
@@ -195,11 +189,9 @@ final class Outlet {
     long bytes = 0;
     for (var entry : entries) bytes += entry.sizeBytes();
     if (fromDisk) throttle.spend(bytes, nowNanos);
-    boolean afresh = phase instanceof Restarting;
     sentBytes += bytes;
     sent = entries.getLast().logId();
-    phase = new Streaming();
-    send(afresh, entries, nowNanos);
+    send(entries, nowNanos);
     return true;
   }
 
@@ -207,12 +199,12 @@ final class Outlet {
     return !entries.isEmpty() && entries.getFirst().previousChain() == sent.chain();
   }
 
-  private void send(boolean afresh, List<Entry> entries, long nowNanos) {
+  private void send(List<Entry> entries, long nowNanos) {
     var timeline = supply.timeline();
     boolean sharesHistory = !entries.isEmpty() || sent.equals(supply.mark());
     var vouched = sharesHistory ? timeline.through(sent.position()) : null;
     long unfedNanos = supply.unfedNanos(nowNanos);
-    var message = new Message.Entries(supply.id(), afresh, entries, vouched, unfedNanos);
+    var message = new Message.Entries(supply.id(), entries, vouched, unfedNanos);
     link.send(encoder.encode(message), nowNanos);
     heartbeatAtNanos = nowNanos + HEARTBEAT_NANOS;
   }

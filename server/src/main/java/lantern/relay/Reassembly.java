@@ -114,7 +114,8 @@ final class Reassembly {
   /** Gives the rest of the lane to a new subscription, and returns where that starts. */
   long takeTail() {
     var tail = wanted.last();
-    long from = tail == null ? guard : Math.max(guard, tail.from());
+    // A stray piece must not open an empty lane, whose parent may answer that it needs a snapshot.
+    long from = tail == null || mark.position() == 0 ? guard : Math.max(guard, tail.from());
     wanted.remove(from, Offsets.END);
     reached(from);
     return from;

@@ -15,9 +15,11 @@ final class Supply {
   /** Whether this copy goes on from another replica's mark. */
   enum Continuation {
     YES,
-    /** It is not that far, is being read, or differs with no proof of being the newer. */
+    /** It is empty, is not that far, is being read, or differs with no proof of being the newer. */
     NOT_KNOWN,
-    /** The entries after the mark are gone, so the other needs the heads. */
+    /**
+     * The entries after the mark are gone or begin in a dead epoch, so the other needs the heads.
+     */
     TRIMMED,
     /** The home has lost the history that the mark belongs to. */
     REPLACED
@@ -87,7 +89,7 @@ final class Supply {
    */
   Continuation continues(LogId other, long askedAtNanos) {
     var own = mark();
-    if (other.equals(own)) return Continuation.YES;
+    if (other.equals(own)) return own.position() > 0 ? Continuation.YES : Continuation.NOT_KNOWN;
     boolean provenNewer = isNewerThan(askedAtNanos);
     var differs = provenNewer ? Continuation.REPLACED : Continuation.NOT_KNOWN;
     if (other.position() >= own.position()) return differs;
@@ -97,10 +99,13 @@ final class Supply {
           other.position() == 0 || other.epoch().equals(own.epoch()) || provenNewer
               ? Continuation.TRIMMED
               : Continuation.NOT_KNOWN;
+      case Read.Entries(var entries)
+          when entries.isEmpty() || entries.getFirst().previousChain() != other.chain() ->
+          differs;
       case Read.Entries(var entries) ->
-          !entries.isEmpty() && entries.getFirst().previousChain() == other.chain()
+          other.position() > 0 || lane.mayBeCopiedFrom(entries.getFirst())
               ? Continuation.YES
-              : differs;
+              : Continuation.TRIMMED;
     };
   }
 

@@ -41,7 +41,7 @@ class MessageCodecTest {
           new Message.Credit(LANE, 1, 2, 3),
           new Message.Stop(LANE, 1),
           new Message.Accept(LANE, 1),
-          new Message.Entries(LANE, true, List.of(ENTRY), new Timeline.Point(2, -3), 4),
+          new Message.Entries(LANE, List.of(ENTRY), new Timeline.Point(2, -3), 4),
           new Message.Heads(LANE, new byte[] {2, 3}),
           new Message.Install(LANE, 2, ENTRY, Pair.after(ENTRY, 0)),
           new Message.End(LANE, 1, true),

@@ -148,6 +148,7 @@ final class Pair {
                 switch (method.getName()) {
                   case "appliedThrough" -> appliedThrough;
                   case "isWhole" -> false;
+                  case "wholeAtPosition" -> 0L;
                   default -> null;
                 });
   }

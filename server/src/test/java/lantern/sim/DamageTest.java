@@ -74,8 +74,7 @@ class DamageTest {
           world.runUntil(
               "the damage is repaired",
               () ->
-                  cursors.stream()
-                      .allMatch(it -> read(victim, it) instanceof Topics.Page.Events));
+                  cursors.stream().allMatch(it -> read(victim, it) instanceof Topics.Page.Events));
       long limitMillis = file.equals(oldest.getFirst()) ? 4_500 : 2_000;
       assertTrue(took.toMillis() < limitMillis, file + " took " + took);
       world.runFor(ofSeconds(5));

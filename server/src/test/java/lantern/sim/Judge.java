@@ -242,6 +242,9 @@ final class Judge implements Watcher, AutoCloseable {
       require(
           !((WatchedLog) lane.log()).wasDropped || process.machine.wasHarmed,
           "a lane is dropped only if its history or its files were lost");
+      require(
+          !lane.log().hardState().isSuspect() || process.machine.mayBeSuspect(),
+          "a replica is suspect only if its disk was lost, restored or damaged");
       if (lane.asOfNanos().isEmpty() || !lane.index().isWhole() || !world.settings.steadyClocks())
         continue;
       var committedAt = newest(lane.id()).committedAtNanos;

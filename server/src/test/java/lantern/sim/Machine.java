@@ -39,6 +39,9 @@ final class Machine extends Host {
   /** Something has changed its files behind its back, or power has failed, in this world. */
   boolean wasHarmed;
 
+  /** Its own home's files were damaged. That may lie unseen for good. */
+  boolean wasDamaged;
+
   /** It is new or has lost data, and has not yet been confirmed in every lane. */
   boolean diskIsBad = true;
 
@@ -129,6 +132,10 @@ final class Machine extends Host {
       waitingForDisk.clear();
       waiting.forEach(step -> world.time.after(0, step));
     };
+  }
+
+  boolean mayBeSuspect() {
+    return diskIsBad || wasDamaged;
   }
 
   boolean isDiskHung() {

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,9 +59,6 @@ final class Nemesis implements Watcher {
   private final Map<Machine, List<Machine.Snapshot>> snapshots = new HashMap<>();
   private final Map<Machine, Long> doomedAfterTerm = new HashMap<>();
   private final DiskFaults disks;
-
-  /** Damage may lie unseen for good, so these count as lost disks from then on. */
-  private final Set<Machine> damaged = new HashSet<>();
 
   /** Ends the cut of a link that regions must go round for the whole run, if there is one. */
   private Runnable mendLastingCut = () -> {};
@@ -270,10 +266,7 @@ final class Nemesis implements Watcher {
   private boolean mayLoseDisk(Machine victim) {
     var home = world.in(victim.region);
     long bad =
-        home.stream()
-            .filter(
-                machine -> machine.diskIsBad || damaged.contains(machine) || machine.equals(victim))
-            .count();
+        home.stream().filter(machine -> machine.mayBeSuspect() || machine.equals(victim)).count();
     return bad <= (fewestVoters(victim.region) - 1) / 2;
   }
 
@@ -315,7 +308,7 @@ final class Nemesis implements Watcher {
   private void damage(Machine victim, boolean whileDown) {
     if (whileDown) restartLater(world.random.nextBoolean() ? victim.kill() : victim.cutPower());
     var files = victim.disk.volume.paths();
-    if (mayLoseDisk(victim)) damaged.add(victim);
+    if (mayLoseDisk(victim)) victim.wasDamaged = true;
     else files = files.stream().filter(file -> isOfAnotherHome(file, victim)).toList();
     disks.damage(victim, files);
   }
@@ -328,7 +321,7 @@ final class Nemesis implements Watcher {
   /** All its disks are emptied or put back from backups. */
   private void loseHome(Region region) {
     if (world.settings.changesVoters() || world.random.nextInt(4) > 0) return;
-    if (!Collections.disjoint(damaged, world.in(region))) return;
+    if (world.in(region).stream().anyMatch(it -> it.wasDamaged)) return;
     world.judge.excuseLoss(region);
     world.count("homes lost");
     int backup = world.random.nextInt(snapshots.get(world.machines.getFirst()).size());
@@ -369,7 +362,7 @@ final class Nemesis implements Watcher {
   /** A replica that refuses its damaged folder gets an empty one, as its message advises. */
   private void start(Machine machine) {
     if (machine.start().isUp()) return;
-    if (damaged.contains(machine)) machine.wipe().start();
+    if (machine.wasDamaged) machine.wipe().start();
     if (!machine.isUp() && active) restartLater(machine);
   }
 

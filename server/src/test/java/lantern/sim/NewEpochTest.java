@@ -3,6 +3,7 @@ package lantern.sim;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
 import java.util.List;
@@ -66,6 +67,53 @@ class NewEpochTest {
         Auditor.readEverything(world.settle());
       }
     }
+  }
+
+  @Test
+  void aRegionThatCopiesTheLaneAgainShowsNoneOfItsDeadEpochs() {
+    try (var world = World.running(Settings.of(1, 3).withLanes(1), 1)) {
+      var viewers = viewersOnEach(world, world.in(1));
+      world.author.fields = 600;
+      world.author.start(ofMillis(50).toNanos());
+
+      restoreHome(world);
+      restoreHome(world);
+
+      for (var viewer : viewers) assertEquals(2, viewer.resets.size());
+    }
+  }
+
+  @Test
+  void norDoesOneThatStartsOnEmptyDisks() {
+    try (var world = World.running(Settings.of(1, 2).withLanes(1), 1)) {
+      world.author.fields = 600;
+      world.author.start(ofMillis(50).toNanos());
+      restoreHome(world);
+      var viewers = viewersOnEach(world, world.in(1));
+      world.runFor(ofSeconds(2));
+
+      world.judge.excuseLoss(world.machines.getLast().region);
+      world.in(1).forEach(Machine::wipe);
+      Bottleneck.cap(world, world.in(0), world.in(1), 200_000);
+      world.author.stop();
+      world.settle();
+
+      for (var viewer : viewers) assertEquals(List.of(), viewer.resets);
+    }
+  }
+
+  private static List<Viewer> viewersOnEach(World world, List<Machine> machines) {
+    var topics = List.of(world.topics.getFirst());
+    return machines.stream().map(machine -> world.view(topics, List.of(machine))).toList();
+  }
+
+  /** It loses its last second, and keeps the rest in a new epoch. */
+  private static void restoreHome(World world) {
+    var home = world.machines.getFirst();
+    var backup = world.runFor(ofSeconds(10)).machines.getFirst().snapshot();
+    world.runFor(ofSeconds(1)).judge.excuseLoss(home.region);
+    home.restore(backup).start();
+    world.runFor(ofSeconds(10));
   }
 
   private static void loseHome(

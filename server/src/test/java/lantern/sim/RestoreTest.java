@@ -80,6 +80,27 @@ class RestoreTest {
     assertEquals(before.epoch(), firstAcknowledged().epoch());
   }
 
+  /** Some of its syncs fail, and in some rounds they are those that would stamp its folder anew. */
+  @Test
+  void soDoesACopyThatHasJoinedBesideOneLostDisk() {
+    begin(3);
+    var before = store();
+    var copy = home.getLast();
+    for (int round = 0; round < 10; round++) {
+      copy.restore(copy.kill().snapshot()).disk.volume.syncFailureRate = 0.3;
+      world.runUntil("it starts", () -> copy.start().isUp());
+      var log = copy.logs.get(topic.lane(world.topology));
+      world.runUntil("it joins", () -> log.hardState().joinToken() > 0 && log.isHardStateSynced());
+      copy.disk.volume.syncFailureRate = 0;
+
+      home.forEach(Machine::cutPower);
+      home.getFirst().wipe();
+
+      assertEquals(before.epoch(), firstAcknowledged().epoch());
+      world.settle();
+    }
+  }
+
   @Test
   void anEmptyMajorityChangesItAndKeepsTheEventsThatAreLeft() {
     begin(3);

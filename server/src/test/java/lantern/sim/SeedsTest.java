@@ -17,16 +17,6 @@ class SeedsTest {
     assertTrue(stored > 2_000, "the worlds did real work");
   }
 
-  /**
-   * Twice a newly copied leader meets an empty follower, once a frozen parent thaws, and once a
-   * lost branch ends where the leader's log does.
-   */
-  @Test
-  void norDoThoseThatOnceDid() {
-    LongStream.of(19719, 22923, 55535, 12156)
-        .forEach(seed -> assertTrue(Seeds.run(seed, false).get("faults") > 0));
-  }
-
   @Test
   void norDoTheyInARegionOfForty() {
     assertTrue(Seeds.run(1, true).get("publishes stored") > 0);

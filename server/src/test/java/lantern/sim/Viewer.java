@@ -160,11 +160,11 @@ final class Viewer implements Outlet {
         Judge.require(
             judge.historyIsLost
                 || !wasSubscribed
-                || process instanceof Instance
                 || !judge.isEarlier(
                     reset.topic(), reset.at().epoch(), cursors.get(reset.topic()).epoch()),
-            "a gateway never takes its subscribers back to an earlier epoch");
+            "a subscriber is never taken back to an earlier epoch");
         cursors.put(reset.topic(), reset.at());
+        world.trace(process.host + " sends " + reset);
         resets.add(reset);
         world.count("subscribers reset");
       }

@@ -65,6 +65,7 @@ final class WatchedLog implements LaneLog {
 
   @Override
   public void startAt(Entry first, Entry configuration) {
+    machine.world.trace(machine + " installs a snapshot of " + lane + " at " + first.position());
     machine.world.count("lanes copied whole, past trimmed entries");
     wasDropped = false;
     shownSyncedThrough = first.position();

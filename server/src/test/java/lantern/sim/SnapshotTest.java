@@ -1,0 +1,108 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.function.Consumer;
+import lantern.cluster.LaneId;
+import lantern.publish.Outcome;
+import lantern.topic.Cursor;
+import org.junit.jupiter.api.Test;
+
+/** A voter that was away for longer than retention catches up by snapshot, and has lost nothing. */
+class SnapshotTest {
+  private World world;
+  private LaneId lane;
+  private Machine absent;
+  private Machine other;
+  private Machine keeper;
+  private Cursor acknowledged;
+
+  /** Runs until the others have trimmed the entries that the absent one needs next. */
+  private void beginWithOneAway(Consumer<Machine> leave) {
+    world =
+        World.running(Settings.of(3).withLanes(1).withRetention(ofSeconds(2), ofMinutes(30)), 1);
+    lane = world.topology.lanes().getFirst();
+    absent = world.machines.getFirst();
+    other = world.machines.get(1);
+    keeper = world.machines.getLast();
+    // Its own log no longer starts at 1 either, so it cannot rebuild heads that it loses.
+    world.runFor(ofSeconds(40));
+    leave.accept(absent);
+    world.runFor(ofSeconds(45));
+    assertTrue(keeper.logs.get(lane).firstPosition() > absent.logs.get(lane).last().position() + 1);
+    acknowledged = store();
+  }
+
+  private Cursor store() {
+    var outcome = world.publish(keeper, world.topics.getFirst());
+    return assertInstanceOf(Outcome.Stored.class, outcome).cursor();
+  }
+
+  @Test
+  void itKeepsItsVoteSoAMajorityIsEnough() {
+    beginWithOneAway(Machine::kill);
+    other.kill();
+    world.runFor(ofSeconds(1));
+
+    absent.start();
+
+    world.runFor(ofSeconds(2));
+    assertEquals(new Cursor(acknowledged.epoch(), acknowledged.seq() + 1), store());
+    world.close();
+  }
+
+  @Test
+  void oneLostDiskBesideItKeepsTheEpoch() {
+    for (var leave : List.<Consumer<Machine>>of(Machine::kill, Machine::cutPower)) {
+      beginWithOneAway(leave);
+      other.wipe();
+      world.runFor(ofSeconds(1));
+
+      absent.start();
+
+      world.runFor(ofSeconds(5));
+      assertEpochIsKept();
+    }
+  }
+
+  /** Each fsync takes about 20 ms, and the crash comes after each in turn. */
+  @Test
+  void alsoIfItCrashesAtAnyPointOfTheInstall() {
+    for (int millis = 0; millis < 200; millis += 20) {
+      beginWithOneAway(Machine::kill);
+      other.wipe();
+      absent.syncNanos = ofMillis(20).toNanos();
+      var log = absent.start().logs.get(lane);
+      long held = log.last().position();
+      assertTrue(world.time.run(ofSeconds(5).toNanos(), () -> log.last().position() > held));
+      world.runFor(ofMillis(millis));
+
+      (millis % 40 == 0 ? absent.kill() : absent.cutPower()).start();
+
+      assertEpochIsKept();
+    }
+  }
+
+  private void assertEpochIsKept() {
+    Auditor.readEverything(world.settle());
+    assertEquals(acknowledged.epoch(), store().epoch());
+    world.close();
+  }
+
+  @Test
+  void aLeaderThatHasJustInstalledOneFeedsAnEmptyFollower() {
+    beginWithOneAway(Machine::kill);
+    other.wipe();
+    world.runFor(ofSeconds(1));
+    absent.start();
+    world.runUntil("it leads", () -> world.leaders(lane).contains(absent));
+
+    assertEpochIsKept();
+  }
+}
