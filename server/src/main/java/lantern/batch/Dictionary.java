@@ -36,7 +36,8 @@ public final class Dictionary implements AutoCloseable {
         && applied.position() - position < Batch.MAX_DICTIONARY_DISTANCE / 2;
   }
 
-  byte[] bytes() {
+  /** Never modify them. */
+  public byte[] bytes() {
     return bytes;
   }
 

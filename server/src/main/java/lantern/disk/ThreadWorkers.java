@@ -32,13 +32,6 @@ final class ThreadWorkers implements Workers {
   }
 
   @Override
-  public SerialExecutor lowPriorityExecutor(String name) {
-    var executor = executor(name);
-    executor.execute(Niceness::giveWay);
-    return executor;
-  }
-
-  @Override
   public <T> void forEachInParallel(List<T> items, Consumer<T> action) {
     items.parallelStream().forEach(action);
   }

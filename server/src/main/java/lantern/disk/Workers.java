@@ -16,11 +16,6 @@ public interface Workers {
   /** Starts a thread. */
   SerialExecutor executor(String name);
 
-  /** Starts a thread that gets a core only after the others. */
-  default SerialExecutor lowPriorityExecutor(String name) {
-    return executor(name);
-  }
-
   /** Returns once all are done. For opening, when nothing else wants the cores. */
   default <T> void forEachInParallel(List<T> items, Consumer<T> action) {
     items.forEach(action);

@@ -41,12 +41,34 @@ record AllTopics(
 
   @Override
   public void read(Read read, Consumer<Page> answer) {
-    Runnable replay =
-        () -> {
-          if (answeringLaneOf(read.topic()) == null) answer.accept(new Page.Unavailable());
-          else replayer.read(read, answer);
-        };
+    Runnable replay = () -> replayer.read(read, viewOf(read), answer);
     if (fetch(read.topic(), replay)) replay.run();
+  }
+
+  @Override
+  public void backlog(long moreBytes) {
+    replayer.backlog(moreBytes);
+  }
+
+  Reader packedReader(long budgetBytes) {
+    var reader = replayer.packedReader(budgetBytes);
+    return new Reader() {
+      @Override
+      public void read(Read read, Consumer<Answer> answer) {
+        Runnable replay = () -> reader.read(read, viewOf(read), answer);
+        if (fetch(read.topic(), replay)) replay.run();
+      }
+
+      @Override
+      public void release(Answer answer) {
+        reader.release(answer);
+      }
+
+      @Override
+      public void close() {
+        reader.close();
+      }
+    };
   }
 
   @Override
@@ -76,6 +98,10 @@ record AllTopics(
   private @Nullable Indexer answeringLaneOf(Topic topic) {
     var lane = laneOf(topic);
     return lane == null || fetcher.refuses(lane.history(), TopicDigest.of(topic)) ? null : lane;
+  }
+
+  private Optional<View> viewOf(Read read) {
+    return view(answeringLaneOf(read.topic()), read.topic());
   }
 
   private @Nullable Indexer laneOf(Topic topic) {

@@ -15,7 +15,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import lantern.batch.PlainReader;
 import lantern.batch.Unpacker;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
@@ -69,7 +68,10 @@ public final class Indexes implements AutoCloseable {
     }
     this.replayer =
         new Replayer(
-            workers, topology, topic -> AllTopics.view(lanes.get(topic.lane(topology)), topic));
+            workers,
+            topology,
+            topic -> AllTopics.view(lanes.get(topic.lane(topology)), topic),
+            limits.threads());
     this.topics = new AllTopics(topology, lanes, replayer, new HeadFetcher(readers), this::newTap);
     var shared =
         new Indexer.Shared(
@@ -135,7 +137,7 @@ public final class Indexes implements AutoCloseable {
 
   /** For one gateway, whose reads wait while it has that many bytes of pages unreleased. */
   public Topics.Reader packedReader(long budgetBytes) {
-    return new PlainReader(topics);
+    return topics.packedReader(budgetBytes);
   }
 
   /** Starts the work that was asked for in this turn. The core calls it at the end of each. */

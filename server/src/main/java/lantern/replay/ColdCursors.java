@@ -1,7 +1,10 @@
 package lantern.replay;
 
 import java.util.concurrent.atomic.AtomicLongArray;
+import lantern.topic.Cursor;
 import lantern.topic.Topic;
+import lantern.topic.Topics.Answer;
+import lantern.topic.Topics.Page;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +17,17 @@ final class ColdCursors {
   /** Absent until the first old replay. */
   private volatile @Nullable AtomicLongArray marks;
 
-  void add(Topic topic, long seq) {
+  /** Notes where the read after this answer will start, if there will be one. */
+  void note(Topic topic, Answer answer) {
+    if (answer instanceof Page.Events(var events, var head) && !events.isEmpty()) {
+      add(topic, events.getLast().seq(), head);
+    } else if (answer instanceof Page.Packed(long firstSeq, var parts, var head)) {
+      add(topic, firstSeq - 1 + parts.stream().mapToLong(Page.Part::count).sum(), head);
+    }
+  }
+
+  private void add(Topic topic, long seq, Cursor head) {
+    if (seq >= head.seq()) return;
     long mark = markOf(topic, seq);
     var table = marks;
     if (table == null) marks = table = new AtomicLongArray(SLOTS);

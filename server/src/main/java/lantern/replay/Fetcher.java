@@ -1,6 +1,9 @@
 package lantern.replay;
 
+import static lantern.cluster.Invariants.check;
+
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import lantern.batch.Batch;
 import lantern.batch.Dictionary;
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills pages with events from its cache or from the log. It belongs to one thread. */
 final class Fetcher implements AutoCloseable {
+  /** A guess, by which a packed page is about as large as was asked for once it is unpacked. */
+  private static final int TIMES_COMPRESSED = 2;
+
   private final Unpacker unpacker = new Unpacker();
   private final Dictionaries dictionaries = new Dictionaries();
   private final ByteBuffer part = ByteBuffer.allocate(Batch.MAX_GROUP_BYTES);
@@ -26,34 +32,18 @@ final class Fetcher implements AutoCloseable {
     this.bytesRead = bytesRead;
   }
 
+  /** The page may be answered already, from the cache. */
   OpenPage open(WaitingRead request, View view) {
-    return new OpenPage(request, view, cache);
-  }
-
-  /** Gives a page as many of its next events as the cache has. */
-  void fillFromCache(OpenPage page) {
-    while (!page.isAnswered() && cache.next(page) instanceof EventCache.Cached cached) {
-      if (cached.position() > page.expiredThrough()) page.offer(cached.event());
-      else page.stop(new Page.Expired(page.view.head()));
-    }
-  }
-
-  /** Gives a page those of a posting's events that it still lacks. */
-  void fill(OpenPage page, ReadPlan.Step step) {
-    var posting = step.posting();
+    var page = new OpenPage(request, view, cache);
     fillFromCache(page);
-    if (page.isAnswered() || page.nextSeq() > posting.group().lastSeq()) return;
-    var dictionary = posting.dictionaryPosition() == 0 ? null : dictionaryOf(page, posting);
-    var bytes = page.isAnswered() ? null : bytesOf(page, step);
-    if (bytes == null) return;
-    var topic = page.request.read().topic();
-    unpacker.unpack(
-        bytes,
-        posting.group(),
-        dictionary,
-        topic,
-        page.nextSeq(),
-        event -> take(page, event, posting));
+    return page;
+  }
+
+  /** Answers a page whose steps have been found. */
+  void fill(OpenPage page) {
+    if (page.request.account().isPacked) pack(page);
+    else unpack(page);
+    if (!page.isAnswered()) page.stop(new Page.Unavailable());
   }
 
   @Override
@@ -62,29 +52,88 @@ final class Fetcher implements AutoCloseable {
     unpacker.close();
   }
 
+  private void fillFromCache(OpenPage page) {
+    while (!page.isAnswered() && cache.next(page) instanceof EventCache.Cached cached) {
+      if (cached.position() > page.expiredThrough) page.offer(cached.event());
+      else page.stop(new Page.Expired(page.view.head()));
+    }
+  }
+
+  private void unpack(OpenPage page) {
+    for (var step : page.steps.reversed()) {
+      var posting = step.posting();
+      fillFromCache(page);
+      if (page.isAnswered()) return;
+      if (page.nextSeq() > posting.group().lastSeq()) continue;
+      var dictionary = dictionaryOf(page, posting);
+      if (page.isAnswered() || !read(page, step, part.clear())) return;
+      unpacker.unpack(
+          part.flip(),
+          posting.group(),
+          dictionary,
+          page.request.read().topic(),
+          page.nextSeq(),
+          event -> take(page, event, posting));
+    }
+  }
+
   private boolean take(OpenPage page, Event event, Posting posting) {
     cache.put(page, event, posting.position());
     page.offer(event);
     return !page.isAnswered();
   }
 
-  /** Null, with the page answered, if the log cannot give the posting's bytes. */
-  private @Nullable ByteBuffer bytesOf(OpenPage page, ReadPlan.Step step) {
+  /** Copies the stored bytes, in a part for each stretch that shares a dictionary. */
+  private void pack(OpenPage page) {
+    var steps = page.steps.reversed();
+    var parts = new ArrayList<Page.Part>(1);
+    int bytesLeft = page.request.read().maxBytes() / TIMES_COMPRESSED;
+    long nextSeq = steps.getFirst().posting().group().firstSeq();
+    for (int from = 0, to = 0; to < steps.size() && (to == 0 || bytesLeft > 0); from = to) {
+      var first = steps.get(from).posting();
+      var dictionary = dictionaryOf(page, first);
+      if (page.isAnswered()) return;
+      int length = 0;
+      int count = 0;
+      do {
+        var group = steps.get(to++).posting().group();
+        check(group.firstSeq() == nextSeq + count, "a topic's postings have no gap");
+        length += group.length();
+        count += group.count();
+      } while (to < steps.size()
+          && length < bytesLeft
+          && steps.get(to).posting().dictionaryPosition() == first.dictionaryPosition());
+      var blobs = ByteBuffer.allocate(length);
+      for (int i = from; i < to; i++) if (!read(page, steps.get(i), blobs)) return;
+      parts.add(
+          new Page.Part(dictionary == null ? null : dictionary.bytes(), count, blobs.array()));
+      bytesLeft -= length;
+      nextSeq += count;
+    }
+    long firstSeq = steps.getFirst().posting().group().firstSeq();
+    page.answer(new Page.Packed(firstSeq, parts, page.view.head()));
+  }
+
+  /** Appends a posting's bytes. False, with the page answered, if the log cannot give them. */
+  private boolean read(OpenPage page, OpenPage.Step step, ByteBuffer into) {
     var posting = step.posting();
+    int start = into.position();
     int length = posting.group().length();
     var log = page.view.runs().log();
-    part.clear().limit(length);
+    into.limit(start + length);
     bytesRead.add(length);
-    if (mappings.readPart(log, step.run(), posting.position(), posting.group().offset(), part)
-        && Checksum.of(part.array(), 0, length) == posting.checksum()) {
-      return part.flip();
+    if (mappings.readPart(log, step.run(), posting.position(), posting.group().offset(), into)
+        && Checksum.of(into.array(), start, length) == posting.checksum()) {
+      return true;
     }
     // Reading the whole entry tells trimming from damage, and has damage repaired.
     if (entryAt(page, posting, posting.position()) != null) page.stop(new Page.Unavailable());
-    return null;
+    return false;
   }
 
+  /** Null if the posting needs none or, with the page answered, if the log cannot give it. */
   private @Nullable Dictionary dictionaryOf(OpenPage page, Posting posting) {
+    if (posting.dictionaryPosition() == 0) return null;
     var known = dictionaries.at(page.view.runs().identity(), posting.dictionaryPosition());
     if (known != null) return known;
     return entryAt(page, posting, posting.dictionaryPosition()) instanceof Entry carrier

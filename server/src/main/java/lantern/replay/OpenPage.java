@@ -4,41 +4,39 @@ import java.util.ArrayList;
 import java.util.List;
 import lantern.batch.TopicDigest;
 import lantern.topic.Event;
+import lantern.topic.Topics.Answer;
 import lantern.topic.Topics.Page;
 
-/** A page that is being filled. It is answered once. */
+/** A page that a pass is looking up, and then filling. It is answered at most once. */
 final class OpenPage {
-  /** Keeps the search for a small page short, however many events it would allow. */
-  private static final int MIN_EVENT_BYTES = 16;
-
-  private static final int MAX_EVENTS = 4096;
+  /** Where some of its events lie. */
+  record Step(Posting posting, Run run) {}
 
   final WaitingRead request;
   final View view;
   final TopicDigest topic;
   final boolean isShared;
   final long throughSeq;
+  final long expiredThrough;
+
+  /** Newest first. Once the search is over, the last leads to its next event. */
+  final List<Step> steps = new ArrayList<>();
+
   private final List<Event> events = new ArrayList<>();
   private long bytes;
   private boolean isAnswered;
 
   OpenPage(WaitingRead request, View view, EventCache cache) {
-    var read = request.read();
-    int maxEvents =
-        Math.clamp(Math.min(read.maxEvents(), read.maxBytes() / MIN_EVENT_BYTES), 1, MAX_EVENTS);
     this.request = request;
     this.view = view;
-    this.topic = TopicDigest.of(read.topic());
-    this.isShared = cache.isShared(topic);
-    this.throughSeq = Math.min(view.head().seq(), read.after().seq() + maxEvents);
+    this.topic = TopicDigest.of(request.read().topic());
+    this.isShared = !request.account().isPacked && cache.isShared(topic);
+    this.throughSeq = request.read().after().seq() + request.eventsWanted(view);
+    this.expiredThrough = request.expiredThrough(view);
   }
 
   long nextSeq() {
     return request.read().after().seq() + events.size() + 1;
-  }
-
-  long expiredThrough() {
-    return request.expiredThrough(view);
   }
 
   boolean isAnswered() {
@@ -50,22 +48,16 @@ final class OpenPage {
     bytes += event.data().length;
     boolean fits = events.isEmpty() || bytes <= request.read().maxBytes();
     if (fits) events.add(event);
-    if (!fits || event.seq() == throughSeq) send();
-  }
-
-  /** Answers with the events so far, of which there must be some. */
-  private void send() {
-    answer(new Page.Events(events, view.head()));
+    if (!fits || event.seq() == throughSeq) answer(new Page.Events(events, view.head()));
   }
 
   /** Answers with the events so far or, if there is none, with the reason. */
   void stop(Page reason) {
-    if (events.isEmpty()) answer(reason);
-    else send();
+    answer(events.isEmpty() ? reason : new Page.Events(events, view.head()));
   }
 
-  private void answer(Page page) {
+  void answer(Answer answer) {
     isAnswered = true;
-    request.answer().accept(page);
+    request.answer(answer);
   }
 }

@@ -1,28 +1,33 @@
 package lantern.replay;
 
-import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Page;
 import org.jspecify.annotations.Nullable;
 
-/** Answers reads on one thread. Its buffers and caches exist only while there are reads. */
+/** Makes passes on one thread. Its buffers and caches exist only while there are reads. */
 final class PageReader implements AutoCloseable {
   /** A mapping keeps a deleted file's space, and its pages may be evicted again. */
   static final Duration KEEP_MAPPINGS = Duration.ofSeconds(3);
 
   /**
    * @param reach how far back in lane time a reader looks
-   * @param colder takes the reads that are beyond its reach
+   * @param older takes the reads that are beyond its reach
    */
   record Source(
       Function<Topic, Optional<View>> views,
       Duration reach,
-      Consumer<WaitingRead> colder,
+      Consumer<WaitingRead> older,
       LongAdder bytesRead) {}
 
   private final Source source;
@@ -37,26 +42,34 @@ final class PageReader implements AutoCloseable {
     this.tidiedAtNanos = nowNanos;
   }
 
-  void answer(WaitingRead request, Mappings.Demand demand) {
-    var view = source.views.apply(request.read().topic());
-    var atOnce = WaitingRead.answerWithoutEvents(request.read(), view);
-    if (atOnce.isPresent()) {
-      request.answer().accept(atOnce.get());
-      return;
-    }
+  /**
+   * Looks up some reads of one lane together, and then answers them in order.
+   *
+   * @param hasRoom asked before each page is filled
+   * @return the reads that had no room, or met the lane just as it was replaced
+   */
+  List<WaitingRead> answer(
+      List<WaitingRead> reads, Mappings.Demand demand, Predicate<Account> hasRoom) {
     wasUsed = true;
     if (fetcher == null) fetcher = new Fetcher(mappings, source.bytesRead);
     mappings.expect(demand);
-    var page = fetcher.open(request, view.orElseThrow());
-    try {
-      fill(page, fetcher);
-    } catch (IOException damagedOrDropped) {
-      page.stop(new Page.Unavailable());
-    } catch (InternalError mappedFileWasCutShort) {
-      // Plain reads then find the damage, and have it repaired.
-      mappings.close();
-      if (!page.isAnswered()) page.stop(new Page.Unavailable());
+    var pages = new ArrayDeque<OpenPage>(reads.size());
+    var left = new ArrayList<WaitingRead>();
+    for (var read : reads) {
+      var view = source.views.apply(read.read().topic());
+      var atOnce = WaitingRead.answerWithoutEvents(read.read(), view);
+      if (atOnce.isPresent()) {
+        read.answer(atOnce.get());
+      } else if (!hasRoom.test(read.account())
+          || (!pages.isEmpty() && !pages.getFirst().view.runs().equals(view.get().runs()))) {
+        left.add(read);
+      } else {
+        var page = fetcher.open(read, view.get());
+        if (!page.isAnswered()) pages.add(page);
+      }
     }
+    if (!pages.isEmpty()) fill(pages, fetcher, hasRoom, left);
+    return left;
   }
 
   /** Lets go of mappings that are a few seconds old and, if no read came meanwhile, of all else. */
@@ -75,16 +88,27 @@ final class PageReader implements AutoCloseable {
     fetcher = null;
   }
 
-  private void fill(OpenPage page, Fetcher from) throws IOException {
-    from.fillFromCache(page);
-    if (page.isAnswered()) return;
-    switch (ReadPlan.find(page, files, page.view.clockMillis() - source.reach.toMillis())) {
-      case ReadPlan.Found(var steps) -> {
-        for (int i = 0; i < steps.size() && !page.isAnswered(); i++) from.fill(page, steps.get(i));
+  private void fill(
+      Deque<OpenPage> pages, Fetcher from, Predicate<Account> hasRoom, List<WaitingRead> left) {
+    var view = pages.getFirst().view;
+    long sinceMillis = view.clockMillis() - source.reach.toMillis();
+    try {
+      var older = new HashSet<>(Search.find(pages, view.runs(), files, sinceMillis));
+      for (; !pages.isEmpty(); pages.removeFirst()) {
+        var page = pages.getFirst();
+        if (page.isAnswered()) continue;
+        if (older.contains(page)) source.older.accept(page.request);
+        else if (hasRoom.test(page.request.account())) from.fill(page);
+        else left.add(page.request);
+      }
+    } catch (InternalError mappedFileWasCutShort) {
+      // Plain reads then find the damage, and have it repaired.
+      mappings.close();
+      for (var page : pages) {
         if (!page.isAnswered()) page.stop(new Page.Unavailable());
       }
-      case ReadPlan.Gone() -> page.stop(new Page.Expired(page.view.head()));
-      case ReadPlan.BeyondReach() -> source.colder.accept(page.request);
+    } finally {
+      files.forgetBlocks();
     }
   }
 }

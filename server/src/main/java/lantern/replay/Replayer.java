@@ -7,6 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -16,73 +19,129 @@ import lantern.cluster.Topology;
 import lantern.disk.SerialExecutor;
 import lantern.disk.Worker;
 import lantern.disk.Workers;
-import lantern.fairness.Shares;
 import lantern.topic.Topic;
+import lantern.topic.Topics;
+import lantern.topic.Topics.Answer;
 import lantern.topic.Topics.Page;
 import lantern.topic.Topics.Read;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers reads. Recent cursors, whose events are in the page cache, have one queue and old ones
- * another, so that a wait for the disk delays only those who need the disk. One thread serves the
- * first, by lane and by rank in turn. The second has threads of both kinds.
+ * Answers reads. One that comes alone is read by itself, on a thread that crowds never use. Those
+ * that come in crowds share passes over their lanes, as fast as their readers take the pages.
+ *
+ * <p>Either kind is tried first in the last minute of its lane, which is in the page cache. Older
+ * cursors then go to threads of their own, so a wait for the disk delays only those who need it.
  */
 public final class Replayer implements AutoCloseable {
   /** One that waits takes about 400 bytes. */
   private static final long MAX_WAITING_READS =
-      Math.min(250_000, Runtime.getRuntime().maxMemory() / 2048);
+      Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 2048);
+
+  /** Further ones join the crowd. */
+  private static final int MAX_LONE_READS = 128;
+
+  private static final long OWN_BUDGET_BYTES = 16 << 20;
+
+  /** An answer with no event takes memory too. */
+  private static final long ANSWER_BYTES = 64;
 
   private static final Duration RECENT = Duration.ofSeconds(60);
+  private static final Duration ANY_AGE = Duration.ofMillis(Long.MAX_VALUE);
+
+  /** A read that has waited this long for its first pass may well have an old cursor. */
+  private static final Duration HELD_UP = Duration.ofSeconds(1);
 
   /** A lane's window fits in the page cache where the whole log does not, so it pays to stay. */
-  private static final Duration COLD_STAY = Duration.ofSeconds(5);
+  private static final Duration OLD_STAY = Duration.ofSeconds(5);
 
   /** So that some decode while others wait for the disk, or for their clients. */
-  private static final int COLD_THREADS = 3;
+  private static final int MIN_OLD_SWEEPERS = 3;
 
   private final Workers workers;
   private final Topology topology;
   private final Function<Topic, Optional<View>> views;
-  private final Shares<Object> places = new Shares<>(MAX_WAITING_READS);
-  private final ReadQueue recent = new ReadQueue();
-  private final ReadQueue cold = new ReadQueue();
+  private final Account own = new Account(false, OWN_BUDGET_BYTES);
+  private final AtomicLong waiting = new AtomicLong();
+  private final Crowd recent = new Crowd();
+  private final Crowd old = new Crowd();
   private final ColdCursors coldCursors = new ColdCursors();
   private final LongAdder bytesRead = new LongAdder();
   private final List<Runnable> closers = new ArrayList<>();
+  private final Lone loneRecent;
+  private final Lone loneOld;
 
-  /** {@code views} gives nothing for a topic that this replica cannot answer for now. */
-  public Replayer(Workers workers, Topology topology, Function<Topic, Optional<View>> views) {
+  /**
+   * @param views gives nothing for a topic that this replica cannot answer for now
+   * @param sweepers how many threads a crowd may keep busy
+   */
+  public Replayer(
+      Workers workers, Topology topology, Function<Topic, Optional<View>> views, int sweepers) {
     this.workers = workers;
     this.topology = topology;
     this.views = views;
-    var near = new PageReader.Source(views, RECENT, this::sendToCold, bytesRead);
-    var far =
-        new PageReader.Source(
-            views, Duration.ofMillis(Long.MAX_VALUE), this::sendToCold, bytesRead);
-    var passThrough = new LaneServer.Policy(Duration.ZERO, new ReentrantLock(), true);
-    serveByLane(recent, passThrough, near, workers.executor("replay-recent"));
-    var stay = new LaneServer.Policy(COLD_STAY, new ReentrantLock(true), false);
-    for (int i = 0; i < COLD_THREADS; i++) {
-      // So that pages are sent as fast as they are made, and live events before either.
-      serveByLane(cold, stay, far, workers.lowPriorityExecutor("replay-cold"));
+    this.loneOld = new Lone("replay-old", ANY_AGE, old::add, old);
+    this.loneRecent = new Lone("replay", RECENT, loneOld::add, recent);
+    for (int i = 0; i < sweepers; i++) startSweeper("replay-crowd", recent, RECENT, null);
+    var stay = new Sweeper.Stay(OLD_STAY, new ReentrantLock(true));
+    for (int i = 0; i < Math.max(sweepers, MIN_OLD_SWEEPERS); i++) {
+      startSweeper("replay-old-crowd", old, ANY_AGE, stay);
     }
-    serveByRank(cold, far, workers.executor("replay-cold-rank"));
   }
 
-  public void read(Read read, Consumer<Page> answer) {
-    var view = views.apply(read.topic());
-    var page = WaitingRead.answerWithoutEvents(read, view);
-    if (page.isPresent()) answer.accept(page.get());
-    else if (!places.tryTake(read.asker().user(), 1)) answer.accept(new Page.Unavailable());
-    else enqueue(read, answer, view.orElseThrow());
+  /** For the replica's own clients. The cursor is judged by {@code view}, whatever the wait. */
+  public void read(Read read, Optional<View> view, Consumer<Page> answer) {
+    read(own, read, view, page -> answer.accept((Page) page));
+  }
+
+  /** As {@link Topics#backlog}, which is what paces a crowd of the replica's own clients. */
+  public void backlog(long moreBytes) {
+    charge(own, moreBytes);
+  }
+
+  public PackedReader packedReader(long budgetBytes) {
+    return new PackedReader(new Account(true, budgetBytes));
+  }
+
+  /** As a {@link Topics.Reader}, for a caller that has looked the topic up. */
+  public final class PackedReader {
+    private final Account account;
+
+    private PackedReader(Account account) {
+      this.account = account;
+    }
+
+    public void read(Read read, Optional<View> view, Consumer<Answer> callback) {
+      Consumer<Answer> charging =
+          answer -> {
+            charge(account, ANSWER_BYTES + answer.heapBytes());
+            callback.accept(answer);
+          };
+      Replayer.this.read(account, read, view, charging);
+    }
+
+    public void release(Answer answer) {
+      charge(account, -ANSWER_BYTES - answer.heapBytes());
+    }
+
+    public void close() {
+      account.close();
+      recent.forget(account);
+      old.forget(account);
+    }
   }
 
   /** Whether old cursors may wait so long that their lane must keep events past their time. */
   public boolean isBacklogged(LaneId lane) {
-    return cold.size() >= LaneServer.CROWD_READS || cold.size(lane) > 0;
+    long nowNanos = workers.nanoTime();
+    return old.size() >= Crowd.DENSE_READS
+        || old.size(lane) > 0
+        || !loneOld.reads.isEmpty()
+        || nowNanos - recent.oldestNanos(lane).orElse(nowNanos) >= HELD_UP.toNanos();
   }
 
   public long waitingReads() {
-    return (long) recent.size() + cold.size();
+    return waiting.get();
   }
 
   public long bytesRead() {
@@ -95,52 +154,46 @@ public final class Replayer implements AutoCloseable {
     closers.forEach(Runnable::run);
   }
 
-  private void enqueue(Read read, Consumer<Page> answer, View view) {
-    Consumer<Page> leave =
-        page -> {
-          places.giveBack(read.asker().user(), 1);
-          answer.accept(page);
-        };
-    var request = new WaitingRead(read.topic().lane(topology), read, leave, view);
-    if (coldCursors.contains(read.topic(), read.after().seq())) sendToCold(request);
+  private void read(Account account, Read read, Optional<View> view, Consumer<Answer> callback) {
+    var atOnce = WaitingRead.answerWithoutEvents(read, view);
+    int rank =
+        atOnce.isPresent()
+            ? Account.REFUSED
+            : account.admit(read.asker(), MAX_WAITING_READS - waiting.get());
+    if (rank == Account.REFUSED) {
+      callback.accept(atOnce.orElseGet(Page.Unavailable::new));
+      return;
+    }
+    waiting.incrementAndGet();
+    long nowNanos = workers.nanoTime();
+    var lane = read.topic().lane(topology);
+    var request =
+        new WaitingRead(lane, read, callback, view.orElseThrow(), nowNanos, account, rank, waiting);
+    if (coldCursors.contains(read.topic(), read.after().seq())) addToOld(request);
+    else if (account.arrivesAlone(rank, !read.underWay(), nowNanos)) loneRecent.add(request);
     else recent.add(request);
   }
 
-  private void sendToCold(WaitingRead request) {
-    Consumer<Page> answer =
-        page -> {
-          if (page instanceof Page.Events(var events, var head)
-              && !events.isEmpty()
-              && events.getLast().seq() < head.seq()) {
-            coldCursors.add(request.read().topic(), events.getLast().seq());
-          }
-          request.answer().accept(page);
-        };
-    cold.add(new WaitingRead(request.lane(), request.read(), answer, request.asked()));
+  private void addToOld(WaitingRead request) {
+    old.add(request.whenAnswered(answer -> coldCursors.note(request.read().topic(), answer)));
   }
 
-  private void serveByLane(
-      ReadQueue queue, LaneServer.Policy policy, PageReader.Source source, SerialExecutor thread) {
-    var reader = readerOn(thread, source);
+  private void charge(Account account, long bytes) {
+    if (!account.charge(bytes)) return;
+    recent.wake();
+    old.wake();
+  }
+
+  private void startSweeper(String name, Crowd crowd, Duration reach, Sweeper.@Nullable Stay stay) {
+    var thread = workers.executor(name);
+    var reader = readerOn(thread, reach, this::addToOld);
     var worker = new Worker(thread, PageReader.KEEP_MAPPINGS);
-    queue.whenALaneGetsReads(worker::wake);
-    worker.start(new LaneServer(queue, policy, reader, worker, workers::nanoTime)::round);
+    crowd.whenReady(worker::wake);
+    worker.start(new Sweeper(crowd, stay, reader, worker, workers::nanoTime)::round);
   }
 
-  private void serveByRank(ReadQueue queue, PageReader.Source source, SerialExecutor thread) {
-    var reader = readerOn(thread, source);
-    var worker = new Worker(thread, PageReader.KEEP_MAPPINGS);
-    queue.whenRanksDiffer(worker::wake);
-    worker.start(
-        () -> {
-          reader.tidy(workers.nanoTime());
-          var request = queue.takeAheadOfOthers();
-          request.ifPresent(it -> reader.answer(it, Mappings.Demand.SCATTERED));
-          return request.isPresent() ? AT_ONCE : WHEN_WOKEN;
-        });
-  }
-
-  private PageReader readerOn(SerialExecutor thread, PageReader.Source source) {
+  private PageReader readerOn(SerialExecutor thread, Duration reach, Consumer<WaitingRead> older) {
+    var source = new PageReader.Source(views, reach, older, bytesRead);
     var reader = new PageReader(source, workers.nanoTime());
     closers.add(
         () -> {
@@ -148,5 +201,34 @@ public final class Replayer implements AutoCloseable {
           thread.close();
         });
     return reader;
+  }
+
+  /** A thread that answers reads one at a time, and its short queue. */
+  private final class Lone {
+    private final BlockingQueue<WaitingRead> reads = new ArrayBlockingQueue<>(MAX_LONE_READS);
+    private final Crowd overflow;
+    private final PageReader reader;
+    private final Worker worker;
+
+    Lone(String name, Duration reach, Consumer<WaitingRead> older, Crowd overflow) {
+      var thread = workers.executor(name);
+      this.overflow = overflow;
+      this.reader = readerOn(thread, reach, older);
+      this.worker = new Worker(thread, PageReader.KEEP_MAPPINGS);
+      worker.start(this::round);
+    }
+
+    void add(WaitingRead read) {
+      if (reads.offer(read)) worker.wake();
+      else overflow.add(read);
+    }
+
+    private Worker.Next round() {
+      reader.tidy(workers.nanoTime());
+      var read = reads.poll();
+      if (read == null) return WHEN_WOKEN;
+      reader.answer(List.of(read), Mappings.Demand.SCATTERED, _ -> true);
+      return AT_ONCE;
+    }
   }
 }

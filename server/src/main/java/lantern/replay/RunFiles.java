@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import lantern.disk.Volume;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,16 @@ import org.jspecify.annotations.Nullable;
 final class RunFiles {
   private final @Nullable Mappings mappings;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
+
+  /** Some consecutive blocks of a run, checked. */
+  record Blocks(StoredRun run, int first, int count, LongBuffer words) {
+    boolean has(StoredRun of, int block) {
+      return run.equals(of) && block >= first && block < first + count;
+    }
+  }
+
+  /** What {@link #buffer} holds, since the next topic of a pass is likely to be there too. */
+  @Nullable Blocks blocks;
 
   /** For a thread that reads all the time. */
   RunFiles(Mappings mappings) {
@@ -40,7 +51,12 @@ final class RunFiles {
     return read(run.folder(), run.file(), offset, length);
   }
 
+  void forgetBlocks() {
+    blocks = null;
+  }
+
   private ByteBuffer emptyBuffer(int length) {
+    forgetBlocks();
     if (buffer.capacity() < length) buffer = ByteBuffer.allocate(length).order(LITTLE_ENDIAN);
     return buffer.clear().limit(length);
   }

@@ -161,16 +161,24 @@ final class StoredRun implements Run {
 
   /** Reads little at first and more each time, since most scans end at once. */
   private void scanBlocks(int from, int to, RunFiles files, Visitor visitor) throws IOException {
-    for (int block = from; block < to; ) {
-      int blocks = Math.min(to - block, Math.clamp(block - from, 2, BLOCKS_PER_CALL));
-      var in = read(files, block, blocks);
-      for (int i = 0; i < blocks; i++, block++) {
-        var words = checked(in.slice(i * BLOCK_BYTES, BLOCK_BYTES), block).asLongBuffer();
-        for (int at = 0, end = postingsIn(block) * Posting.WORDS; at < end; at += Posting.WORDS) {
-          if (!visitor.wantsMoreAfter(words, at)) return;
-        }
+    for (int block = from; block < to; block++) {
+      var held = files.blocks;
+      if (held == null || !held.has(this, block)) {
+        held =
+            load(files, block, Math.min(to - block, Math.clamp(block - from, 2, BLOCKS_PER_CALL)));
+      }
+      int start = (block - held.first()) * BLOCK_BYTES / Long.BYTES;
+      int end = start + postingsIn(block) * Posting.WORDS;
+      for (int at = start; at < end; at += Posting.WORDS) {
+        if (!visitor.wantsMoreAfter(held.words(), at)) return;
       }
     }
+  }
+
+  private RunFiles.Blocks load(RunFiles files, int first, int blocks) throws IOException {
+    var in = read(files, first, blocks);
+    for (int i = 0; i < blocks; i++) checked(in.slice(i * BLOCK_BYTES, BLOCK_BYTES), first + i);
+    return files.blocks = new RunFiles.Blocks(this, first, blocks, in.asLongBuffer());
   }
 
   private ByteBuffer read(RunFiles files, int block, int blocks) throws IOException {

@@ -2,17 +2,34 @@ package lantern.replay;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import lantern.cluster.LaneId;
+import lantern.topic.Topics.Answer;
 import lantern.topic.Topics.Page;
 import lantern.topic.Topics.Read;
 
 /**
- * A read that waits for its turn.
+ * A read that has been admitted. It ends with one call of {@link #answer} or {@link #drop}.
  *
  * @param asked the view when it came. Its cursor does not age while it waits.
+ * @param rank from {@link Account#admit}
+ * @param waiting counts the reads of all accounts, this one among them
  */
-record WaitingRead(LaneId lane, Read read, Consumer<Page> answer, View asked) {
+record WaitingRead(
+    LaneId lane,
+    Read read,
+    Consumer<Answer> callback,
+    View asked,
+    long cameAtNanos,
+    Account account,
+    int rank,
+    AtomicLong waiting) {
+  /** Keeps the search for a small page short, however many events it would allow. */
+  private static final int MIN_EVENT_BYTES = 16;
+
+  private static final int MAX_EVENTS = 4096;
+
   /** The answer, if it takes no event to give it. */
   static Optional<Page> answerWithoutEvents(Read read, Optional<View> view) {
     if (view.isEmpty()) return Optional.of(new Page.Unavailable());
@@ -23,9 +40,32 @@ record WaitingRead(LaneId lane, Read read, Consumer<Page> answer, View asked) {
     return Optional.empty();
   }
 
+  /** The most events that its page may have. */
+  int eventsWanted(View view) {
+    int allowed =
+        Math.clamp(Math.min(read.maxEvents(), read.maxBytes() / MIN_EVENT_BYTES), 1, MAX_EVENTS);
+    return (int) Math.min(allowed, view.head().seq() - read.after().seq());
+  }
+
   /** This read may not use events at or before this position. */
   long expiredThrough(View now) {
     if (read.underWay()) return 0;
     return now.runs().equals(asked.runs()) ? asked.expiredThrough() : now.expiredThrough();
+  }
+
+  /** The same read, with something to do before its callback. */
+  WaitingRead whenAnswered(Consumer<Answer> first) {
+    return new WaitingRead(
+        lane, read, first.andThen(callback), asked, cameAtNanos, account, rank, waiting);
+  }
+
+  void answer(Answer answer) {
+    drop();
+    if (!account.isClosed()) callback.accept(answer);
+  }
+
+  void drop() {
+    account.leave(read.asker());
+    waiting.decrementAndGet();
   }
 }

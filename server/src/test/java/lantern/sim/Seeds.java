@@ -47,10 +47,12 @@ public final class Seeds {
       world.author.resets = world.random.nextInt(3) == 0;
       world.author.start(MILLISECONDS.toNanos(world.any(List.of(30, 100, 300))));
       var nemesis = new Nemesis(world);
+      var storms = new Storms(world);
       world.runFor(FAULTS_FOR);
       nemesis.heal();
       world.author.stop();
       nemesis.outlastOneFault();
+      storms.finish();
       Auditor.readEverything(world.settle());
       return world.counts;
     } catch (RuntimeException | AssertionError e) {
