@@ -51,6 +51,7 @@ final class Diagnosis {
     Set<String> deadHomes =
         regions.stream().filter(Diagnosis::isMostlyDown).map(RegionView::region).collect(toSet());
     everyone.forEach(state -> diagnosis.checkHomes(state, stalledHomes, deadHomes));
+    everyone.forEach(diagnosis::checkDetours);
     regions.forEach(diagnosis::checkNeighbours);
     regions.forEach(diagnosis::checkVoters);
     everyone.forEach(diagnosis::checkUdp);
@@ -69,7 +70,8 @@ final class Diagnosis {
   private void checkLanes(ReplicaState state) {
     for (Lane lane : state.lanes()) {
       if (lane.trouble() != null) {
-        note(state, "cannot publish: " + lane.trouble());
+        String effect = isDetoured(state) ? "publishes through a neighbour: " : "cannot publish: ";
+        note(state, effect + lane.trouble());
       } else if (lane.voters().contains(state.replica()) && !lane.confirmed()) {
         note(
             state,
@@ -89,7 +91,21 @@ final class Diagnosis {
 
   private static boolean isStalled(RegionView region) {
     return !region.states().isEmpty()
-        && region.states().stream().allMatch(state -> troubles(state).findAny().isPresent());
+        && region.states().stream()
+            .allMatch(state -> troubles(state).findAny().isPresent() && !isDetoured(state));
+  }
+
+  private static boolean isDetoured(ReplicaState state) {
+    return state.detouredHomes().contains(state.region());
+  }
+
+  private void checkDetours(ReplicaState state) {
+    var far = state.detouredHomes().stream().filter(home -> !home.equals(state.region())).toList();
+    if (far.isEmpty()) return;
+    note(
+        state,
+        "publishes through a neighbour: cannot reach %s as its neighbours can; check its firewall and its routes to their peer ports"
+            .formatted(String.join(", ", far)));
   }
 
   private static boolean isMostlyDown(RegionView region) {

@@ -104,6 +104,7 @@ record Reading(
         replica.groups().stream().map(Reading::lane).toList(),
         lags.stream().map(this::home).toList(),
         names(replica.relay().silentNeighbours()),
+        replica.detouredHomes().stream().map(Region::name).toList(),
         peers(),
         clients(gateway),
         new ReplicaState.Disk(

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param feeds the lanes that it pulls into its region
  * @param configId the same on replicas whose files agree in all but addresses and paths
  * @param notReady why it takes no clients; null when it is ready
+ * @param detouredHomes those that it publishes to through a neighbour, for want of its own way
  * @param peers null from a release that is too old to say
  * @param certificateExpiries in seconds since 1970, by setting
  * @param sick why it leaves its duties to its neighbours; null when it is well
@@ -33,6 +34,7 @@ public record ReplicaState(
     List<Lane> lanes,
     List<Home> homes,
     List<String> silentNeighbours,
+    List<String> detouredHomes,
     @Nullable Peers peers,
     Clients clients,
     Disk disk,
@@ -43,8 +45,9 @@ public record ReplicaState(
     List<Refusals.Refused> refused,
     List<Gateway> gateways) {
 
-  /** Version 0.1 reports none of these lists. */
+  /** Older releases report none of these lists. */
   public ReplicaState {
+    detouredHomes = Objects.requireNonNullElse(detouredHomes, List.of());
     limits = Objects.requireNonNullElse(limits, List.of());
     gateways = Objects.requireNonNullElse(gateways, List.of());
     refused = Objects.requireNonNullElse(refused, List.of());

@@ -33,6 +33,11 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   /** How long an operator's word holds. The commands repeat it until they are done. */
   private static final long ORDER_NANOS = SECONDS.toNanos(30);
 
+  /** What the neighbours know. It only explains trouble, and decides nothing. */
+  public interface Hearsay {
+    Optional<ReplicaId> leaderOutOfReach(LaneId lane, long nowNanos);
+  }
+
   private final Host host;
   private final Region home;
   private final List<Group> groups;
@@ -141,7 +146,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   /**
    * Why this replica should not take clients yet. Where there is a leader it waits to be confirmed.
    */
-  public Optional<String> notCaughtUp(long nowNanos) {
+  public Optional<String> notCaughtUp(Hearsay hearsay, long nowNanos) {
     for (var group : groups) {
       boolean led = group.role().leader(nowNanos) != null;
       boolean keepsUp = !(group.role() instanceof Follower follower) || follower.isInStep();
@@ -153,7 +158,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       boolean mayBeRolledBack =
           group.incarnation().isSuspect() && group.configuration().has(host.self);
       if (!led && (!waitedEnough || group.log.committedThrough() == 0 || mayBeRolledBack)) {
-        return Optional.of(trouble(group));
+        return Optional.of(trouble(group, hearsay, nowNanos));
       }
     }
     return Optional.empty();
@@ -212,11 +217,11 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     return Optional.empty();
   }
 
-  public List<GroupReport> report(long nowNanos) {
-    return groups.stream().map(group -> report(group, nowNanos)).toList();
+  public List<GroupReport> report(Hearsay hearsay, long nowNanos) {
+    return groups.stream().map(group -> report(group, hearsay, nowNanos)).toList();
   }
 
-  private GroupReport report(Group group, long nowNanos) {
+  private GroupReport report(Group group, Hearsay hearsay, long nowNanos) {
     var leader = group.role().leader(nowNanos);
     return new GroupReport(
         group.lane.id().number(),
@@ -230,10 +235,15 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
             && !group.role().isSpare(nowNanos),
         group.log.committedThrough(),
         group.elections(),
-        leader == null ? trouble(group) : null);
+        leader == null ? trouble(group, hearsay, nowNanos) : null);
   }
 
-  private String trouble(Group group) {
+  private String trouble(Group group, Hearsay hearsay, long nowNanos) {
+    var leader = hearsay.leaderOutOfReach(group.lane.id(), nowNanos);
+    if (leader.isPresent() && !host.reaches(leader.get())) {
+      return "cannot reach %s, which leads and has a majority; check the firewall between their peer ports"
+          .formatted(leader.get());
+    }
     var away = group.everyone().stream().filter(id -> !host.reaches(id)).toList();
     var configuration = group.configuration();
     if (away.isEmpty()) return "electing a leader";

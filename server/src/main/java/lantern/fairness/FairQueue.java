@@ -51,12 +51,17 @@ public final class FairQueue<P, T> {
     while (!places.isEmpty()
         && sizeBefore - size < maxSize
         && (taken.isEmpty() || places.element().start - taken.getFirst().start < maxSizeOfAParty)) {
-      var next = places.remove();
-      served = Math.max(served, next.start);
-      forget(next);
-      taken.add(next);
+      taken.add(takeNext());
     }
     return taken;
+  }
+
+  /** Call it only while the queue is not empty. */
+  public Place<P, T> takeNext() {
+    var next = places.remove();
+    served = Math.max(served, next.start);
+    forget(next);
+    return next;
   }
 
   /** Takes the chosen items, wherever they are, in the order that they came. */

@@ -1,7 +1,6 @@
 package lantern.publish;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,7 +22,7 @@ public final class Door implements Publisher {
 
   @Override
   public void publish(List<Draft> drafts, Consumer<List<Outcome>> answer) {
-    var taken = bytesByProject(drafts);
+    var taken = Parcel.bytesByProject(drafts);
     int projects = taken.size();
     taken.entrySet().removeIf(part -> !unanswered.tryTake(part.getKey(), part.getValue()));
     var admitted =
@@ -38,19 +37,6 @@ public final class Door implements Publisher {
         };
     if (admitted.isEmpty()) leave.accept(List.of());
     else inside.publish(admitted, leave);
-  }
-
-  private static Map<String, Long> bytesByProject(List<Draft> drafts) {
-    var bytes = new HashMap<String, Long>(2);
-    long run = 0;
-    for (int i = 0; i < drafts.size(); i++) {
-      String project = drafts.get(i).topic().project();
-      run += Parcel.sizeBytes(drafts.get(i));
-      if (i + 1 < drafts.size() && drafts.get(i + 1).topic().project().equals(project)) continue;
-      bytes.merge(project, run, Long::sum);
-      run = 0;
-    }
-    return bytes;
   }
 
   private static List<Outcome> withRefusals(

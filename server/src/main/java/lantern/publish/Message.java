@@ -1,6 +1,9 @@
 package lantern.publish;
 
 import java.util.List;
+import lantern.cluster.LaneId;
+import lantern.cluster.Region;
+import lantern.cluster.ReplicaId;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
 
@@ -23,10 +26,20 @@ sealed interface Message {
    * @param deadlineNanos on the receiver's clock
    * @param drafts at least one, all of one lane
    */
-  record Forward(long id, long deadlineNanos, List<Draft> drafts) implements Message {}
+  record Forward(long id, long deadlineNanos, Parcel.Scope scope, List<Draft> drafts)
+      implements Message {}
 
-  /** With no outcomes: the sender does not lead that lane, and stored nothing. */
+  /** With no outcomes: the sender has no way for that parcel, and stored nothing. */
   record Reply(long id, List<Outcome> outcomes) implements Message {}
+
+  /** To each neighbour, on a change: where the sender can take publishes by itself. */
+  record Ways(List<Way> ways, boolean sick) implements Message {}
+
+  /**
+   * @param lane for another region, lane 0 stands for all
+   * @param next the lane's leader, or the far end of a tunnel
+   */
+  record Way(LaneId lane, ReplicaId next) {}
 
   default byte[] encode() {
     var out = new WireWriter();
@@ -36,18 +49,35 @@ sealed interface Message {
           out.number(1)
               .number(m.id)
               .int64(m.deadlineNanos)
+              .choice(m.scope)
               .list(m.drafts, draft -> Codec.write(draft, out));
       case Reply m ->
           out.number(2).number(m.id).list(m.outcomes, outcome -> Codec.write(outcome, out));
+      case Ways m -> out.number(3).list(m.ways, way -> write(way, out)).flag(m.sick);
     }
     return out.toBytes();
   }
 
   static Message decode(WireReader in) {
-    return switch (in.kind(3)) {
+    return switch (in.kind(4)) {
       case 0 -> in.choice(Status.values());
-      case 1 -> new Forward(in.count(), in.int64(), in.list(() -> Codec.readDraft(in)));
-      default -> new Reply(in.count(), in.list(() -> Codec.readOutcome(in)));
+      case 1 ->
+          new Forward(
+              in.count(),
+              in.int64(),
+              in.choice(Parcel.Scope.values()),
+              in.list(() -> Codec.readDraft(in)));
+      case 2 -> new Reply(in.count(), in.list(() -> Codec.readOutcome(in)));
+      default -> new Ways(in.list(() -> readWay(in)), in.flag());
     };
+  }
+
+  private static void write(Way way, WireWriter out) {
+    out.text(way.lane.home().name()).number(way.lane.number()).text(way.next.name());
+  }
+
+  private static Way readWay(WireReader in) {
+    var lane = new LaneId(new Region(in.text()), in.below(Integer.MAX_VALUE));
+    return new Way(lane, new ReplicaId(in.text()));
   }
 }

@@ -41,10 +41,10 @@ sealed interface Packet {
 
   sealed interface Body {}
 
-  record Segment(long number, byte[] bytes) implements Body {}
+  record Segment(Traffic traffic, long number, byte[] bytes) implements Body {}
 
   /** Every segment before {@code next} has arrived, and those after it that the bits show. */
-  record Ack(long next, BitSet beyond) implements Body {}
+  record Ack(Traffic traffic, long next, BitSet beyond) implements Body {}
 
   record Close() implements Body {}
 
@@ -57,8 +57,10 @@ sealed interface Packet {
         write(routed.path, out.number(2));
         writeMillis(routed.roundTripNanos, out).int64(routed.fromId).int64(routed.toId);
         switch (routed.body) {
-          case Segment(long number, var bytes) -> out.number(0).number(number).bytes(bytes);
-          case Ack(long next, var beyond) -> out.number(1).number(next).bytes(beyond.toByteArray());
+          case Segment(var traffic, long number, var bytes) ->
+              out.number(0).choice(traffic).number(number).bytes(bytes);
+          case Ack(var traffic, long next, var beyond) ->
+              out.number(1).choice(traffic).number(next).bytes(beyond.toByteArray());
           case Close _ -> out.number(2);
         }
       }
@@ -76,8 +78,8 @@ sealed interface Packet {
 
   private static Body readBody(WireReader in) {
     return switch (in.kind(3)) {
-      case 0 -> new Segment(in.count(), in.bytes());
-      case 1 -> new Ack(in.count(), BitSet.valueOf(in.bytes()));
+      case 0 -> new Segment(in.choice(Traffic.values()), in.count(), in.bytes());
+      case 1 -> new Ack(in.choice(Traffic.values()), in.count(), BitSet.valueOf(in.bytes()));
       default -> new Close();
     };
   }

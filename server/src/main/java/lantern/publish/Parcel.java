@@ -1,21 +1,41 @@
 package lantern.publish;
 
+import static lantern.cluster.Invariants.check;
+
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import lantern.cluster.LaneId;
 
 /**
  * One request's drafts for one lane, as they pass through this replica. A parcel is in one place at
- * a time, and is sent on again only once it is certain that it was not stored.
+ * a time, and is sent on again, or refused, only while it is certain that it was not stored.
  */
 final class Parcel {
+  /**
+   * How far this replica may take a parcel. It narrows with each hop inside a region, so no parcel
+   * goes round in circles. The order is part of the peer format.
+   */
+  enum Scope {
+    /** From a client or another region. It may wait here, or go through a neighbour. */
+    ANY_WAY,
+
+    /** From a neighbour with no way of its own. It goes to the leader or into a tunnel, or back. */
+    OWN_WAY,
+
+    /** From a neighbour that took this replica for the leader. If it is not, it goes back. */
+    LEADER_ONLY
+  }
+
   /** What a draft costs beyond its data, for the limits. */
   private static final int OVERHEAD_BYTES = 256;
 
   final LaneId lane;
   final List<Draft> drafts;
   final long sizeBytes;
+  final Scope scope;
 
   /** Whose share it counts against. See {@link Draft#projectOf}. */
   final String project;
@@ -23,20 +43,20 @@ final class Parcel {
   /** No leader writes it after this, so it cannot land long after its caller gave up. */
   final long deadlineNanos;
 
-  private final boolean forLeaderOnly;
   private final BiConsumer<Parcel, List<Outcome>> caller;
+  private boolean mayBeStored;
   private boolean answered;
 
   Parcel(
       LaneId lane,
       List<Draft> drafts,
       long deadlineNanos,
-      boolean forLeaderOnly,
+      Scope scope,
       BiConsumer<Parcel, List<Outcome>> caller) {
     this.lane = lane;
     this.drafts = drafts;
     this.deadlineNanos = deadlineNanos;
-    this.forLeaderOnly = forLeaderOnly;
+    this.scope = scope;
     this.caller = caller;
     long size = 0;
     for (var draft : drafts) size += sizeBytes(draft);
@@ -48,23 +68,61 @@ final class Parcel {
     return draft.data().length + OVERHEAD_BYTES;
   }
 
-  /** Only the first answer counts. */
+  static Map<String, Long> bytesByProject(List<Draft> drafts) {
+    var bytes = new HashMap<String, Long>(2);
+    long run = 0;
+    for (int i = 0; i < drafts.size(); i++) {
+      String project = drafts.get(i).topic().project();
+      run += sizeBytes(drafts.get(i));
+      if (i + 1 < drafts.size() && drafts.get(i + 1).topic().project().equals(project)) continue;
+      bytes.merge(project, run, Long::sum);
+      run = 0;
+    }
+    return bytes;
+  }
+
+  /** Call it as the parcel goes onto a link or into a log. */
+  void leave() {
+    check(!mayBeStored, "a publish is in one place at a time");
+    check(!answered, "a publish that has its answer goes no further");
+    mayBeStored = true;
+  }
+
+  /** Call it on proof that the parcel was not stored where it went. */
+  void comeBack() {
+    mayBeStored = false;
+  }
+
+  /** Passes on the outcomes from where it went. Only a parcel's first answer counts. */
   void answer(List<Outcome> outcomes) {
-    if (answered) return;
-    answered = true;
-    caller.accept(this, outcomes);
+    check(mayBeStored, "only a publish that has left has outcomes");
+    check(outcomes.size() == drafts.size(), "each draft has one outcome");
+    tell(outcomes);
   }
 
-  void answerAll(Outcome outcome) {
-    answer(Collections.nCopies(drafts.size(), outcome));
+  void refuse(Outcome.Refused why) {
+    check(!mayBeStored, "a publish that may be stored is not refused");
+    tell(Collections.nCopies(drafts.size(), why));
   }
 
-  /** A neighbour took this replica for the leader, and looks further itself if it is not. */
-  boolean isForLeaderOnly() {
-    return forLeaderOnly;
+  /** Tells the neighbour that sent it to look for another way. */
+  void giveBack() {
+    check(!mayBeStored, "a publish that may be stored is not given back");
+    check(scope != Scope.ANY_WAY, "only a neighbour takes a publish back");
+    tell(List.of());
+  }
+
+  void giveUp() {
+    tell(Collections.nCopies(drafts.size(), new Outcome.Unknown()));
   }
 
   boolean isAnswered() {
     return answered;
+  }
+
+  private void tell(List<Outcome> outcomes) {
+    if (answered) return;
+    answered = true;
+    caller.accept(this, outcomes);
   }
 }

@@ -1,14 +1,18 @@
 package lantern.publish;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static lantern.cluster.Invariants.check;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.cluster.LaneId;
@@ -20,15 +24,17 @@ import lantern.fairness.Shares;
 import lantern.health.Health;
 import lantern.log.Lane;
 import lantern.log.Room;
-import lantern.peer.Channel;
 import lantern.peer.Endpoint;
 import lantern.peer.Link;
 import lantern.peer.WireReader;
 import lantern.publish.Message.Forward;
 import lantern.publish.Message.Reply;
 import lantern.publish.Message.Status;
+import lantern.publish.Message.Ways;
 import lantern.publish.Outcome.Refused;
+import lantern.publish.Parcel.Scope;
 import lantern.wan.Wan;
+import org.jspecify.annotations.Nullable;
 
 /** Moves each parcel one step: to the sequencer here, to its leader, or towards its home. */
 public final class Publishing implements Endpoint {
@@ -40,29 +46,31 @@ public final class Publishing implements Endpoint {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(5);
 
-  private static final long IN_HAND_MAX_BYTES = 64 << 20;
+  private static final long AWAIT_ROOM_NANOS = MILLISECONDS.toNanos(1);
 
-  private record Sent(Parcel parcel, Link link) {}
+  /** Ticks stop while the process does, so after a pause the next commit has this many to come. */
+  private static final int HOME_LOST_TICKS = 4;
+
+  private static final long IN_HAND_MAX_BYTES = 64 << 20;
 
   private record Due(Link link, Reply reply) {}
 
   private final Region region;
   private final Topology topology;
   private final List<Lane> homeLanes;
-  private final Leaders leaders;
   private final Supplier<Room> room;
-  private final Channel mesh;
   private final Health health;
   private final Partners partners;
   private final Paths paths;
+  private final Router router;
   private final Sequencers sequencers;
 
   private final Set<Parcel> inHand = new LinkedHashSet<>();
   private final Shares<String> inHandBytes = new Shares<>(IN_HAND_MAX_BYTES);
-  private final Map<Long, Sent> sent = new LinkedHashMap<>();
+  private final Map<Link, Hop> hops = new LinkedHashMap<>();
   private final List<Due> replies = new ArrayList<>();
   private List<Parcel> held = new ArrayList<>();
-  private long nextId;
+  private int givenUpTicks;
   private long tickAtNanos;
   private long retryAtNanos;
   private boolean leaving;
@@ -80,12 +88,11 @@ public final class Publishing implements Endpoint {
     this.region = topology.regionOf(self);
     this.topology = topology;
     this.homeLanes = homeLanes;
-    this.leaders = leaders;
     this.room = room;
-    this.mesh = health.publishes();
     this.health = health;
     this.partners = new Partners(self, topology, wan, this, random, nowNanos);
     this.paths = partners.paths;
+    this.router = new Router(self, topology, leaders, health, partners, nowNanos);
     this.sequencers =
         new Sequencers(
             homeLanes, leaders, topology.replicas(region).size(), this::takeBack, nowNanos);
@@ -101,7 +108,7 @@ public final class Publishing implements Endpoint {
         topology,
         answer,
         (part, partAnswer) ->
-            accept(part, askedAtNanos + WRITE_WITHIN_NANOS, false, partAnswer, nowNanos));
+            accept(part, askedAtNanos + WRITE_WITHIN_NANOS, Scope.ANY_WAY, partAnswer, nowNanos));
   }
 
   @Override
@@ -109,41 +116,34 @@ public final class Publishing implements Endpoint {
     switch (Message.decode(in)) {
       case Status status -> partners.receive(link, status);
       case Forward forward -> receive(link, forward, nowNanos);
-      case Reply reply -> receive(link, reply);
+      case Reply reply -> {
+        if (hops.get(link) instanceof Hop hop) hop.receive(reply);
+      }
+      case Ways ways -> router.detours.receive(link, ways);
     }
   }
 
   private void receive(Link link, Forward forward, long nowNanos) {
     var drafts = forward.drafts();
-    if (drafts.stream().map(draft -> draft.topic().lane(topology)).distinct().count() != 1
-        || !drafts.getFirst().topic().lane(topology).home().equals(region)) {
-      throw new WireReader.Malformed("a parcel is not of one lane of this home");
+    if (drafts.stream().map(draft -> draft.topic().lane(topology)).distinct().count() != 1) {
+      throw new WireReader.Malformed("a parcel is not of one lane");
     }
-    long deadlineNanos = Math.min(forward.deadlineNanos(), nowNanos + WRITE_WITHIN_NANOS);
+    var home = drafts.getFirst().topic().home();
+    if (forward.scope() == Scope.OWN_WAY ? !topology.has(home) : !home.equals(region)) {
+      throw new WireReader.Malformed("a parcel has come the wrong way for its home");
+    }
     accept(
         drafts,
-        deadlineNanos,
-        topology.regionOf(link.peer()).equals(region),
+        Math.min(forward.deadlineNanos(), nowNanos + WRITE_WITHIN_NANOS),
+        forward.scope(),
         outcomes -> replies.add(new Due(link, new Reply(forward.id(), outcomes))),
         nowNanos);
-  }
-
-  private void receive(Link link, Reply reply) {
-    var asked = sent.get(reply.id());
-    if (asked == null || !asked.link.equals(link)) return;
-    int count = reply.outcomes().size();
-    if (count != 0 && count != asked.parcel.drafts.size()) {
-      throw new WireReader.Malformed("a reply does not fit its parcel");
-    }
-    sent.remove(reply.id());
-    if (count == 0) takeBack(asked.parcel);
-    else asked.parcel.answer(reply.outcomes());
   }
 
   private void accept(
       List<Draft> drafts,
       long deadlineNanos,
-      boolean forLeaderOnly,
+      Scope scope,
       Consumer<List<Outcome>> caller,
       long nowNanos) {
     LaneId lane = drafts.getFirst().topic().lane(topology);
@@ -152,7 +152,7 @@ public final class Publishing implements Endpoint {
             lane,
             drafts,
             deadlineNanos,
-            forLeaderOnly,
+            scope,
             (done, outcomes) -> {
               if (inHand.remove(done)) inHandBytes.giveBack(done.project, done.sizeBytes);
               caller.accept(outcomes);
@@ -161,61 +161,40 @@ public final class Publishing implements Endpoint {
       inHand.add(parcel);
       dispatch(parcel, nowNanos);
     } else {
-      parcel.answerAll(Refused.OVERLOADED);
+      parcel.refuse(Refused.OVERLOADED);
     }
   }
 
   private void dispatch(Parcel parcel, long nowNanos) {
-    var home = parcel.lane.home();
     if (nowNanos > parcel.deadlineNanos) {
-      parcel.answerAll(Refused.HOME_UNREACHABLE);
-    } else if (!home.equals(region)) {
-      sendHome(parcel, nowNanos);
-    } else if (leaders.appender(parcel.lane.number()).isPresent()) {
+      parcel.refuse(Refused.HOME_UNREACHABLE);
+    } else if (router.leads(parcel.lane)) {
       sequencers.add(parcel);
-    } else if (parcel.isForLeaderOnly()) {
-      takeBack(parcel);
+    } else if (router.next(parcel.lane, parcel.scope, nowNanos) instanceof Router.Next next) {
+      forward(parcel, next, nowNanos);
+    } else if (parcel.scope != Scope.ANY_WAY || canPublish(parcel.lane.home(), nowNanos)) {
+      takeBack(parcel); // An election or a reroute is worth waiting for.
     } else {
-      var link = leaders.leader(parcel.lane.number(), nowNanos).map(mesh::link).orElse(null);
-      if (link != null) forward(parcel, link, nowNanos);
-      else hold(parcel, paths.isGivenUp(home, nowNanos));
+      boolean isFull = parcel.lane.home().equals(region) && room.get() == Room.FULL;
+      parcel.refuse(isFull ? Refused.NO_DISK_SPACE : Refused.HOME_UNREACHABLE);
     }
   }
 
-  private void sendHome(Parcel parcel, long nowNanos) {
-    var home = parcel.lane.home();
-    var tunnel = partners.towards(home, nowNanos);
-    if (tunnel == null) {
-      hold(parcel, paths.isGivenUp(home, nowNanos));
-    } else if (tunnel.route().roundTripNanos() > WRITE_WITHIN_NANOS + ANSWER_WITHIN_NANOS) {
-      parcel.answerAll(Refused.HOME_UNREACHABLE);
-    } else if (!tunnel.isBackedUp(nowNanos)) {
-      forward(parcel, tunnel.link, nowNanos);
-    } else if (parcel.deadlineNanos - nowNanos > WRITE_WITHIN_NANOS * 2 / 3) {
-      held.add(parcel);
+  private void forward(Parcel parcel, Router.Next next, long nowNanos) {
+    var tunnel = next.tunnel();
+    if (tunnel != null
+        && tunnel.route().roundTripNanos() > WRITE_WITHIN_NANOS + ANSWER_WITHIN_NANOS) {
+      parcel.refuse(Refused.HOME_UNREACHABLE);
     } else {
-      parcel.answerAll(Refused.OVERLOADED);
+      hops.computeIfAbsent(next.link(), link -> new Hop(link, tunnel, this::takeBack))
+          .add(parcel, next.scope(), nowNanos);
     }
   }
 
-  private void forward(Parcel parcel, Link link, long nowNanos) {
-    long id = nextId++;
-    sent.put(id, new Sent(parcel, link));
-    long deadlineNanos = link.toPeerNanos(parcel.deadlineNanos);
-    link.send(new Forward(id, deadlineNanos, parcel.drafts).encode(), nowNanos);
-  }
-
-  /** An election or a reroute is worth waiting for; a home that is gone is not. */
-  private void hold(Parcel parcel, boolean hopeless) {
-    if (!hopeless) held.add(parcel);
-    else if (parcel.lane.home().equals(region) && room.get() == Room.FULL)
-      parcel.answerAll(Refused.NO_DISK_SPACE);
-    else parcel.answerAll(Refused.HOME_UNREACHABLE);
-  }
-
-  /** The parcel was certainly not stored, so whoever looks for the leader may try again. */
+  /** The parcel was certainly not stored, so whoever looks for its way may try again. */
   private void takeBack(Parcel parcel) {
-    if (parcel.isForLeaderOnly()) parcel.answer(List.of());
+    parcel.comeBack();
+    if (parcel.scope != Scope.ANY_WAY) parcel.giveBack();
     else if (!parcel.isAnswered()) held.add(parcel);
   }
 
@@ -228,42 +207,52 @@ public final class Publishing implements Endpoint {
       held = new ArrayList<>();
       again.forEach(parcel -> dispatch(parcel, nowNanos));
     }
-    long writeAtNanos = sequencers.turn(nowNanos);
+    long next = sequencers.turn(givenUpTicks >= HOME_LOST_TICKS, nowNanos);
     for (var due : replies) due.link.send(due.reply.encode(), nowNanos);
     replies.clear();
-    long next = held.isEmpty() ? tickAtNanos : Math.min(tickAtNanos, retryAtNanos);
-    return Math.min(Math.min(next, writeAtNanos), partners.pump(nowNanos));
+    for (var hop : hops.values()) {
+      if (hop.pump(nowNanos)) next = Math.min(next, nowNanos + AWAIT_ROOM_NANOS);
+    }
+    if (!held.isEmpty()) next = Math.min(next, retryAtNanos);
+    return Math.min(Math.min(next, tickAtNanos), partners.pump(nowNanos));
   }
 
   private void tick(long nowNanos) {
     tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
     homeLanes.forEach(lane -> lane.asOfNanos().ifPresent(paths::sightedOwnHome));
+    givenUpTicks = isHomeSilent(region, nowNanos) ? Math.min(givenUpTicks + 1, HOME_LOST_TICKS) : 0;
     partners.tick(
         leaving,
         health.isSick(nowNanos),
-        link -> sent.values().stream().anyMatch(one -> one.link.equals(link)),
+        link -> hops.get(link) instanceof Hop hop && hop.isBusy(),
         nowNanos);
-    for (var one : sent.values()) {
-      if (isLost(one, nowNanos)) one.parcel.answerAll(new Outcome.Unknown());
-    }
-    sent.values().removeIf(one -> one.parcel.isAnswered());
-    held.removeIf(Parcel::isAnswered);
+    router.tick(leaving, nowNanos);
+    hops.forEach((link, hop) -> review(link, hop, nowNanos));
+    hops.keySet().removeIf(Link::isClosed);
     inHand.stream()
         .filter(parcel -> nowNanos > parcel.deadlineNanos + ANSWER_WITHIN_NANOS)
         .toList()
-        .forEach(parcel -> parcel.answerAll(new Outcome.Unknown()));
+        .forEach(Parcel::giveUp);
+    held.removeIf(Parcel::isAnswered);
+    check(inHand.isEmpty() == (inHandBytes.used() == 0), "bytes are held only for publishes");
   }
 
   /**
-   * No answer is worth waiting for: the link has closed, or it leads to a silent leader that has
-   * been replaced. That one may have stored the parcel, so only the caller can try again.
+   * No answer is worth waiting for once the link has closed, or it leads to a silent neighbour and
+   * there is another way.
    */
-  private boolean isLost(Sent one, long nowNanos) {
-    var lane = one.parcel.lane;
-    if (one.link.isClosed()) return true;
-    if (!lane.home().equals(region) || health.isHeard(one.link.peer(), nowNanos)) return false;
-    var leader = leaders.leader(lane.number(), nowNanos);
-    return leader.isPresent() && !leader.get().equals(one.link.peer());
+  private void review(Link link, Hop hop, long nowNanos) {
+    Function<LaneId, Router.@Nullable Next> way =
+        lane -> router.next(lane, Scope.ANY_WAY, nowNanos);
+    Predicate<LaneId> leadsTo =
+        lane -> way.apply(lane) instanceof Router.Next next && next.link().equals(link);
+    hop.shed(leadsTo, nowNanos);
+    if (link.isClosed()) {
+      hop.giveUp(_ -> true);
+    } else if (topology.regionOf(link.peer()).equals(region)
+        && !health.isHeard(link.peer(), nowNanos)) {
+      hop.giveUp(lane -> router.leads(lane) || (way.apply(lane) != null && !leadsTo.test(lane)));
+    }
   }
 
   /** A publish taken now would not be refused only because the replica has just started. */
@@ -271,9 +260,24 @@ public final class Publishing implements Endpoint {
     return paths.hasLookedAround(nowNanos);
   }
 
-  /** No leader of this home has been in reach for so long that it counts as lost. */
-  public boolean isHomeLost(Region home, long nowNanos) {
+  /** This replica has not seen the home commit for so long that it counts as lost here. */
+  public boolean isHomeSilent(Region home, long nowNanos) {
     return paths.isGivenUp(home, nowNanos);
+  }
+
+  /** This replica or a neighbour has lately seen the home commit. */
+  public boolean canPublish(Region home, long nowNanos) {
+    return !isHomeSilent(home, nowNanos) || router.isDetoured(home, nowNanos);
+  }
+
+  /** The homes that some publishes reach through a neighbour, for want of another way. */
+  public List<Region> detouredHomes(long nowNanos) {
+    return topology.regions().stream().filter(home -> router.isDetoured(home, nowNanos)).toList();
+  }
+
+  /** A leader that this replica does not reach, and a neighbour does. */
+  public Optional<ReplicaId> leaderOutOfReach(LaneId homeLane, long nowNanos) {
+    return Optional.ofNullable(router.detours.to(homeLane, nowNanos)).map(Detours.Detour::next);
   }
 
   public void drain() {

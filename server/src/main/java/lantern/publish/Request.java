@@ -1,5 +1,7 @@
 package lantern.publish;
 
+import static lantern.cluster.Invariants.check;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -9,9 +11,19 @@ import java.util.function.Consumer;
 import lantern.cluster.LaneId;
 import lantern.cluster.Topology;
 
-/** Splits a client's drafts by lane, and puts the lanes' answers back in the client's order. */
+/**
+ * Splits a client's drafts into parcels, and puts their answers back in the client's order. Each
+ * lane has its own, and so has a project with a large part of the request: a flood is then charged
+ * under its own name, and the events that came with it do not share its fate.
+ */
 final class Request {
-  /** One lane's drafts, and their places in the request. */
+  /** A project with over one in this many of a request's bytes travels apart. */
+  private static final int LARGE_PART = 4;
+
+  /** The project is empty for those that travel together. */
+  private record Key(LaneId lane, String project) {}
+
+  /** One parcel's drafts, and their places in the request. */
   private static final class Part {
     final List<Draft> drafts = new ArrayList<>();
     int[] places = new int[8];
@@ -34,7 +46,7 @@ final class Request {
   }
 
   /**
-   * @param send takes one lane's drafts, and where to answer them
+   * @param send takes one parcel's drafts, and where to answer them
    */
   static void split(
       List<Draft> drafts,
@@ -45,13 +57,18 @@ final class Request {
       send.accept(drafts, caller);
       return;
     }
-    var byLane = new LinkedHashMap<LaneId, Part>();
+    var apart = Parcel.bytesByProject(drafts);
+    long total = apart.values().stream().mapToLong(Long::longValue).sum();
+    apart.values().removeIf(bytes -> bytes * LARGE_PART <= total);
+    var parts = new LinkedHashMap<Key, Part>();
     for (int i = 0; i < drafts.size(); i++) {
       var draft = drafts.get(i);
-      byLane.computeIfAbsent(draft.topic().lane(topology), _ -> new Part()).add(draft, i);
+      String project = draft.topic().project();
+      var key = new Key(draft.topic().lane(topology), apart.containsKey(project) ? project : "");
+      parts.computeIfAbsent(key, _ -> new Part()).add(draft, i);
     }
     var request = new Request(drafts.size(), caller);
-    for (var part : byLane.values()) {
+    for (var part : parts.values()) {
       send.accept(part.drafts, outcomes -> request.fill(part, outcomes));
     }
   }
@@ -59,6 +76,7 @@ final class Request {
   private void fill(Part part, List<Outcome> answers) {
     for (int i = 0; i < answers.size(); i++) outcomes[part.places[i]] = answers.get(i);
     unanswered -= answers.size();
+    check(unanswered >= 0, "each draft is answered once");
     if (unanswered == 0) caller.accept(Arrays.asList(outcomes));
   }
 }

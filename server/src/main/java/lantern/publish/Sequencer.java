@@ -1,6 +1,7 @@
 package lantern.publish;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static lantern.cluster.Invariants.check;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -102,7 +103,7 @@ final class Sequencer {
     var committed = lane.log().recent(batch.entry.position());
     written = null;
     if (committed.isEmpty()) {
-      batch.parcels.forEach(parcel -> parcel.answerAll(new Outcome.Unknown()));
+      batch.parcels.forEach(Parcel::giveUp);
     } else if (committed.get().chain() != batch.entry.chain()) {
       batch.parcels.forEach(notStored);
     } else {
@@ -117,23 +118,29 @@ final class Sequencer {
     if (hasWaiting()) waiting.takeIf(_ -> true).forEach(notStored);
   }
 
-  /** Refuses what has waited too long, or cannot be written for lack of space. */
-  void shed(Appender appender, long nowNanos) {
+  /**
+   * Refuses what has waited too long, or cannot be written.
+   *
+   * @param isHomeLost a busy leader steps down late, and publishes do not wait for that
+   */
+  void shed(Appender appender, boolean isHomeLost, long nowNanos) {
     if (!hasWaiting() && !isPreparing()) return;
     boolean isFull = appender.room() == Room.FULL;
-    boolean isStuck = isFull && !lane.log().canAppend();
+    boolean isStuck = isHomeLost || (isFull && !lane.log().canAppend());
     if (!isStuck && nowNanos <= firstDeadlineNanos) return;
     Predicate<Parcel> isLate = parcel -> nowNanos + PREPARE_NANOS > parcel.deadlineNanos;
     var beingPrepared = preparing == null ? List.<Parcel>of() : parcelsIn(preparing.places);
     if (isStuck || beingPrepared.stream().anyMatch(isLate)) abandonBatch();
     firstDeadlineNanos = nowNanos + PREPARE_NANOS;
+    var why = isHomeLost ? Refused.HOME_UNREACHABLE : Refused.OVERLOADED;
     for (var parcel : waiting.takeIf(isLate.or(_ -> isStuck))) {
-      parcel.answerAll(isFull ? Refused.NO_DISK_SPACE : Refused.OVERLOADED);
+      parcel.refuse(isFull ? Refused.NO_DISK_SPACE : why);
     }
   }
 
   /** Call it when the appender is ready, and nothing is being prepared. */
   void prepare(Appender appender, long nowNanos) {
+    check(preparing == null, "a lane's worker has one batch at a time");
     limits.throttle().update(appender.room(), waiting.size() > BACKLOG_BYTES, nowNanos);
     limits.keys().update(nowNanos);
     limits.topics().update(nowNanos);
@@ -157,7 +164,12 @@ final class Sequencer {
     if (batch == null || parcels.isEmpty()) return;
     if (written != null) {
       // The lane was replaced under it, so its position will never tell.
-      written.parcels.forEach(parcel -> parcel.answerAll(new Outcome.Unknown()));
+      written.parcels.forEach(Parcel::giveUp);
+    }
+    check(batch.outcomes().size() == parcels.size(), "a batch answers each of its parcels");
+    for (var parcel : parcels) {
+      check(nowNanos <= parcel.deadlineNanos, "no publish is written after its deadline");
+      parcel.leave();
     }
     var entry = appender.write(batch.eventCount(), batch.body(), nowNanos);
     written = new Written(parcels, batch.outcomes(), entry);

@@ -43,7 +43,7 @@ final class Sequencers {
   /**
    * Answers what has committed, and writes what is due. Returns the latest time for the next turn.
    */
-  long turn(long nowNanos) {
+  long turn(boolean isHomeLost, long nowNanos) {
     boolean due = nowNanos >= writeAtNanos;
     // Followers show an event once they hear of its commit, so that waits only for a batch in
     // sight.
@@ -57,7 +57,7 @@ final class Sequencers {
         sequencer.giveBack();
         continue;
       }
-      sequencer.shed(appender, nowNanos);
+      sequencer.shed(appender, isHomeLost, nowNanos);
       sequencer.writeIfPrepared(appender, nowNanos);
       if (sequencer.isPreparing()) {
         appender.expectBatch();

@@ -110,8 +110,7 @@ final class Tunnels {
             new Packet.Close(),
             nowNanos);
     } else if (!tunnel.isClosed()) {
-      tunnel.receive(
-          packet.body(), frame -> tunnel.link.deliver(frame, endpoint, nowNanos), nowNanos);
+      tunnel.receive(packet.body(), endpoint, nowNanos);
     }
   }
 

@@ -130,7 +130,7 @@ public final class Replica {
 
   /** False while a publish to that home would be refused at once, for want of a way to it. */
   public boolean canPublish(Region home, long nowNanos) {
-    return !publishing.isHomeLost(home, nowNanos);
+    return publishing.canPublish(home, nowNanos);
   }
 
   /** Says, before a turn, how much processor time this thread has used since the last began. */
@@ -179,7 +179,7 @@ public final class Replica {
 
   private Optional<String> notCaughtUp(long nowNanos) {
     return consensus
-        .notCaughtUp(nowNanos)
+        .notCaughtUp(publishing::leaderOutOfReach, nowNanos)
         .or(() -> unless(relay.isCaughtUp(nowNanos), "copying lanes from its neighbours"))
         .or(() -> unless(lanes.stream().allMatch(Lane::isApplied), "indexing lanes"))
         .or(() -> unless(publishing.hasLookedAround(nowNanos), "connecting to other regions"));
@@ -191,8 +191,10 @@ public final class Replica {
 
   /** A home is as fresh as its stalest lane. */
   public Standing standing(Region home, long nowNanos) {
-    boolean lost = !canPublish(home, nowNanos);
-    boolean cutOff = home.equals(region) ? lost : relay.isCutOff(home, lost, nowNanos);
+    boolean cutOff =
+        home.equals(region)
+            ? publishing.isHomeSilent(home, nowNanos)
+            : relay.isCutOff(home, !canPublish(home, nowNanos), nowNanos);
     long asOfNanos = nowNanos;
     for (var lane : lanes) {
       if (!lane.id().home().equals(home)) continue;
@@ -234,7 +236,8 @@ public final class Replica {
         notReady(nowNanos).orElse(null),
         health.isSick(nowNanos) ? health.sickness() : Stall.NONE,
         room.get(),
-        consensus.report(nowNanos),
+        consensus.report(publishing::leaderOutOfReach, nowNanos),
+        publishing.detouredHomes(nowNanos),
         relay.report(),
         applied);
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param notReady why it takes no clients, and what to do; null when it is ready
  * @param sickness why it leaves its duties to its neighbours
+ * @param detouredHomes those that it publishes to through a neighbour
  * @param eventsApplied for each home, since the process started
  */
 public record ReplicaReport(
@@ -24,6 +25,7 @@ public record ReplicaReport(
     Stall sickness,
     Room room,
     List<GroupReport> groups,
+    List<Region> detouredHomes,
     RelayReport relay,
     Map<Region, Long> eventsApplied) {
 

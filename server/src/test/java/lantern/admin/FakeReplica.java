@@ -90,7 +90,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             Map.of(SYDNEY, new RelayReport.Totals(11, 10, 900, 0, 2)),
             List.of());
     return CompletableFuture.completedFuture(
-        new ReplicaReport(ID, notReady, sickness, Room.PLENTY, groups, relay, Map.of()));
+        new ReplicaReport(ID, notReady, sickness, Room.PLENTY, groups, List.of(), relay, Map.of()));
   }
 
   @Override

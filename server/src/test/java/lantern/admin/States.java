@@ -19,6 +19,7 @@ public final class States {
   public List<Usage> limits = List.of();
   public List<Refusals.Refused> refused = List.of();
   public List<ReplicaState.Gateway> gateways = List.of();
+  public List<String> detouredHomes = List.of();
   public String configId = "same";
   public List<Home> homes = List.of();
   public List<ReplicaState.Feed> feeds = List.of();
@@ -53,6 +54,7 @@ public final class States {
         lanes,
         homes,
         List.of(),
+        detouredHomes,
         peers,
         new ReplicaState.Clients(10_000, 0, 0, 0, 0),
         new ReplicaState.Disk("plenty", 0, 50_000_000_000L),

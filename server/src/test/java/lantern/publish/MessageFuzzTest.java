@@ -6,6 +6,8 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import lantern.cluster.LaneId;
+import lantern.cluster.ReplicaId;
 import lantern.peer.WireReader;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
@@ -17,10 +19,12 @@ class MessageFuzzTest {
     var draft =
         new Draft(
             Topic.parse("lisbon/a").orElseThrow(), new byte[9], new byte[2], OptionalLong.of(7));
+    var lane = new LaneId(draft.topic().home(), 3);
     var stored = new Outcome.Stored(new Cursor(new Epoch(5), 7), true);
     return Stream.<Message>of(
             Message.Status.LEAVING,
-            new Message.Forward(1, -4, List.of(draft)),
+            new Message.Forward(1, -4, Parcel.Scope.OWN_WAY, List.of(draft)),
+            new Message.Ways(List.of(new Message.Way(lane, new ReplicaId("lisbon-1"))), true),
             new Message.Reply(
                 1,
                 List.of(
