@@ -29,6 +29,7 @@ import java.util.random.RandomGenerator;
 import lantern.cluster.LaneId;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
+import lantern.log.Entry;
 import lantern.log.LaneLog;
 import lantern.log.Room;
 
@@ -234,6 +235,11 @@ public final class Disk implements AutoCloseable {
     @Override
     public LaneLog.Read read(long fromPosition, int maxBytes) {
       return lane.readWaiting(fromPosition, maxBytes);
+    }
+
+    @Override
+    public List<Entry> readMemory(long fromPosition, int maxBytes) {
+      return lane.inMemory(fromPosition, maxBytes);
     }
 
     @Override

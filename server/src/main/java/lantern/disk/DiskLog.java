@@ -112,6 +112,12 @@ final class DiskLog implements LaneLog {
     }
   }
 
+  /** See {@link LaneReader#readMemory}. */
+  synchronized List<Entry> inMemory(long fromPosition, int maxBytes) {
+    var read = readMemory(fromPosition, maxBytes).orElse(null);
+    return read instanceof Read.Entries(var entries) ? entries : List.of();
+  }
+
   /** See {@link EntryParts#readPart}. */
   boolean readPart(long position, int offset, ByteBuffer into) {
     Segments source;

@@ -2,6 +2,8 @@ package lantern.disk;
 
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.List;
+import lantern.log.Entry;
 import lantern.log.LaneLog;
 
 /**
@@ -19,6 +21,11 @@ public interface LaneReader extends EntryParts {
    * is {@link LaneLog.Read.Pending} if the first entry is damaged and waits for its repair.
    */
   LaneLog.Read read(long fromPosition, int maxBytes);
+
+  /** The same, but never waits: none unless the first entry is in memory. */
+  default List<Entry> readMemory(long fromPosition, int maxBytes) {
+    return List.of();
+  }
 
   @Override
   default boolean readPart(long position, int offset, ByteBuffer into) {

@@ -1,5 +1,6 @@
 package lantern.index;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import lantern.batch.Batch;
@@ -37,6 +38,9 @@ final class Applier implements AutoCloseable {
 
   /** As found on opening. See {@link FoundIndex#unreadableThrough}. */
   private long unreadableThrough;
+
+  /** Watchers that have yet to hear of a new history. Each entry tries them again. */
+  private List<Watch> untold = new ArrayList<>();
 
   Applier(Shelf shelf, Watches watches, Unpacker unpacker) {
     this.shelf = shelf;
@@ -101,7 +105,8 @@ final class Applier implements AutoCloseable {
       if (!target.apply(entry, batch)) return false;
       if (flows && batch != null) watched = watches.in(batch);
     }
-    if (!flows && target.isServing()) watches.all().forEach(watch -> tellHead(target, watch));
+    if (!flows) untold = target.isServing() ? new ArrayList<>(watches.all()) : new ArrayList<>();
+    untold.removeIf(watch -> tellHead(target, watch));
     if (batch == null) return true;
     if (batch.carriesDictionary()) feed.takeDictionary(entry);
     var events = takePacked(entry);
@@ -120,12 +125,11 @@ final class Applier implements AutoCloseable {
     return isSame ? last.events : List.of();
   }
 
-  private void tellHead(History target, Watch watch) {
-    target
-        .view(TopicDigest.of(watch.topic()))
-        .ifPresentOrElse(
-            view -> watch.tap().add(new Change.Jumped(watch.topic(), view.head())),
-            () -> target.condemn(History.Flaw.UNREADABLE_HEADS));
+  /** False if the head cannot be read just now. If that is for damage, the history is replaced. */
+  private static boolean tellHead(History target, Watch watch) {
+    var view = target.view(TopicDigest.of(watch.topic()));
+    view.ifPresent(it -> watch.tap().add(new Change.Jumped(watch.topic(), it.head())));
+    return view.isPresent();
   }
 
   /**

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.OptionalLong;
+import lantern.batch.AppliedLane;
 import lantern.batch.Batch;
 import lantern.batch.TopicDigest;
 import lantern.log.Entry;
@@ -137,6 +139,22 @@ final class History implements AutoCloseable {
   /** Whether subscribers can be answered, which takes an epoch as well as exact heads. */
   boolean isServing() {
     return isWhole() && last.position() > 0;
+  }
+
+  /** See {@link AppliedLane#tip}. */
+  Optional<AppliedLane.Tip> tip() {
+    // Asked first, since a history that is serving stays so at every later entry.
+    if (!isServing() || !isInUse()) return Optional.empty();
+    var newest = last;
+    long expiredThrough = Math.max(newest.expiredThrough(), lostThrough);
+    return Optional.of(new AppliedLane.Tip(newest.logId(), expiredThrough));
+  }
+
+  /** See {@link AppliedLane#head}. */
+  synchronized Optional<AppliedLane.Head> peek(TopicDigest topic) {
+    var seq = isServing() && isInUse() ? heads.peek(topic) : OptionalLong.empty();
+    if (seq.isEmpty()) return Optional.empty();
+    return Optional.of(new AppliedLane.Head(seq.getAsLong(), last.logId()));
   }
 
   /** Whether {@link #view} needs no read. */

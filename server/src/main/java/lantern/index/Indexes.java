@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import lantern.batch.AppliedLane;
 import lantern.batch.Unpacker;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
@@ -40,6 +41,8 @@ public final class Indexes implements AutoCloseable {
 
   private final IndexLimits limits;
   private final Map<LaneId, Indexer> lanes = new LinkedHashMap<>();
+  private final Map<LaneId, AppliedLane> applied = new LinkedHashMap<>();
+  private final List<Runnable> applyListeners = new CopyOnWriteArrayList<>();
   private final List<TapQueue> taps = new CopyOnWriteArrayList<>();
   private final List<Indexer.Threads> threads = new ArrayList<>();
   private final List<SerialExecutor> readers = new ArrayList<>();
@@ -72,7 +75,8 @@ public final class Indexes implements AutoCloseable {
             topology,
             topic -> AllTopics.view(lanes.get(topic.lane(topology)), topic),
             limits.threads());
-    this.topics = new AllTopics(topology, lanes, replayer, new HeadFetcher(readers), this::newTap);
+    var fetcher = new HeadFetcher(readers);
+    this.topics = new AllTopics(topology, lanes, replayer, fetcher, this::newTap);
     var shared =
         new Indexer.Shared(
             background,
@@ -88,10 +92,12 @@ public final class Indexes implements AutoCloseable {
       boolean isHome = lane.home().equals(ownRegion);
       boolean isOnlyCopy = isHome && topology.replicas(ownRegion).size() == 1;
       var shelf = new Shelf(lane, files, store, logs.apply(lane), isHome, isOnlyCopy, retention);
-      var transfers =
-          new Transfers(readers.get(lanes.size() % READ_THREADS), wakeCore, this::topicsInMemory);
-      lanes.put(
-          lane, new Indexer(shelf, shared, threads.get(lanes.size() % threads.size()), transfers));
+      var reader = readers.get(lanes.size() % READ_THREADS);
+      var transfers = new Transfers(reader, wakeCore, this::topicsInMemory);
+      var indexer =
+          new Indexer(shelf, shared, threads.get(lanes.size() % threads.size()), transfers);
+      lanes.put(lane, indexer);
+      applied.put(lane, new AppliedLog(indexer::history, shelf.log(), fetcher, reader));
     }
     try {
       workers.forEachInParallel(List.copyOf(lanes.values()), Indexes::restore);
@@ -133,6 +139,15 @@ public final class Indexes implements AutoCloseable {
 
   public Topics topics() {
     return topics;
+  }
+
+  public AppliedLane applied(LaneId lane) {
+    return Objects.requireNonNull(applied.get(lane));
+  }
+
+  /** {@code listener} runs on an apply thread after each of its rounds, and must not block. */
+  public void whenApplied(Runnable listener) {
+    applyListeners.add(listener);
   }
 
   /** For one gateway, whose reads wait while it has that many bytes of pages unreleased. */
@@ -222,6 +237,7 @@ public final class Indexes implements AutoCloseable {
 
   private void flushTaps() {
     taps.forEach(TapQueue::flush);
+    applyListeners.forEach(Runnable::run);
   }
 
   private void tendForEver() {

@@ -1,27 +1,21 @@
 package lantern.remote;
 
-import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import lantern.cluster.Region;
 import lantern.peer.Link;
-import lantern.topic.Freshness.Standing;
 
 /** A gateway's link to one replica, and what that replica last said of itself. */
 final class Contact {
-  static final Standing NEVER_HEARD = new Standing(OptionalLong.empty(), false);
-
-  /** Several progress reports in a row are missing. */
+  /** Several of its reports in a row are missing. */
   private static final long QUIET_NANOS = MILLISECONDS.toNanos(400);
-
-  /** How far behind a replica that never heard a home is taken to be. */
-  private static final long NEVER_NANOS = HOURS.toNanos(1);
 
   final Link link;
   final Outbox<Request> outbox;
+  final PartCodec parts = new PartCodec();
+  final Inflow inflow = new Inflow();
   final long dialledAtNanos;
 
   /** When it is next due to be told whether it is in use. */
@@ -30,25 +24,16 @@ final class Contact {
   /** Publishes that it has yet to answer. */
   int publishes;
 
-  /** It was last told to keep its pages. */
-  boolean holdsPages;
+  /** Such a link is kept only for those answers, so that no two streams ever share one. */
+  boolean wasLeft;
 
-  private Fitness fitness = Fitness.NOT_READY;
-  private int gateways;
-  private Map<Region, Standing> standings = Map.of();
+  Reply.Status status = new Reply.Status(Fitness.NOT_READY, 0, Map.of());
 
   Contact(Link link, long nowNanos) {
     this.link = link;
-    this.outbox = new Outbox<>(link);
+    this.outbox = new Outbox<>(link, Request::writeTo);
     this.dialledAtNanos = nowNanos;
     this.remindAtNanos = nowNanos;
-  }
-
-  void note(Reply.Progress progress) {
-    fitness = progress.fitness();
-    gateways = progress.gateways();
-    standings = new LinkedHashMap<>();
-    progress.standings().forEach((home, standing) -> standings.put(home, onOurClock(standing)));
   }
 
   boolean isAnswering(long nowNanos) {
@@ -56,50 +41,36 @@ final class Contact {
   }
 
   boolean isReady() {
-    return fitness != Fitness.NOT_READY && link.isUp();
+    return status.fitness() != Fitness.NOT_READY && link.isUp();
   }
 
   boolean isSick() {
-    return fitness == Fitness.SICK;
+    return status.fitness() == Fitness.SICK;
   }
 
-  int gateways() {
-    return gateways;
+  /** To how many homes it can publish. */
+  long reach() {
+    return status.homes().values().stream().filter(Reply.Home::canPublish).count();
   }
 
-  Map<Region, Standing> standings() {
-    return standings;
+  Reply.Home with(Region home) {
+    return status.homes().getOrDefault(home, Reply.Home.NEVER_HEARD);
   }
 
-  Standing standing(Region home) {
-    return standings.getOrDefault(home, NEVER_HEARD);
+  /** The replica's own lag. Silence adds to it, and a report that queued behind slices does not. */
+  long lagNanos(Region home, long nowNanos) {
+    return with(home).lagNanos() + link.silenceNanos(nowNanos);
   }
 
-  /** Whether it has said that it has all that the home acknowledged until that moment. */
-  boolean isCurrentAt(Region home, long nanos) {
-    return standing(home).asOfNanos().orElse(nanos) - nanos > 0;
-  }
-
-  /** How much fresher it is than those: its greatest lead on any home, less their greatest. */
-  long leadNanos(Map<Region, Standing> others, long nowNanos) {
+  /** How much fresher it is than that: its greatest lead on any home, less the other's greatest. */
+  long leadNanos(ToLongFunction<Region> otherLagNanos, long nowNanos) {
     long ours = 0;
     long theirs = 0;
-    for (var home : standings.entrySet()) {
-      var other = others.getOrDefault(home.getKey(), NEVER_HEARD);
-      long lead = ageNanos(other, nowNanos) - ageNanos(home.getValue(), nowNanos);
+    for (var home : status.homes().keySet()) {
+      long lead = otherLagNanos.applyAsLong(home) - lagNanos(home, nowNanos);
       ours = Math.max(ours, lead);
       theirs = Math.max(theirs, -lead);
     }
     return ours - theirs;
-  }
-
-  private static long ageNanos(Standing standing, long nowNanos) {
-    return nowNanos - standing.asOfNanos().orElse(nowNanos - NEVER_NANOS);
-  }
-
-  private Standing onOurClock(Standing theirs) {
-    if (theirs.asOfNanos().isEmpty()) return theirs;
-    long asOfNanos = link.toLocalNanos(theirs.asOfNanos().getAsLong());
-    return new Standing(OptionalLong.of(asOfNanos), theirs.cutOff());
   }
 }

@@ -5,15 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Link;
 import lantern.peer.Network;
 import lantern.peer.Service;
-import lantern.topic.Freshness.Standing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +29,11 @@ final class Failover {
   /** Healthy replicas differ by less. A frozen or stalled one falls this far behind by itself. */
   private static final long BEHIND_NANOS = MILLISECONDS.toNanos(400);
 
-  // A move hands the next replica every watch and read again. If busy gateways left the replicas
-  // that they keep busy, each move would cause the next, and nobody would be served.
-  private static final long BUSY_BEHIND_NANOS = MILLISECONDS.toNanos(15_000);
-  private static final long BUSY_GIVE_UP_NANOS = MILLISECONDS.toNanos(5000);
+  /** Each move for being behind doubles that, and each spell this long with none halves it. */
+  private static final long FORGET_NANOS = MILLISECONDS.toNanos(10_000);
 
-  private static final long MOVE_NANOS_PER_TOPIC = 15_000;
+  /** Replicas learn of a home's loss or return at different moments, but within this. */
+  private static final long REACH_SETTLES_NANOS = MILLISECONDS.toNanos(1000);
 
   /** On average. Drawn at random, so that gateways do not all move on the same news. */
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(2000);
@@ -46,24 +44,13 @@ final class Failover {
     NOT_READY("not_ready"),
     SICK("sick"),
     BEHIND("behind"),
+    CANNOT_PUBLISH("cannot_publish"),
     CROWDED("crowded");
 
     final String label;
 
     Reason(String label) {
       this.label = label;
-    }
-  }
-
-  /**
-   * What a move would cost.
-   *
-   * @param isBusy the active replica has much of this gateway's work in hand
-   */
-  record Stake(int topics, boolean isBusy) {
-    /** Waiting out a pause that is shorter than the move would be is the quicker way. */
-    long patienceNanos() {
-      return isBusy ? BUSY_BEHIND_NANOS : BEHIND_NANOS + topics * MOVE_NANOS_PER_TOPIC;
     }
   }
 
@@ -77,7 +64,12 @@ final class Failover {
   private final List<Contact> contacts = new ArrayList<>();
 
   private @Nullable Contact active;
-  private long movedAtNanos;
+  private long patienceNanos = BEHIND_NANOS;
+  private long forgetAtNanos;
+
+  /** When no spare last reached more homes than the active replica. */
+  private long reachedAsManyAtNanos;
+
   private long dialAtNanos;
   private long reviewAtNanos;
 
@@ -88,6 +80,7 @@ final class Failover {
     this.random = random;
     this.dialAtNanos = nowNanos;
     this.reviewAtNanos = nowNanos;
+    this.forgetAtNanos = nowNanos;
   }
 
   List<Contact> contacts() {
@@ -106,67 +99,73 @@ final class Failover {
 
   List<Contact> spares(long nowNanos) {
     return contacts.stream()
-        .filter(one -> !one.equals(active) && one.isReady() && one.isAnswering(nowNanos))
+        .filter(one -> !one.equals(active) && !one.wasLeft)
+        .filter(one -> one.isReady() && one.isAnswering(nowNanos))
         .toList();
   }
 
   /**
    * Tends the links, and makes another replica the active one if that is better.
    *
-   * @param served how fresh the active replica keeps the gateway
+   * @param lagNanos by which the active replica is judged
+   * @param isCalm the gateway has no crowd to serve, so it may move only to even out the load
    */
-  Optional<Move> review(Map<Region, Standing> served, Stake stake, long nowNanos) {
+  Optional<Move> review(ToLongFunction<Region> lagNanos, boolean isCalm, long nowNanos) {
     boolean isDue = nowNanos - reviewAtNanos >= 0;
     if (isDue) reviewAtNanos = nowNanos + random.nextLong(REVIEW_NANOS / 2, REVIEW_NANOS * 3 / 2);
+    if (nowNanos - forgetAtNanos >= 0) setPatience(patienceNanos / 2, nowNanos);
+    hangUp(nowNanos);
     var spares = spares(nowNanos);
-    hangUp(spares, stake, nowNanos);
     if (isDue || (spares.isEmpty() && nowNanos - dialAtNanos >= 0)) dialNext(nowNanos);
-    var move =
-        spares.stream()
-            .filter(spare -> !spare.link.isClosed())
-            .reduce((one, other) -> better(one, other, nowNanos))
-            .flatMap(
-                best ->
-                    reasonToTake(best, served, stake, isDue, nowNanos)
-                        .map(reason -> new Move(best, reason)));
-    if (move.isPresent()) {
-      active = move.get().to;
-      movedAtNanos = nowNanos;
+    var best = spares.stream().reduce((one, other) -> better(one, other, nowNanos)).orElse(null);
+    if (best == null || active == null || best.reach() <= active.reach()) {
+      reachedAsManyAtNanos = nowNanos;
     }
-    return move;
+    if (best == null) return Optional.empty();
+    var reason = reasonToTake(best, best.leadNanos(lagNanos, nowNanos), isDue && isCalm, nowNanos);
+    if (reason.isEmpty()) return Optional.empty();
+    if (reason.get() == Reason.BEHIND) setPatience(patienceNanos * 2, nowNanos);
+    if (active != null) active.wasLeft = true;
+    active = best;
+    reachedAsManyAtNanos = nowNanos;
+    return Optional.of(new Move(best, reason.get()));
   }
 
-  private Optional<Reason> reasonToTake(
-      Contact spare, Map<Region, Standing> served, Stake stake, boolean isDue, long nowNanos) {
+  private Optional<Reason> reasonToTake(Contact spare, long leadNanos, boolean mayShop, long nowNanos) {
     if (active == null || active.link.isClosed()) return Optional.of(Reason.LOST);
     if (!active.isReady()) return Optional.of(Reason.NOT_READY);
-    // A replica that has just been handed every watch gets time to answer them.
-    if (nowNanos - movedAtNanos < 2 * BEHIND_NANOS) return Optional.empty();
-    long leadNanos = spare.leadNanos(served, nowNanos);
-    if (leadNanos > stake.patienceNanos()) return Optional.of(Reason.BEHIND);
-    if (!isDue || stake.isBusy || leadNanos < -BEHIND_NANOS / 2 || spare.isSick())
-      return Optional.empty();
+    if (leadNanos > patienceNanos) return Optional.of(Reason.BEHIND);
+    if (leadNanos < -BEHIND_NANOS / 2) return Optional.empty();
+    if (nowNanos - reachedAsManyAtNanos > REACH_SETTLES_NANOS) return Optional.of(Reason.CANNOT_PUBLISH);
+    if (!mayShop || spare.isSick() || spare.reach() < active.reach()) return Optional.empty();
     if (active.isSick()) return Optional.of(Reason.SICK);
-    boolean evens = spare.gateways() + 1 < active.gateways();
+    boolean evens = spare.status.gateways() + 1 < active.status.gateways();
     return evens ? Optional.of(Reason.CROWDED) : Optional.empty();
   }
 
-  private static Contact better(Contact one, Contact other, long nowNanos) {
-    long leadNanos = one.leadNanos(other.standings(), nowNanos);
-    if (Math.abs(leadNanos) > BEHIND_NANOS / 2) return leadNanos > 0 ? one : other;
-    if (one.isSick() != other.isSick()) return one.isSick() ? other : one;
-    return one.gateways() <= other.gateways() ? one : other;
+  /** Backing off ends any chain of moves in which each makes the next replica fall behind. */
+  private void setPatience(long nanos, long nowNanos) {
+    patienceNanos = Math.max(BEHIND_NANOS, nanos);
+    forgetAtNanos = nowNanos + FORGET_NANOS;
   }
 
-  private void hangUp(List<Contact> spares, Stake stake, long nowNanos) {
+  private static Contact better(Contact one, Contact other, long nowNanos) {
+    long leadNanos = one.leadNanos(home -> other.lagNanos(home, nowNanos), nowNanos);
+    if (Math.abs(leadNanos) > BEHIND_NANOS / 2) return leadNanos > 0 ? one : other;
+    if (one.reach() != other.reach()) return one.reach() > other.reach() ? one : other;
+    if (one.isSick() != other.isSick()) return one.isSick() ? other : one;
+    return one.status.gateways() <= other.status.gateways() ? one : other;
+  }
+
+  private void hangUp(long nowNanos) {
+    var spares = spares(nowNanos);
     for (var contact : contacts) {
+      boolean isNew = !contact.wasLeft && nowNanos - contact.dialledAtNanos < GIVE_UP_NANOS;
       boolean isWanted =
           spares.contains(contact)
               ? spares.indexOf(contact) >= spares.size() - SPARES
-              : contact.equals(active) || nowNanos - contact.dialledAtNanos < GIVE_UP_NANOS;
-      long patienceNanos =
-          stake.isBusy && contact.equals(active) ? BUSY_GIVE_UP_NANOS : GIVE_UP_NANOS;
-      boolean isSilent = contact.link.silenceNanos(nowNanos) > patienceNanos;
+              : contact.equals(active) || isNew;
+      boolean isSilent = contact.link.silenceNanos(nowNanos) > GIVE_UP_NANOS;
       if (isSilent || (!isWanted && contact.publishes == 0)) contact.link.close();
     }
     contacts.removeIf(contact -> contact.link.isClosed());

@@ -2,12 +2,18 @@ package lantern.remote;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import lantern.batch.AppliedLane;
+import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.Topology;
 import lantern.peer.Endpoint;
@@ -16,26 +22,34 @@ import lantern.peer.WireReader;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.topic.Freshness;
-import lantern.topic.Freshness.Standing;
 import lantern.topic.Topics;
 
 /** Serves some of a replica's gateways. Like the client port, it needs nothing of consensus. */
 public final class GatewayService implements Endpoint {
-  private static final long PROGRESS_EVERY_NANOS = MILLISECONDS.toNanos(50);
-  private static final long BATCH_NANOS = MILLISECONDS.toNanos(2);
+  static final int MAX_LINKS = 500;
+
+  private static final long REPORT_EVERY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** While entries keep coming, each gateway gets one write this often. */
+  private static final long BATCH_NANOS = MILLISECONDS.toNanos(4);
+
+  private static final long CLEAR_LINK_NANOS = MILLISECONDS.toNanos(1);
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(60_000);
-  private static final int MAX_LINKS = 500;
 
   /**
    * The replica. All of it is safe on any thread.
    *
+   * @param readers gives a new one for each gateway
    * @param gateways how many use the replica, through this service and any others
    */
   public record Source(
       Topology topology,
-      Topics topics,
+      Function<LaneId, AppliedLane> lanes,
+      Supplier<Topics.Reader> readers,
+      WatchLimit watches,
       Freshness freshness,
       TimedPublisher publisher,
+      Predicate<Region> canPublish,
       Supplier<Fitness> fitness,
       IntSupplier gateways) {}
 
@@ -49,20 +63,25 @@ public final class GatewayService implements Endpoint {
 
   private final Source source;
   private final Inbox inbox;
-  private final Fanout fanout;
+  private final Map<LaneId, Slicer> slicers = new LinkedHashMap<>();
+
+  /** Rotated, so that the first lanes do not take all of a slow gateway's window. */
+  private final ArrayDeque<Slicer> rotation = new ArrayDeque<>();
+
   private final Map<Link, Downstream> gateways = new LinkedHashMap<>();
-  private long progressAtNanos;
+  private final BitSet seats = new BitSet();
+  private long reportAtNanos;
   private volatile List<Attached> attached = List.of();
 
   /**
-   * @param maxWatches of all its gateways together. Further ones are refused.
    * @param wake asks, from any thread, for a turn soon
    */
-  public GatewayService(Source source, long maxWatches, Runnable wake, long nowNanos) {
+  public GatewayService(Source source, Runnable wake, long nowNanos) {
     this.source = source;
     this.inbox = new Inbox(wake, BATCH_NANOS);
-    this.fanout = new Fanout(source.topics, inbox, maxWatches);
-    this.progressAtNanos = nowNanos;
+    this.reportAtNanos = nowNanos;
+    source.topology.lanes().forEach(lane -> slicers.put(lane, new Slicer(lane, source, inbox)));
+    rotation.addAll(slicers.values());
   }
 
   /** Safe on any thread. */
@@ -70,38 +89,74 @@ public final class GatewayService implements Endpoint {
     return attached;
   }
 
+  /** Says, from any thread, that some lane has applied entries. */
+  public void noteApplied() {
+    if (!attached.isEmpty()) inbox.nudge();
+  }
+
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
-    var gateway = gateways.get(link);
-    if (gateway == null) {
-      if (gateways.size() >= MAX_LINKS) throw new WireReader.Malformed("too many gateways");
-      gateway = new Downstream(link, source, fanout, inbox);
-      gateways.put(link, gateway);
-      progressAtNanos = nowNanos;
-    }
-    var from = gateway;
-    in.forEachMessage(message -> from.receive(Request.readFrom(message), nowNanos));
+    var gateway = gateways.computeIfAbsent(link, _ -> admit(link, nowNanos));
+    in.forEachMessage(message -> gateway.receive(Request.readFrom(message), nowNanos));
   }
 
   @Override
   public long turn(long nowNanos) {
-    // Read before the inbox is emptied, so that every event that it covers is sent before it.
-    var progress = nowNanos - progressAtNanos >= 0 ? progress() : null;
+    boolean reports = nowNanos - reportAtNanos >= 0;
+    if (reports) rotation.forEach(Slicer::mark);
     long waitNanos = inbox.drain(nowNanos);
+    rotation.add(rotation.removeFirst());
+    for (var slicer : rotation) if (slicer.turn(nowNanos)) waitNanos = 0;
+    if (reports) report(nowNanos);
     for (var gateway : gateways.values()) {
-      if (gateway.turn(progress, nowNanos)) waitNanos = Math.min(waitNanos, BATCH_NANOS / 2);
+      if (gateway.flush(nowNanos)) waitNanos = Math.min(waitNanos, CLEAR_LINK_NANOS);
     }
-    if (progress != null) {
-      gateways.values().removeIf(gateway -> gateway.endIfGone(nowNanos));
-      attached = gateways.values().stream().flatMap(one -> one.attached().stream()).toList();
-      progressAtNanos = nowNanos + (gateways.isEmpty() ? IDLE_NANOS : PROGRESS_EVERY_NANOS);
-    }
-    return nowNanos + Math.min(waitNanos, progressAtNanos - nowNanos);
+    return nowNanos + Math.min(waitNanos, reportAtNanos - nowNanos);
   }
 
-  private Reply.Progress progress() {
-    var standings = new LinkedHashMap<Region, Standing>();
-    source.topology.regions().forEach(home -> standings.put(home, source.freshness.of(home)));
-    return new Reply.Progress(source.fitness.get(), source.gateways.getAsInt(), standings);
+  private Downstream admit(Link link, long nowNanos) {
+    int seat = seats.nextClearBit(0);
+    if (seat == MAX_LINKS) throw new WireReader.Malformed("too many gateways");
+    var gateway = new Downstream(seat, link, source, slicers, inbox);
+    seats.set(seat);
+    reportAtNanos = nowNanos;
+    return gateway;
+  }
+
+  private void report(long nowNanos) {
+    dropThoseWhoLeft(nowNanos);
+    attached = gateways.values().stream().flatMap(one -> one.attached().stream()).toList();
+    var homes = new LinkedHashMap<Region, Reply.Home>();
+    source.topology.regions().forEach(home -> homes.put(home, standingWith(home, nowNanos)));
+    var status = new Reply.Status(source.fitness.get(), source.gateways.getAsInt(), homes);
+    for (var slicer : rotation) slicer.tell(nowNanos);
+    for (var gateway : gateways.values()) gateway.send(status, nowNanos);
+    reportAtNanos = nowNanos + (gateways.isEmpty() ? IDLE_NANOS : REPORT_EVERY_NANOS);
+  }
+
+  /** Dropping a filter reads every table through, so only one is dropped at a time. */
+  private void dropThoseWhoLeft(long nowNanos) {
+    boolean mayDropFilter = true;
+    for (var all = gateways.values().iterator(); all.hasNext(); ) {
+      var gateway = all.next();
+      boolean isClosed = gateway.closeIfGone(nowNanos);
+      if (!gateway.hasLeft()) continue;
+      if (rotation.stream().anyMatch(lane -> lane.topicsOf(gateway) > 0)) {
+        if (!mayDropFilter) continue;
+        mayDropFilter = false;
+      }
+      rotation.forEach(lane -> lane.remove(gateway));
+      if (!isClosed) continue;
+      seats.clear(gateway.seat);
+      all.remove();
+    }
+  }
+
+  private Reply.Home standingWith(Region home, long nowNanos) {
+    var standing = source.freshness.of(home);
+    return new Reply.Home(
+        Reply.Home.lagNanos(standing.asOfNanos(), nowNanos),
+        standing.cutOff(),
+        source.canPublish.test(home));
   }
 }

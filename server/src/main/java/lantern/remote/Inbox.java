@@ -9,6 +9,9 @@ import java.util.function.LongConsumer;
  * While steps keep coming it collects them on a timer, so that they share its turns and its writes.
  */
 final class Inbox {
+  /** So that a flood of steps cannot keep the core from its links. */
+  private static final int MAX_STEPS_PER_TURN = 4096;
+
   private final Queue<LongConsumer> steps = new ConcurrentLinkedQueue<>();
   private final Runnable wake;
   private final long pollNanos;
@@ -25,10 +28,19 @@ final class Inbox {
     if (!isPolled) wake.run();
   }
 
-  /** Runs the steps that wait. Returns how soon it must be called again, unless woken. */
+  /** Asks for a turn, from any thread. */
+  void nudge() {
+    add(_ -> {});
+  }
+
+  /** Runs steps that wait. Returns how soon it must be called again, unless woken. */
   long drain(long nowNanos) {
     isPolled = !steps.isEmpty();
-    for (LongConsumer step; (step = steps.poll()) != null; ) step.accept(nowNanos);
-    return isPolled ? pollNanos : Long.MAX_VALUE;
+    for (int i = 0; i < MAX_STEPS_PER_TURN; i++) {
+      var step = steps.poll();
+      if (step == null) return isPolled ? pollNanos : Long.MAX_VALUE;
+      step.accept(nowNanos);
+    }
+    return 0;
   }
 }

@@ -1,5 +1,8 @@
 package lantern.remote;
 
+import lantern.batch.TopicDigest;
+import lantern.cluster.LaneId;
+import lantern.cluster.Region;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
 import lantern.topic.Cursor;
@@ -10,13 +13,27 @@ sealed interface Message permits Request, Reply {
   int PAGE_MAX_EVENTS = 1000;
   int PAGE_MAX_BYTES = 512 << 10;
 
-  void writeTo(WireWriter out);
-
   static void write(Cursor cursor, WireWriter out) {
     out.int64(cursor.epoch().value()).number(cursor.seq());
   }
 
   static Cursor readCursor(WireReader in) {
     return new Cursor(new Epoch(in.int64()), in.count());
+  }
+
+  static WireWriter write(TopicDigest topic, WireWriter out) {
+    return out.int64(topic.high()).int64(topic.low());
+  }
+
+  static TopicDigest readDigest(WireReader in) {
+    return new TopicDigest(in.int64(), in.int64());
+  }
+
+  static WireWriter write(LaneId lane, WireWriter out) {
+    return out.text(lane.home().name()).number(lane.number());
+  }
+
+  static LaneId readLane(WireReader in) {
+    return new LaneId(new Region(in.text()), in.below(Integer.MAX_VALUE));
   }
 }

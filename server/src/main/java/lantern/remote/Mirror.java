@@ -1,16 +1,17 @@
 package lantern.remote;
 
+import static lantern.cluster.Invariants.check;
+
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import lantern.cluster.Region;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
 import lantern.topic.Event;
@@ -21,8 +22,8 @@ import lantern.topic.Topics.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The heads of the topics that a gateway's clients use. Within an epoch a head only rises,
- * whichever replica feeds it, so a move to another replica shows as a jump or as nothing.
+ * The heads of the topics that a gateway's clients use, and the taps that watch them. Within an
+ * epoch a head only rises, whichever replica feeds it.
  *
  * <p>Its lock puts each new watcher either before a change or after it.
  */
@@ -32,55 +33,48 @@ final class Mirror {
 
   private static final int TAP_MAX_BYTES = 8 << 20;
 
-  private static final class Watch {
+  /** The thread that owns the links alone sets its head, so that one may read it with no lock. */
+  static final class Item {
     final Topic topic;
-    final List<Tap> taps = new ArrayList<>(1);
-
-    /** Under which the replica was last asked for it. */
-    long id;
+    private final List<Tap> taps = new ArrayList<>(1);
 
     /** Null until a replica has given the head. */
-    @Nullable Epoch epoch;
+    private @Nullable Epoch epoch;
 
-    long seq;
-
-    /** The epoch had begun by then. */
-    long epochSeenNanos;
-
-    /** It has a head that the active replica does not yet keep up. */
-    boolean isStale;
-
-    boolean isUsed = true;
+    private long seq;
+    private boolean isUsed = true;
 
     /** Those who wait for the first answer. Null once there is one. */
-    @Nullable List<Runnable> waiting = new ArrayList<>(2);
+    private @Nullable List<Runnable> waiting = new ArrayList<>(2);
 
-    int sweeps;
+    private int sweeps;
 
-    Watch(Topic topic) {
+    private Item(Topic topic) {
       this.topic = topic;
     }
 
-    Optional<Cursor> head() {
+    boolean hasHead() {
+      return epoch != null;
+    }
+
+    long seq() {
+      return seq;
+    }
+
+    private Optional<Cursor> head() {
       return epoch == null ? Optional.empty() : Optional.of(new Cursor(epoch, seq));
     }
   }
 
   private final long maxTopics;
   private final Runnable wake;
-  private final Map<Topic, Watch> byTopic = new Object2ObjectOpenHashMap<>();
-  private final Map<Long, Watch> byId = new HashMap<>();
-  private final Map<Region, Integer> staleByHome = new HashMap<>();
-  private final List<Tap> taps = new ArrayList<>();
+  private final Map<Topic, Item> items = new Object2ObjectOpenHashMap<>();
+  private final List<Tap> taps = new CopyOnWriteArrayList<>();
 
   /** Watched by no tap: a client is about to, or only read history, or has just left. */
-  private final Set<Watch> idle = new LinkedHashSet<>();
+  private final Set<Item> idle = new LinkedHashSet<>();
 
-  private final Set<Watch> unasked = new LinkedHashSet<>();
-  private final Set<Watch> refused = new LinkedHashSet<>();
-  private final List<Request> unwatches = new ArrayList<>();
-  private long lastId;
-  private int unanswered;
+  private List<Item> added = new ArrayList<>();
 
   Mirror(long maxTopics, Runnable wake) {
     this.maxTopics = maxTopics;
@@ -90,172 +84,101 @@ final class Mirror {
   // For the client port, on any thread.
 
   synchronized boolean fetch(Topic topic, Runnable then) {
-    var watch = byTopic.get(topic);
-    if (watch == null) {
-      if (byTopic.size() >= maxTopics) return true;
-      watch = new Watch(topic);
-      byTopic.put(topic, watch);
-      idle.add(watch);
-      unanswered++;
-      if (unasked.isEmpty()) wake.run();
-      unasked.add(watch);
+    var item = items.get(topic);
+    if (item == null) {
+      if (items.size() >= maxTopics) return true;
+      item = new Item(topic);
+      items.put(topic, item);
+      idle.add(item);
+      if (added.isEmpty()) wake.run();
+      added.add(item);
     }
-    watch.isUsed = true;
-    if (watch.waiting == null) return true;
-    watch.waiting.add(then);
+    item.isUsed = true;
+    if (item.waiting == null) return true;
+    item.waiting.add(then);
     return false;
   }
 
   synchronized Optional<Cursor> head(Topic topic) {
-    var watch = byTopic.get(topic);
-    if (watch == null) return Optional.empty();
-    watch.isUsed = true;
-    return watch.head();
+    var item = items.get(topic);
+    if (item == null) return Optional.empty();
+    item.isUsed = true;
+    return item.head();
   }
 
-  synchronized Topics.Tap tap(Consumer<List<Change>> sink) {
-    taps.add(new Tap(sink));
-    return taps.getLast();
+  Topics.Tap tap(Consumer<List<Change>> sink) {
+    var tap = new Tap(sink);
+    taps.add(tap);
+    return tap;
   }
 
   synchronized int size() {
-    return byTopic.size();
-  }
-
-  /** Watches that the active replica has yet to answer. */
-  synchronized int unanswered() {
-    int stale = staleByHome.values().stream().mapToInt(Integer::intValue).sum();
-    return unanswered + Math.max(0, stale - refused.size());
+    return items.size();
   }
 
   // For the thread that owns the links.
 
-  /** What the active replica has yet to be told. */
-  synchronized List<Request> takeRequests() {
-    if (unasked.isEmpty() && unwatches.isEmpty()) return List.of();
-    var requests = new ArrayList<>(unwatches);
-    for (var watch : unasked) {
-      watch.id = ++lastId;
-      byId.put(watch.id, watch);
-      requests.add(new Request.Watch(watch.id, watch.topic));
-    }
-    unwatches.clear();
-    unasked.clear();
-    return requests;
+  /** The topics that clients have asked for since the last call. */
+  synchronized List<Item> takeAdded() {
+    if (added.isEmpty()) return List.of();
+    var taken = added;
+    added = new ArrayList<>();
+    return taken;
   }
 
-  /** Another replica is the active one. Whatever the last one still sends is ignored. */
-  synchronized void startOver() {
-    unasked.addAll(byId.values());
-    byId.clear();
-    unwatches.clear();
-    retryRefused();
-    unasked.forEach(watch -> setStale(watch, watch.epoch != null));
+  /** Moves a head with no event passing. False if it was there or further already. */
+  synchronized boolean jump(Item item, Cursor head) {
+    if (head.epoch().equals(item.epoch) && head.seq() <= item.seq) return false;
+    item.epoch = head.epoch();
+    item.seq = head.seq();
+    tell(item, new Change.Jumped(item.topic, head));
+    release(item);
+    return true;
   }
 
-  /** Returns the topic, if its head has jumped. */
-  synchronized Optional<Topic> take(Reply.Head reply, Contact from, long nowNanos) {
-    var watch = byId.get(reply.watchId());
-    if (watch == null) return Optional.empty();
-    var head = reply.head();
-    boolean isSameEpoch = head.epoch().equals(watch.epoch);
-    if (!isSameEpoch && !isNewEpochCredible(watch, from)) {
-      setStale(watch, true);
-      refuse(watch.id);
-      return Optional.empty();
-    }
-    setStale(watch, false);
-    if (isSameEpoch && head.seq() <= watch.seq) return Optional.empty();
-    if (!isSameEpoch) watch.epochSeenNanos = nowNanos;
-    watch.epoch = head.epoch();
-    watch.seq = head.seq();
-    tell(watch, new Change.Jumped(watch.topic, head));
-    release(watch);
-    return Optional.of(watch.topic);
+  synchronized void publish(Item item, Epoch epoch, Event event) {
+    check(
+        epoch.equals(item.epoch) && event.seq() == item.seq + 1,
+        "a gateway is sent every event after the head that it was given");
+    item.seq++;
+    tell(item, new Change.Published(epoch, event));
   }
 
-  synchronized void take(Reply.Live live) {
-    var watch = byId.get(live.watchId());
-    if (watch == null || watch.epoch == null || live.seq() <= watch.seq) return;
-    watch.seq = live.seq();
-    tell(watch, new Change.Published(watch.epoch, new Event(watch.topic, watch.seq, live.data())));
+  /** Lets go of the clients that wait for its head, whether or not it has one. */
+  synchronized void release(Item item) {
+    if (item.waiting == null) return;
+    item.waiting.forEach(Runnable::run);
+    item.waiting = null;
   }
 
-  /** The replica is no use for that watch just now. */
-  synchronized void refuse(long watchId) {
-    var watch = byId.get(watchId);
-    if (watch == null) return;
-    unwatch(watch);
-    refused.add(watch);
-    release(watch);
-  }
-
-  synchronized void retryRefused() {
-    unasked.addAll(refused);
-    refused.clear();
-  }
-
-  /** Whether the active replica keeps up every head of that home. */
-  synchronized boolean isKeptUp(Region home) {
-    return staleByHome.getOrDefault(home, 0) == 0;
-  }
-
-  /** Whether the active replica has turned down a topic that clients follow. */
-  synchronized boolean isStuck() {
-    return refused.stream().anyMatch(watch -> watch.isStale);
+  /** Whether every tap can take a burst of events, and so be spared a jump and a read. */
+  boolean hasRoom() {
+    for (var tap : taps) if (!tap.changes.isUnderHalfFull()) return false;
+    return true;
   }
 
   /** Hands the taps what has changed. */
-  synchronized void flush() {
+  void flush() {
     for (var tap : taps) tap.changes.flush();
   }
 
-  /** Drops the topics that nobody has used since the last sweep. */
-  synchronized void sweep(Predicate<Topic> isBeingRead) {
-    for (var watch : List.copyOf(idle)) {
-      if (watch.waiting != null) {
-        if (++watch.sweeps >= PATIENCE_SWEEPS) release(watch);
-      } else if (watch.isUsed || isBeingRead.test(watch.topic)) {
-        watch.isUsed = false;
+  /** Drops the topics that nobody has used since the last sweep, if {@code tryDrop} agrees. */
+  synchronized void sweep(Predicate<Topic> tryDrop) {
+    for (var all = idle.iterator(); all.hasNext(); ) {
+      var item = all.next();
+      if (item.waiting != null) {
+        if (++item.sweeps >= PATIENCE_SWEEPS) release(item);
+      } else if (!item.isUsed && tryDrop.test(item.topic)) {
+        items.remove(item.topic);
+        all.remove();
       } else {
-        unwatch(watch);
-        setStale(watch, false);
-        byTopic.remove(watch.topic);
-        idle.remove(watch);
-        unasked.remove(watch);
-        refused.remove(watch);
+        item.isUsed = false;
       }
     }
   }
 
-  /**
-   * Epochs have no order, and a replica that is behind, or is fetching a lane again, may be in an
-   * older one. So it must be asked anew, and have heard the home since the present epoch began.
-   */
-  private static boolean isNewEpochCredible(Watch watch, Contact from) {
-    return watch.epoch == null
-        || (watch.isStale && from.isCurrentAt(watch.topic.home(), watch.epochSeenNanos));
-  }
-
-  private void unwatch(Watch watch) {
-    if (byId.remove(watch.id) != null) unwatches.add(new Request.Unwatch(watch.id));
-  }
-
-  private void setStale(Watch watch, boolean isStale) {
-    if (watch.isStale == isStale) return;
-    watch.isStale = isStale;
-    staleByHome.merge(watch.topic.home(), isStale ? 1 : -1, Integer::sum);
-  }
-
-  private static void tell(Watch watch, Change change) {
-    for (int i = 0; i < watch.taps.size(); i++) watch.taps.get(i).changes.add(change);
-  }
-
-  private void release(Watch watch) {
-    if (watch.waiting == null) return;
-    unanswered--;
-    watch.waiting.forEach(Runnable::run);
-    watch.waiting = null;
+  private static void tell(Item item, Change change) {
+    for (int i = 0; i < item.taps.size(); i++) item.taps.get(i).changes.add(change);
   }
 
   private final class Tap implements Topics.Tap {
@@ -273,21 +196,21 @@ final class Mirror {
     @Override
     public Optional<Cursor> watch(Topic topic) {
       synchronized (Mirror.this) {
-        var watch = byTopic.get(topic);
-        if (watch == null || watch.epoch == null) return Optional.empty();
-        if (!watch.taps.contains(this)) watch.taps.add(this);
-        idle.remove(watch);
-        return watch.head();
+        var item = items.get(topic);
+        if (item == null || item.epoch == null) return Optional.empty();
+        if (!item.taps.contains(this)) item.taps.add(this);
+        idle.remove(item);
+        return item.head();
       }
     }
 
     @Override
     public void unwatch(Topic topic) {
       synchronized (Mirror.this) {
-        var watch = byTopic.get(topic);
-        if (watch == null || !watch.taps.remove(this) || !watch.taps.isEmpty()) return;
-        watch.isUsed = true;
-        idle.add(watch);
+        var item = items.get(topic);
+        if (item == null || !item.taps.remove(this) || !item.taps.isEmpty()) return;
+        item.isUsed = true;
+        idle.add(item);
       }
     }
   }

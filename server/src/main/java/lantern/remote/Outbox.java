@@ -1,5 +1,6 @@
 package lantern.remote;
 
+import java.util.function.BiConsumer;
 import lantern.peer.Link;
 import lantern.peer.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -10,21 +11,26 @@ final class Outbox<M extends Message> {
   private static final int FRAME_BYTES = 64 << 10;
 
   private final Link link;
+  private final BiConsumer<M, WireWriter> encoder;
   private @Nullable WireWriter frame;
+  private int lastFrameBytes;
 
-  Outbox(Link link) {
+  Outbox(Link link, BiConsumer<M, WireWriter> encoder) {
     this.link = link;
+    this.encoder = encoder;
   }
 
   void add(M message, long nowNanos) {
-    if (frame == null) frame = new WireWriter();
+    if (frame == null) frame = new WireWriter(Math.min(lastFrameBytes, FRAME_BYTES) * 5 / 4);
     var out = frame;
-    out.nested(() -> message.writeTo(out));
+    out.nested(() -> encoder.accept(message, out));
     if (out.sizeBytes() >= FRAME_BYTES) flush(nowNanos);
   }
 
   void flush(long nowNanos) {
-    if (frame != null) link.send(frame.toBytes(), nowNanos);
+    if (frame == null) return;
+    lastFrameBytes = frame.sizeBytes();
+    link.send(frame.toBytes(), nowNanos);
     frame = null;
   }
 }

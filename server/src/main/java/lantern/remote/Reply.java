@@ -1,143 +1,147 @@
 package lantern.remote;
 
+import static java.util.concurrent.TimeUnit.HOURS;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
+import lantern.batch.TopicDigest;
+import lantern.cluster.LaneId;
 import lantern.cluster.Region;
+import lantern.log.LogId;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
 import lantern.publish.Codec;
 import lantern.publish.Outcome;
 import lantern.topic.Cursor;
-import lantern.topic.Event;
-import lantern.topic.Freshness.Standing;
-import lantern.topic.Topic;
 import lantern.topic.Topics;
+import lantern.topic.Topics.Page;
+import lantern.topic.Topics.Page.Part;
 
 /** What a replica says to a gateway. */
 sealed interface Reply extends Message {
   /**
-   * @param gateways how many use this replica
-   * @param standings on the replica's clock. They hold for every watch that was answered before
-   *     this message, and for every head that is sent after it.
+   * The replica's own state, by which gateways choose among replicas.
+   *
+   * @param gateways how many use it
    */
-  record Progress(Fitness fitness, int gateways, Map<Region, Standing> standings) implements Reply {
-    /** This report with the home's present standing, if that is worse than the one it gave. */
-    Optional<Progress> setBack(Region home, Standing present) {
-      var given = standings.get(home);
-      if (given == null || given.asOfNanos().isEmpty()) return Optional.empty();
-      var asOf = present.asOfNanos();
-      if (asOf.isPresent() && asOf.getAsLong() - given.asOfNanos().getAsLong() >= 0) {
-        return Optional.empty();
-      }
-      var corrected = new LinkedHashMap<>(standings);
-      corrected.put(home, present);
-      return Optional.of(new Progress(fitness, gateways, corrected));
+  record Status(Fitness fitness, int gateways, Map<Region, Home> homes) implements Reply {}
+
+  /** How a replica stands with one home. */
+  record Home(long lagNanos, boolean isCutOff, boolean canPublish) {
+    static final Home NEVER_HEARD = new Home(HOURS.toNanos(1), false, false);
+
+    static long lagNanos(OptionalLong asOfNanos, long nowNanos) {
+      return Math.max(0, nowNanos - asOfNanos.orElse(nowNanos - NEVER_HEARD.lagNanos));
     }
   }
 
-  /** A watched topic's head: at first, and whenever it moves with no event sent. */
-  record Head(long watchId, Cursor head) implements Reply {}
+  /** Part of the stream of the gateway's topics, which it must take in order. */
+  sealed interface Streamed extends Reply {}
 
-  /** The replica cannot answer for the topic just now, and does not watch it. */
-  record NoHead(long watchId) implements Reply {}
+  /**
+   * Every event of the gateway's filter through this entry has been sent, or lies under a head.
+   *
+   * @param asOfNanos on the replica's clock. All that the home acknowledged before it lies at or
+   *     before that entry.
+   * @param isRestart the gateway's last position was of no use, so this holds only for topics whose
+   *     heads are sent from here on
+   */
+  record Position(LaneId lane, LogId at, OptionalLong asOfNanos, boolean isRestart)
+      implements Streamed {}
 
-  /** The next event of a watched topic, in the epoch of its last head. */
-  record Live(long watchId, long seq, byte[] data) implements Reply {}
+  /** Answers a watch, in the epoch of the lane's position and as of that position or later. */
+  record Head(TopicDigest topic, long seq) implements Streamed {}
 
-  /** A {@link Topics.Page}, less the topic and the numbers, which the reader knows. */
-  record Paged(long readId, Kind kind, Cursor head, List<byte[]> data) implements Reply {
-    enum Kind {
-      EVENTS,
-      EXPIRED,
-      REQUESTED,
-      OTHER_EPOCH
-    }
+  /** Answers a watch: the replica has no room for the topic, or cannot answer for it just now. */
+  record NoHead(TopicDigest topic) implements Streamed {}
 
-    /** The page that follows this cursor, with that head in place of the replica's. */
-    Topics.Page toPage(Topic topic, Cursor after, Cursor latest) {
-      var events = new Event[data.size()];
-      for (int i = 0; i < events.length; i++) {
-        events[i] = new Event(topic, after.seq() + 1 + i, data.get(i));
-      }
-      return switch (kind) {
-        case EVENTS -> new Topics.Page.Events(List.of(events), latest);
-        case EXPIRED -> new Topics.Page.Expired(latest);
-        case REQUESTED -> new Topics.Page.Requested(latest);
-        case OTHER_EPOCH -> new Topics.Page.OtherEpoch(latest);
-      };
+  /** One topic's part of a batch, as it is stored. The gateway may have these events already. */
+  record Slice(TopicDigest topic, long firstSeq, Part part) implements Streamed {
+    /** What it counts for in {@link Request.Ack}. */
+    long windowBytes() {
+      return part.blobs().length + 128;
     }
   }
 
-  record NoPage(long readId) implements Reply {}
+  /** Answers a read. Any events are {@link Page.Packed}. */
+  record Paged(long readId, Topics.Answer page) implements Reply {
+    /** What it counts for in {@link Request.Ack}. */
+    long windowBytes() {
+      return page.heapBytes() + 128;
+    }
+  }
 
   record Outcomes(long publishId, List<Outcome> outcomes) implements Reply {}
 
-  static Reply to(long readId, Topics.Page page) {
-    return switch (page) {
-      case Topics.Page.Events(var events, var head) ->
-          new Paged(readId, Paged.Kind.EVENTS, head, events.stream().map(Event::data).toList());
-      case Topics.Page.Expired(var head) -> new Paged(readId, Paged.Kind.EXPIRED, head, List.of());
-      case Topics.Page.Requested(var head) ->
-          new Paged(readId, Paged.Kind.REQUESTED, head, List.of());
-      case Topics.Page.OtherEpoch(var head) ->
-          new Paged(readId, Paged.Kind.OTHER_EPOCH, head, List.of());
-      case Topics.Page.Unavailable() -> new NoPage(readId);
-    };
-  }
-
-  @Override
-  default void writeTo(WireWriter out) {
+  default void writeTo(WireWriter out, PartCodec parts) {
     switch (this) {
-      case Live(long id, long seq, byte[] data) -> out.number(0).number(id).number(seq).bytes(data);
-      case Head(long id, Cursor head) -> Message.write(head, out.number(1).number(id));
-      case NoHead(long id) -> out.number(2).number(id);
-      case Paged(long id, Paged.Kind kind, Cursor head, List<byte[]> data) -> {
-        Message.write(head, out.number(3).number(id).choice(kind));
-        out.list(data, out::bytes);
+      case Slice(TopicDigest topic, long firstSeq, Part part) ->
+          parts.write(part, Message.write(topic, out.number(0)).number(firstSeq));
+      case Head(TopicDigest topic, long seq) -> Message.write(topic, out.number(1)).number(seq);
+      case NoHead(TopicDigest topic) -> Message.write(topic, out.number(2));
+      case Position(LaneId lane, LogId at, OptionalLong asOfNanos, boolean isRestart) -> {
+        Message.write(lane, out.number(3)).logId(at).flag(asOfNanos.isPresent());
+        asOfNanos.ifPresent(out::int64);
+        out.flag(isRestart);
       }
-      case NoPage(long id) -> out.number(4).number(id);
+      case Paged(long id, Topics.Answer page) -> write(page, out.number(4).number(id), parts);
       case Outcomes(long id, List<Outcome> outcomes) ->
           out.number(5).number(id).list(outcomes, outcome -> Codec.write(outcome, out));
-      case Progress(Fitness fitness, int gateways, Map<Region, Standing> standings) -> {
-        out.number(6).choice(fitness).number(gateways).number(standings.size());
-        standings.forEach(
-            (home, standing) -> {
-              out.text(home.name()).flag(standing.asOfNanos().isPresent());
-              standing.asOfNanos().ifPresent(out::int64);
-              out.flag(standing.cutOff());
-            });
-      }
+      case Status(Fitness fitness, int gateways, Map<Region, Home> homes) ->
+          out.number(6).choice(fitness).number(gateways).list(homes.entrySet(), it -> write(it, out));
     }
   }
 
-  static Reply readFrom(WireReader in) {
+  static Reply readFrom(WireReader in, PartCodec parts) {
     return switch (in.kind(7)) {
-      case 0 -> new Live(in.count(), in.count(), in.bytes());
-      case 1 -> new Head(in.count(), Message.readCursor(in));
-      case 2 -> new NoHead(in.count());
+      case 0 -> new Slice(Message.readDigest(in), in.count(), parts.read(in));
+      case 1 -> new Head(Message.readDigest(in), in.count());
+      case 2 -> new NoHead(Message.readDigest(in));
       case 3 ->
-          new Paged(
-              in.count(),
-              in.choice(Paged.Kind.values()),
-              Message.readCursor(in),
-              in.list(in::bytes));
-      case 4 -> new NoPage(in.count());
+          new Position(
+              Message.readLane(in),
+              in.logId(),
+              in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
+              in.flag());
+      case 4 -> new Paged(in.count(), readPage(in, parts));
       case 5 -> new Outcomes(in.count(), in.list(() -> Codec.readOutcome(in)));
-      default ->
-          new Progress(in.choice(Fitness.values()), in.below(Integer.MAX_VALUE), readStandings(in));
+      default -> new Status(in.choice(Fitness.values()), in.below(Integer.MAX_VALUE), readHomes(in));
     };
   }
 
-  private static Map<Region, Standing> readStandings(WireReader in) {
-    var standings = new LinkedHashMap<Region, Standing>();
-    for (long left = in.count(); left > 0; left--) {
-      standings.put(
-          new Region(in.text()),
-          new Standing(in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(), in.flag()));
+  private static void write(Topics.Answer page, WireWriter out, PartCodec parts) {
+    switch (page) {
+      case Page.Packed(long firstSeq, List<Part> list, Cursor head) ->
+          Message.write(head, out.number(0).number(firstSeq).packed(list, it -> parts.write(it, out)));
+      case Page.Expired(Cursor head) -> Message.write(head, out.number(1));
+      case Page.Requested(Cursor head) -> Message.write(head, out.number(2));
+      case Page.OtherEpoch(Cursor head) -> Message.write(head, out.number(3));
+      // A gateway reads only below its own head, so a replica with no event to give is behind it.
+      case Page.Events _, Page.Unavailable _ -> out.number(4);
     }
-    return standings;
+  }
+
+  private static Topics.Answer readPage(WireReader in, PartCodec parts) {
+    return switch (in.below(5)) {
+      case 0 -> new Page.Packed(in.count(), in.packed(() -> parts.read(in)), Message.readCursor(in));
+      case 1 -> new Page.Expired(Message.readCursor(in));
+      case 2 -> new Page.Requested(Message.readCursor(in));
+      case 3 -> new Page.OtherEpoch(Message.readCursor(in));
+      default -> new Page.Unavailable();
+    };
+  }
+
+  private static void write(Map.Entry<Region, Home> named, WireWriter out) {
+    var home = named.getValue();
+    out.text(named.getKey().name()).number(home.lagNanos).flag(home.isCutOff).flag(home.canPublish);
+  }
+
+  private static Map<Region, Home> readHomes(WireReader in) {
+    var homes = new LinkedHashMap<Region, Home>();
+    in.list(() -> Map.entry(new Region(in.text()), new Home(in.count(), in.flag(), in.flag())))
+        .forEach(named -> homes.put(named.getKey(), named.getValue()));
+    return homes;
   }
 }

@@ -1,37 +1,54 @@
 package lantern.remote;
 
 import java.util.List;
+import lantern.batch.TopicDigest;
+import lantern.cluster.LaneId;
+import lantern.log.LogId;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
 import lantern.publish.Codec;
 import lantern.publish.Draft;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
+import org.jspecify.annotations.Nullable;
 
-/** What a gateway says to a replica. The gateway picks the ids, and never uses one twice. */
+/** What a gateway says to a replica. It never returns to a link that it has stopped using. */
 sealed interface Request extends Message {
   /** This is the replica that the gateway uses. Repeated, to keep the link alive. */
   record Attach(Census census) implements Request {}
 
-  /** This replica is a spare, and can drop the gateway's watches and reads. Also repeated. */
+  /** This replica is a spare, or has been left and can drop the gateway's filter. Also repeated. */
   record StandBy() implements Request {}
 
-  /** Answered by a {@link Reply.Head} and what follows it, or by {@link Reply.NoHead}. */
-  record Watch(long id, Topic topic) implements Request {}
+  /** Changes the gateway's filter. */
+  record Filter(Verb verb, LaneId lane, List<TopicDigest> topics) implements Request {}
 
-  record Unwatch(long id) implements Request {}
+  enum Verb {
+    /** Adds topics that the gateway had on its last replica, before the lane's {@link Follow}. */
+    RESUME,
+    /** Adds topics. Each is answered once, by a {@link Reply.Head} or a {@link Reply.NoHead}. */
+    WATCH,
+    UNWATCH
+  }
+
+  /**
+   * Starts a lane's stream.
+   *
+   * @param after the gateway's position. Null to start at the replica's.
+   * @param epochAgeNanos how long ago the gateway first saw that position's epoch
+   */
+  record Follow(LaneId lane, @Nullable LogId after, long epochAgeNanos) implements Request {}
+
+  /** The gateway has unpacked this many more bytes, so as many more may be sent. */
+  record Ack(long sliceBytes, long pageBytes) implements Request {}
 
   record Read(long id, Topics.Read read) implements Request {}
-
-  /** Whether the replica should keep its pages for now. Live events go on. */
-  record HoldPages(boolean hold) implements Request {}
 
   /**
    * @param askedAtNanos on the replica's clock, so that its time limits run from the client's call
    */
   record Publish(long id, long askedAtNanos, List<Draft> drafts) implements Request {}
 
-  @Override
   default void writeTo(WireWriter out) {
     switch (this) {
       case Attach(Census c) -> {
@@ -40,16 +57,21 @@ sealed interface Request extends Message {
         out.number(c.publishes()).number(c.deliveries()).number(c.resets());
       }
       case StandBy() -> out.number(1);
-      case HoldPages(boolean hold) -> out.number(6).flag(hold);
-      case Watch(long id, Topic topic) -> out.number(2).number(id).text(topic.name());
-      case Unwatch(long id) -> out.number(3).number(id);
+      case Filter(Verb verb, LaneId lane, List<TopicDigest> topics) ->
+          Message.write(lane, out.number(2).choice(verb)).packed(topics, it -> Message.write(it, out));
+      case Follow(LaneId lane, LogId after, long epochAgeNanos) -> {
+        Message.write(lane, out.number(3)).flag(after != null);
+        if (after != null) out.logId(after);
+        out.number(epochAgeNanos);
+      }
+      case Ack(long sliceBytes, long pageBytes) -> out.number(4).number(sliceBytes).number(pageBytes);
       case Read(long id, Topics.Read read) -> {
-        Message.write(read.after(), out.number(4).number(id).text(read.topic().name()));
+        Message.write(read.after(), out.number(5).number(id).text(read.topic().name()));
         out.number(read.maxEvents()).number(read.maxBytes()).flag(read.underWay());
-        out.int64(read.asker().user().hashCode()).int64(read.asker().connection().hashCode());
+        out.int32(read.asker().user().hashCode()).int32(read.asker().connection().hashCode());
       }
       case Publish(long id, long askedAtNanos, List<Draft> drafts) ->
-          out.number(5).number(id).int64(askedAtNanos).list(drafts, one -> Codec.write(one, out));
+          out.number(6).number(id).int64(askedAtNanos).list(drafts, one -> Codec.write(one, out));
     }
   }
 
@@ -57,10 +79,12 @@ sealed interface Request extends Message {
     return switch (in.kind(7)) {
       case 0 -> new Attach(readCensus(in));
       case 1 -> new StandBy();
-      case 2 -> new Watch(in.count(), readTopic(in));
-      case 3 -> new Unwatch(in.count());
-      case 4 -> new Read(in.count(), readRead(in));
-      case 6 -> new HoldPages(in.flag());
+      case 2 ->
+          new Filter(
+              in.choice(Verb.values()), Message.readLane(in), in.packed(() -> Message.readDigest(in)));
+      case 3 -> new Follow(Message.readLane(in), in.flag() ? in.logId() : null, in.count());
+      case 4 -> new Ack(in.count(), in.count());
+      case 5 -> new Read(in.count(), readRead(in));
       default -> new Publish(in.count(), in.int64(), in.list(() -> Codec.readDraft(in)));
     };
   }
@@ -92,7 +116,7 @@ sealed interface Request extends Message {
         Math.clamp(in.count(), 1, PAGE_MAX_EVENTS),
         Math.clamp(in.count(), 1, PAGE_MAX_BYTES),
         in.flag(),
-        new Topics.Asker((int) in.int64(), (int) in.int64()));
+        new Topics.Asker(in.int32(), in.int32()));
   }
 
   private static Topic readTopic(WireReader in) {

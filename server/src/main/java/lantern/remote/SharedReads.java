@@ -1,6 +1,7 @@
 package lantern.remote;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.cluster.Invariants.check;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import lantern.batch.PartUnpacker;
 import lantern.topic.Cursor;
 import lantern.topic.Event;
 import lantern.topic.Topic;
@@ -90,35 +93,22 @@ final class SharedReads {
     }
   }
 
-  void take(Reply.Paged reply, long nowNanos) {
+  /** Returns how many bytes it has unpacked. */
+  long take(Reply.Paged reply, PartUnpacker unpacker, long nowNanos) {
     var stretch = sent.remove(reply.readId());
-    if (stretch == null) return;
-    var read = stretch.read;
-    // The replica may be behind the one before it, in its heads or even in its epoch.
-    var head = mirror.head(read.topic()).orElse(null);
-    if (head == null || !head.epoch().equals(reply.head().epoch())) {
-      fail(stretch);
-      return;
+    if (stretch == null) return 0;
+    var page =
+        switch (reply.page()) {
+          case Page.Packed packed -> unpacker.unpack(packed, stretch.read);
+          case Page plain -> plain;
+        };
+    var head = mirror.head(stretch.read.topic()).orElse(null);
+    switch (head == null ? new Page.Unavailable() : withHead(page, head)) {
+      case Page.Events events when !events.events().isEmpty() -> share(stretch, events, nowNanos);
+      case Page.Events _, Page.Unavailable _ -> fail(stretch);
+      case Page reset -> reset(stretch, reset);
     }
-    var latest = reply.head().seq() > head.seq() ? reply.head() : head;
-    var page = reply.toPage(read.topic(), read.after(), latest);
-    if (!(page instanceof Page.Events events)) {
-      end(stretch);
-      for (var reader : stretch.readers) {
-        boolean askedTheSame =
-            reader.read.after().equals(read.after()) && reader.read.underWay() == read.underWay();
-        if (askedTheSame) reader.answer.accept(page);
-        else serve(reader);
-      }
-    } else if (events.events().isEmpty()) {
-      fail(stretch);
-    } else {
-      share(stretch, events, nowNanos);
-    }
-  }
-
-  void take(Reply.NoPage reply) {
-    if (sent.remove(reply.readId()) instanceof Stretch stretch) fail(stretch);
+    return page.heapBytes();
   }
 
   /** The topic may have been reset, so earlier pages no longer answer new readers. */
@@ -152,6 +142,34 @@ final class SharedReads {
       var oldest = kept.removeFirst();
       if (oldest.page != null) keptBytes -= oldest.page.heapBytes();
       end(oldest);
+    }
+  }
+
+  /** The replica may be behind the one before it, in its heads or even in its epoch. */
+  private static Page withHead(Page page, Cursor ours) {
+    return switch (page) {
+      case Page.Events(var events, var head) -> withLater(head, ours, it -> new Page.Events(events, it));
+      case Page.Expired(var head) -> withLater(head, ours, Page.Expired::new);
+      case Page.Requested(var head) -> withLater(head, ours, Page.Requested::new);
+      case Page.OtherEpoch(var head) -> withLater(head, ours, Page.OtherEpoch::new);
+      case Page.Unavailable _ -> page;
+    };
+  }
+
+  private static Page withLater(Cursor theirs, Cursor ours, Function<Cursor, Page> page) {
+    if (!theirs.epoch().equals(ours.epoch())) return new Page.Unavailable();
+    return page.apply(theirs.seq() > ours.seq() ? theirs : ours);
+  }
+
+  /** Readers with later cursors may fare better. */
+  private void reset(Stretch stretch, Page page) {
+    end(stretch);
+    for (var reader : stretch.readers) {
+      boolean askedTheSame =
+          reader.read.after().equals(stretch.read.after())
+              && reader.read.underWay() == stretch.read.underWay();
+      if (askedTheSame) reader.answer.accept(page);
+      else serve(reader);
     }
   }
 
@@ -203,6 +221,9 @@ final class SharedReads {
   }
 
   private void share(Stretch stretch, Page.Events page, long nowNanos) {
+    check(
+        page.events().getFirst().seq() == stretch.read.after().seq() + 1,
+        "a page starts at its cursor");
     stretch.page = page;
     stretch.keptAtNanos = nowNanos;
     for (var reader : stretch.readers) {

@@ -2,7 +2,6 @@ package lantern.remote;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import lantern.batch.PartUnpacker;
 import lantern.cluster.Region;
 import lantern.cluster.Topology;
 import lantern.peer.Endpoint;
@@ -21,8 +21,12 @@ import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.topic.Cursor;
 import lantern.topic.Freshness;
+import lantern.topic.Freshness.Standing;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
+import lantern.topic.Topics.Change;
+import lantern.topic.Topics.Page;
+import lantern.topic.Topics.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,23 +43,30 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   /** Pages that wait longer outlive a collection, and then cost more to keep than to send. */
   private static final int BACKLOG_MAX_BYTES = 8 << 20;
 
-  /** With this many reads and watches unanswered, the gateway is in a storm or has just moved. */
-  private static final int BUSY_REQUESTS = 500;
+  /** With this many reads unanswered, the gateway is in a storm. */
+  private static final int STORM_READS = 500;
 
-  private final List<Region> homes;
+  /** A replica has this long to bring the gateway level, and is then judged by the gateway's lag. */
+  private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(3000);
+
   private final Supplier<Census> census;
   private final Inbox inbox;
   private final Failover failover;
   private final Mirror mirror;
   private final SharedReads reads;
+  private final Filter filter;
+  private final PartUnpacker unpacker = new PartUnpacker();
   private final Forwarder forwarder = new Forwarder();
   private final Map<String, Long> moves = new TreeMap<>();
   private final AtomicLong backlogBytes = new AtomicLong();
   private long tickAtNanos;
   private long sweepAtNanos;
   private long heardAtNanos;
-  private boolean isBusy;
-  private volatile Map<Region, Standing> standings = Map.of();
+
+  /** When the gateway last had a reason of its own to lag: a move, a pause, or a full port. */
+  private long heldBackAtNanos;
+
+  private volatile Map<Region, Reply.Home> homes = Map.of();
   private volatile boolean ready;
 
   /**
@@ -71,12 +82,12 @@ public final class Upstream implements Endpoint, Topics, Freshness {
       Runnable wake,
       RandomGenerator random,
       long nowNanos) {
-    this.homes = topology.regions();
     this.census = census;
     this.inbox = new Inbox(wake, BATCH_NANOS);
     this.failover = new Failover(topology.replicas(region), network, random, nowNanos);
-    this.mirror = new Mirror(maxTopics, () -> inbox.add(_ -> {}));
+    this.mirror = new Mirror(maxTopics, inbox::nudge);
     this.reads = new SharedReads(mirror);
+    this.filter = new Filter(topology, mirror, reads::jumped);
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
     for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
@@ -89,8 +100,8 @@ public final class Upstream implements Endpoint, Topics, Freshness {
 
   @Override
   public Standing of(Region home) {
-    var standing = standings.getOrDefault(home, Contact.NEVER_HEARD);
-    return ready ? standing : new Standing(standing.asOfNanos(), true);
+    boolean isCutOff = !ready || homes.getOrDefault(home, Reply.Home.NEVER_HEARD).isCutOff();
+    return new Standing(filter.asOfNanos(home), isCutOff);
   }
 
   @Override
@@ -126,40 +137,26 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
     var from = failover.on(link);
-    if (from != null) in.forEachMessage(message -> take(from, Reply.readFrom(message), nowNanos));
-  }
-
-  private void take(Contact from, Reply reply, long nowNanos) {
-    switch (reply) {
-      case Reply.Live live -> mirror.take(live);
-      case Reply.Head head -> mirror.take(head, from, nowNanos).ifPresent(reads::jumped);
-      case Reply.NoHead(long watchId) -> mirror.refuse(watchId);
-      case Reply.Paged page -> reads.take(page, nowNanos);
-      case Reply.NoPage none -> reads.take(none);
-      case Reply.Outcomes outcomes -> forwarder.take(from, outcomes);
-      case Reply.Progress progress -> {
-        from.note(progress);
-        if (from.equals(failover.active())) show(from);
-      }
-    }
+    if (from != null) in.forEachMessage(message -> take(from, Reply.readFrom(message, from.parts)));
   }
 
   @Override
   public long turn(long nowNanos) {
-    mirror.flush();
     long waitNanos = inbox.drain(nowNanos);
+    var before = failover.active();
+    if (before != null) unpack(before, nowNanos);
     if (nowNanos - tickAtNanos >= 0) tick(nowNanos);
     var active = failover.active();
     if (active != null && active.link.isUp()) {
-      mirror.takeRequests().forEach(request -> active.outbox.add(request, nowNanos));
+      active.inflow.acknowledge(active.outbox, nowNanos);
+      filter.send(active.outbox, nowNanos);
       reads.send(active.outbox, nowNanos);
       forwarder.send(active, nowNanos);
-      pacePages(active, nowNanos);
-      if (active.holdsPages) waitNanos = Math.min(waitNanos, BATCH_NANOS);
     } else if (!ready) {
       reads.giveUp();
       forwarder.refuseHeld();
     }
+    if (active != null && !active.inflow.isEmpty()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
     for (var contact : failover.contacts()) contact.outbox.flush(nowNanos);
     return nowNanos + Math.min(waitNanos, tickAtNanos - nowNanos);
   }
@@ -173,24 +170,42 @@ public final class Upstream implements Endpoint, Topics, Freshness {
         new TreeMap<>(moves));
   }
 
-  private void pacePages(Contact active, long nowNanos) {
-    boolean hold = backlogBytes.get() > BACKLOG_MAX_BYTES / (active.holdsPages ? 2 : 1);
-    if (hold != active.holdsPages) active.outbox.add(new Request.HoldPages(hold), nowNanos);
-    active.holdsPages = hold;
+  private void take(Contact from, Reply reply) {
+    boolean isActive = from.equals(failover.active());
+    switch (reply) {
+      case Reply.Streamed streamed when isActive -> from.inflow.add(streamed);
+      case Reply.Paged page when isActive -> from.inflow.add(page);
+      case Reply.Streamed _, Reply.Paged _ -> {}
+      case Reply.Outcomes outcomes -> forwarder.take(from, outcomes);
+      case Reply.Status status -> {
+        from.status = status;
+        if (isActive) homes = status.homes();
+      }
+    }
+  }
+
+  private void unpack(Contact from, long nowNanos) {
+    if (mirror.hasRoom()) {
+      from.inflow.takeStream(reply -> filter.take(reply, unpacker, from.link, nowNanos));
+      mirror.flush();
+    }
+    if (from.inflow.isStreamWaiting()) heldBackAtNanos = nowNanos;
+    if (backlogBytes.get() < BACKLOG_MAX_BYTES) {
+      from.inflow.takePages(page -> reads.take(page, unpacker, nowNanos));
+    }
   }
 
   private void tick(long nowNanos) {
     boolean hasSlept = nowNanos - tickAtNanos > REMIND_NANOS;
     tickAtNanos = nowNanos + TICK_NANOS;
     // After a pause of its own every link seems silent, until the sockets have been read.
-    if (hasSlept) return;
-    var before = failover.active();
-    var served = before == null || mirror.isStuck() ? standings : before.standings();
-    // Requests that pile up behind a frozen replica are no reason to wait for it.
-    if (before != null && before.link.silenceNanos(nowNanos) < 2 * TICK_NANOS) {
-      noteWorkOutstanding();
+    if (hasSlept) {
+      heldBackAtNanos = nowNanos;
+      return;
     }
-    var move = failover.review(served, new Failover.Stake(mirror.size(), isBusy), nowNanos);
+    var before = failover.active();
+    boolean isCalm = reads.waiting() < STORM_READS;
+    var move = failover.review(home -> lagNanos(before, home, nowNanos), isCalm, nowNanos);
     if (move.isPresent()) moved(before, move.get(), nowNanos);
     var active = failover.active();
     if (active != null && active.link.isUp()) {
@@ -207,17 +222,25 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     reads.dropOldPages(nowNanos);
     if (nowNanos - sweepAtNanos < 0) return;
     sweepAtNanos = nowNanos + SWEEP_NANOS;
-    mirror.sweep(reads::isReading);
-    mirror.retryRefused();
+    filter.sweep(reads::isReading);
+  }
+
+  /** A replica that is fresh but leaves the gateway behind is no better than a stale one. */
+  private long lagNanos(@Nullable Contact active, Region home, long nowNanos) {
+    if (active == null) return 0;
+    long itsOwn = active.lagNanos(home, nowNanos);
+    if (nowNanos - heldBackAtNanos < CATCH_UP_NANOS || !filter.knows(home)) return itsOwn;
+    return Math.max(itsOwn, Reply.Home.lagNanos(filter.asOfNanos(home), nowNanos));
   }
 
   private void moved(@Nullable Contact from, Failover.Move move, long nowNanos) {
-    mirror.startOver();
+    filter.resume(move.to().outbox, nowNanos);
     reads.startOver();
-    noteWorkOutstanding();
-    show(move.to());
+    heldBackAtNanos = nowNanos;
+    homes = move.to().status.homes();
     move.to().remindAtNanos = nowNanos;
     if (from == null) return;
+    from.inflow.clear();
     from.remindAtNanos = nowNanos;
     moves.merge(move.reason().label, 1L, Long::sum);
     LOG.log(
@@ -226,27 +249,6 @@ public final class Upstream implements Endpoint, Topics, Freshness {
         move.to().link.peer(),
         from.link.peer(),
         move.reason().label);
-  }
-
-  /**
-   * Adopts the active replica's standings, once the taps have the events that they cover. While a
-   * home has heads from an earlier replica, it is only as fresh as the staler of the two.
-   */
-  private void show(Contact active) {
-    mirror.flush();
-    var next = new HashMap<Region, Standing>();
-    for (var home : homes) {
-      var offered = active.standing(home);
-      var held = standings.getOrDefault(home, Contact.NEVER_HEARD).asOfNanos();
-      boolean isHeldBack =
-          !mirror.isKeptUp(home) && (held.isEmpty() || active.isCurrentAt(home, held.getAsLong()));
-      next.put(home, isHeldBack ? new Standing(held, offered.cutOff()) : offered);
-    }
-    standings = next;
-  }
-
-  private void noteWorkOutstanding() {
-    isBusy = reads.waiting() + mirror.unanswered() >= BUSY_REQUESTS;
   }
 
   private void setReady(boolean now) {

@@ -148,7 +148,7 @@ public final class Runs {
   }
 
   /** Tells this history from others in a cache, and keeps none of it in memory. */
-  Object identity() {
+  public Object identity() {
     return identity;
   }
 

@@ -6,28 +6,35 @@ import java.util.Optional;
 import lantern.access.PeerTls;
 import lantern.cluster.ReplicaId;
 import lantern.config.Config;
+import lantern.index.Indexes;
 import lantern.net.PeerNetwork;
 import lantern.remote.GatewayService;
-import lantern.topic.Topics;
+import lantern.remote.WatchLimit;
 
 /** The threads on which a replica serves gateways, so that none of that work delays consensus. */
 final class GatewayThreads {
-  private static final int HEAP_BYTES_PER_WATCH = 1024;
+  /** A topic takes 36 to 72 bytes of a watch table. */
+  private static final int HEAP_BYTES_PER_TOPIC = 256;
+
+  /** Of one gateway's pages, those that have been read and wait for its link. */
+  private static final int PAGE_BUDGET_BYTES = 8 << 20;
 
   private final List<LinkThread<GatewayService>> threads = new ArrayList<>();
 
   GatewayThreads(
-      Config config, ReplicaId self, Optional<PeerTls> tls, Topics topics, RunningReplica replica) {
+      Config config, ReplicaId self, Optional<PeerTls> tls, Indexes indexes, RunningReplica replica) {
     var source =
         new GatewayService.Source(
             config.topology(),
-            topics,
+            indexes::applied,
+            () -> indexes.packedReader(PAGE_BUDGET_BYTES),
+            new WatchLimit(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC),
             replica,
             replica::publish,
+            replica::canPublish,
             replica::fitness,
             () -> attached().size());
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-    long maxWatches = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WATCH / count;
     for (int i = 0; i < count; i++) {
       threads.add(
           new LinkThread<>(
@@ -35,8 +42,9 @@ final class GatewayThreads {
               config,
               self,
               tls,
-              (_, wake) -> new GatewayService(source, maxWatches, wake, System.nanoTime())));
+              (_, wake) -> new GatewayService(source, wake, System.nanoTime())));
     }
+    threads.forEach(thread -> indexes.whenApplied(thread.core::noteApplied));
     threads.forEach(LinkThread::start);
   }
 

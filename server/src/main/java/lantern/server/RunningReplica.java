@@ -57,6 +57,7 @@ final class RunningReplica implements Publisher, Freshness, Controls {
   private volatile Map<Region, Standing> standings = Map.of();
   private volatile boolean ready;
   private volatile boolean sick;
+  private volatile List<Region> reachable = List.of();
   private long meterAtNanos = System.nanoTime();
   private long cpuNanos;
   private long showAtNanos = System.nanoTime();
@@ -139,6 +140,7 @@ final class RunningReplica implements Publisher, Freshness, Controls {
     }
     ready = notReady.isEmpty();
     sick = replica.isSick(nowNanos);
+    reachable = topology.regions().stream().filter(it -> replica.canPublish(it, nowNanos)).toList();
   }
 
   @Override
@@ -158,6 +160,10 @@ final class RunningReplica implements Publisher, Freshness, Controls {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  boolean canPublish(Region home) {
+    return reachable.contains(home);
   }
 
   Fitness fitness() {

@@ -69,7 +69,7 @@ public final class Server {
                 data.resolve("spill"),
                 () -> disk.room() != Room.FULL,
                 meters));
-    gateways = new GatewayThreads(config, self, security.peerTls(), indexes.topics(), replica);
+    gateways = new GatewayThreads(config, self, security.peerTls(), indexes, replica);
     replica.start(bound(listed.peer(), bindHost), gateways.networks());
     Admin.start(
         bound(listed.admin(), bindHost),

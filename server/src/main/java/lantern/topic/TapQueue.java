@@ -30,6 +30,10 @@ public final class TapQueue {
     return untakenBytes < maxBytes;
   }
 
+  public synchronized boolean isUnderHalfFull() {
+    return untakenBytes < maxBytes / 2;
+  }
+
   public synchronized void add(Change change) {
     if (hasRoom()) {
       gathered.add(change);

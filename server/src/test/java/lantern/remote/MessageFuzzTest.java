@@ -1,5 +1,6 @@
 package lantern.remote;
 
+import static lantern.cluster.Invariants.check;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -8,29 +9,40 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import lantern.batch.TopicDigest;
+import lantern.cluster.LaneId;
+import lantern.log.LogId;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
-import lantern.topic.Freshness.Standing;
 import lantern.topic.Topic;
+import lantern.topic.Topics;
+import lantern.topic.Topics.Page;
+import lantern.topic.Topics.Page.Part;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class MessageFuzzTest {
   static Stream<byte[]> samples() {
     var topic = Topic.parse("lisbon/a").orElseThrow();
     var cursor = new Cursor(new Epoch(-5), 7);
-    var standing = new Standing(OptionalLong.of(-4), true);
+    var digest = TopicDigest.of(topic);
+    var lane = new LaneId(topic.home(), 3);
+    var position = new LogId(cursor.epoch(), 9, -2);
+    var part = new Part(new byte[5], 1, new byte[9]);
     return Stream.<Message>of(
             new Request.Attach(new Census("1.0", "c0ffee", 1, 2, 3, 4, 5, 6)),
-            new Request.Watch(1, topic),
+            new Request.Filter(Request.Verb.WATCH, lane, List.of(digest)),
+            new Request.Follow(lane, position, 4),
+            new Request.Read(1, new Topics.Read(topic, cursor, 10, 100, true)),
             new Request.Publish(1, -4, List.of(Draft.reset(topic, null, OptionalLong.of(7)))),
-            new Reply.Progress(Fitness.SICK, 3, Map.of(topic.home(), standing)),
-            new Reply.Head(1, cursor),
-            new Reply.Live(1, 8, new byte[9]),
-            new Reply.Paged(1, Reply.Paged.Kind.EVENTS, cursor, List.of(new byte[9])),
+            new Reply.Status(Fitness.SICK, 3, Map.of(topic.home(), new Reply.Home(4, true, true))),
+            new Reply.Position(lane, position, OptionalLong.of(-4), true),
+            new Reply.Head(digest, 7),
+            new Reply.Slice(digest, 8, part),
+            new Reply.Paged(1, new Page.Packed(8, List.of(part, part), cursor)),
             new Reply.Outcomes(1, List.of(new Outcome.Stored(cursor, true))))
         .map(MessageFuzzTest::encode);
   }
@@ -39,7 +51,7 @@ class MessageFuzzTest {
   @FuzzTest(maxDuration = "30s")
   void anyBytesAreMalformedOrSurviveARoundTrip(byte[] bytes) {
     check(bytes, Request::readFrom);
-    check(bytes, Reply::readFrom);
+    check(bytes, in -> Reply.readFrom(in, new PartCodec()));
   }
 
   private static void check(byte[] bytes, Function<WireReader, Message> decode) {
@@ -55,7 +67,10 @@ class MessageFuzzTest {
 
   private static byte[] encode(Message message) {
     var out = new WireWriter();
-    message.writeTo(out);
+    switch (message) {
+      case Request request -> request.writeTo(out);
+      case Reply reply -> reply.writeTo(out, new PartCodec());
+    }
     return out.toBytes();
   }
 }

@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import lantern.batch.PlainReader;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
-import lantern.delivery.StoredTopics;
 import lantern.peer.Endpoint;
 import lantern.peer.Link;
 import lantern.peer.Pipe;
@@ -28,6 +28,9 @@ import lantern.topic.Topics;
 final class Rig {
   static final Region HOME = new Region("lisbon");
 
+  /** That a replica's watch table holds. */
+  static final int MAX_TOPICS = 3000;
+
   final Upstream gateway;
   final Replica first;
   final Replica second;
@@ -36,6 +39,11 @@ final class Rig {
   final List<Topics.Change> changes = new ArrayList<>();
 
   long nowNanos;
+
+  /** While set, the tap takes nothing. */
+  boolean isPortStuck;
+
+  private final List<List<Topics.Change>> untaken = new ArrayList<>();
 
   private final Topics.Tap tap;
   private final List<Replica> replicas;
@@ -58,7 +66,7 @@ final class Rig {
             () -> {},
             new SplittableRandom(1),
             nowNanos);
-    tap = gateway.tap(changes::addAll);
+    tap = gateway.tap(untaken::add);
     run(3000);
     first = used();
     second = replicas.get(1 - replicas.indexOf(first));
@@ -97,6 +105,10 @@ final class Rig {
       nowNanos += MILLISECONDS.toNanos(1);
       List.copyOf(ends).forEach(End::pass);
       gateway.turn(nowNanos);
+      while (!isPortStuck && !untaken.isEmpty()) {
+        changes.addAll(untaken.getFirst());
+        tap.taken(untaken.removeFirst());
+      }
       for (var replica : replicas) if (!replica.isFrozen) replica.service.turn(nowNanos);
     }
   }
@@ -113,9 +125,11 @@ final class Rig {
 
   final class Replica {
     final ReplicaId id;
-    final StoredTopics topics = new StoredTopics();
+    final MemoryLane topics = new MemoryLane();
     final GatewayService service;
     Fitness fitness = Fitness.WELL;
+    final WatchLimit watches = new WatchLimit(MAX_TOPICS);
+    boolean canPublish = true;
     boolean isFrozen;
     int publishes;
 
@@ -133,12 +147,15 @@ final class Rig {
       var source =
           new GatewayService.Source(
               topology,
-              topics,
+              _ -> topics,
+              () -> new PlainReader(topics.stored),
+              watches,
               _ -> new Standing(OptionalLong.of(stalledAtNanos.orElse(nowNanos)), false),
               this::publish,
+              _ -> canPublish,
               () -> fitness,
               () -> 1);
-      this.service = new GatewayService(source, 100_000, () -> {}, nowNanos);
+      this.service = new GatewayService(source, () -> {}, nowNanos);
     }
 
     void kill() {

@@ -5,11 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import lantern.publish.Outcome;
 import lantern.topic.Cursor;
@@ -21,6 +25,8 @@ import org.junit.jupiter.api.Test;
 
 class UpstreamTest {
   private static final Topic BOARD = Topic.parse("lisbon/board").orElseThrow();
+
+  private static final Topic QUIET = Topic.parse("lisbon/quiet").orElseThrow();
 
   private final Rig rig = new Rig();
   private final Rig.Replica first = rig.first;
@@ -47,12 +53,91 @@ class UpstreamTest {
   }
 
   @Test
-  void aReplicaThatIsAheadShowsAsAJump() {
-    second.topics.publish(BOARD, 2);
+  void aReplicaThatIsAheadSendsWhatTheGatewayLacksWithNoRead() {
+    second.topics.publish(BOARD, 3);
+    second.topics.inMemoryFrom = 4;
     first.kill();
     rig.run(100);
+    assertEquals(List.of(1L, 2L, 3L), liveNumbers());
+    assertEquals(0, second.topics.reads());
+  }
 
+  @Test
+  void aQuietTopicThatIsWatchedOnAReplicaThatIsBehindMissesNothing() {
+    first.topics.publish(QUIET, 1);
+    first.topics.publish(BOARD, 1);
+    rig.run(100);
+    first.kill();
+    rig.run(100);
+    assertEquals(at(0), rig.watch(QUIET));
+    second.topics.publish(QUIET, 1);
+    second.topics.publish(BOARD, 1);
+    rig.run(100);
+    assertEquals(Optional.of(at(1)), rig.gateway.head(QUIET));
+    assertEquals(List.of(1L, 1L), liveNumbers());
+  }
+
+  @Test
+  void norDoesItIfTheGatewayMovesOnAtOnce() {
+    first.topics.publish(QUIET, 1);
+    first.topics.publish(BOARD, 1);
+    rig.run(100);
+    first.fitness = Fitness.NOT_READY;
+    rig.run(500);
+    assertEquals(at(0), rig.watch(QUIET));
+    second.kill();
+    first.fitness = Fitness.WELL;
+    rig.run(3000);
+    assertEquals(Optional.of(at(1)), rig.gateway.head(QUIET));
+  }
+
+  @Test
+  void aTopicThatIsWatchedWhileTheGatewayLagsStartsAtTheReplicasHead() {
+    second.kill();
+    first.bytesPerMilli = 50_000;
+    first.topics.publish(QUIET, 1);
+    for (int i = 0; i < 100; i++) first.topics.publish(BOARD, noise(100_000));
+    first.topics.publish(QUIET, 1);
+    assertEquals(at(2), rig.watch(QUIET));
+    assertTrue(rig.gateway.head(BOARD).orElseThrow().seq() < 100);
+    first.topics.publish(QUIET, 1);
+    rig.run(1000);
+    assertEquals(101, liveNumbers().size());
+    assertEquals(3, liveNumbers().getLast());
+  }
+
+  @Test
+  void aPositionThatHasExpiredShowsAsAJump() {
+    second.topics.publish(BOARD, 2);
+    second.topics.expireAll(BOARD);
+    first.kill();
+    rig.run(100);
     assertEquals(List.of(new Change.Jumped(BOARD, at(2))), rig.changes);
+  }
+
+  @Test
+  void soDoesOneBeforeADamagedEntry() {
+    first.topics.damagedPosition = 2;
+    first.topics.publish(BOARD, 2);
+    rig.run(100);
+    assertEquals(List.of(new Change.Jumped(BOARD, at(2))), rig.changes);
+  }
+
+  @Test
+  void soDoesOneWithAnotherChainHash() {
+    first.topics.publish(QUIET, 1);
+    second.topics.publish(BOARD, 2);
+    rig.run(100);
+    first.kill();
+    rig.run(100);
+    assertEquals(List.of(new Change.Jumped(BOARD, at(2))), rig.changes);
+  }
+
+  @Test
+  void soDoesARequestedReset() {
+    first.topics.reset(BOARD, 70);
+    rig.run(100);
+    assertEquals(List.of(new Change.Jumped(BOARD, at(70))), rig.changes);
   }
 
   @Test
@@ -73,8 +158,9 @@ class UpstreamTest {
     assertEquals(List.of(new Page.Unavailable()), pages);
     second.topics.loseHistory();
     second.topics.publish(BOARD, 2);
-    rig.run(1100);
-    assertEquals(List.of(new Change.Jumped(BOARD, second.topics.headOf(BOARD))), rig.changes);
+    rig.run(100);
+    assertEquals(List.of(2L), liveNumbers());
+    assertEquals(Optional.of(second.topics.headOf(BOARD)), rig.gateway.head(BOARD));
   }
 
   @Test
@@ -143,36 +229,76 @@ class UpstreamTest {
   }
 
   @Test
-  void aReplicaThatItsOwnReadsKeepBusyIsNotLeftForAStall() {
-    first.topics.publish(BOARD, 40_000);
-    rig.gateway.backlog(9 << 20);
-    rig.run(10);
-    for (int seq = 0; seq < 40_000; seq += 64) rig.read(BOARD, at(seq), false);
-    rig.run(100);
-    first.isFrozen = true;
-    rig.run(3000);
-    first.isFrozen = false;
-    rig.run(200);
+  void eachMoveForLagMakesTheNextWaitLonger() {
+    var waits = new ArrayList<Long>();
+    for (int i = 0; i < 3; i++) {
+      var used = rig.used();
+      long stalledAtNanos = rig.nowNanos;
+      used.stalledAtNanos = OptionalLong.of(stalledAtNanos);
+      while (used.equals(rig.used())) rig.run(1);
+      waits.add((rig.nowNanos - stalledAtNanos) / 400_000_000);
+      used.stalledAtNanos = OptionalLong.empty();
+      rig.run(1000);
+    }
+    assertEquals(List.of(1L, 2L, 4L), waits);
+  }
 
+  @Test
+  void aReplicaThatCannotPublishIsLeftOnlyForOneThatCan() {
+    first.canPublish = false;
+    rig.run(500);
+    second.canPublish = false;
+    rig.run(5000);
     assertSame(first, rig.used());
-    first.isFrozen = true;
-    rig.run(5200);
+    second.canPublish = true;
+    rig.run(1200);
     assertSame(second, rig.used());
   }
 
   @Test
-  void aGatewayWithManyTopicsWaitsOutAShortPause() {
-    var topics =
-        IntStream.range(0, 40_000).mapToObj(i -> Topic.parse("lisbon/" + i).orElseThrow()).toList();
-    topics.forEach(topic -> rig.gateway.fetch(topic, () -> {}));
-    topics.forEach(rig::watch);
-    rig.run(200);
-    first.isFrozen = true;
-    rig.run(800);
-    assertSame(first, rig.used());
-
-    rig.run(400);
+  void aFreshReplicaWhoseLinkIsTooSlowIsLeft() {
+    first.bytesPerMilli = 100;
+    for (int i = 0; i < 20; i++) {
+      byte[] data = noise(20_000);
+      first.topics.publish(BOARD, data);
+      second.topics.publish(BOARD, data);
+      rig.run(50);
+    }
     assertSame(second, rig.used());
+    assertEquals(20, liveNumbers().size());
+  }
+
+  @Test
+  void aReplicaThatIsFullForNewTopicsTakesThoseThatAGatewayBrings() {
+    second.watches.count(Rig.MAX_TOPICS / 3);
+    second.topics.publish(BOARD, 1);
+    first.kill();
+    rig.run(100);
+    assertEquals(List.of(1L), liveNumbers());
+    assertThrows(NoSuchElementException.class, () -> rig.watch(QUIET));
+  }
+
+  @Test
+  void aGatewayThatHasLeftTakesNoRoom() {
+    first.watches.count(Rig.MAX_TOPICS / 3 - 1);
+    assertFalse(first.watches.hasRoom(false));
+    first.fitness = Fitness.NOT_READY;
+    rig.run(300);
+    assertTrue(first.watches.hasRoom(false));
+  }
+
+  @Test
+  void aPortThatIsStuckLagsAndThenGetsEveryEventWithNoRead() {
+    rig.isPortStuck = true;
+    long stuckAtNanos = rig.nowNanos;
+    for (int i = 0; i < 300; i++) first.topics.publish(BOARD, noise(100_000));
+    rig.run(5000);
+    assertTrue(asOfNanos() <= stuckAtNanos);
+    assertTrue(first.sentBytes < 8 << 20, "of 30 MB it was sent " + first.sentBytes);
+    rig.isPortStuck = false;
+    rig.run(500);
+    assertEquals(300, liveNumbers().size());
+    assertSame(first, rig.used());
   }
 
   @Test
@@ -215,18 +341,19 @@ class UpstreamTest {
     long mostQueued = 0;
     long lastAtNanos = 0;
     for (int i = 0; i < 400; i++) {
-      first.topics.publish(BOARD, new byte[100_000]);
+      first.topics.publish(BOARD, noise(100_000));
       lastAtNanos = rig.nowNanos;
       rig.run(1);
       mostQueued = Math.max(mostQueued, first.queuedBytes());
     }
-    for (int i = 0; i < 2000 && !rig.gateway.head(BOARD).equals(Optional.of(at(400))); i++) {
+    for (int i = 0; i < 9000 && !rig.gateway.head(BOARD).equals(Optional.of(at(400))); i++) {
       assertTrue(asOfNanos() <= lastAtNanos);
       rig.run(1);
     }
 
     assertEquals(Optional.of(at(400)), rig.gateway.head(BOARD));
-    assertTrue(mostQueued < 5 << 20, "of 40 MB it held " + mostQueued);
+    assertTrue(mostQueued < 3 << 20, "of 40 MB it held " + mostQueued);
+    assertEquals(400, liveNumbers().size());
   }
 
   @Test
@@ -260,7 +387,7 @@ class UpstreamTest {
   }
 
   @Test
-  void pagesWaitAtTheReplicaWhileThePortHasManyToSendAndLiveEventsDoNot() {
+  void pagesWaitWhileThePortHasManyToSendAndLiveEventsDoNot() {
     first.topics.publish(BOARD, 1);
     rig.gateway.backlog(9 << 20);
     rig.run(10);
@@ -292,7 +419,7 @@ class UpstreamTest {
     rig.unwatch(BOARD);
     rig.run(2100);
     long sentBytes = first.sentBytes;
-    first.topics.publish(BOARD, new byte[100_000]);
+    first.topics.publish(BOARD, noise(100_000));
     rig.run(10);
 
     assertTrue(first.sentBytes - sentBytes < 1000);
@@ -301,6 +428,13 @@ class UpstreamTest {
 
   private Cursor at(long seq) {
     return new Cursor(start.epoch(), seq);
+  }
+
+  /** Data that does not compress. */
+  private static byte[] noise(int bytes) {
+    byte[] data = new byte[bytes];
+    new SplittableRandom(bytes).nextBytes(data);
+    return data;
   }
 
   private long asOfNanos() {

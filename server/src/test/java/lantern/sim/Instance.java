@@ -16,6 +16,7 @@ import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.remote.Fitness;
 import lantern.remote.GatewayService;
+import lantern.remote.WatchLimit;
 import lantern.replica.Controls.Change;
 import lantern.replica.Replica;
 import lantern.replica.ReplicaReport;
@@ -140,12 +141,16 @@ final class Instance extends Program {
       var source =
           new GatewayService.Source(
               world.topology,
-              topics,
+              indexes::applied,
+              () -> indexes.packedReader(2000),
+              new WatchLimit(3000),
               this::standing,
               this::publish,
+              home -> replica.canPublish(home, nowNanos()),
               () -> Fitness.of(isReady(), replica.isSick(nowNanos())),
               () -> gateways.attached().size());
-      gateways = new GatewayService(source, 1000, this::wake, nowNanos());
+      gateways = new GatewayService(source, this::wake, nowNanos());
+      indexes.whenApplied(gateways::noteApplied);
     }
     return gateways;
   }

@@ -1,0 +1,69 @@
+package lantern.remote;
+
+import static java.util.Objects.requireNonNull;
+import static lantern.cluster.Invariants.check;
+
+import java.util.OptionalLong;
+import lantern.cluster.LaneId;
+import lantern.log.LogId;
+import lantern.peer.Link;
+import lantern.topic.Epoch;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's position in one lane, from which any replica can resume it, and its lag there. */
+final class Checkpoint {
+  final LaneId lane;
+  private @Nullable LogId at;
+  private long epochSeenNanos;
+
+  /** All that the home acknowledged before this lies at or before the position. */
+  private OptionalLong positionAsOfNanos = OptionalLong.empty();
+
+  /** Heads from before a restart, of which the position says nothing until they are given again. */
+  private int staleHeads;
+
+  private volatile OptionalLong asOfNanos = OptionalLong.empty();
+
+  Checkpoint(LaneId lane) {
+    this.lane = lane;
+  }
+
+  /** The taps have all that the home acknowledged before this. Safe on any thread. */
+  OptionalLong asOfNanos() {
+    return asOfNanos;
+  }
+
+  Epoch epoch() {
+    return requireNonNull(at, "a lane's position comes before its heads").epoch();
+  }
+
+  Request.Follow follow(long nowNanos) {
+    return new Request.Follow(lane, at, at == null ? 0 : nowNanos - epochSeenNanos);
+  }
+
+  void countStaleHeads(int more) {
+    staleHeads += more;
+    check(staleHeads >= 0, "a stale head is counted before it is replaced");
+  }
+
+  /** Call it once the taps have what came before the position. */
+  void take(Reply.Position position, Link from, long nowNanos) {
+    var next = position.at();
+    boolean isNewEpoch = at == null || !at.epoch().equals(next.epoch());
+    check(position.isRestart() || !isNewEpoch, "only a restart changes a lane's epoch");
+    if (isNewEpoch) epochSeenNanos = nowNanos;
+    if (position.asOfNanos().isPresent()) {
+      positionAsOfNanos = OptionalLong.of(from.toLocalNanos(position.asOfNanos().getAsLong()));
+    } else if (isNewEpoch || (at != null && next.position() < at.position())) {
+      positionAsOfNanos = OptionalLong.empty();
+    }
+    at = next;
+    asOfNanos = staleHeads == 0 ? positionAsOfNanos : earlier(asOfNanos, positionAsOfNanos);
+  }
+
+  /** Empty stands for "never", which is earlier than any time. */
+  static OptionalLong earlier(OptionalLong one, OptionalLong other) {
+    if (one.isEmpty() || other.isEmpty()) return OptionalLong.empty();
+    return one.getAsLong() - other.getAsLong() < 0 ? one : other;
+  }
+}

@@ -1,0 +1,218 @@
+package lantern.remote;
+
+import static java.util.Objects.requireNonNull;
+import static lantern.cluster.Invariants.check;
+
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import lantern.batch.PartUnpacker;
+import lantern.batch.TopicDigest;
+import lantern.cluster.LaneId;
+import lantern.cluster.Region;
+import lantern.cluster.Topology;
+import lantern.peer.Link;
+import lantern.topic.Cursor;
+import lantern.topic.Topic;
+
+/**
+ * A gateway's side of its stream: the topics that it has asked for, and its position in each lane.
+ * That is all that another replica needs to go on where this one stopped.
+ */
+final class Filter {
+  private static final int TOPICS_PER_MESSAGE = 4096;
+
+  private enum State {
+    /** Its watch has yet to be sent, for the first time or again. */
+    UNASKED,
+    ASKED,
+    /** The replica gave no head, and is asked again at the next sweep. */
+    REFUSED,
+    /** Its head has every event through its lane's position. */
+    CURRENT
+  }
+
+  private static final class Watch {
+    final TopicDigest digest;
+    final Mirror.Item item;
+    final Checkpoint lane;
+    State state = State.UNASKED;
+
+    Watch(Mirror.Item item, Checkpoint lane) {
+      this.digest = TopicDigest.of(item.topic);
+      this.item = item;
+      this.lane = lane;
+    }
+  }
+
+  private final Topology topology;
+  private final Mirror mirror;
+  private final Consumer<Topic> jumped;
+  private final Map<LaneId, Checkpoint> lanes = new LinkedHashMap<>();
+  private final Map<Region, List<Checkpoint>> homes = new HashMap<>();
+  private final Map<TopicDigest, Watch> watches = new Object2ObjectOpenHashMap<>();
+  private final List<Watch> unasked = new ArrayList<>();
+  private final List<Watch> refused = new ArrayList<>();
+  private final List<Watch> dropped = new ArrayList<>();
+
+  /**
+   * @param jumped is told of a head that has moved with no event passing
+   */
+  Filter(Topology topology, Mirror mirror, Consumer<Topic> jumped) {
+    this.topology = topology;
+    this.mirror = mirror;
+    this.jumped = jumped;
+    topology.lanes().forEach(lane -> lanes.put(lane, new Checkpoint(lane)));
+    for (var home : topology.regions()) {
+      homes.put(home, topology.lanes(home).stream().map(lanes::get).toList());
+    }
+  }
+
+  /** A replica with a newer config file may know of more homes. */
+  boolean knows(Region home) {
+    return homes.containsKey(home);
+  }
+
+  /** The taps have all that the home acknowledged before this. Safe on any thread. */
+  OptionalLong asOfNanos(Region home) {
+    var ofHome = homes.get(home);
+    if (ofHome == null) return OptionalLong.empty();
+    var asOfNanos = ofHome.getFirst().asOfNanos();
+    for (var lane : ofHome) asOfNanos = Checkpoint.earlier(asOfNanos, lane.asOfNanos());
+    return asOfNanos;
+  }
+
+  /** Starts the stream on a replica. A position may advance only once its whole filter is there. */
+  void resume(Outbox<Request> outbox, long nowNanos) {
+    unasked.clear();
+    refused.clear();
+    dropped.clear();
+    var withHeads = watches.values().stream().filter(watch -> watch.item.hasHead()).toList();
+    send(Request.Verb.RESUME, withHeads, outbox, nowNanos);
+    for (var lane : lanes.values()) outbox.add(lane.follow(nowNanos), nowNanos);
+    for (var watch : watches.values()) if (watch.state != State.CURRENT) ask(watch);
+  }
+
+  /** Sends what has changed in the filter. */
+  void send(Outbox<Request> outbox, long nowNanos) {
+    for (var item : mirror.takeAdded()) {
+      var watch = new Watch(item, requireNonNull(lanes.get(item.topic.lane(topology))));
+      check(watches.put(watch.digest, watch) == null, "a topic is in the filter once");
+      ask(watch);
+    }
+    send(Request.Verb.UNWATCH, dropped, outbox, nowNanos);
+    send(Request.Verb.WATCH, unasked, outbox, nowNanos);
+    for (var watch : unasked) watch.state = State.ASKED;
+    dropped.clear();
+    unasked.clear();
+  }
+
+  /** Returns how many bytes it has unpacked. */
+  long take(Reply.Streamed reply, PartUnpacker unpacker, Link from, long nowNanos) {
+    switch (reply) {
+      case Reply.Slice slice -> {
+        return take(slice, unpacker);
+      }
+      case Reply.Position position -> take(position, from, nowNanos);
+      case Reply.Head(TopicDigest topic, long seq) -> {
+        var watch = answered(topic);
+        if (watch.item.hasHead()) watch.lane.countStaleHeads(-1);
+        watch.state = State.CURRENT;
+        jump(watch, seq);
+      }
+      case Reply.NoHead(TopicDigest topic) -> {
+        var watch = answered(topic);
+        watch.state = State.REFUSED;
+        refused.add(watch);
+        mirror.release(watch.item);
+      }
+    }
+    return 0;
+  }
+
+  /** Drops the topics that nobody uses, and asks again for those that were refused. */
+  void sweep(Predicate<Topic> isBeingRead) {
+    mirror.sweep(topic -> !isBeingRead.test(topic) && tryDrop(topic));
+    for (var watch : refused) if (watch.equals(watches.get(watch.digest))) ask(watch);
+    refused.clear();
+  }
+
+  private long take(Reply.Slice slice, PartUnpacker unpacker) {
+    var watch = watches.get(slice.topic());
+    if (watch == null || watch.state != State.CURRENT) return 0;
+    var item = watch.item;
+    long[] bytes = {0};
+    unpacker.unpack(
+        slice.part(),
+        item.topic,
+        slice.firstSeq(),
+        item.seq() + 1,
+        event -> {
+          bytes[0] += event.data().length;
+          boolean isReset = event.data().length == 0;
+          if (isReset) jump(watch, event.seq());
+          else mirror.publish(item, watch.lane.epoch(), event);
+          return true;
+        });
+    return bytes[0];
+  }
+
+  private void take(Reply.Position position, Link from, long nowNanos) {
+    var lane = lanes.get(position.lane());
+    check(lane != null, "a replica streams only the lanes that were asked for");
+    if (position.isRestart()) {
+      for (var watch : watches.values()) {
+        if (watch.state != State.CURRENT || !watch.lane.equals(lane)) continue;
+        lane.countStaleHeads(1);
+        ask(watch);
+      }
+    }
+    mirror.flush();
+    lane.take(position, from, nowNanos);
+  }
+
+  private Watch answered(TopicDigest topic) {
+    var watch = watches.get(topic);
+    check(watch != null && watch.state == State.ASKED, "each watch is answered once");
+    return watch;
+  }
+
+  private void jump(Watch watch, long seq) {
+    if (mirror.jump(watch.item, new Cursor(watch.lane.epoch(), seq))) jumped.accept(watch.item.topic);
+  }
+
+  private void ask(Watch watch) {
+    watch.state = State.UNASKED;
+    unasked.add(watch);
+  }
+
+  /** Not while an answer is owed, which could be taken for that of a later watch. */
+  private boolean tryDrop(Topic topic) {
+    var watch = watches.get(TopicDigest.of(topic));
+    if (watch == null || watch.state == State.UNASKED || watch.state == State.ASKED) return false;
+    if (watch.state == State.REFUSED && watch.item.hasHead()) watch.lane.countStaleHeads(-1);
+    watches.remove(watch.digest);
+    dropped.add(watch);
+    return true;
+  }
+
+  private static void send(
+      Request.Verb verb, List<Watch> watches, Outbox<Request> outbox, long nowNanos) {
+    if (watches.isEmpty()) return;
+    var byLane = new LinkedHashMap<Checkpoint, List<TopicDigest>>();
+    for (var watch : watches) byLane.computeIfAbsent(watch.lane, _ -> new ArrayList<>()).add(watch.digest);
+    byLane.forEach(
+        (lane, topics) -> {
+          for (int from = 0; from < topics.size(); from += TOPICS_PER_MESSAGE) {
+            var some = topics.subList(from, Math.min(topics.size(), from + TOPICS_PER_MESSAGE));
+            outbox.add(new Request.Filter(verb, lane.lane, some), nowNanos);
+          }
+        });
+  }
+}
