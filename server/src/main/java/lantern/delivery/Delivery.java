@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import lantern.topic.Cursor;
 import lantern.topic.Freshness;
 import lantern.topic.Topics;
 
@@ -19,6 +20,9 @@ import lantern.topic.Topics;
 public final class Delivery {
   /** The longest that the owner may go without calling {@link #work}. */
   public static final Duration TICK = Duration.ofMillis(100);
+
+  /** A cursor is judged within this of its arrival, so events must outlive retention by as much. */
+  public static final Duration JUDGES_WITHIN = Duration.ofMillis(1500);
 
   private static final int TICKS_PER_REVIEW = 5;
 
@@ -36,8 +40,10 @@ public final class Delivery {
   final Replays narrowReplays;
   final Replays broadReplays;
 
-  /** Subscriptions whose cursor is past the replica's head, and perhaps past the home's. */
-  final List<Subscription> ahead = new ArrayList<>();
+  /** A subscription whose cursor came past the replica's head, and perhaps past the home's. */
+  record Ahead(Subscription subscription, Cursor presented) {}
+
+  final List<Ahead> ahead = new ArrayList<>();
 
   /** One round is reviewed each tick. A session stays in its round, so its reviews keep time. */
   private final List<Bag<Session>> rounds =
@@ -85,7 +91,7 @@ public final class Delivery {
   public boolean work(long nowNanos) {
     // If the clock has leapt, standings seem to have leapt with it until the home is heard again.
     if (nowNanos - this.nowNanos > Certainty.SLACK_NANOS)
-      ahead.forEach(subscription -> subscription.presentAgain(nowNanos));
+      ahead.forEach(one -> one.subscription.presentAgain(nowNanos));
     this.nowNanos = nowNanos;
     if (nowNanos - nextTickNanos >= 0) tick();
     else takeNews();
@@ -165,7 +171,7 @@ public final class Delivery {
     if (idle || ticks == 0) tails.age(idle, nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
     narrowReplays.retryPostponed();
-    ahead.removeIf(subscription -> subscription.judgeAhead(topics));
+    ahead.removeIf(one -> one.subscription.judgeAhead(one.presented, topics));
     ticks = (ticks + 1) % TICKS_PER_REVIEW;
     // Good news waits for its round, so a lag that hovers at the limit cannot flood the sockets.
     for (var round : badNews ? rounds : List.of(rounds.get(ticks))) {

@@ -26,6 +26,11 @@ final class Paging {
   /** The most pages. It grows while the client keeps up, and shrinks when it is found stalled. */
   private int window = FIRST_WINDOW;
 
+  // Of the pages that have come. See Replays.count.
+  private int heldBytes;
+  private int heldLongBytes;
+  private boolean isParked;
+
   private boolean isInLine;
 
   Paging(Session session, Delivery delivery) {
@@ -52,7 +57,7 @@ final class Paging {
     joinLine();
   }
 
-  void joinLine() {
+  private void joinLine() {
     if (isInLine || wanting == null || !session.canSend()) return;
     isInLine = true;
     replays.enqueue(this);
@@ -72,23 +77,45 @@ final class Paging {
     while (wanting != null && pages < window && session.canSend()) {
       Subscription subscription = wanting.removeFirst();
       if (wanting.isEmpty()) wanting = null;
-      Topics.Read read = subscription.nextRead();
-      if (read == null) continue;
-      pages++;
-      onTheWay++;
-      replays.read(subscription, read);
+      read(subscription, Subscription.PAGE_MAX_EVENTS);
     }
+  }
+
+  /**
+   * Reads one event for each new cursor that has waited long for its turn, whatever the window and
+   * the budget. That has it judged, so that it cannot expire while it waits.
+   */
+  void readForOverdueCursors(long nowNanos) {
+    if (wanting == null) return;
+    var overdue = wanting.stream().filter(one -> one.isOverdue(nowNanos)).toList();
+    wanting.removeIf(one -> one.isOverdue(nowNanos));
+    if (wanting.isEmpty()) wanting = null;
+    overdue.forEach(subscription -> read(subscription, 1));
   }
 
   /** Counts a page that has come. False if it had better be read again later. */
   boolean hold(Topics.Page page) {
     if (--onTheWay == 0) session.sendWhatIsDue();
-    return replays.hold(page);
+    boolean hasRoom = replays.hasRoom(isParked);
+    count(page, 1);
+    return hasRoom;
   }
 
   void release(Topics.Page page) {
     pages--;
-    replays.release(page);
+    count(page, -1);
+    joinLine();
+  }
+
+  /** The session's socket is full. False if its pages had better be dropped. */
+  boolean park() {
+    boolean hasRoom = heldBytes == 0 || replays.hasRoom(true);
+    setParked(true);
+    return hasRoom;
+  }
+
+  void unpark() {
+    setParked(false);
     joinLine();
   }
 
@@ -98,5 +125,27 @@ final class Paging {
 
   void noteStalled() {
     window = 1;
+  }
+
+  private void read(Subscription subscription, int maxEvents) {
+    Topics.Read read = subscription.nextRead(maxEvents);
+    if (read == null) return;
+    pages++;
+    onTheWay++;
+    replays.read(subscription, read);
+  }
+
+  private void count(Topics.Page page, int sign) {
+    int bytes = Math.toIntExact(page.heapBytes());
+    int longBytes = bytes < Subscription.PAGE_MIN_BYTES ? 0 : bytes;
+    heldBytes += sign * bytes;
+    heldLongBytes += sign * longBytes;
+    replays.count(sign * (long) bytes, sign * (long) longBytes, isParked);
+  }
+
+  private void setParked(boolean parked) {
+    replays.count(-heldBytes, -heldLongBytes, isParked);
+    isParked = parked;
+    replays.count(heldBytes, heldLongBytes, isParked);
   }
 }

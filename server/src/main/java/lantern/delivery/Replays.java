@@ -8,7 +8,8 @@ import lantern.topic.Topics;
 /**
  * Shares out reads of the stored events among the sessions that are behind their feeds' tails. Any
  * number may wait at once, since reads that wait together share their work. What is bounded is the
- * pages that have come and are not yet sent.
+ * pages that have come and are not yet sent. Those of sessions whose sockets are full are parked, in
+ * a budget of their own, so that slow readers hold up nobody else's reads.
  */
 final class Replays {
 
@@ -18,6 +19,7 @@ final class Replays {
   private final ArrayDeque<Paging> waiting = new ArrayDeque<>();
   private List<Subscription> postponed = new ArrayList<>();
   private long heldBytes;
+  private long parkedBytes;
 
   Replays(Topics topics, Inbox inbox, long heldMaxBytes) {
     this.heldMaxBytes = heldMaxBytes;
@@ -43,22 +45,24 @@ final class Replays {
     topics.read(read, page -> inbox.add(_ -> subscription.receive(page)));
   }
 
-  /** Counts a page until it is released. False if it had better be read again later. */
-  boolean hold(Topics.Page page) {
-    boolean room = heldBytes < heldMaxBytes;
-    count(page, 1);
-    return room;
+  /** Whether another page may be kept. If not, it had better be read again later. */
+  boolean hasRoom(boolean isParked) {
+    return isParked ? parkedBytes < heldMaxBytes / 2 : heldBytes < heldMaxBytes;
   }
 
-  void release(Topics.Page page) {
-    count(page, -1);
-  }
-
-  /** A short page may be waiting for its session's other pages, so it must not hold those back. */
-  private void count(Topics.Page page, int sign) {
-    long bytes = page.heapBytes();
-    heldBytes += sign * bytes;
-    if (bytes >= Subscription.PAGE_MIN_BYTES) topics.backlog(sign * bytes);
+  /**
+   * Counts more bytes of pages, or fewer.
+   *
+   * @param longBytes those in long pages. A short page may be waiting for its session's other
+   *     pages, so it must not hold those back.
+   */
+  void count(long bytes, long longBytes, boolean isParked) {
+    if (isParked) {
+      parkedBytes += bytes;
+    } else {
+      heldBytes += bytes;
+      if (longBytes != 0) topics.backlog(longBytes);
+    }
   }
 
   /** For a read that brought nothing: asking again at once would only spin. */

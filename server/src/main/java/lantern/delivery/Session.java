@@ -116,7 +116,7 @@ public final class Session extends Bag.Member {
     blocked = false;
     delivery.counts.laggards--;
     askForTurn();
-    paging.joinLine();
+    paging.unpark();
   }
 
   /** Nothing more is sent. */
@@ -131,6 +131,7 @@ public final class Session extends Bag.Member {
   /** Looks, twice a second, for a reason to send a status or a ping. */
   void review(long nowNanos) {
     if (blocked) dropPages();
+    paging.readForOverdueCursors(nowNanos);
     boolean behind = firstDue != null || !paging.isIdle();
     if (behind || !statuses.areLive() || isPingDue(nowNanos)) {
       awaitsReview = true;
@@ -200,6 +201,7 @@ public final class Session extends Bag.Member {
     }
     blocked = true;
     delivery.counts.laggards++;
+    if (!paging.park()) dropPages();
   }
 
   void enqueueForNews(Subscription subscription) {
@@ -332,7 +334,9 @@ public final class Session extends Bag.Member {
     feed.subscriptions.add(subscription);
     delivery.counts.subscriptions++;
     subscription.open(head);
-    if (at.epoch().equals(head.epoch()) && at.seq() > head.seq()) delivery.ahead.add(subscription);
+    if (at.epoch().equals(head.epoch()) && at.seq() > head.seq()) {
+      delivery.ahead.add(new Delivery.Ahead(subscription, at));
+    }
   }
 
   private void remove(Subscription subscription) {

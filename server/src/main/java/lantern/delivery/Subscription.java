@@ -1,5 +1,6 @@
 package lantern.delivery;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static lantern.cluster.Invariants.check;
 
@@ -19,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class Subscription extends Bag.Member {
   static final int PAGE_MIN_BYTES = 16 * 1024;
   private static final int PAGE_MAX_BYTES = 128 * 1024;
-  private static final int PAGE_MAX_EVENTS = 1000;
+  static final int PAGE_MAX_EVENTS = 1000;
+
+  /** The rest of {@link Delivery#JUDGES_WITHIN} is for the next review, and for the read to go. */
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(500);
+
   private static final long ANSWER_WITHIN_NANOS = SECONDS.toNanos(5);
 
   private enum State {
@@ -120,15 +125,20 @@ final class Subscription extends Bag.Member {
   }
 
   /** The read that would move it on, or null if it has ended while waiting. */
-  Topics.@Nullable Read nextRead() {
+  Topics.@Nullable Read nextRead(int maxEvents) {
     if (state == State.ENDED) return null;
     return new Topics.Read(
         feed.topic,
         new Cursor(epoch, seq),
-        PAGE_MAX_EVENTS,
+        maxEvents,
         pageBytes,
         answered || vetted,
         session.asker());
+  }
+
+  /** Whether its cursor has waited too long for the read that tells if it has expired. */
+  boolean isOverdue(long nowNanos) {
+    return !answered && !vetted && nowNanos - presentedNanos >= OVERDUE_NANOS;
   }
 
   void receive(Page received) {
@@ -158,9 +168,12 @@ final class Subscription extends Bag.Member {
    *
    * @return whether the question is closed
    */
-  boolean judgeAhead(Topics topics) {
-    if (state == State.ENDED || (epoch.equals(feed.epoch()) && seq <= feed.head())) return true;
+  boolean judgeAhead(Cursor presented, Topics topics) {
+    // A cursor that has moved was good, though a page may have carried it past the feed's head.
+    if (state == State.ENDED || !presented.equals(new Cursor(epoch, seq))) return true;
+    if (epoch.equals(feed.epoch()) && seq <= feed.head()) return true;
     if (state != State.IDLE || !Certainty.covers(feed.home.standing, presentedNanos)) return false;
+    if (!topics.fetch(feed.topic, () -> {})) return false;
     Cursor head = topics.head(feed.topic).orElse(null);
     if (head == null || !session.canSend()) return false;
     if (!head.epoch().equals(epoch) || head.seq() < seq) {

@@ -23,6 +23,7 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.config.Config;
 import lantern.consensus.Retention;
+import lantern.delivery.Delivery;
 import lantern.disk.Disk;
 import lantern.index.Indexes;
 import lantern.log.Lane;
@@ -76,7 +77,8 @@ final class RunningReplica implements Publisher, Freshness, Controls {
     this.network = new PeerNetwork(core.loop(), config, self, tls, new Inbox());
     var lanes =
         topology.lanes().stream().map(id -> new Lane(id, disk.log(id), indexes.of(id))).toList();
-    var retention = new Retention.Policy(config.retention(), config.maxHold());
+    var retention =
+        new Retention.Policy(config.retention().plus(Delivery.JUDGES_WITHIN), config.maxHold());
     RandomGenerator random = new SecureRandom();
     this.replica =
         new Replica(

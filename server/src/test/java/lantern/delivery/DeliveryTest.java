@@ -209,6 +209,60 @@ class DeliveryTest {
   }
 
   @Test
+  void aCursorThatCameAheadIsNotResetForWhereAPageHasCarriedIt() {
+    var reader = scene.reader();
+    reader.session.subscribe(BOARD, scene.after(BOARD, 1));
+    scene.settle();
+    topics.jump(BOARD, 2);
+    topics.runAhead(BOARD, 1);
+    scene.pass(2000);
+    assertEquals(List.of("subscribed 1 of 0", "LIVE", "2", "3"), reader.take());
+  }
+
+  @Test
+  void aCursorThatIsAheadHasItsHeadFetchedBeforeItIsJudged() {
+    var reader = scene.reader();
+    reader.session.subscribe(BOARD, scene.after(BOARD, 1));
+    scene.settle();
+    topics.headsAreIdle = true;
+    scene.pass(2000);
+    assertEquals("UNKNOWN_CURSOR 0", reader.take().getLast());
+  }
+
+  @Test
+  void slowReplaysHoldUpNobodyElsesResume() {
+    var small = new Scene(100_000);
+    for (int i = 0; i < 100; i++) small.topics.publish(OTHER, new byte[1000]);
+    for (int i = 0; i < 50; i++) {
+      var slow = small.reader();
+      slow.stall();
+      slow.session.subscribe(OTHER, FIRST);
+      small.settle();
+    }
+    assertEquals(0, small.topics.backlogBytes);
+    small.topics.publish(BOARD, 1);
+    var bystander = small.reader();
+    bystander.session.subscribe(BOARD, FIRST);
+    assertTrue(bystander.take().contains("1"));
+  }
+
+  @Test
+  void aCursorDoesNotExpireWhileItWaitsForItsTurnToRead() {
+    var reader = scene.reader();
+    topics.holdReads();
+    var many = IntStream.range(0, 40).mapToObj(i -> Scene.topic("t" + i)).toList();
+    for (var topic : many) {
+      topics.publish(topic, 1);
+      reader.session.subscribe(topic, FIRST);
+    }
+    scene.pass(1000);
+    many.forEach(topics::expireAll);
+    topics.releaseReads();
+    scene.pass(500);
+    assertEquals(40, reader.take().stream().filter("1"::equals).count());
+  }
+
+  @Test
   void aLeapOfTheClockProvesNothingAboutACursorThatIsAhead() {
     var reader = scene.reader();
     reader.session.subscribe(BOARD, scene.after(BOARD, 1));

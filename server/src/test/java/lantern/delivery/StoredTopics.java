@@ -28,6 +28,14 @@ public final class StoredTopics implements Topics {
   private boolean available = true;
   private boolean holdingReads;
   boolean refusesReads;
+
+  /** As on a gateway whose stream lags: reads see this many more events than the heads do. */
+  private int headsLagBy;
+
+  /** Heads are on disk until they are fetched. */
+  boolean headsAreIdle;
+
+  long backlogBytes;
   private final List<Read> reads = new ArrayList<>();
 
   public synchronized Cursor publish(Topic topic, byte[] data) {
@@ -45,6 +53,12 @@ public final class StoredTopics implements Topics {
   public synchronized void jump(Topic topic, int count) {
     for (int i = 0; i < count; i++) store(topic, nextData(topic));
     announce(topic, new Change.Jumped(topic, headOf(topic)));
+  }
+
+  /** Stores events that reads see, but neither the heads nor the taps. */
+  synchronized void runAhead(Topic topic, int count) {
+    for (int i = 0; i < count; i++) store(topic, nextData(topic));
+    headsLagBy += count;
   }
 
   public synchronized void loseHistory() {
@@ -98,7 +112,22 @@ public final class StoredTopics implements Topics {
 
   @Override
   public synchronized Optional<Cursor> head(Topic topic) {
-    return available ? Optional.of(headOf(topic)) : Optional.empty();
+    if (headsAreIdle) throw new AssertionError("a head was read from the disk on an event loop");
+    var head = new Cursor(epoch, headOf(topic).seq() - headsLagBy);
+    return available ? Optional.of(head) : Optional.empty();
+  }
+
+  @Override
+  public synchronized boolean fetch(Topic topic, Runnable then) {
+    if (!headsAreIdle) return true;
+    headsAreIdle = false;
+    then.run();
+    return false;
+  }
+
+  @Override
+  public synchronized void backlog(long moreBytes) {
+    backlogBytes += moreBytes;
   }
 
   @Override
