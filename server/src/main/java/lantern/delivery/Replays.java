@@ -8,8 +8,8 @@ import lantern.topic.Topics;
 /**
  * Shares out reads of the stored events among the sessions that are behind their feeds' tails. Any
  * number may wait at once, since reads that wait together share their work. What is bounded is the
- * pages that have come and are not yet sent. Those of sessions whose sockets are full are parked, in
- * a budget of their own, so that slow readers hold up nobody else's reads.
+ * pages that have come and are not yet sent. Those of sessions whose sockets are full are parked,
+ * in a budget of their own, so that slow readers hold up nobody else's reads.
  */
 final class Replays {
 

@@ -131,12 +131,14 @@ final class Failover {
     return Optional.of(new Move(best, reason.get()));
   }
 
-  private Optional<Reason> reasonToTake(Contact spare, long leadNanos, boolean mayShop, long nowNanos) {
+  private Optional<Reason> reasonToTake(
+      Contact spare, long leadNanos, boolean mayShop, long nowNanos) {
     if (active == null || active.link.isClosed()) return Optional.of(Reason.LOST);
     if (!active.isReady()) return Optional.of(Reason.NOT_READY);
     if (leadNanos > patienceNanos) return Optional.of(Reason.BEHIND);
     if (leadNanos < -BEHIND_NANOS / 2) return Optional.empty();
-    if (nowNanos - reachedAsManyAtNanos > REACH_SETTLES_NANOS) return Optional.of(Reason.CANNOT_PUBLISH);
+    if (nowNanos - reachedAsManyAtNanos > REACH_SETTLES_NANOS)
+      return Optional.of(Reason.CANNOT_PUBLISH);
     if (!mayShop || spare.isSick() || spare.reach() < active.reach()) return Optional.empty();
     if (active.isSick()) return Optional.of(Reason.SICK);
     boolean evens = spare.status.gateways() + 1 < active.status.gateways();

@@ -184,7 +184,8 @@ final class Filter {
   }
 
   private void jump(Watch watch, long seq) {
-    if (mirror.jump(watch.item, new Cursor(watch.lane.epoch(), seq))) jumped.accept(watch.item.topic);
+    if (mirror.jump(watch.item, new Cursor(watch.lane.epoch(), seq)))
+      jumped.accept(watch.item.topic);
   }
 
   private void ask(Watch watch) {
@@ -206,7 +207,8 @@ final class Filter {
       Request.Verb verb, List<Watch> watches, Outbox<Request> outbox, long nowNanos) {
     if (watches.isEmpty()) return;
     var byLane = new LinkedHashMap<Checkpoint, List<TopicDigest>>();
-    for (var watch : watches) byLane.computeIfAbsent(watch.lane, _ -> new ArrayList<>()).add(watch.digest);
+    for (var watch : watches)
+      byLane.computeIfAbsent(watch.lane, _ -> new ArrayList<>()).add(watch.digest);
     byLane.forEach(
         (lane, topics) -> {
           for (int from = 0; from < topics.size(); from += TOPICS_PER_MESSAGE) {

@@ -77,7 +77,8 @@ final class Follower {
     if (at != null && at.epoch().equals(tip.id().epoch())) {
       boolean isForeign = at.position() == tip.id().position() && !at.equals(tip.id());
       if (!isLost && !isForeign && at.position() >= tip.expiredThrough()) return;
-    } else if (at == null || marks.asOfNanos(tip.id()).orElse(epochSeenNanos) - epochSeenNanos > 0) {
+    } else if (at == null
+        || marks.asOfNanos(tip.id()).orElse(epochSeenNanos) - epochSeenNanos > 0) {
       epochSeenNanos = nowNanos;
     } else {
       return;

@@ -90,7 +90,10 @@ sealed interface Reply extends Message {
       case Outcomes(long id, List<Outcome> outcomes) ->
           out.number(5).number(id).list(outcomes, outcome -> Codec.write(outcome, out));
       case Status(Fitness fitness, int gateways, Map<Region, Home> homes) ->
-          out.number(6).choice(fitness).number(gateways).list(homes.entrySet(), it -> write(it, out));
+          out.number(6)
+              .choice(fitness)
+              .number(gateways)
+              .list(homes.entrySet(), it -> write(it, out));
     }
   }
 
@@ -107,14 +110,16 @@ sealed interface Reply extends Message {
               in.flag());
       case 4 -> new Paged(in.count(), readPage(in, parts));
       case 5 -> new Outcomes(in.count(), in.list(() -> Codec.readOutcome(in)));
-      default -> new Status(in.choice(Fitness.values()), in.below(Integer.MAX_VALUE), readHomes(in));
+      default ->
+          new Status(in.choice(Fitness.values()), in.below(Integer.MAX_VALUE), readHomes(in));
     };
   }
 
   private static void write(Topics.Answer page, WireWriter out, PartCodec parts) {
     switch (page) {
       case Page.Packed(long firstSeq, List<Part> list, Cursor head) ->
-          Message.write(head, out.number(0).number(firstSeq).packed(list, it -> parts.write(it, out)));
+          Message.write(
+              head, out.number(0).number(firstSeq).packed(list, it -> parts.write(it, out)));
       case Page.Expired(Cursor head) -> Message.write(head, out.number(1));
       case Page.Requested(Cursor head) -> Message.write(head, out.number(2));
       case Page.OtherEpoch(Cursor head) -> Message.write(head, out.number(3));
@@ -125,7 +130,8 @@ sealed interface Reply extends Message {
 
   private static Topics.Answer readPage(WireReader in, PartCodec parts) {
     return switch (in.below(5)) {
-      case 0 -> new Page.Packed(in.count(), in.packed(() -> parts.read(in)), Message.readCursor(in));
+      case 0 ->
+          new Page.Packed(in.count(), in.packed(() -> parts.read(in)), Message.readCursor(in));
       case 1 -> new Page.Expired(Message.readCursor(in));
       case 2 -> new Page.Requested(Message.readCursor(in));
       case 3 -> new Page.OtherEpoch(Message.readCursor(in));

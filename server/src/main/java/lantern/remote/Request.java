@@ -58,13 +58,15 @@ sealed interface Request extends Message {
       }
       case StandBy() -> out.number(1);
       case Filter(Verb verb, LaneId lane, List<TopicDigest> topics) ->
-          Message.write(lane, out.number(2).choice(verb)).packed(topics, it -> Message.write(it, out));
+          Message.write(lane, out.number(2).choice(verb))
+              .packed(topics, it -> Message.write(it, out));
       case Follow(LaneId lane, LogId after, long epochAgeNanos) -> {
         Message.write(lane, out.number(3)).flag(after != null);
         if (after != null) out.logId(after);
         out.number(epochAgeNanos);
       }
-      case Ack(long sliceBytes, long pageBytes) -> out.number(4).number(sliceBytes).number(pageBytes);
+      case Ack(long sliceBytes, long pageBytes) ->
+          out.number(4).number(sliceBytes).number(pageBytes);
       case Read(long id, Topics.Read read) -> {
         Message.write(read.after(), out.number(5).number(id).text(read.topic().name()));
         out.number(read.maxEvents()).number(read.maxBytes()).flag(read.underWay());
@@ -81,7 +83,9 @@ sealed interface Request extends Message {
       case 1 -> new StandBy();
       case 2 ->
           new Filter(
-              in.choice(Verb.values()), Message.readLane(in), in.packed(() -> Message.readDigest(in)));
+              in.choice(Verb.values()),
+              Message.readLane(in),
+              in.packed(() -> Message.readDigest(in)));
       case 3 -> new Follow(Message.readLane(in), in.flag() ? in.logId() : null, in.count());
       case 4 -> new Ack(in.count(), in.count());
       case 5 -> new Read(in.count(), readRead(in));

@@ -99,7 +99,7 @@ final class SharedReads {
     if (stretch == null) return 0;
     var page =
         switch (reply.page()) {
-          case Page.Packed packed -> unpacker.unpack(packed, stretch.read);
+          case Page.Packed packed -> unpacker.unpack(packed, widened(stretch.read));
           case Page plain -> plain;
         };
     var head = mirror.head(stretch.read.topic()).orElse(null);
@@ -148,7 +148,8 @@ final class SharedReads {
   /** The replica may be behind the one before it, in its heads or even in its epoch. */
   private static Page withHead(Page page, Cursor ours) {
     return switch (page) {
-      case Page.Events(var events, var head) -> withLater(head, ours, it -> new Page.Events(events, it));
+      case Page.Events(var events, var head) ->
+          withLater(head, ours, it -> new Page.Events(events, it));
       case Page.Expired(var head) -> withLater(head, ours, Page.Expired::new);
       case Page.Requested(var head) -> withLater(head, ours, Page.Requested::new);
       case Page.OtherEpoch(var head) -> withLater(head, ours, Page.OtherEpoch::new);
@@ -240,14 +241,25 @@ final class SharedReads {
     }
   }
 
+  /**
+   * A replica can only guess at what a page unpacks to. Events that were cut off here would have to
+   * be sent again, so a page may run over by this much.
+   */
+  private static Read widened(Read read) {
+    int bytes = Math.max(read.maxBytes(), Math.min(3 * read.maxBytes(), Message.PAGE_MAX_BYTES));
+    return new Read(
+        read.topic(), read.after(), read.maxEvents(), bytes, read.underWay(), read.asker());
+  }
+
   /** As much as the read allows, and at least one event. */
   private static Page slice(Page.Events page, Read read, Cursor head) {
     var events = page.events();
     int from = (int) (read.after().seq() + 1 - events.getFirst().seq());
+    int maxBytes = widened(read).maxBytes();
     int to = from;
     for (long bytes = 0; to < events.size() && to - from < read.maxEvents(); to++) {
       bytes += events.get(to).data().length;
-      if (bytes > read.maxBytes() && to > from) break;
+      if (bytes > maxBytes && to > from) break;
     }
     List<Event> part = to - from == events.size() ? events : List.copyOf(events.subList(from, to));
     return new Page.Events(part, head.seq() > page.head().seq() ? head : page.head());

@@ -188,7 +188,8 @@ final class Slicer {
       pass(from, entries, tip, nowNanos);
     } else if (!isLoading) {
       isLoading = true;
-      lane.load(from, LOAD_BYTES, loaded -> inbox.add(laterNanos -> take(from, loaded, laterNanos)));
+      lane.load(
+          from, LOAD_BYTES, loaded -> inbox.add(laterNanos -> take(from, loaded, laterNanos)));
     }
     return !entries.isEmpty();
   }
@@ -231,7 +232,8 @@ final class Slicer {
       Reply.Slice slice = null;
       for (int i = 0; i < watchers.size(); i++) {
         if (!(takers[watchers.getInt(i)] instanceof Downstream gateway)) continue;
-        if (slice == null) slice = new Reply.Slice(group.topic(), group.firstSeq(), parsed.partOf(group));
+        if (slice == null)
+          slice = new Reply.Slice(group.topic(), group.firstSeq(), parsed.partOf(group));
         gateway.send(slice, nowNanos);
       }
     }

@@ -46,7 +46,9 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   /** With this many reads unanswered, the gateway is in a storm. */
   private static final int STORM_READS = 500;
 
-  /** A replica has this long to bring the gateway level, and is then judged by the gateway's lag. */
+  /**
+   * A replica has this long to bring the gateway level, and is then judged by the gateway's lag.
+   */
   private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(3000);
 
   private final Supplier<Census> census;

@@ -22,7 +22,11 @@ final class GatewayThreads {
   private final List<LinkThread<GatewayService>> threads = new ArrayList<>();
 
   GatewayThreads(
-      Config config, ReplicaId self, Optional<PeerTls> tls, Indexes indexes, RunningReplica replica) {
+      Config config,
+      ReplicaId self,
+      Optional<PeerTls> tls,
+      Indexes indexes,
+      RunningReplica replica) {
     var source =
         new GatewayService.Source(
             config.topology(),

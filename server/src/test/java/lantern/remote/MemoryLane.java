@@ -108,7 +108,9 @@ final class MemoryLane implements AppliedLane {
   private List<Parsed> read(long fromPosition, int maxBytes) {
     var parsed = new ArrayList<Parsed>();
     long bytes = 0;
-    for (long at = fromPosition; at <= log.size() && at != damagedPosition && bytes < maxBytes; at++) {
+    for (long at = fromPosition;
+        at <= log.size() && at != damagedPosition && bytes < maxBytes;
+        at++) {
       var entry = log.get((int) at - 1);
       parsed.add(new Parsed(entry, Batch.parse(entry).map(Batch::groups).orElse(List.of()), null));
       bytes += entry.sizeBytes();
