@@ -66,7 +66,7 @@ public final class Witnesses implements Endpoint {
 
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
-    boolean isQuestion = in.flag();
+    boolean isQuestion = in.kind(2) == 1;
     if (isQuestion) {
       answer(link, nowNanos);
       return;

@@ -3,7 +3,6 @@ package lantern.net;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -43,17 +42,20 @@ final class DatagramNetwork implements Datagrams {
         UdpSocket.bind(loop, address, packet -> sessions.receivePacket(packet, System.nanoTime()));
     bound.checkBuffer();
     socket = bound;
-    loop.scheduleWithFixedDelay(this::tick, 0, Session.TICK_NANOS, NANOSECONDS)
-        .addListener(DatagramNetwork::rethrow);
+    everyTick(loop, this::tick);
   }
 
   /**
-   * A tick that throws is never run again, so the failure is the thread's, which ends the process.
+   * The loop would drop a task that throws, and say nothing. The thread's handler ends the process.
    */
-  private static void rethrow(Future<?> ticks) {
-    var thread = Thread.currentThread();
-    if (!ticks.isCancelled())
-      thread.getUncaughtExceptionHandler().uncaughtException(thread, ticks.cause());
+  static void everyTick(EventLoop loop, Runnable task) {
+    loop.scheduleWithFixedDelay(task, 0, Session.TICK_NANOS, NANOSECONDS)
+        .addListener(
+            ended -> {
+              var thread = Thread.currentThread();
+              if (!ended.isCancelled())
+                thread.getUncaughtExceptionHandler().uncaughtException(thread, ended.cause());
+            });
   }
 
   @Override

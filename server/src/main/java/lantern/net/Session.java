@@ -76,6 +76,8 @@ final class Session {
     // A peer that needs TCP may be unable to call, as when this region can only call out.
     pipes.tend(needsTcp || inbound.isOnTcp(), nowNanos);
     var pipe = needsTcp || trial.isRunning() ? pipes.working(nowNanos) : null;
+    // When a cut heals, the kernel would first deliver all that it has kept, however old.
+    if (pipe == null && tcpCause() != null) pipes.closeAll();
     if (pipe != null && (sealer == null || !trial.isRunning())) {
       carry(new Signal.Carried(datagram), pipe, nowNanos);
     } else if (sealer != null) {

@@ -23,8 +23,17 @@ final class Loopback implements AutoCloseable {
 
   final EventLoop loop;
   final PeerNetwork network;
+  private Consumer<byte[]> datagrams = _ -> {};
 
   Loopback(Config config, ReplicaId self, Consumer<byte[]> datagrams) throws IOException {
+    this(config, self);
+    this.datagrams = datagrams;
+    var listed = config.replica(self).peer();
+    network.listen(new InetSocketAddress(listed.getHostString(), listed.getPort()));
+  }
+
+  /** It does not listen. */
+  Loopback(Config config, ReplicaId self) {
     var threads = new DefaultThreadFactory("peer-" + self);
     loop = new MultiThreadIoEventLoopGroup(1, threads, Sockets.ioHandler()).next();
     var inbox =
@@ -40,8 +49,6 @@ final class Loopback implements AutoCloseable {
           }
         };
     network = new PeerNetwork(loop, config, self, Optional.empty(), inbox);
-    var listed = config.replica(self).peer();
-    network.listen(new InetSocketAddress(listed.getHostString(), listed.getPort()));
   }
 
   static Config config(Path folder, int portOfA, int portOfB) throws IOException {

@@ -60,6 +60,9 @@ final class Path {
     /** When each datagram that has arrived here was sent. */
     final List<Integer> received = new ArrayList<>();
 
+    /** The longest that any of those took. */
+    int longestMs;
+
     Sessions sessions;
     int datagramBytes = PathMtu.MAX_BYTES;
     int packetMaxBytes = 1472;
@@ -168,6 +171,7 @@ final class Path {
     @Override
     public void deliver(ReplicaId from, byte[] datagram) {
       received.add(ByteBuffer.wrap(Arrays.copyOf(datagram, Integer.BYTES)).getInt());
+      longestMs = Math.max(longestMs, nowMs - received.getLast());
     }
   }
 
@@ -235,6 +239,7 @@ final class Path {
 
     @Override
     public void close() {
+      if (!closed) stalled.clear();
       if (!closed && far != null) transmit(() -> far.closed = true);
       closed = true;
     }

@@ -2,17 +2,22 @@ package lantern.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.cluster.Invariants.check;
 import static lantern.net.Loopback.A;
 import static lantern.net.Loopback.B;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -22,9 +27,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import lantern.config.Config;
 import lantern.net.NetworkReport.Stranger;
+import lantern.peer.Service;
 import lantern.peer.WireWriter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,10 +94,7 @@ class PeerNetworkTest {
 
   @Test
   void replicasOfTwoClustersRefuseEachOtherAndBothSaySo() throws Exception {
-    Path file = folder.resolve("lantern.yaml");
-    var staging =
-        Config.load(Files.writeString(file, "cluster: staging\n" + Files.readString(file)));
-    try (var a = new Loopback(staging, A, _ -> {});
+    try (var a = new Loopback(ofCluster("staging"), A, _ -> {});
         var b = new Loopback(config, B, atB::add)) {
       while (a.network.report().strangers().isEmpty()) {
         send(a, List.of(new byte[1]));
@@ -105,17 +109,71 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aCallForAServiceOfALaterReleaseIsClosedAndOthersGoOn() throws Exception {
+    try (var a = new Loopback(config, A, _ -> {});
+        var b = new Loopback(config, B, atB::add)) {
+      assertHangsUp(new Greeting(Greeting.PEER_FORMAT, A, B, "", 99).encode());
+      knockUntilHeard(a);
+      assertEquals(new NetworkReport(Map.of(), Map.of(), List.of()), b.network.report());
+    }
+  }
+
+  @Test
+  void aGatewayOfAnotherClusterIsRefusedAndBothSaySo() throws Exception {
+    try (var a = new Loopback(ofCluster("staging"), A, _ -> {});
+        var b = new Loopback(config, B, atB::add);
+        var forGateways = new Loopback(config, B)) {
+      b.loop.submit(() -> b.network.passGatewaysTo(List.of(forGateways.network))).get();
+      var link = a.loop.submit(() -> a.network.dial(B, Service.GATEWAY)).get();
+      while (!a.loop.submit(link::isClosed).get()) Thread.onSpinWait();
+
+      assertEquals(1, a.network.report().strangers().size());
+      assertEquals(
+          List.of(new Stranger("a at 127.0.0.1", "staging")), b.network.report().strangers());
+    }
+  }
+
+  @Test
+  void aSocketOptionThatTheKernelRefusesIsLeftOut() throws Exception {
+    assumeTrue(Epoll.isAvailable(), "only Linux is given such options");
+    try (var a = new Loopback(config, A)) {
+      var socket = UdpSocket.bind(a.loop, new InetSocketAddress("127.0.0.1", 0), _ -> {});
+      assertFalse(socket.trySet(new IntegerUnixChannelOption("no such option", 17, 9999), 1));
+      assertTrue(socket.neverFragments());
+    }
+  }
+
+  @Test
+  void aTickThatThrowsIsNotDroppedInSilence() throws Exception {
+    try (var a = new Loopback(config, A)) {
+      var uncaught = new CompletableFuture<Throwable>();
+      a.loop.execute(
+          () -> Thread.currentThread().setUncaughtExceptionHandler((_, e) -> uncaught.complete(e)));
+      DatagramNetwork.everyTick(a.loop, () -> check(false, "a tick works"));
+      assertTrue(uncaught.get().getMessage().contains("a tick works"));
+    }
+  }
+
+  private Config ofCluster(String name) throws IOException {
+    Path file = folder.resolve("lantern.yaml");
+    return Config.load(Files.writeString(file, "cluster: " + name + "\n" + Files.readString(file)));
+  }
+
+  private void assertHangsUp(byte[] greeting) throws IOException {
+    try (var caller =
+        new Socket(InetAddress.getLoopbackAddress(), config.replica(B).peer().getPort())) {
+      var out = new DataOutputStream(caller.getOutputStream());
+      out.writeInt(greeting.length);
+      out.write(greeting);
+      assertEquals(-1, caller.getInputStream().read());
+    }
+  }
+
+  @Test
   void aReplicaOnAnotherFormatIsRefusedAndReportedUntilItIsUpgraded() throws Exception {
     try (var b = new Loopback(config, B, atB::add)) {
-      try (var old =
-          new Socket(InetAddress.getLoopbackAddress(), config.replica(B).peer().getPort())) {
-        byte[] greeting =
-            new WireWriter().text("lantern").number(1).text("a").text("b").number(2).toBytes();
-        var out = new DataOutputStream(old.getOutputStream());
-        out.writeInt(greeting.length);
-        out.write(greeting);
-        assertEquals(-1, old.getInputStream().read());
-      }
+      assertHangsUp(
+          new WireWriter().text("lantern").number(1).text("a").text("b").number(2).toBytes());
       assertEquals(Map.of(A, 1L), b.network.report().otherFormats());
       try (var a = new Loopback(config, A, _ -> {})) {
         knockUntilHeard(a);

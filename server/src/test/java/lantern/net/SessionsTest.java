@@ -123,6 +123,19 @@ class SessionsTest {
   }
 
   @Test
+  void whatWaitedOutACutInTcpIsNotDeliveredAfterIt() {
+    var path = settled(200);
+    path.a.packetMaxBytes = 0;
+    for (int cutMs = 4000; cutMs < 14_000; cutMs += 300) {
+      path.run(15_000);
+      path.cut = true;
+      path.run(cutMs);
+      path.cut = false;
+    }
+    assertTrue(path.b.longestMs < 1000, path.b.longestMs + " ms");
+  }
+
+  @Test
   void strayLossNeverMovesASessionToTcp() {
     var path = settled(200);
     path.a.packetLoss = 0.02;

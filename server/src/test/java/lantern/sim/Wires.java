@@ -39,6 +39,13 @@ final class Wires {
     boolean hasStaleName;
   }
 
+  /** Stands in for a release that sends other bytes. */
+  interface Rewrite {
+    List<byte[]> frames(End from, byte[] frame, int headBytes);
+  }
+
+  Rewrite rewrite = (_, frame, _) -> List.of(frame);
+
   private final World world;
   private final Path[][] paths;
 
@@ -114,7 +121,8 @@ final class Wires {
       if (process.host instanceof Machine from && remote instanceof Machine to)
         world.watchers.forEach(
             watcher -> watcher.sent(from, to, service, frame, other != null && other.closed));
-      transmit(frame);
+      if (body.length == 0) transmit(frame);
+      else rewrite.frames(this, frame, head.length).forEach(this::transmit);
     }
 
     /** An empty frame stands for the end of the connection. */
