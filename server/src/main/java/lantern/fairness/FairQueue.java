@@ -1,11 +1,14 @@
 package lantern.fairness;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -67,12 +70,20 @@ public final class FairQueue<P, T> {
   /** Takes the chosen items, wherever they are, in the order that they came. */
   public List<T> takeIf(Predicate<T> isChosen) {
     var taken = new ArrayList<Place<P, T>>();
-    places.removeIf(place -> isChosen.test(place.item) && taken.add(place));
+    if (!places.removeIf(place -> isChosen.test(place.item) && taken.add(place))) return List.of();
     taken.forEach(this::forget);
     newest.clear();
     places.forEach(this::noteNewest);
     taken.sort(Comparator.comparingLong(Place::arrival));
     return taken.stream().map(Place::item).toList();
+  }
+
+  /** The parties whose last item waits until each busy party has been served this much more. */
+  public Set<P> partiesWithOver(long size) {
+    return newest.values().stream()
+        .filter(last -> last.start + last.size - served > size)
+        .map(Place::party)
+        .collect(toSet());
   }
 
   public boolean isEmpty() {

@@ -1,5 +1,7 @@
 package lantern.fairness;
 
+import static lantern.cluster.Invariants.check;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -25,7 +27,17 @@ public final class Shares<P> {
 
   /** Whether the party is below its share, so that it may take more. */
   public synchronized boolean admits(P party) {
-    return admits(heldBy(party), capacity - used);
+    return admits(party, 1);
+  }
+
+  /**
+   * A large party's amount counts before it is taken, or it could use up the room kept for others.
+   * A small party's may pass the capacity, so that no size of request is always refused.
+   */
+  public synchronized boolean admits(P party, long amount) {
+    long own = heldBy(party);
+    long ahead = own < capacity / TIMES_WHAT_IS_LEFT ? 0 : Math.max(0, amount - 1);
+    return admits(own + ahead, capacity - used - ahead);
   }
 
   /** The rule itself, for those that do their own counting. */
@@ -33,14 +45,14 @@ public final class Shares<P> {
     return held / TIMES_WHAT_IS_LEFT < left;
   }
 
-  /** Takes the whole amount if the party is below its share, even if that passes the capacity. */
   public synchronized boolean tryTake(P party, long amount) {
-    if (!admits(party)) return false;
+    if (!admits(party, amount)) return false;
     add(party, amount);
     return true;
   }
 
   public synchronized void giveBack(P party, long amount) {
+    check(amount <= heldBy(party), "a party gives back only what it took");
     add(party, -amount);
   }
 

@@ -29,9 +29,6 @@ final class Admission {
     }
   }
 
-  /** A second of a busy replica's publishes. More would only wait, and lengthen collections. */
-  private static final long MAX_PUBLISH_BYTES = 32 << 20;
-
   final OpenSockets sockets;
 
   /** Sockets that have shown no token. */
@@ -43,12 +40,12 @@ final class Admission {
   final Allowance subscriptions;
   final Meters meters;
   final AtomicLong subscribers = new AtomicLong();
-  final Quota requestBytes;
 
-  /** Of publishes that await their answer, by project. They run short before requestBytes. */
+  /** Publishes that have been read, until their reply has left. */
+  final AtomicLong publishes = new AtomicLong();
+
   final InFlight publishBytes;
-
-  final Allowance historyBytes;
+  final HeldPages historyPages;
   final Counters refusals = new Counters(Stream.of(Reason.values()).map(JsonWriter::wireName));
 
   private final BooleanSupplier ready;
@@ -60,21 +57,15 @@ final class Admission {
     this.connections = new Allowance(limits.sockets());
     this.subscriptions = new Allowance(limits.subscriptions());
     this.meters = meters;
-    this.requestBytes = new Quota(limits.requestBytes());
     this.publishBytes =
-        new InFlight(
-            Math.min(limits.requestBytes() / 2, MAX_PUBLISH_BYTES),
-            limits.shards(),
-            region,
-            System::nanoTime);
-    this.historyBytes = new Allowance(limits.historyBytes());
+        new InFlight(limits.publishBytes(), limits.shards(), region, System::nanoTime);
+    this.historyPages = new HeldPages(limits.historyBytes());
     this.ready = ready;
     meters.watch(sockets::usage);
     meters.watch(() -> new Usage("sockets_without_token", strangers.sum(), limits.sockets()));
-    meters.watch(() -> subscriptions.total().usage("subscriptions"));
-    meters.watch(() -> requestBytes.usage("request_bytes"));
+    meters.watch(() -> subscriptions.usage("subscriptions"));
     meters.watch(publishBytes::usage);
-    meters.watch(() -> historyBytes.total().usage("history_bytes"));
+    meters.watch(historyPages::usage);
   }
 
   void stop() {

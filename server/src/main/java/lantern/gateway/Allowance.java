@@ -1,19 +1,22 @@
 package lantern.gateway;
 
+import java.util.concurrent.atomic.AtomicLong;
 import lantern.fairness.Shares;
+import lantern.meter.Usage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sockets, subscriptions or bytes of history, shared out so that the user or project that holds
- * most is refused first. Safe on any thread.
+ * Sockets or subscriptions, shared out so that the user or project that holds most is refused
+ * first. Safe on any thread.
  */
 final class Allowance {
-  private final Quota total;
+  private final long limit;
+  private final AtomicLong used = new AtomicLong();
   private final Shares<String> byUser;
   private final Shares<String> byProject;
 
   Allowance(long limit) {
-    total = new Quota(limit);
+    this.limit = limit;
     byUser = new Shares<>(limit);
     // A little larger, so that one user cannot use up its own project's share.
     byProject = new Shares<>(limit + limit / 16);
@@ -29,14 +32,14 @@ final class Allowance {
       giveBackShares(user, null, amount);
       return false;
     }
-    if (total.tryTake(amount)) return true;
-    giveBackShares(user, project, amount);
+    if (used.addAndGet(amount) <= limit) return true;
+    giveBack(user, project, amount);
     return false;
   }
 
   void giveBack(@Nullable String user, @Nullable String project, long amount) {
     giveBackShares(user, project, amount);
-    total.giveBack(amount);
+    used.addAndGet(-amount);
   }
 
   private void giveBackShares(@Nullable String user, @Nullable String project, long amount) {
@@ -44,7 +47,7 @@ final class Allowance {
     if (project != null) byProject.giveBack(project, amount);
   }
 
-  Quota total() {
-    return total;
+  Usage usage(String name) {
+    return new Usage(name, used.get(), limit);
   }
 }

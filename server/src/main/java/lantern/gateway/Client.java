@@ -70,6 +70,11 @@ abstract class Client extends ChannelInboundHandlerAdapter {
     return user;
   }
 
+  /** The one that its held bytes count against, if that is known. */
+  @Nullable String project() {
+    return project;
+  }
+
   final int heldBytes() {
     return inputBytes() + wire.encryptedBytes();
   }

@@ -16,12 +16,15 @@ final class Exchange {
   private final Runnable onAnswer;
   private @Nullable Reply reply;
   private @Nullable Runnable release;
+  private boolean isOver;
 
   Exchange(Runnable onAnswer) {
     this.onAnswer = onAnswer;
   }
 
+  /** Only the first answer counts. */
   void answer(Reply answer) {
+    if (reply != null) return;
     reply = answer;
     onAnswer.run();
   }
@@ -42,7 +45,12 @@ final class Exchange {
             };
   }
 
+  boolean isOver() {
+    return isOver;
+  }
+
   void end() {
+    isOver = true;
     if (release != null) release.run();
     release = null;
   }

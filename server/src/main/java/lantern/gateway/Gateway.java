@@ -33,6 +33,7 @@ import lantern.delivery.Tally;
 import lantern.gateway.wire.SpillFile;
 import lantern.gateway.wire.Transport;
 import lantern.meter.Meters;
+import lantern.publish.InFlight;
 import lantern.publish.Publisher;
 import lantern.topic.Freshness;
 import lantern.topic.Topics;
@@ -137,6 +138,11 @@ public final class Gateway implements AutoCloseable {
     throw new IOException("cannot listen for clients on " + address + ": " + failure, failure);
   }
 
+  /** For other ways into the replica, which must draw on the same limit as this port. */
+  public InFlight publishBytes() {
+    return admission.publishBytes;
+  }
+
   public InetSocketAddress address() {
     return listener.localAddress();
   }
@@ -157,7 +163,7 @@ public final class Gateway implements AutoCloseable {
     waitWhile(() -> true, startNanos + atMost.toNanos() / 2);
     admission.stopPublishes();
     // A publish in flight gets its answer, which takes at most 5 s, however short the drain.
-    waitWhile(() -> admission.requestBytes.used() > 0, System.nanoTime() + SECONDS.toNanos(5));
+    waitWhile(() -> admission.publishes.get() > 0, System.nanoTime() + SECONDS.toNanos(5));
     waitWhile(() -> admission.subscribers.get() > 0, startNanos + atMost.toNanos());
   }
 

@@ -1,41 +1,43 @@
 package lantern.gateway;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import lantern.fairness.Holdings;
+import lantern.fairness.Holdings.Owner;
 
 /**
- * Bounds the memory that one shard's clients hold with requests that are half sent, or that wait
- * behind answers which they do not read. Past the bound, whoever has been silent for longest is
- * told to come back later, so those who sit on their bytes cannot shut out those who are sending.
+ * Bounds the memory that one shard's clients hold with requests that are half sent, or with replies
+ * to publishes that they do not read. Past the bound, clients are told to come back later: first
+ * those that have shown no token, and then those of whoever holds most, the longest silent first.
  */
 final class HeldInput {
   /** This much is part of a socket's own cost, which the limit on sockets covers. */
   private static final int FREE_BYTES = 4 * 1024;
 
-  /** What each held when it was last heard, in that order. */
-  private final SequencedMap<Client, Integer> holders = new LinkedHashMap<>();
+  private static final Owner NOBODY = new Owner(null, null);
+
+  // What each held when it was last heard.
+  private final Holdings<Client> strangers = new Holdings<>();
+  private final Holdings<Client> known = new Holdings<>();
 
   private final long maxBytes;
-  private long bytes;
   private boolean shedding;
 
   HeldInput(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
-  /** Call it after reading from a client. */
+  /** Call it after reading from a client, or answering it. */
   void measure(Client client) {
     if (shedding) return;
     forget(client);
     int held = client.heldBytes();
     if (held <= FREE_BYTES) return;
-    holders.putLast(client, held);
-    bytes += held;
-    while (bytes > maxBytes) {
-      Client longestSilent = holders.firstEntry().getKey();
-      forget(longestSilent);
+    if (client.hasShare()) known.put(client, new Owner(client.user(), client.project()), held);
+    else strangers.put(client, NOBODY, held);
+    while (strangers.used() + known.used() > maxBytes) {
+      Client victim = (strangers.used() > 0 ? strangers : known).victim().item();
+      forget(victim);
       // Its requests may have been answered since.
-      if (longestSilent.heldBytes() > FREE_BYTES) shed(longestSilent);
+      if (victim.heldBytes() > FREE_BYTES) shed(victim);
     }
   }
 
@@ -50,6 +52,7 @@ final class HeldInput {
   }
 
   void forget(Client client) {
-    if (!holders.isEmpty() && holders.remove(client) instanceof Integer held) bytes -= held;
+    strangers.remove(client);
+    known.remove(client);
   }
 }

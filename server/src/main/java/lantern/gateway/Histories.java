@@ -10,6 +10,7 @@ import lantern.access.Grant;
 import lantern.delivery.Certainty;
 import lantern.delivery.ErrorCode;
 import lantern.delivery.Start;
+import lantern.fairness.Holdings.Owner;
 import lantern.topic.Cursor;
 import lantern.topic.Event;
 import lantern.topic.Freshness;
@@ -37,14 +38,14 @@ record Histories(
   private static final long AHEAD_POLL_MILLIS = 25;
 
   /** The user is null while auth is off. */
-  record Reader(@Nullable String user, Object connection) {
+  record Reader(@Nullable String user, Client connection) {
     Topics.Asker asker() {
       return new Topics.Asker(user == null ? connection : user, connection);
     }
   }
 
   private record Call(
-      Topics.Read read, @Nullable String user, long askedNanos, Exchange exchange) {}
+      Topics.Read read, HeldPages.Claim claim, long askedNanos, Exchange exchange) {}
 
   void read(Query query, Grant grant, Reader reader, Exchange exchange) throws Refusal {
     List<Topic> named = query.topics(names);
@@ -75,10 +76,13 @@ record Histories(
       exchange.answer(page(List.of(), after, head, standing));
     } else {
       var read = new Topics.Read(topic, after, limit, PAGE_MAX_BYTES, false, reader.asker());
-      var call = new Call(read, reader.user, System.nanoTime(), exchange);
-      if (!tryTake(call, BYTES_WHILE_READING)) throw admission.refuse(Admission.Reason.MEMORY);
-      giveBackWhenOver(call, BYTES_WHILE_READING);
-      ask(call);
+      var claim =
+          new HeldPages.Claim(
+              new Owner(reader.user, topic.project()),
+              () -> loop.execute(() -> drop(topic, reader, exchange)));
+      if (!admission.historyPages.tryHold(claim, BYTES_WHILE_READING)) throw noRoom(topic);
+      exchange.whenOver(() -> admission.historyPages.release(claim));
+      ask(new Call(read, claim, System.nanoTime(), exchange));
     }
   }
 
@@ -102,14 +106,9 @@ record Histories(
 
   /** On the reader's thread, so that pages cannot pile up uncounted on their way to the loop. */
   private Runnable admit(Call call, Standing standing, Page page) {
-    long bytes = page.heapBytes();
-    if (!tryTake(call, bytes)) {
-      return () -> call.exchange.answer(Reply.of(admission.refuse(Admission.Reason.MEMORY)));
-    }
-    return () -> {
-      giveBackWhenOver(call, bytes);
-      answer(call, standing, page);
-    };
+    return admission.historyPages.tryHold(call.claim, BYTES_WHILE_READING + page.heapBytes())
+        ? () -> answer(call, standing, page)
+        : () -> call.exchange.answer(Reply.of(noRoom(call.read.topic())));
   }
 
   private void answer(Call call, Standing standing, Page page) {
@@ -142,13 +141,17 @@ record Histories(
     call.exchange.answer(page(events, after, head, standing));
   }
 
-  private boolean tryTake(Call call, long bytes) {
-    return admission.historyBytes.tryTake(call.user, call.read.topic().project(), bytes);
+  /** Half a reply cannot be taken back, so its connection goes with it. */
+  private void drop(Topic topic, Reader reader, Exchange exchange) {
+    if (exchange.isOver()) return;
+    var refusal = noRoom(topic);
+    if (exchange.reply() == null) exchange.answer(Reply.of(refusal));
+    else reader.connection.wire.channel().close();
   }
 
-  private void giveBackWhenOver(Call call, long bytes) {
-    String project = call.read.topic().project();
-    call.exchange.whenOver(() -> admission.historyBytes.giveBack(call.user, project, bytes));
+  private Refusal noRoom(Topic topic) {
+    admission.meters.refusals.add(topic.project(), "history_bytes", 1, System.nanoTime());
+    return admission.refuse(Admission.Reason.MEMORY);
   }
 
   private static Reply page(List<Event> events, Cursor after, Cursor head, Standing standing) {

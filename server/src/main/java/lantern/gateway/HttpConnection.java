@@ -122,6 +122,14 @@ final class HttpConnection extends Client {
         + replies.heldBytes();
   }
 
+  @Override
+  @Nullable String project() {
+    String byToken = super.project();
+    return byToken == null && reading instanceof Reading.Publish publish
+        ? publish.upload.project()
+        : byToken;
+  }
+
   /** An unfinished head gets no answer: it may be an event stream's, which any error would end. */
   @Override
   void shedInput() {
@@ -233,11 +241,20 @@ final class HttpConnection extends Client {
     if (whole) reading = publish.exchange.last ? new Reading.Nothing() : new Reading.Head();
     try {
       publish.upload.append(part.content(), whole);
-      if (whole) shard.publishes.publish(publish.upload, publish.grant, publish.exchange::answer);
+      if (whole)
+        shard.publishes.publish(
+            publish.upload, publish.grant, reply -> answer(publish.exchange, reply));
     } catch (Refusal refusal) {
       shard.publishes.countRefused(refusal);
       refuse(publish.exchange, refusal, !whole);
     }
+  }
+
+  /** A publish cannot be refused once it is stored, so a reply that has to wait is held input. */
+  private void answer(Exchange exchange, Reply reply) {
+    replies.countUntilOver(exchange, reply.body().length);
+    exchange.answer(reply);
+    if (wire.channel().isActive()) shard.heldInput.measure(this);
   }
 
   private void handOver(Reading.Upgrade upgrade) {

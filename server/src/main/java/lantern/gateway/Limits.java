@@ -9,9 +9,10 @@ import lantern.cluster.Topology;
  *
  * @param shards for subscribers; publishers get half as many again
  * @param sockets past this many, subscribers are turned away and publishers get one answer each
- * @param requestBytes of publishes that await their answer
+ * @param publishBytes of publishes that await their answer
  * @param historyBytes of pages that are being read or sent
- * @param inputBytes for each shard, of requests that are half read or not yet taken up
+ * @param inputBytes for each shard, of requests that are half read or not yet taken up, and of
+ *     unread replies to publishes
  * @param unsentBytes for each shard, of writes to full sockets. Past this, writes are small.
  * @param spillBytes for each shard, of large frames that are half sent. The rest go to disk.
  * @param tailsBytes for each shard, of recent events that await their subscribers' turns
@@ -20,7 +21,7 @@ record Limits(
     int shards,
     long sockets,
     long subscriptions,
-    long requestBytes,
+    long publishBytes,
     long historyBytes,
     long inputBytes,
     long unsentBytes,
@@ -34,6 +35,9 @@ record Limits(
   private static final int HEAP_BYTES_PER_TLS_SOCKET = 32 * 1024;
 
   private static final int HEAP_BYTES_PER_SUBSCRIPTION = 2 * 1024;
+
+  /** A second of a busy replica's publishes. More would only wait, and lengthen collections. */
+  private static final long MAX_PUBLISH_BYTES = 32 << 20;
 
   static Limits ofThisMachine(Topology topology, boolean tls) {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -55,7 +59,7 @@ record Limits(
         Math.min(
             filesForClients, heapBytes / (tls ? HEAP_BYTES_PER_TLS_SOCKET : HEAP_BYTES_PER_SOCKET)),
         heapBytes / HEAP_BYTES_PER_SUBSCRIPTION,
-        Math.clamp(heapBytes / 8, 2L * PublishBody.MAX_BYTES, 256L << 20),
+        Math.clamp(heapBytes / 16, PublishBody.MAX_BYTES, MAX_PUBLISH_BYTES),
         Math.min(heapBytes / 16, 128L << 20),
         Math.clamp(heapBytes / 12 / shards, 2L * PublishBody.MAX_BYTES, 256L << 20),
         heapBytes / 8 / shards,

@@ -22,6 +22,8 @@ final class ReplyQueue {
   /** Requests are read again once no more than this many await their reply. */
   private int resumeAt = MAX_PIPELINED / 2;
 
+  private int countedBytes;
+
   ReplyQueue(Wire wire, Runnable afterLast) {
     this.wire = wire;
     this.afterLast = afterLast;
@@ -48,9 +50,14 @@ final class ReplyQueue {
     else exchanges.getLast().last = true;
   }
 
-  /** Pages of history and publishes have quotas of their own. */
+  void countUntilOver(Exchange exchange, int bytes) {
+    countedBytes += bytes;
+    exchange.whenOver(() -> countedBytes -= bytes);
+  }
+
+  /** Pages of history, and publishes that await their answer, have limits of their own. */
   int heldBytes() {
-    return exchanges.size() * EXCHANGE_BYTES;
+    return exchanges.size() * EXCHANGE_BYTES + countedBytes;
   }
 
   int size() {

@@ -3,21 +3,26 @@ package lantern.gateway;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import lantern.delivery.ErrorCode;
+import org.jspecify.annotations.Nullable;
 
-/** A publish's body. While it arrives it is {@link HeldInput}; once whole, it draws on a quota. */
+/**
+ * A publish's body. While it arrives it is {@link HeldInput}; once parsed, its drafts are counted
+ * at the door.
+ */
 final class Upload {
-  /** What a request holds besides its text, so that tiny ones are bounded too. */
-  private static final int OVERHEAD_BYTES = 512;
-
   /** A longer request is taken for a flood's if this much of it names no other project. */
   private static final int OPENING_BYTES = 16 << 10;
+
+  /** Enough for the first topic, if it comes before its data. */
+  private static final int FIRST_TOPIC_BYTES = 320;
 
   private static final byte[] EMPTY = {};
 
   private final Admission admission;
   private byte[] text = EMPTY;
   private int length;
-  private long drawnBytes;
+  private @Nullable String project;
+  private boolean isParsed;
   private boolean isShed;
 
   Upload(Admission admission) {
@@ -49,19 +54,25 @@ final class Upload {
     return text.length;
   }
 
-  /** The drafts take the text's place in memory, and are counted by its length. */
+  /** The one that the text opens with, if that is plain. */
+  @Nullable String project() {
+    if (project == null && Math.min(length, text.length) >= FIRST_TOPIC_BYTES)
+      project = SoleProject.of(text, FIRST_TOPIC_BYTES).orElse(null);
+    return project;
+  }
+
+  /** The drafts take the text's place in memory. */
   PublishBody parse(TopicNames names) throws Refusal {
     byte[] whole = text;
     text = EMPTY;
-    int bytes = length + OVERHEAD_BYTES;
-    if (!admission.requestBytes.tryTake(bytes)) throw admission.refuse(Admission.Reason.MEMORY);
-    drawnBytes = bytes;
+    isParsed = true;
+    admission.publishes.incrementAndGet();
     return PublishBody.parse(whole, length, names);
   }
 
   void release() {
-    admission.requestBytes.giveBack(drawnBytes);
-    drawnBytes = 0;
+    if (isParsed) admission.publishes.decrementAndGet();
+    isParsed = false;
     text = EMPTY;
   }
 
@@ -75,9 +86,9 @@ final class Upload {
   }
 
   private void shedIfFlood() {
-    String project = SoleProject.of(text, length).orElse(null);
-    if (project == null || admission.publishBytes.admits(project)) return;
-    admission.meters.refusals.add(project, "publish_bytes", 1, System.nanoTime());
+    String sole = SoleProject.of(text, length).orElse(null);
+    if (sole == null || admission.publishBytes.admits(sole)) return;
+    admission.meters.refusals.add(sole, "publish_bytes", 1, System.nanoTime());
     isShed = true;
     text = EMPTY;
   }

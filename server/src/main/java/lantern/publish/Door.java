@@ -22,7 +22,7 @@ public final class Door implements Publisher {
 
   @Override
   public void publish(List<Draft> drafts, Consumer<List<Outcome>> answer) {
-    var taken = Parcel.bytesByProject(drafts);
+    var taken = Draft.bytesByProject(drafts);
     int projects = taken.size();
     taken.entrySet().removeIf(part -> !unanswered.tryTake(part.getKey(), part.getValue()));
     var admitted =

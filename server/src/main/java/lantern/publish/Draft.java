@@ -1,6 +1,8 @@
 package lantern.publish;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import lantern.topic.Event;
 import lantern.topic.Topic;
@@ -20,6 +22,9 @@ public record Draft(Topic topic, byte[] data, byte @Nullable [] key, OptionalLon
 
   /** The highest number that a reset may name. */
   public static final long MAX_RESET_SEQ = 1L << 48;
+
+  /** What a draft costs beyond its data. */
+  private static final int OVERHEAD_BYTES = 256;
 
   /** Tells the topic's viewers to reload. {@code seq} may be any number above the topic's last. */
   public static Draft reset(Topic topic, byte @Nullable [] key, OptionalLong seq) {
@@ -46,6 +51,30 @@ public record Draft(Topic topic, byte[] data, byte @Nullable [] key, OptionalLon
     String project = drafts.getFirst().topic.project();
     for (var draft : drafts) if (!draft.topic.project().equals(project)) return "";
     return project;
+  }
+
+  /** What they count as, for the limits. */
+  public static long sizeBytes(List<Draft> drafts) {
+    long bytes = 0;
+    for (var draft : drafts) bytes += draft.sizeBytes();
+    return bytes;
+  }
+
+  static Map<String, Long> bytesByProject(List<Draft> drafts) {
+    var bytes = new HashMap<String, Long>(2);
+    long run = 0;
+    for (int i = 0; i < drafts.size(); i++) {
+      String project = drafts.get(i).topic().project();
+      run += drafts.get(i).sizeBytes();
+      if (i + 1 < drafts.size() && drafts.get(i + 1).topic().project().equals(project)) continue;
+      bytes.merge(project, run, Long::sum);
+      run = 0;
+    }
+    return bytes;
+  }
+
+  int sizeBytes() {
+    return data.length + OVERHEAD_BYTES;
   }
 
   public boolean isReset() {

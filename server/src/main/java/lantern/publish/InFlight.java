@@ -61,12 +61,9 @@ public final class InFlight {
     shares.giveBack(project, bytes);
   }
 
-  /** A request counts before it is taken, or a large one could use up the room kept for others. */
   private boolean admits(String project, long bytes) {
-    long held = shares.heldBy(project);
-    long left = shares.capacity() - shares.used();
-    boolean fits = held == 0 ? left > 0 : Shares.admits(held + bytes, left - bytes);
-    if (held < floodBytes || !project.startsWith(ownProjects)) return fits;
+    boolean fits = shares.admits(project, bytes);
+    if (shares.heldBy(project) < floodBytes || !project.startsWith(ownProjects)) return fits;
     forgetOldFloods();
     if (fits && !floods.containsKey(project)) return true;
     floods.put(project, clock.getAsLong());

@@ -140,7 +140,7 @@ final class Numbering {
         seq = draft.isReset() ? Math.max(seq + 1, draft.seq().orElse(0)) : seq + 1;
         if (failure == null && draft.seq().orElse(seq) != seq) failure = new Outcome.WrongSeq(head);
         events.add(new Numbered(topic, seq, slot.key, draft.data()));
-        newBytes += Parcel.sizeBytes(draft);
+        newBytes += draft.sizeBytes();
         if (slot.key != null && keysInBatch.put(slot.key, seq) == null) newKeys++;
       }
       slot.outcome =

@@ -3,9 +3,7 @@ package lantern.publish;
 import static lantern.cluster.Invariants.check;
 
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import lantern.cluster.LaneId;
 
@@ -28,9 +26,6 @@ final class Parcel {
     /** From a neighbour that took this replica for the leader. If it is not, it goes back. */
     LEADER_ONLY
   }
-
-  /** What a draft costs beyond its data, for the limits. */
-  private static final int OVERHEAD_BYTES = 256;
 
   final LaneId lane;
   final List<Draft> drafts;
@@ -58,27 +53,8 @@ final class Parcel {
     this.deadlineNanos = deadlineNanos;
     this.scope = scope;
     this.caller = caller;
-    long size = 0;
-    for (var draft : drafts) size += sizeBytes(draft);
-    this.sizeBytes = size;
+    this.sizeBytes = Draft.sizeBytes(drafts);
     this.project = Draft.projectOf(drafts);
-  }
-
-  static int sizeBytes(Draft draft) {
-    return draft.data().length + OVERHEAD_BYTES;
-  }
-
-  static Map<String, Long> bytesByProject(List<Draft> drafts) {
-    var bytes = new HashMap<String, Long>(2);
-    long run = 0;
-    for (int i = 0; i < drafts.size(); i++) {
-      String project = drafts.get(i).topic().project();
-      run += sizeBytes(drafts.get(i));
-      if (i + 1 < drafts.size() && drafts.get(i + 1).topic().project().equals(project)) continue;
-      bytes.merge(project, run, Long::sum);
-      run = 0;
-    }
-    return bytes;
   }
 
   /** Call it as the parcel goes onto a link or into a log. */

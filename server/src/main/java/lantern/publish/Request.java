@@ -57,7 +57,7 @@ final class Request {
       send.accept(drafts, caller);
       return;
     }
-    var apart = Parcel.bytesByProject(drafts);
+    var apart = Draft.bytesByProject(drafts);
     long total = apart.values().stream().mapToLong(Long::longValue).sum();
     apart.values().removeIf(bytes -> bytes * LARGE_PART <= total);
     var parts = new LinkedHashMap<Key, Part>();

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static lantern.cluster.Invariants.check;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lantern.consensus.Appender;
@@ -141,7 +142,9 @@ final class Sequencer {
   /** Call it when the appender is ready, and nothing is being prepared. */
   void prepare(Appender appender, long nowNanos) {
     check(preparing == null, "a lane's worker has one batch at a time");
-    limits.throttle().update(appender.room(), waiting.size() > BACKLOG_BYTES, nowNanos);
+    var backlogged =
+        waiting.size() > BACKLOG_BYTES ? waiting.partiesWithOver(BATCH_BYTES) : Set.<String>of();
+    limits.throttle().update(appender.room(), backlogged, nowNanos);
     limits.keys().update(nowNanos);
     limits.topics().update(nowNanos);
     var places =

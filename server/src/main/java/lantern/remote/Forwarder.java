@@ -2,12 +2,12 @@ package lantern.remote;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import lantern.fairness.FairQueue;
 import lantern.peer.WireReader;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
@@ -32,19 +32,20 @@ final class Forwarder {
 
   private record Sent(Call call, Contact to) {}
 
-  /** The client port bounds the bytes of publishes that await an answer. */
-  private final ArrayDeque<Call> held = new ArrayDeque<>();
+  /** Projects take turns. The client port bounds the bytes of publishes that await an answer. */
+  private final FairQueue<String, Call> held = new FairQueue<>();
 
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private long lastId;
 
   void add(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> caller) {
-    held.add(new Call(drafts, askedAtNanos, caller));
+    held.add(
+        Draft.projectOf(drafts), new Call(drafts, askedAtNanos, caller), Draft.sizeBytes(drafts));
   }
 
   void send(Contact to, long nowNanos) {
     while (!held.isEmpty() && to.isAnswering(nowNanos) && to.link.queuedBytes() < LINK_FULL_BYTES) {
-      var call = held.removeFirst();
+      var call = held.takeNext().item();
       sent.put(++lastId, new Sent(call, to));
       to.publishes++;
       long askedAtNanos = to.link.toPeerNanos(call.askedAtNanos);
@@ -65,16 +66,15 @@ final class Forwarder {
 
   /** There is no replica to wait for. */
   void refuseHeld() {
-    while (!held.isEmpty()) held.removeFirst().answerAll(Outcome.Refused.HOME_UNREACHABLE);
+    while (!held.isEmpty()) held.takeNext().item().answerAll(Outcome.Refused.HOME_UNREACHABLE);
   }
 
   /** Answers those that have waited too long, or whose replica is lost, or silent and replaced. */
   void expire(@Nullable Contact active, long nowNanos) {
     boolean isSlow = active != null && active.isAnswering(nowNanos);
-    while (!held.isEmpty() && nowNanos - held.getFirst().askedAtNanos > HOLD_NANOS) {
-      var refusal = isSlow ? Outcome.Refused.OVERLOADED : Outcome.Refused.HOME_UNREACHABLE;
-      held.removeFirst().answerAll(refusal);
-    }
+    var refusal = isSlow ? Outcome.Refused.OVERLOADED : Outcome.Refused.HOME_UNREACHABLE;
+    for (var call : held.takeIf(it -> nowNanos - it.askedAtNanos > HOLD_NANOS))
+      call.answerAll(refusal);
     for (var all = sent.values().iterator(); all.hasNext(); ) {
       var one = all.next();
       boolean isLost =

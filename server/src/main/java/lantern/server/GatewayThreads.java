@@ -8,6 +8,8 @@ import lantern.cluster.ReplicaId;
 import lantern.config.Config;
 import lantern.index.Indexes;
 import lantern.net.PeerNetwork;
+import lantern.publish.Door;
+import lantern.publish.InFlight;
 import lantern.remote.GatewayService;
 import lantern.remote.WatchLimit;
 
@@ -26,7 +28,8 @@ final class GatewayThreads {
       ReplicaId self,
       Optional<PeerTls> tls,
       Indexes indexes,
-      RunningReplica replica) {
+      RunningReplica replica,
+      InFlight publishBytes) {
     var source =
         new GatewayService.Source(
             config.topology(),
@@ -34,7 +37,9 @@ final class GatewayThreads {
             () -> indexes.packedReader(PAGE_BUDGET_BYTES),
             new WatchLimit(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC),
             replica,
-            replica::publish,
+            (drafts, askedAtNanos, answer) ->
+                new Door((some, then) -> replica.publish(some, askedAtNanos, then), publishBytes)
+                    .publish(drafts, answer),
             replica::canPublish,
             replica::fitness,
             () -> attached().size());

@@ -69,7 +69,9 @@ public final class Server {
                 data.resolve("spill"),
                 () -> disk.room() != Room.FULL,
                 meters));
-    gateways = new GatewayThreads(config, self, security.peerTls(), indexes, replica);
+    gateways =
+        new GatewayThreads(
+            config, self, security.peerTls(), indexes, replica, gateway.publishBytes());
     replica.start(bound(listed.peer(), bindHost), gateways.networks());
     Admin.start(
         bound(listed.admin(), bindHost),

@@ -21,6 +21,14 @@ final class FairnessTest {
   }
 
   @Test
+  void largeAmountsLeaveRoomForOthers() {
+    var shares = new Shares<String>(900);
+    while (shares.tryTake("flood", 300)) assertTrue(shares.used() <= 800);
+    assertTrue(shares.tryTake("quiet", 10));
+    assertTrue(shares.tryTake("quiet", 500));
+  }
+
+  @Test
   void aHeavyUserStandsOutFromAMillionLightOnesAndIsForgottenInTime() {
     var use = new RecentUse<String>(10, 0);
     for (int i = 0; i < 1_000_000; i++) use.add(i % 10 == 0 ? "flood" : "project-" + i, 1);

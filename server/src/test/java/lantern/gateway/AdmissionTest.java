@@ -43,7 +43,7 @@ class AdmissionTest {
 
       first.close();
       publisher.close();
-      Port.await(() -> port.gateway.admission.connections.total().used() == 0);
+      Port.await(() -> port.gateway.admission.connections.usage("").used() == 0);
       port.viewer();
     }
   }
@@ -148,7 +148,8 @@ class AdmissionTest {
       port.connect().post(EVENT).expect(429, "'overloaded'");
       port.connect().request("POST /v1/publish", "Content-Length: 900").write("{").close();
       answer.run();
-      Port.await(() -> port.gateway.admission.requestBytes.used() == 0);
+      Port.await(() -> port.gateway.admission.publishes.get() == 0);
+      assertEquals(0, usage(port, "publish_bytes"));
     }
   }
 
@@ -278,9 +279,9 @@ class AdmissionTest {
     return answers;
   }
 
-  private static Limits limits(int sockets, int requestBytes) {
+  private static Limits limits(int sockets, int publishBytes) {
     return new Limits(
-        2, sockets, 160, requestBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 20, Port.ROOMY.tailsBytes());
+        2, sockets, 160, publishBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 20, Port.ROOMY.tailsBytes());
   }
 
   private static Limits withInputBytes(int bytes) {

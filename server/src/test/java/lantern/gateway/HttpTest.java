@@ -33,7 +33,7 @@ class HttpTest {
     for (int i = 0; i < 20; i++) port.waitForEveryShard();
     assertEquals(1, port.topics.reads());
     for (int i = 0; i < 100; i++) assertTrue(caller.response().body().length() > 500_000);
-    Port.await(() -> port.gateway.admission.historyBytes.total().used() == 0);
+    Port.await(() -> port.gateway.admission.historyPages.usage().used() == 0);
   }
 
   @Test

@@ -43,10 +43,10 @@ final class DoorTest {
   void aFloodIsHeldToLittleUntilItLetsUpUnlessItsHomeIsFar() {
     long[] nowNanos = {0};
     var inFlight = new InFlight(36 << 20, 2, new Region("lisbon"), () -> nowNanos[0]);
-    assertEquals(List.of(31, 2), List.of(fill(inFlight, "lisbon/a"), fill(inFlight, "lisbon/a")));
-    assertEquals(List.of(31, 31), List.of(fill(inFlight, "sydney/a"), fill(inFlight, "sydney/a")));
+    assertEquals(List.of(32, 2), List.of(fill(inFlight, "lisbon/a"), fill(inFlight, "lisbon/a")));
+    assertEquals(List.of(32, 32), List.of(fill(inFlight, "sydney/a"), fill(inFlight, "sydney/a")));
     nowNanos[0] += 2_000_000_000;
-    assertEquals(31, fill(inFlight, "lisbon/a"));
+    assertEquals(32, fill(inFlight, "lisbon/a"));
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lantern.delivery.Frame;
 import lantern.index.IndexLimits;
 import lantern.log.Room;
@@ -29,6 +30,7 @@ class PublishTest {
   private final Topic neighbour = world.topics.get(1);
   private final List<Machine> lisbon = world.in(0);
   private final List<Machine> away = world.in(2);
+  private int serial;
 
   private List<Outcome> publish(Draft... drafts) {
     return world.publish(away.getFirst(), List.of(drafts));
@@ -36,6 +38,21 @@ class PublishTest {
 
   private Draft draft(Topic on, String key) {
     return world.author.draft(on, key, OptionalLong.empty());
+  }
+
+  /** In the lane of {@link #topic}. */
+  private Stream<Topic> otherProjectsTopics(int count) {
+    var lane = topic.lane(world.topology);
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> Topic.parse(lane.home() + "/flood/" + i).orElseThrow())
+        .filter(other -> other.lane(world.topology).equals(lane))
+        .limit(count);
+  }
+
+  private void send(Machine via, Topic on, int bytes, List<Outcome> outcomes) {
+    byte[] data = ("large" + serial++ + " ".repeat(bytes)).getBytes(UTF_8);
+    var draft = new Draft(on, data, null, OptionalLong.empty());
+    world.author.publish(via, List.of(draft), outcomes::addAll);
   }
 
   @Test
@@ -112,20 +129,9 @@ class PublishTest {
 
   @Test
   void aQuietProjectPassesAnothersBacklog() {
-    var lane = topic.lane(world.topology);
-    var flooded =
-        IntStream.iterate(0, i -> i + 1)
-            .mapToObj(i -> Topic.parse(lane.home() + "/flood/" + i).orElseThrow())
-            .filter(other -> other.lane(world.topology).equals(lane))
-            .limit(700);
-    var leader = world.leaders(lane).getFirst();
+    var leader = world.leaders(topic.lane(world.topology)).getFirst();
     var flood = new ArrayList<Outcome>();
-    flooded.forEach(
-        other -> {
-          byte[] data = (other + " ".repeat(100_000)).getBytes(UTF_8);
-          world.author.publish(
-              leader, List.of(new Draft(other, data, null, OptionalLong.empty())), flood::addAll);
-        });
+    otherProjectsTopics(700).forEach(other -> send(leader, other, 100_000, flood));
     var storedBefore = new ArrayList<Long>();
     world.author.publish(
         leader,
@@ -150,6 +156,29 @@ class PublishTest {
     assertInstanceOf(Stored.class, world.publish(lisbon.getFirst(), neighbour));
     assertInstanceOf(Stored.class, flood.getFirst());
     assertTrue(Collections.frequency(flood, Refused.OVERLOADED) > 20);
+  }
+
+  @Test
+  void aQuietProjectsLargeEventsAreNotRefusedForAnothersBacklog() {
+    var leader = world.leaders(topic.lane(world.topology)).getFirst();
+    otherProjectsTopics(150).forEach(other -> send(leader, other, 100_000, new ArrayList<>()));
+    var quiet = new ArrayList<Outcome>();
+    for (int i = 0; i < 3; i++) send(leader, topic, 200_000, quiet);
+    world.runFor(ofSeconds(1));
+    assertEquals(3, quiet.stream().filter(Stored.class::isInstance).count(), quiet.toString());
+  }
+
+  @Test
+  void shortDisksRefuseTheProjectThatStoresMostHoweverItIsSpread() {
+    lisbon.forEach(machine -> machine.room = Room.SHORT);
+    world.runFor(ofSeconds(1));
+    var flood = new ArrayList<Outcome>();
+    var quiet = new ArrayList<Outcome>();
+    otherProjectsTopics(300).forEach(other -> send(lisbon.getFirst(), other, 3000, flood));
+    for (int i = 0; i < 5; i++) send(lisbon.getFirst(), topic, 3000, quiet);
+    world.runFor(ofSeconds(1));
+    assertEquals(5, quiet.stream().filter(Stored.class::isInstance).count(), quiet.toString());
+    assertTrue(Collections.frequency(flood, Refused.NO_DISK_SPACE) > 250);
   }
 
   @Test
