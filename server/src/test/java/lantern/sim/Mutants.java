@@ -3,102 +3,96 @@ package lantern.sim;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import javax.tools.ToolProvider;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.opentest4j.AssertionFailedError;
 
 /**
  * Breaks each safety rule on purpose, and requires the simulator to notice. {@code scripts/simulate
  * mutants} starts it. The rules are in {@code mutants.txt}.
  */
 public final class Mutants {
-  private static final Path SOURCE = Path.of("server/src/main/java/lantern");
-  private static final Path RULES = Path.of("server/src/test/resources/lantern/sim/mutants.txt");
+  private static final Path MODULE = Path.of("server");
   private static final String CLASS_PATH = System.getProperty("java.class.path");
-  private static final String SEEDS = "3000";
+  private static final String SEEDS = System.getProperty("seeds", "1000");
+  private static final String SCENARIO_FAILED = "scenario ";
 
-  private record Mutant(String rule, String file, String right, String wrong) {}
+  /** Most rules fall to the first few seeds, so each gets only a few cores. */
+  private static final int CORES_EACH = 4;
 
   private Mutants() {}
 
-  /** With an argument, only the rules whose names contain it. */
-  public static void main(String[] args) throws IOException, InterruptedException {
-    int caught = 0;
-    int missed = 0;
-    for (String paragraph : Files.readString(RULES).split("\n\n")) {
-      List<String> lines = paragraph.lines().filter(line -> !line.startsWith("#")).toList();
-      if (lines.isEmpty() || (args.length > 0 && !lines.getFirst().contains(args[0]))) continue;
-      var mutant = new Mutant(lines.get(0), lines.get(1), lines.get(2), lines.get(3));
-      String scenarios = lines.size() > 4 ? lines.get(4) : "";
-      String finding = simulate(compile(mutant), mutant.rule.startsWith("Progress: "), scenarios);
-      System.out.printf(
-          "%s%n    %s%n",
-          mutant.rule, finding == null ? "NOT CAUGHT (or its JVM crashed)" : finding);
-      if (finding == null) missed++;
-      else caught++;
+  /** With arguments, only the rules whose names contain one of them. */
+  public static void main(String[] args)
+      throws IOException, InterruptedException, ExecutionException {
+    var verdicts = new ArrayList<Future<Boolean>>();
+    int atOnce = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_EACH);
+    try (var pool = Executors.newFixedThreadPool(atOnce)) {
+      for (var mutant : Mutant.all(MODULE)) {
+        if (args.length == 0 || Arrays.stream(args).anyMatch(mutant.rule()::contains)) {
+          verdicts.add(pool.submit(() -> isCaught(mutant)));
+        }
+      }
     }
-    System.out.println(caught + " passed, " + missed + " failed");
+    int missed = 0;
+    for (var verdict : verdicts) if (!verdict.get()) missed++;
+    System.out.println(verdicts.size() - missed + " passed, " + missed + " failed");
     System.exit(missed == 0 ? 0 : 1);
   }
 
-  private static Path compile(Mutant mutant) throws IOException {
-    String anySpacing =
-        mutant
-            .right
-            .replace(" ", "")
-            .chars()
-            .mapToObj(c -> Pattern.quote(Character.toString(c)))
-            .collect(Collectors.joining("\\s*"));
-    Matcher right =
-        Pattern.compile(anySpacing).matcher(Files.readString(SOURCE.resolve(mutant.file)));
-    if (!right.find())
-      throw new IllegalStateException(mutant.file + " no longer has: " + mutant.right);
-    Path folder = Files.createTempDirectory(Path.of("server/target"), "mutant");
-    Path file = folder.resolve(Path.of(mutant.file).getFileName());
-    Files.writeString(file, right.replaceFirst(Matcher.quoteReplacement(mutant.wrong)));
-    String[] options = {"-proc:none", "-cp", CLASS_PATH, "-d", folder.toString(), file.toString()};
-    if (ToolProvider.getSystemJavaCompiler().run(null, null, null, options) != 0) {
-      throw new IllegalStateException("does not compile: " + mutant.wrong);
-    }
-    return folder;
+  private static boolean isCaught(Mutant mutant) throws IOException, InterruptedException {
+    Path classes = Files.createTempDirectory(MODULE.resolve("target"), "mutant");
+    mutant.compileInto(classes, CLASS_PATH);
+    var finding = hunt(mutant, classes);
+    System.out.println(mutant.rule() + "\n    " + finding.orElse("NOT CAUGHT (or its JVM crashed)"));
+    return finding.isPresent();
   }
 
-  /** The first wrong answer, or null. Never settling counts only against a rule of progress. */
-  private static String simulate(Path classes, boolean isOfProgress, String scenarios)
+  /** Runs a JVM with the broken class until the first wrong answer. */
+  private static Optional<String> hunt(Mutant mutant, Path classes)
       throws IOException, InterruptedException {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    String path = classes + File.pathSeparator + CLASS_PATH;
-    var run =
-        new ProcessBuilder(
-                java,
+    var command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseParallelGC",
+                "-XX:ActiveProcessorCount=" + CORES_EACH,
+                "-Xmx3g",
                 "--enable-native-access=ALL-UNNAMED",
                 "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
                 "-Dfailures=" + SEEDS,
-                "-Dscenarios=" + scenarios,
                 "-cp",
-                path,
-                Hunt.class.getName())
-            .redirectErrorStream(true)
-            .start();
+                classes + File.pathSeparator + CLASS_PATH));
+    command.addAll(
+        mutant.scenario().isEmpty()
+            ? List.of(Seeds.class.getName(), "1", SEEDS)
+            : List.of(Scenarios.class.getName(), mutant.scenario()));
+    var run = new ProcessBuilder(command).redirectErrorStream(true).start();
     try (var output = run.inputReader()) {
       return output
           .lines()
-          .filter(line -> line.contains(": broken"))
-          .filter(line -> isOfProgress || !line.contains("broken: in the end"))
           .map(line -> line.split(";", 2)[0])
-          .filter(line -> !line.startsWith("seed ") || passesUnbroken(line))
-          .findFirst()
-          .orElse(null);
+          .filter(line -> line.startsWith(SCENARIO_FAILED) || showsBroken(mutant, line))
+          .findFirst();
     } finally {
       run.destroyForcibly().waitFor();
     }
+  }
+
+  private static boolean showsBroken(Mutant mutant, String line) {
+    return line.startsWith("seed ")
+        && line.contains(": broken")
+        && (mutant.isOfProgress() || !line.contains("broken: in the end"))
+        && passesUnbroken(line);
   }
 
   private static boolean passesUnbroken(String finding) {
@@ -111,28 +105,30 @@ public final class Mutants {
     }
   }
 
-  /** Runs with the broken class: first the scripted traces, then random seeds. */
-  static final class Hunt {
-    static void main() throws ReflectiveOperationException {
-      // What these assert is beyond the judge, so their own failures count too.
-      String scenarios = System.getProperty("scenarios");
-      if (!scenarios.isEmpty()) play(Class.forName("lantern.sim." + scenarios), "broken: ");
-      play(BadDiskTest.class, "");
-      play(NewEpochTest.class, "");
-      Seeds.main(new String[] {"1", SEEDS});
-    }
-
-    private static void play(Class<?> traces, String assertionPrefix)
-        throws ReflectiveOperationException {
-      for (var trace : traces.getDeclaredMethods()) {
-        if (!trace.isAnnotationPresent(Test.class)) continue;
+  /** Runs scripted tests with the broken class. The build has shown that they pass without it. */
+  static final class Scenarios {
+    static void main(String[] args) throws ReflectiveOperationException {
+      for (var test : named(args[0])) {
+        var constructor = test.getDeclaringClass().getDeclaredConstructor();
+        constructor.setAccessible(true);
+        test.setAccessible(true);
         try {
-          trace.invoke(traces.getDeclaredConstructor().newInstance());
+          test.invoke(constructor.newInstance());
         } catch (InvocationTargetException e) {
-          String prefix = e.getCause() instanceof AssertionFailedError ? assertionPrefix : "";
-          System.out.println(trace.getName() + ": " + prefix + e.getCause().getMessage());
+          System.out.println(SCENARIO_FAILED + test.getName() + ": " + e.getCause());
         }
       }
+    }
+
+    /** Takes {@code CLASS} or {@code CLASS#METHOD}. A class with no package is in this one. */
+    static List<Method> named(String scenario) throws ClassNotFoundException {
+      String[] parts = scenario.split("#", 2);
+      var type = Class.forName((parts[0].contains(".") ? "lantern." : "lantern.sim.") + parts[0]);
+      return Arrays.stream(type.getDeclaredMethods())
+          .filter(method -> method.isAnnotationPresent(Test.class))
+          .filter(method -> parts.length == 1 || method.getName().equals(parts[1]))
+          .sorted(Comparator.comparing(Method::getName))
+          .toList();
     }
   }
 }
