@@ -56,6 +56,7 @@ final class History implements AutoCloseable {
 
   // Changed under the lock, which the core thread must not wait for.
   private volatile long wholeAtPosition;
+  private volatile LogId loadedMark = Entry.NONE.logId();
   private volatile long appliedThrough;
   private volatile Entry last = Entry.NONE;
   private volatile long postingsApplied;
@@ -78,7 +79,12 @@ final class History implements AutoCloseable {
     if (mark.position() <= appliedThrough) return;
     expected.add(mark);
     expected.sort(Comparator.comparingLong(LogId::position));
+    loadedMark = expected.getLast();
     notWholeBefore(mark.position());
+  }
+
+  LogId loadedMark() {
+    return loadedMark;
   }
 
   synchronized void notWholeBefore(long position) {
@@ -99,13 +105,11 @@ final class History implements AutoCloseable {
   synchronized boolean apply(Entry entry, @Nullable Batch batch) {
     if (!isInUse()) return false;
     check(entry.position() == appliedThrough + 1, "entries are applied in order");
-    while (!expected.isEmpty() && expected.getFirst().position() == entry.position()) {
-      if (!expected.getFirst().equals(entry.logId())) {
-        condemn(Flaw.OTHER_HISTORY);
-        return false;
-      }
-      expected.removeFirst();
+    if (!expected.isEmpty() && expected.stream().anyMatch(mark -> rulesOut(entry, mark))) {
+      condemn(Flaw.OTHER_HISTORY);
+      return false;
     }
+    expected.removeIf(mark -> mark.position() == entry.position());
     if (keys != null) keys.advanceTo(entry.clockMillis());
     if (batch != null && keys != null) keys.rememberAll(batch.keys());
     if (batch != null && entry.position() > headsThrough) raiseHeads(batch);
@@ -214,6 +218,13 @@ final class History implements AutoCloseable {
 
   private boolean isInUse() {
     return !runs.isRetired() && flaw() == null;
+  }
+
+  /** A log never returns to an epoch, so one that leaves the mark's will not come to the mark. */
+  private boolean rulesOut(Entry next, LogId mark) {
+    return mark.position() == next.position()
+        ? !mark.equals(next.logId())
+        : last.epoch().equals(mark.epoch()) && !next.epoch().equals(mark.epoch());
   }
 
   private void raiseHeads(Batch batch) {

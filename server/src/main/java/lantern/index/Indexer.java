@@ -21,6 +21,7 @@ import lantern.index.Watches.Watch;
 import lantern.log.Entry;
 import lantern.log.LaneIndex;
 import lantern.log.LaneLog;
+import lantern.log.LogId;
 import lantern.meter.Usage;
 import lantern.replay.View;
 import lantern.topic.Cursor;
@@ -171,6 +172,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
   @Override
   public long wholeAtPosition() {
     return history.wholeAtPosition();
+  }
+
+  @Override
+  public LogId loadedMark() {
+    return history.loadedMark();
   }
 
   @Override

@@ -34,6 +34,9 @@ public interface LaneIndex {
    */
   long wholeAtPosition();
 
+  /** The newest entry that the heads reflected when they were loaded, or position 0. */
+  LogId loadedMark();
+
   /** A restart needs no entry through this position to rebuild the heads. */
   long durableThrough();
 

@@ -90,7 +90,7 @@ final class Inlet {
   void receive(Flow flow, long nowNanos) {
     if (flow instanceof End end) {
       ended = true;
-      if (end.disputed()) supply.setDisputed(true);
+      if (end.disputed()) supply.dispute();
       return;
     }
     accepted = true;

@@ -183,7 +183,7 @@ final class Reassembly {
       bytes -= entry.sizeBytes();
       lane.adopt(entry);
       tally.assembled(entry);
-      mark = entry.logId();
+      mark = supply.mark();
       held.remove(0, start());
     }
     vouch();

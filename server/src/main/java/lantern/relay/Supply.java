@@ -65,15 +65,24 @@ final class Supply {
     return lane.log().committedThrough();
   }
 
+  /**
+   * Where this copy ends. A snapshot may begin in a dead epoch, which other regions still hold a
+   * lost branch of. So until the copy is finished, it bears the epoch that the snapshot ends in.
+   */
   LogId mark() {
-    return lane.committed().logId();
+    var own = lane.committed().logId();
+    if (isHome() || lane.index().wholeAtPosition() <= own.position()) return own;
+    var end = lane.index().loadedMark();
+    return end.position() > own.position()
+        ? new LogId(end.epoch(), own.position(), own.chain())
+        : own;
   }
 
   /** How far subscribers can see, from when retention counts. The chain may be left out. */
   LogId shownMark() {
     long applied = lane.index().appliedThrough();
     return applied >= position()
-        ? mark()
+        ? lane.committed().logId()
         : new LogId(lane.committed().epoch(), applied, Entry.NONE.chain());
   }
 
@@ -102,10 +111,15 @@ final class Supply {
       case Read.Entries(var entries)
           when entries.isEmpty() || entries.getFirst().previousChain() != other.chain() ->
           differs;
-      case Read.Entries(var entries) ->
-          other.position() > 0 || lane.mayBeCopiedFrom(entries.getFirst())
-              ? Continuation.YES
-              : Continuation.TRIMMED;
+      case Read.Entries(var entries) when other.position() == 0 ->
+          lane.mayBeCopiedFrom(entries.getFirst()) ? Continuation.YES : Continuation.TRIMMED;
+      case Read.Entries _ when other.epoch().equals(own.epoch()) -> Continuation.YES;
+      case Read.Entries _ ->
+          switch (lane.log().read(other.position(), 1)) {
+            case Read.Pending _ -> Continuation.NOT_KNOWN;
+            case Read.Entries(var held) when !held.getFirst().logId().equals(other) -> differs;
+            case Read.Entries _, Read.Trimmed _ -> Continuation.YES;
+          };
     };
   }
 
@@ -147,6 +161,12 @@ final class Supply {
 
   boolean isDisputed() {
     return disputed;
+  }
+
+  /** Takes word that the home lacks this copy's mark, though it is still in the mark's epoch. */
+  void dispute() {
+    if (mark().equals(lane.committed().logId())) disputed = true;
+    else lane.yieldToOtherHistory(); // A crash has left a snapshot's heads beside the old log.
   }
 
   void setDisputed(boolean disputed) {

@@ -55,7 +55,9 @@ class OutflowTest {
     var atPositionZero =
         (LaneIndex)
             Proxy.newProxyInstance(
-                LaneIndex.class.getClassLoader(), new Class<?>[] {LaneIndex.class}, (_, _, _) -> 0L);
+                LaneIndex.class.getClassLoader(),
+                new Class<?>[] {LaneIndex.class},
+                (_, _, _) -> 0L);
     var lane = new Lane(LANE, new MemoryLog(), atPositionZero);
     lane.adopt(FIRST);
     return new Supply(lane, new Region(region), 0);

@@ -53,7 +53,8 @@ public final class Mutants {
     Path classes = Files.createTempDirectory(MODULE.resolve("target"), "mutant");
     mutant.compileInto(classes, CLASS_PATH);
     var finding = hunt(mutant, classes);
-    System.out.println(mutant.rule() + "\n    " + finding.orElse("NOT CAUGHT (or its JVM crashed)"));
+    System.out.println(
+        mutant.rule() + "\n    " + finding.orElse("NOT CAUGHT (or its JVM crashed)"));
     return finding.isPresent();
   }
 

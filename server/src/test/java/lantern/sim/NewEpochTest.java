@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +100,31 @@ class NewEpochTest {
       world.settle();
 
       for (var viewer : viewers) assertEquals(List.of(), viewer.resets);
+    }
+  }
+
+  /** The two branches share the snapshot's first entry, and a neighbour holds the lost one. */
+  @Test
+  void aSnapshotIsNotFinishedFromTheLostBranch() {
+    try (var world = World.running(Settings.of(1, 2).withLanes(1), 1)) {
+      var home = world.machines.getFirst();
+      var lane = world.topology.lanes().getFirst();
+      var backup = world.runFor(ofSeconds(5)).machines.getFirst().snapshot();
+      world.runFor(ofSeconds(5)).judge.excuseLoss(home.region);
+      home.restore(backup).start();
+      var logs = world.in(1).stream().map(machine -> machine.logs.get(lane)).toList();
+      assertTrue(
+          world.time.run(
+              ofSeconds(10).toNanos(),
+              () -> logs.stream().anyMatch(it -> it.last().position() == 1)));
+      var copying = logs.stream().filter(it -> it.last().position() == 1).findFirst().orElseThrow();
+
+      Runnable mend = world.isolate(List.of(home));
+      world.runFor(ofSeconds(10));
+
+      assertEquals(1, copying.last().position());
+      mend.run();
+      Auditor.readEverything(world.settle());
     }
   }
 

@@ -95,7 +95,7 @@ public final class Seeds {
               if (failed.get() >= enough) return;
               try {
                 run(seed, large).forEach((what, times) -> totals.merge(what, times, Long::sum));
-                if (passed.incrementAndGet() % 5000 == 0)
+                if (passed.incrementAndGet() % 500 == 0)
                   System.out.println(passed + " passed so far");
               } catch (AssertionError e) {
                 failed.incrementAndGet();
