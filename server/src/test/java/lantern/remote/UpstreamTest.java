@@ -213,6 +213,20 @@ class UpstreamTest {
   }
 
   @Test
+  void theLagGrowsWhileARestartLeavesAHeadUnanswered() {
+    second.watches.count(Rig.MAX_TOPICS);
+    long lostAtNanos = rig.nowNanos;
+    first.kill();
+    second.topics.publish(BOARD, 1);
+    rig.run(3000);
+    assertTrue(asOfNanos() <= lostAtNanos);
+    second.watches.count(-Rig.MAX_TOPICS);
+    rig.run(1100);
+    assertEquals(List.of(new Change.Jumped(BOARD, at(1))), rig.changes);
+    assertTrue(rig.nowNanos - asOfNanos() < 100e6);
+  }
+
+  @Test
   void aStalledSickOrDrainingReplicaIsLeft() {
     first.stalledAtNanos = OptionalLong.of(rig.nowNanos);
     rig.run(550);
