@@ -122,7 +122,7 @@ final class Sequencer {
   /**
    * Refuses what has waited too long, or cannot be written.
    *
-   * @param isHomeLost a busy leader steps down late, and publishes do not wait for that
+   * @param isHomeLost nothing commits, though this replica may still hear a majority
    */
   void shed(Appender appender, boolean isHomeLost, long nowNanos) {
     if (!hasWaiting() && !isPreparing()) return;

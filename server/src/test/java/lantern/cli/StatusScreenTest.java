@@ -95,6 +95,20 @@ class StatusScreenTest {
   }
 
   @Test
+  void saysWhyAReplicaPublishesThroughANeighbour() {
+    var lisbon = new States("lisbon", 1);
+    lisbon.trouble = "cannot reach lisbon-2";
+    lisbon.detouredHomes = List.of("lisbon", "sydney");
+
+    String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
+
+    for (String unreached : List.of("lisbon-2", "sydney")) {
+      String line = "! lisbon-1: publishes through a neighbour: cannot reach " + unreached;
+      assertTrue(screen.contains(line), screen);
+    }
+  }
+
+  @Test
   void saysWhereUdpIsBlockedAndWhoIsOnAnotherFormatOrCluster() {
     var lisbon = new States("lisbon", 1);
     lisbon.peers =

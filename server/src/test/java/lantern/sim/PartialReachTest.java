@@ -78,17 +78,12 @@ class PartialReachTest {
     assertRefusedAtOnce(blind);
   }
 
-  /** Such a leader gives silent followers over 2 s before it steps down. */
+  /** Its followers still answer, so it does not step down. */
   @Test
-  void aBusyLeaderThatHasLostItsMajorityRefusesAtOnceFromTwoSecondsOn() {
+  void aLeaderWhoseFollowersCannotWriteRefusesAtOnceFromTwoSecondsOn() {
     var leader = world.leaders(world.topics.getFirst().lane(world.topology)).getFirst();
-    lisbon.stream().filter(other -> !other.equals(leader)).forEach(it -> it.process.pause());
-    for (int pauseMs : List.of(300, 1300)) {
-      leader.process.pause();
-      world.runFor(ofMillis(pauseMs));
-      leader.process.resume();
-      world.runFor(ofMillis(200));
-    }
+    lisbon.stream().filter(other -> !other.equals(leader)).forEach(Machine::hangDisk);
+    world.runFor(ofSeconds(2));
     assertRefusedAtOnce(leader);
   }
 
