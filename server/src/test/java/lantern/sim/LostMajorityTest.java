@@ -23,7 +23,8 @@ class LostMajorityTest {
   @MethodSource("seeds")
   void everyReplicaAndGatewayRefusesAtOnceFromTwoSecondsOn(long seed) {
     try (var world = new World(Settings.of(5, 3, 3), seed)) {
-      for (int region : List.of(0, 0, 0, 0, 1)) world.addGateway(world.in(region).getFirst().region);
+      for (int region : List.of(0, 0, 0, 0, 1))
+        world.addGateway(world.in(region).getFirst().region);
       world.settle().runFor(ofSeconds(5));
       var lost = new ArrayList<>(world.in(0));
       Collections.shuffle(lost, new Random(seed));

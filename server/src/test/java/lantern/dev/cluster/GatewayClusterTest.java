@@ -36,6 +36,9 @@ class GatewayClusterTest {
       traffic.publish(LISBON, LISBON);
       traffic.watch(List.of(LISBON), LISBON, FIRST_EVENT);
       traffic.awaitProgress();
+      Await.until(
+          "its publishes in its replica's limit",
+          () -> inspector.used(LISBON, "publish_bytes") > 0);
 
       Await.until("a gateway in the status", () -> inspector.servingGateways(LISBON).size() == 1);
       inspector.servingGateways(LISBON).forEach(replica -> replica.kill());

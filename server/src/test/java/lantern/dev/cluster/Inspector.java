@@ -12,6 +12,7 @@ import lantern.admin.ReplicaState;
 import lantern.cluster.Region;
 import lantern.dev.DevCluster;
 import lantern.dev.ReplicaProcess;
+import lantern.meter.Usage;
 
 /** Asks the admin ports what an operator would. */
 record Inspector(DevCluster cluster, Optional<String> token) {
@@ -49,6 +50,15 @@ record Inspector(DevCluster cluster, Optional<String> token) {
         .filter(state -> !state.gateways().isEmpty())
         .map(state -> cluster.replica(state.replica()))
         .toList();
+  }
+
+  /** How much of a limit a region's replicas use together. */
+  long used(Region region, String limit) {
+    return states(region).stream()
+        .flatMap(state -> state.limits().stream())
+        .filter(usage -> usage.limit().equals(limit))
+        .mapToLong(Usage::used)
+        .sum();
   }
 
   void awaitNoProblem() {
