@@ -12,19 +12,21 @@ import org.jspecify.annotations.Nullable;
  * alone is policed. In a trial each datagram goes both ways, and the receiver counts what each way
  * brings, so no datagram depends on the carrier that is being tried.
  *
- * <p>TCP is tried when the sender falls behind although TCP meets no queue. A link that is full for
- * everyone has a queue, and a trial would only add to it.
+ * <p>TCP is tried when the sender falls behind, at a rate that is not rising, although TCP meets no
+ * queue. A link that is full for everyone has a queue, and a trial would only add to it.
  */
 final class CarrierTrial {
   /** Rates are taken between receipts that are at least this far apart. */
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(900);
 
   private static final int SUSPECT_PERIODS = 3;
+  private static final double RISING = 1.25;
   private static final long QUEUE_NANOS = MILLISECONDS.toNanos(8);
   private static final long BASE_ROUND_TRIP_NANOS = MINUTES.toNanos(1);
 
-  /** Enough for TCP's slow start, and the sender's rate, to rise on the longest links. */
-  private static final long TRIAL_NANOS = SECONDS.toNanos(6);
+  // A trial lasts at most this long and so many round trips, for slow start and the rate's rise.
+  private static final long TRIAL_NANOS = SECONDS.toNanos(4);
+  private static final int TRIAL_ROUND_TRIPS = 20;
 
   private static final double CLEARLY_BETTER = 1.5;
   private static final double AS_GOOD = 0.9;
@@ -44,6 +46,7 @@ final class CarrierTrial {
 
   private @Nullable Receipt periodStart;
   private boolean fellBehind;
+  private double lastUdpRate;
 
   /** The periods in a row that speak for a trial, or for UDP in a trial. */
   private int periods;
@@ -92,12 +95,13 @@ final class CarrierTrial {
     if (isRunning) {
       compare(udpRate, tcpRate, nowNanos);
     } else {
-      periods = fellBehind && !queues ? periods + 1 : 0;
+      periods = fellBehind && !queues && udpRate <= RISING * lastUdpRate ? periods + 1 : 0;
       // The trouble began within the first of those periods, so that one does not count.
       udpAloneRate = periods <= 2 ? udpRate : Math.max(udpAloneRate, udpRate);
       if ((prefersTcp || periods >= SUSPECT_PERIODS) && nowNanos - untilNanos >= 0) begin(nowNanos);
     }
     fellBehind = false;
+    lastUdpRate = udpRate;
   }
 
   /** TCP must also beat what UDP did alone, or it may only have pushed UDP off a shared link. */
@@ -114,7 +118,7 @@ final class CarrierTrial {
   private void begin(long nowNanos) {
     isRunning = true;
     periods = 0;
-    untilNanos = nowNanos + TRIAL_NANOS;
+    untilNanos = nowNanos + TRIAL_NANOS + TRIAL_ROUND_TRIPS * baseNanos;
   }
 
   /** Each trial that changes nothing doubles the rest. Back on UDP, TCP may be tried at once. */

@@ -62,7 +62,7 @@ final class Sender {
 
   void obey(Grant grant) {
     this.grant = grant;
-    if (grant.isFull(demand)) datagrams.fallsBehind(peer);
+    if (grant.isFull(demand) && sentAtNanos < pacedUntilNanos) datagrams.fallsBehind(peer);
   }
 
   long demand() {

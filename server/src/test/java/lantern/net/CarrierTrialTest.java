@@ -49,6 +49,17 @@ class CarrierTrialTest {
   }
 
   @Test
+  void soIsASenderWhoseRateIsStillRising() {
+    var path = settled(100);
+    path.a.udpRate = 20;
+    path.run(2000);
+    path.a.isBehind = true;
+    long before = path.a.tcpBytes;
+    for (; path.a.udpRate < 140; path.a.udpRate = path.a.udpRate * 3 / 2) path.run(1000);
+    assertTrue(path.a.tcpBytes - before < 20_000, "it carried only reports");
+  }
+
+  @Test
   void tcpThatIsOnlyALittleBetterIsNotTakenAndIsTriedEverLessOften() {
     var path = settled(100);
     path.a.packetLoss = 0.1;
@@ -58,6 +69,6 @@ class CarrierTrialTest {
       assertFalse(path.a.isOnTcp());
     }
     double secondsOfCopies = path.a.tcpBytes / 142_000.0;
-    assertTrue(secondsOfCopies > 6 && secondsOfCopies < 36, secondsOfCopies + " s");
+    assertTrue(secondsOfCopies > 6 && secondsOfCopies < 45, secondsOfCopies + " s");
   }
 }

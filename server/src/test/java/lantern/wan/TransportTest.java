@@ -1,6 +1,7 @@
 package lantern.wan;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,8 +14,8 @@ import lantern.peer.Datagrams;
 import lantern.peer.WireWriter;
 import org.junit.jupiter.api.Test;
 
-/** What a later release may add to the messages between regions. */
-class AdditionsTest {
+/** What links owe the transport below them, and a later release at their other end. */
+class TransportTest {
   private static final ReplicaId A = new ReplicaId("a");
   private static final ReplicaId B = new ReplicaId("b");
   private static final byte UNKNOWN_USER = 15;
@@ -23,6 +24,12 @@ class AdditionsTest {
   private final Wan a = wan(A);
   private final Wan b = wan(B);
   private long nowNanos;
+
+  /** What the path carries from A each millisecond. It drops the rest. */
+  private long policedBytes = Integer.MAX_VALUE;
+
+  private long creditBytes;
+  private int timesBehind;
 
   @Test
   void aMessageOfAnUnknownKindCostsNoOtherInItsDatagram() {
@@ -48,8 +55,33 @@ class AdditionsTest {
     assertEquals(List.of((byte) 8), read);
   }
 
+  @Test
+  void aLinkSaysWhenItIsHeldBelowItsDemand() {
+    run(1000);
+    a.link(B).addDemand(1_000_000);
+    feed(3000);
+    assertEquals(0, timesBehind);
+
+    policedBytes = 300;
+    feed(3000);
+    for (int second = 0; second < 5; second++) {
+      timesBehind = 0;
+      feed(1000);
+      assertTrue(timesBehind > 0);
+    }
+  }
+
+  private void feed(int millis) {
+    for (int i = 0; i < millis; i++) {
+      if (a.link(B).isReady(nowNanos))
+        a.link(B).send(Wan.User.RELAY, Priority.FRESH, new byte[1000], nowNanos);
+      run(1);
+    }
+  }
+
   private void run(int millis) {
     for (int i = 0; i < millis; i++, nowNanos += 1_000_000) {
+      creditBytes = Math.min(creditBytes + policedBytes, 50 * policedBytes);
       for (var wan : List.of(a, b)) {
         wan.advance(nowNanos);
         wan.flush(nowNanos);
@@ -65,7 +97,14 @@ class AdditionsTest {
         new Datagrams() {
           @Override
           public void send(ReplicaId to, byte[] datagram) {
+            if (self.equals(A) && datagram.length > creditBytes) return;
+            if (self.equals(A)) creditBytes -= datagram.length;
             flying.add(() -> (to.equals(A) ? a : b).receive(self, datagram, nowNanos));
+          }
+
+          @Override
+          public void fallsBehind(ReplicaId to) {
+            timesBehind++;
           }
 
           @Override
