@@ -1,7 +1,6 @@
 package lantern.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -36,7 +35,6 @@ public final class Health implements Endpoint {
   private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(240);
 
   private static final long SILENT_NANOS = MILLISECONDS.toNanos(400);
-  private static final long BUSY_GRACE_NANOS = SECONDS.toNanos(1);
 
   /**
    * @param lostNanos to stalls, lately; 0 if its disk hangs, which sets no standard for the others
@@ -162,7 +160,17 @@ public final class Health implements Endpoint {
    */
   public long graceNanos(long nowNanos) {
     boolean isBusy = mostAreBusy || vitals.isBusy();
-    return vitals.pauseNanos(nowNanos) + (isBusy ? BUSY_GRACE_NANOS : 0);
+    return vitals.pauseNanos(nowNanos) + (isBusy ? Vitals.MAX_SLACK_NANOS : vitals.slackNanos());
+  }
+
+  /** How late this replica's turns may come. Other regions are told, and wait that much longer. */
+  public long slackNanos() {
+    return vitals.slackNanos();
+  }
+
+  /** How far a pause that has only just ended outlasted the slack that others had been told. */
+  public long overrunNanos(long nowNanos) {
+    return vitals.overrunNanos(nowNanos);
   }
 
   @Override

@@ -14,6 +14,7 @@ final class StallMeter {
   private static final long REMEMBER_NANOS = SECONDS.toNanos(2);
 
   private double lostNanos;
+  private double worstNanos;
   private long notedAtNanos;
   private long stalledUntilNanos;
 
@@ -24,16 +25,20 @@ final class StallMeter {
 
   /** Notes how much of the time since the last call was lost. */
   void note(long nanos, long nowNanos) {
-    lostNanos =
-        Math.min(
-            FADE_NANOS,
-            nanos + lostNanos * Math.max(0, 1 - (nowNanos - notedAtNanos) / FADE_NANOS));
+    double kept = Math.max(0, 1 - (nowNanos - notedAtNanos) / FADE_NANOS);
+    lostNanos = Math.min(FADE_NANOS, nanos + lostNanos * kept);
+    worstNanos = Math.min(FADE_NANOS, Math.max(nanos, worstNanos * kept));
     notedAtNanos = nowNanos;
     if (nanos > 0 && lostNanos > STALL_NANOS) stalledUntilNanos = nowNanos + REMEMBER_NANOS;
   }
 
   long lostNanos() {
     return (long) lostNanos;
+  }
+
+  /** The longest single loss, which fades like their sum. */
+  long worstNanos() {
+    return (long) worstNanos;
   }
 
   boolean isStalled() {

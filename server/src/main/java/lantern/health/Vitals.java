@@ -23,6 +23,8 @@ final class Vitals {
   /** For the neighbours to say that they stalled too, and for their waiting frames to be read. */
   private static final long SETTLE_NANOS = MILLISECONDS.toNanos(100);
 
+  static final long MAX_SLACK_NANOS = SECONDS.toNanos(1);
+
   private final DiskWatch diskWatch;
   private final StallMeter busy;
   private final StallMeter processor;
@@ -33,6 +35,7 @@ final class Vitals {
   private long workedNanos;
   private long pauseNanos;
   private long pauseEndedAtNanos;
+  private long slackBeforePauseNanos;
 
   private Stall sickness = Stall.NONE;
   private long sickSinceNanos;
@@ -63,6 +66,7 @@ final class Vitals {
     if (lateNanos > 0) {
       pauseNanos = nowNanos - turnedAtNanos;
       pauseEndedAtNanos = nowNanos;
+      slackBeforePauseNanos = slackNanos();
     }
     busy.note(lateNanos, nowNanos);
     processor.note(Math.max(0, lateNanos - FAIR_SHARE * workedNanos), nowNanos);
@@ -130,6 +134,18 @@ final class Vitals {
     return Math.max(
         gapNanos > USUAL_GAP_NANOS ? gapNanos : 0,
         nowNanos - pauseEndedAtNanos < SETTLE_NANOS ? pauseNanos : 0);
+  }
+
+  /** How late its turns may come, going by the latest that one has lately come. */
+  long slackNanos() {
+    return Math.min(MAX_SLACK_NANOS, 2 * busy.worstNanos());
+  }
+
+  /** How far a pause that has only just ended outlasted the slack from before it. */
+  long overrunNanos(long nowNanos) {
+    return Math.max(
+        nowNanos - turnedAtNanos - slackNanos(),
+        nowNanos - pauseEndedAtNanos < SETTLE_NANOS ? pauseNanos - slackBeforePauseNanos : 0);
   }
 
   /** A sick replica loses less only because it has less to do, so it is judged by its worst. */

@@ -15,6 +15,12 @@ final class Beats {
   /** Reports, orders and adverts. */
   static final long POLL_NANOS = MILLISECONDS.toNanos(250);
 
+  /**
+   * A puller waits this long for a sender that may only have paused. A sender that has paused for
+   * longer sends nothing more until it is asked again, since another may have taken its place.
+   */
+  static final long PAUSE_NANOS = 12 * FAST_NANOS;
+
   /** A sender that has not heard its puller for this long stops by itself. */
   static final long LEASE_NANOS = 4 * POLL_NANOS;
 

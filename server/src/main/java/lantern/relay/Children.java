@@ -69,7 +69,7 @@ final class Children {
     }
     boolean wasSubscribed = child.isSubscribed();
     child.receive(message, nowNanos);
-    if (!host.serves(link.peer(), nowNanos)) child.refuse();
+    if (!maySendTo(child, nowNanos)) child.refuse();
     if (message instanceof Order && !wasSubscribed && child.isSubscribed()) replaceOthers(child);
     if (!(message instanceof WanMessage.Report)) context.scheduler().add(child);
   }
@@ -90,7 +90,7 @@ final class Children {
     rate.update();
     for (var each = children.values().iterator(); each.hasNext(); ) {
       var child = each.next();
-      if (!host.serves(child.link().peer(), nowNanos)) child.refuse();
+      if (!maySendTo(child, nowNanos)) child.refuse();
       if (wasPaused) child.wake(nowNanos);
       child.tend(nowNanos);
       long silenceNanos = child.silenceNanos(nowNanos);
@@ -99,6 +99,13 @@ final class Children {
       if (isPollDue || !isHeard(child, nowNanos)) advertise(child, nowNanos);
       else if (child.isOwedHead()) codec.send(child.link(), child.head(), nowNanos);
     }
+  }
+
+  /** After a long pause the puller may have written this replica off, and asked another. */
+  private boolean maySendTo(Child child, long nowNanos) {
+    long overrunNanos = context.neighbourhood().health().overrunNanos(nowNanos);
+    return overrunNanos < Beats.PAUSE_NANOS - Beats.FAST_NANOS / 2
+        && host.serves(child.link().peer(), nowNanos);
   }
 
   /** One that is not heard must not wait for this replica, although it hears it. */

@@ -107,6 +107,7 @@ final class Puller {
 
   void receive(WanLink link, Downstream message, boolean late, long nowNanos) {
     var source = sources.on(link);
+    if (source != null) source.spoke(nowNanos);
     var subscription = source == null || late ? null : source.subscription();
     switch (message) {
       case Piece piece -> {
@@ -195,12 +196,15 @@ final class Puller {
   private void steer(long nowNanos) {
     for (var source : sources.all()) if (source.owesAnything()) review(source, nowNanos);
     if (parent != null && isAcceptedBy(parent)) accepted(parent.region());
+    var former = parent;
     if (reassembly.wantsTail()) parent = null;
     if (!mayPull) move = null;
     if (parent != null || !mayPull || snapshot != null) return;
 
-    var chosen = move == null ? null : move.to();
-    boolean stands = chosen != null && chosen.equals(sources.on(chosen.link()));
+    // A parent that ended the subscription itself, as after a pause, is asked again.
+    var chosen = move == null ? former : move.to();
+    boolean stands =
+        chosen != null && chosen.equals(sources.on(chosen.link())) && chosen.subscription() == null;
     parent =
         chosen != null && stands && policy.isUsable(chosen, nowNanos)
             ? chosen
@@ -247,7 +251,7 @@ final class Puller {
   }
 
   private void writeOff(Source source, long nowNanos) {
-    source.writeOff(reassembly);
+    source.writeOff(reassembly, nowNanos);
     report(source, nowNanos);
   }
 

@@ -1,7 +1,5 @@
 package lantern.relay;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -21,9 +19,6 @@ final class Source {
   /** The most in one request, so that it fits a datagram. */
   static final int MAX_RANGES = 128;
 
-  /** How long past its promised beat a source must be quiet to count as silent. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(110);
-
   /** A full link may drop this much of one flow in a row. */
   private static final long LOSS_RUN_BYTES = 12_000;
 
@@ -32,13 +27,13 @@ final class Source {
   private final WanLink link;
   private final WanCodec codec;
   private final boolean isHome;
-  private final int series;
   private final Deque<Asked> asked = new ArrayDeque<>();
 
   private @Nullable Advert advert;
   private @Nullable Subscription subscription;
   private Head head = new Head(0, 0, 0);
-  private long advertAtNanos;
+  private long spokeAtNanos;
+  private int series;
   private long requests;
   private long repeatAtNanos;
   private long spentUntilNanos = Long.MIN_VALUE;
@@ -71,10 +66,14 @@ final class Source {
     return subscription;
   }
 
-  void receive(Advert advert, long nowNanos) {
+  /** Something of this lane has come from it. */
+  void spoke(long nowNanos) {
+    spokeAtNanos = nowNanos;
+  }
+
+  void receive(Advert advert) {
     this.advert = advert;
     this.head = advert.head();
-    this.advertAtNanos = nowNanos;
   }
 
   void receive(Head head) {
@@ -90,19 +89,29 @@ final class Source {
     return head.clockMillis();
   }
 
+  long heardAtNanos(long nowNanos) {
+    return nowNanos - link.silenceNanos(nowNanos);
+  }
+
   /**
-   * When it will count as silent, unless more is heard. Any datagram on the link will do, and one
-   * that is losing many is given longer, since what it has in flight would be sent twice.
+   * When it has promised to be heard again. Any datagram on the link will do, and a full link gets
+   * time to drop a run of them.
    */
-  long silentAtNanos(long nowNanos) {
-    if (advert == null) return nowNanos;
+  long dueAtNanos(long nowNanos) {
     long beatNanos = subscription == null ? 0 : subscription.beatNanos();
-    long quietNanos = (beatNanos > 0 ? beatNanos : head.beatNanos()) + PATIENCE_NANOS;
+    long quietNanos = (beatNanos > 0 ? beatNanos : head.beatNanos()) + link.peerSlackNanos();
     var grant = link.inbound();
     if (grant.limited())
       quietNanos += Beats.SLOW_NANOS + LOSS_RUN_BYTES * 1_000_000_000 / grant.rate();
-    long linkNanos = nowNanos - link.silenceNanos(nowNanos) + quietNanos;
-    return Math.min(linkNanos, advertAtNanos + Beats.FORGET_NANOS);
+    return Math.min(heardAtNanos(nowNanos) + quietNanos, spokeAtNanos + Beats.FORGET_NANOS);
+  }
+
+  /** Whether this neighbour of another source has lost sight of it, and named a successor. */
+  boolean hasGivenUp(Source other) {
+    return advert != null
+        && other.advert != null
+        && advert.side().size() < other.advert.side().size()
+        && !other.link.peer().equals(advert.puller());
   }
 
   /** The last position that it is known to have. */
@@ -181,10 +190,14 @@ final class Source {
   }
 
   /** Expects nothing more from it, so that what it owed can be asked of others. */
-  void writeOff(Reassembly reassembly) {
+  void writeOff(Reassembly reassembly, long nowNanos) {
     if (subscription != null) subscription.writeOff(reassembly);
     subscription = null;
+    if (asked.isEmpty()) return;
     releaseRequests(requests, reassembly);
+    // A new series cancels the old one's requests, should the source still hear this end.
+    series = (series + 1) % Integer.MAX_VALUE;
+    codec.send(link, new Request(series, ++requests, List.of()), nowNanos);
   }
 
   private void releaseRequests(long throughNumber, Reassembly reassembly) {

@@ -17,13 +17,16 @@ import lantern.wan.WanLink;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the replica that serves a lane in each other region, and keeps in touch with it. While that
- * one is silent, outvoted or unfed, it asks others there. Any replica of the home serves, so there
- * a puller keeps a second at hand.
+ * Finds the replica that serves a lane in each other region, and tells when one has fallen silent.
+ * While that one is silent, outvoted or unfed, it asks others there. In the home and in its
+ * parent's region a puller keeps in touch with a second replica, to tell a pause from a cut.
  */
 final class Sources {
   /** Adverts differ by this much through their ages and the links' lengths alone. */
   private static final long NOISE_NANOS = 2 * Beats.POLL_NANOS;
+
+  /** How long past its promise a source must be quiet to be overdue. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(110);
 
   /** Who is polled in one region. */
   private static final class Search {
@@ -68,8 +71,25 @@ final class Sources {
     return context.wan().link(search(lane.home()).puller);
   }
 
+  /**
+   * When it will count as silent, unless more is heard. What it owes is then asked of others, and
+   * would come twice if it had only been held up. So one that owes something is given time for a
+   * pause, unless its whole region has gone quiet with it or has itself given it up.
+   */
   long silentAtNanos(Source source, long nowNanos) {
-    return source.silentAtNanos(nowNanos) + (source.advert() == null ? 0 : graceNanos);
+    if (source.advert() == null) return nowNanos;
+    long dueAtNanos = source.dueAtNanos(nowNanos) + graceNanos;
+    if (!source.owesAnything()) return dueAtNanos + PATIENCE_NANOS;
+    long atNanos = dueAtNanos + Beats.PAUSE_NANOS;
+    for (var witness : polled.values()) {
+      if (witness.equals(source) || !witness.region().equals(source.region())) continue;
+      long overdueAtNanos = witness.dueAtNanos(nowNanos) + graceNanos + PATIENCE_NANOS;
+      if (witness.advert() == null || overdueAtNanos < dueAtNanos) continue; // It went first.
+      if (witness.hasGivenUp(source)) return dueAtNanos + PATIENCE_NANOS;
+      long regionAtNanos = context.wan().heardAtNanos(source.region()) + PATIENCE_NANOS;
+      atNanos = Math.min(atNanos, Math.max(overdueAtNanos, regionAtNanos));
+    }
+    return Math.max(atNanos, dueAtNanos + PATIENCE_NANOS);
   }
 
   boolean isHeard(Source source, long nowNanos) {
@@ -111,7 +131,7 @@ final class Sources {
 
   void receive(WanLink link, Advert advert, long nowNanos) {
     var source = on(link);
-    if (source != null) source.receive(advert, nowNanos);
+    if (source != null) source.receive(advert);
     var search = search(link.region());
     var named = advert.puller();
     if (named == null || !search.preference.contains(named)) return;
@@ -134,7 +154,10 @@ final class Sources {
   List<Source> tend(boolean isPulling, long nowNanos) {
     var ids = new ArrayList<ReplicaId>();
     searches.forEach(
-        (region, search) -> choose(search, isPulling && region.equals(lane.home()), ids, nowNanos));
+        (region, search) -> {
+          boolean wantsSecond = (isPulling && region.equals(lane.home())) || hasParentIn(region);
+          choose(search, wantsSecond, ids, nowNanos);
+        });
     polled.entrySet().removeIf(it -> !ids.contains(it.getKey()) && !it.getValue().owesAnything());
     var added = new ArrayList<Source>(0);
     for (var id : ids) {
@@ -146,21 +169,39 @@ final class Sources {
     return added;
   }
 
-  private void choose(Search search, boolean wantsSpare, List<ReplicaId> ids, long nowNanos) {
+  private boolean hasParentIn(Region region) {
+    for (var source : polled.values()) {
+      if (source.subscription() != null && source.region().equals(region)) return true;
+    }
+    return false;
+  }
+
+  private void choose(Search search, boolean wantsSecond, List<ReplicaId> ids, long nowNanos) {
     ids.add(search.puller);
     var preference = search.preference;
     boolean found = isSound(search.puller, nowNanos);
-    if (preference.size() == 1 || (found && !wantsSpare)) return;
-    ids.add(preference.get(preference.getFirst().equals(search.puller) ? 1 : 0));
-    if (found) return;
+    if (preference.size() == 1 || (found && !wantsSecond)) return;
+    var second = preference.get(preference.getFirst().equals(search.puller) ? 1 : 0);
+    ids.add(second);
+    if (found && (isHeard(second, nowNanos) || preference.size() == 2)) return;
     // Those that failed together may stand together in the order, so the scout is drawn.
-    if (search.scout == null
-        || (nowNanos >= search.scoutUntilNanos && !isSound(search.scout, nowNanos))) {
-      search.scout = preference.get(context.random().nextInt(preference.size()));
-      long roundTripNanos = context.wan().link(search.scout).roundTripNanos();
+    var scout = search.scout;
+    boolean isOfUse =
+        scout != null
+            && (found
+                ? !scout.equals(search.puller) && isHeard(scout, nowNanos)
+                : isSound(scout, nowNanos));
+    if (scout == null || (nowNanos >= search.scoutUntilNanos && !isOfUse)) {
+      scout = preference.get(context.random().nextInt(preference.size()));
+      search.scout = scout;
+      long roundTripNanos = context.wan().link(scout).roundTripNanos();
       search.scoutUntilNanos = nowNanos + roundTripNanos + Beats.POLL_NANOS;
     }
-    ids.add(search.scout);
+    ids.add(scout);
+  }
+
+  private boolean isHeard(ReplicaId id, long nowNanos) {
+    return polled.get(id) instanceof Source source && isHeard(source, nowNanos);
   }
 
   private boolean isSound(ReplicaId id, long nowNanos) {

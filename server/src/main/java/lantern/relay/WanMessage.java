@@ -51,7 +51,7 @@ sealed interface WanMessage {
    * Asks for bytes that were lost or skipped. Requests are served in order, once each. A parent
    * waits for what it does not have yet, and any other passes over it.
    *
-   * @param series tells one puller's numbers from an earlier one's
+   * @param series a new one cancels all earlier requests
    */
   record Request(int series, long number, List<Range> ranges) implements Upstream {}
 

@@ -141,6 +141,7 @@ public final class Replica {
   /** Acts on all input since the last turn, and returns the latest time for the next. */
   public long turn(long nowNanos) {
     long next = health.turn(nowNanos);
+    wan.setSlack(health.slackNanos());
     wan.advance(nowNanos);
     if (phase instanceof Phase.Starting && notCaughtUp(nowNanos).isEmpty()) {
       phase = new Phase.Serving();

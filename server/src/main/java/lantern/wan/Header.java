@@ -13,6 +13,7 @@ import lantern.peer.WireReader;
  * @param clockBoundNanos the sender's bound on the receiver's clock
  * @param isData it counts against the granted rate, as all but a datagram of control messages do
  * @param paced the granted rate is holding the sender back
+ * @param slackNanos how late its next datagrams may be with nothing wrong
  * @param demand the bytes a second that the sender must carry to keep up
  * @param grant the sender's verdict on the opposite direction
  */
@@ -26,6 +27,7 @@ record Header(
     long clockBoundNanos,
     boolean isData,
     boolean paced,
+    long slackNanos,
     long demand,
     Grant grant) {
 
@@ -36,7 +38,7 @@ record Header(
     SECOND_PARITY
   }
 
-  static final int BYTES = 36;
+  static final int BYTES = 38;
 
   private static final Kind[] KINDS = Kind.values();
   private static final int KIND_BITS = 3;
@@ -53,8 +55,8 @@ record Header(
     out.putInt(session).putInt(peerSession).putInt(number);
     out.put((byte) (flags | kind.ordinal())).put((byte) placeInGroup);
     out.putLong(sentAtNanos).putLong(clockBoundNanos);
-    out.putShort(packRate(demand)).putShort(packRate(grant.rate()));
-    out.putShort((short) Math.clamp(grant.extraDelayNanos() / NANOS_PER_MILLI, 0, Short.MAX_VALUE));
+    out.putShort(packSpan(slackNanos)).putShort(packRate(demand));
+    out.putShort(packRate(grant.rate())).putShort(packSpan(grant.extraDelayNanos()));
   }
 
   static Header read(ByteBuffer in) {
@@ -77,12 +79,21 @@ record Header(
         in.getLong(),
         (flags & DATA) != 0,
         (flags & PACED) != 0,
+        unpackSpan(in.getShort()),
         unpackRate(in.getShort()),
         new Grant(
             Math.max(RateControl.MIN_RATE, unpackRate(in.getShort())),
             (flags & LIMITED) != 0,
             (flags & LOSSY) != 0,
-            Math.max(0, in.getShort()) * NANOS_PER_MILLI));
+            unpackSpan(in.getShort())));
+  }
+
+  private static short packSpan(long nanos) {
+    return (short) Math.clamp(nanos / NANOS_PER_MILLI, 0, Short.MAX_VALUE);
+  }
+
+  private static long unpackSpan(short packed) {
+    return Math.max(0, packed) * NANOS_PER_MILLI;
   }
 
   /** A logarithm, which is good to a thousandth. */

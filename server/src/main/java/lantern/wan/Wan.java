@@ -3,6 +3,7 @@ package lantern.wan;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.peer.Datagrams;
@@ -45,6 +47,8 @@ public final class Wan {
   /** The links that may have something to send or to deliver. */
   private final Set<WanLink> stirred = new LinkedHashSet<>();
 
+  private final Map<Region, Long> heardAtNanos = new HashMap<>();
+  private long slackNanos;
   private long tendAtNanos;
 
   public Wan(
@@ -74,11 +78,27 @@ public final class Wan {
 
   public void receive(ReplicaId from, byte[] datagram, long nowNanos) {
     var link = links.get(from);
+    if (link == null) return;
+    heardAtNanos.put(link.region(), nowNanos);
     try {
-      if (link != null) link.receive(datagram, nowNanos);
+      link.receive(datagram, nowNanos);
     } catch (WireReader.Malformed e) {
       // As good as lost.
     }
+  }
+
+  /** When any replica of the region was last heard. */
+  public long heardAtNanos(Region region) {
+    return heardAtNanos.getOrDefault(region, Long.MIN_VALUE);
+  }
+
+  /** From now on, tells peers that this replica's turns may come this late. */
+  public void setSlack(long nanos) {
+    slackNanos = nanos;
+  }
+
+  long slackNanos() {
+    return slackNanos;
   }
 
   /** Starts a turn: delivers what has waited for long enough behind a lost datagram. */

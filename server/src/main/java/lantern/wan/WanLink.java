@@ -1,5 +1,6 @@
 package lantern.wan;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static lantern.cluster.Invariants.check;
 
 import java.nio.ByteBuffer;
@@ -18,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class WanLink {
   public static final int MAX_MESSAGE_BYTES = Frames.MAX_MESSAGE_BYTES;
 
+  /** The least time after which Linux resends, and the least that BBR probes for. */
+  private static final long TCP_RESEND_NANOS = MILLISECONDS.toNanos(200);
+
   private final Wan wan;
   private final ReplicaId peer;
   private final Region region;
+  private final Datagrams datagrams;
   private final Sender sender;
 
   private int session;
@@ -33,6 +38,7 @@ public final class WanLink {
     this.wan = wan;
     this.peer = peer;
     this.region = region;
+    this.datagrams = datagrams;
     this.sender = new Sender(peer, datagrams, this::nextHeader, nowNanos);
     this.session = wan.drawSession();
     this.heardAtNanos = nowNanos - Wan.KEEP_WARM_NANOS;
@@ -53,6 +59,11 @@ public final class WanLink {
 
   public long silenceNanos(long nowNanos) {
     return nowNanos - heardAtNanos;
+  }
+
+  /** How late the peer has said that its datagrams may be with nothing wrong. */
+  public long peerSlackNanos() {
+    return receiver == null ? 0 : receiver.peerSlackNanos;
   }
 
   /** Sends a message at the end of this turn. It arrives at most once, or is lost unannounced. */
@@ -186,8 +197,15 @@ public final class WanLink {
         receiver == null ? PeerClock.UNKNOWN : receiver.clock.tell(nowNanos),
         isData,
         paced,
+        slackNanos(),
         sender.demand(),
         inbound());
+  }
+
+  /** TCP stands still for a round trip or more when it resends, and when BBR probes the path. */
+  private long slackNanos() {
+    boolean isOnTcp = receiver != null && datagrams.isReliable(peer);
+    return wan.slackNanos() + (isOnTcp ? 3 * roundTripNanos() / 2 + TCP_RESEND_NANOS : 0);
   }
 
   /** All that this end knows of one of the peer's sessions. */
@@ -200,6 +218,7 @@ public final class WanLink {
     final Gauge gauge;
     Grant grant = Grant.INITIAL;
     long peerDemand;
+    long peerSlackNanos;
     @Nullable Congestion congestion;
     long reviewedAtNanos;
 
@@ -223,6 +242,7 @@ public final class WanLink {
       }
       if (knowsUs) sender.obey(header.grant());
       peerDemand = header.demand();
+      peerSlackNanos = header.slackNanos();
       long number = resequencer.widen(header.number());
       var window = gauge.add(header, number, datagram.length, clock.queueDelayNanos(), nowNanos);
       if (window != null) review(window, nowNanos);

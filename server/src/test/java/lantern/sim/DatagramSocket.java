@@ -39,6 +39,11 @@ final class DatagramSocket implements Datagrams {
   }
 
   @Override
+  public boolean isReliable(ReplicaId to) {
+    return world.wires.path(process.machine, world.machine(to)).isTcpOnly;
+  }
+
+  @Override
   public void send(ReplicaId to, byte[] datagram) {
     require(datagram.length <= MAX_BYTES, "a datagram fits a packet");
     var remote = world.machine(to);
@@ -46,6 +51,7 @@ final class DatagramSocket implements Datagrams {
     var path = world.wires.path(process.machine, remote);
     if (path.cuts > 0 || peer == null || !hasKeys(peer, path)) return;
     long delayNanos = path.delayNanos + path.extraNanos;
+    if (path.isTcpOnly) delayNanos += Math.max(0, path.heldUntilNanos - world.time.nowNanos());
     if (path.bottleneck != null) {
       if (!path.bottleneck.admits(datagram.length + PACKET_OVERHEAD_BYTES)) return;
       delayNanos += path.bottleneck.enqueue(datagram.length + PACKET_OVERHEAD_BYTES);

@@ -28,7 +28,7 @@ class LinkFaultTest {
   private int far;
 
   /** In each region. With several, each has a flow of its own on a shared link. */
-  private int replicas = 1;
+  private int replicas = 3;
 
   private int feed = FEED;
 
@@ -65,7 +65,6 @@ class LinkFaultTest {
 
   @Test
   void aCapAtHalfTheFeed() {
-    replicas = 3;
     start(LISBON, VIRGINIA, SYDNEY);
     cap(LISBON, FEED / 2, USUAL_QUEUE);
 
@@ -104,7 +103,6 @@ class LinkFaultTest {
 
   @Test
   void twoPathsWithRoomOnlyTogether() {
-    replicas = 3;
     start(LISBON, VIRGINIA, SYDNEY);
     cap(LISBON, FEED * 58 / 100, USUAL_QUEUE);
     cap(VIRGINIA, FEED * 88 / 100, USUAL_QUEUE);
@@ -140,7 +138,6 @@ class LinkFaultTest {
 
   @Test
   void theOnlyLinkIsFullAndIsUsedButNotFlooded() {
-    replicas = 3;
     start(LISBON, SYDNEY);
     var link = cap(LISBON, FEED * 2 / 3, USUAL_QUEUE);
     feeds.run(5);
@@ -169,7 +166,6 @@ class LinkFaultTest {
 
   @Test
   void aVeryThinLinkWithALargeBacklogIsKeptBusy() {
-    replicas = 3;
     start(LISBON, SYDNEY);
     cap(LISBON, 50_000, USUAL_QUEUE);
     long admitted = feeds.run(10).bytesReceived(far);
@@ -180,6 +176,7 @@ class LinkFaultTest {
 
   @Test
   void aLinkOfThreeSecondsComesBackAfterACut() {
+    replicas = 1;
     start(LISBON, SYDNEY).change(LISBON, far, path -> path.extraNanos = 2_800_000_000L);
     feeds.change(far, LISBON, path -> path.extraNanos = 2_800_000_000L);
     var heal = feeds.run(5).cut(LISBON, far);
@@ -193,7 +190,6 @@ class LinkFaultTest {
 
   @Test
   void aRegionThatCatchesUpDoesNotDelayOneThatIsLive() {
-    replicas = 3;
     start(LISBON, VIRGINIA, SYDNEY).cut(VIRGINIA, far);
     var heal = feeds.cut(LISBON, far);
     feeds.run(15);

@@ -32,6 +32,11 @@ final class Wires {
 
     Bottleneck bottleneck;
 
+    /** Datagrams go over TCP, which holds them up until the time given. */
+    boolean isTcpOnly;
+
+    long heldUntilNanos;
+
     /** How many faults block it now. */
     int cuts;
 

@@ -1,0 +1,105 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.SYDNEY;
+import static lantern.sim.Feeds.VIRGINIA;
+import static lantern.sim.RoutingTest.assertBelow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sender that stands still is not a cut link, and brings no second copy into any region. */
+class PauseTest {
+  private static final int FEED = 300_000;
+  private static final int NEAR = 1;
+  private static final int FAR = 2;
+
+  private Feeds feeds;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void shortPausesMoveNoLane(int replicas) {
+    start(replicas);
+    var delays = new Delays(feeds.world, feeds.home);
+    long fromNanos = feeds.world.time.nowNanos();
+    for (var machine : feeds.world.machines) pause(List.of(machine), 250).run(2);
+    long untilNanos = feeds.world.time.nowNanos();
+    feeds.run(2);
+
+    assertEquals(0, feeds.routeChanges(NEAR) + feeds.routeChanges(FAR));
+    assertBelow(1000, delays.worstP99Millis(feeds.world.in(FAR), fromNanos, untilNanos));
+    assertNoSecondCopy();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {280, 300, 330, 450, 900})
+  void aParentThatWakesAfterItWasReplacedSendsNothing(int pauseMillis) {
+    start(3).world.in(LISBON).forEach(machine -> pause(List.of(machine), pauseMillis).run(3));
+
+    assertBelow(1000, feeds.worstLagMillis(feeds.world.in(FAR), 1));
+    assertNoSecondCopy();
+  }
+
+  @Test
+  void aHomesOnlyReplicaWakesWithEntriesThatAnotherRegionAlreadyHas() {
+    start(1);
+    var home = feeds.world.in(LISBON);
+    Bottleneck.cap(feeds.world, home, feeds.world.in(FAR), FEED * 9 / 10);
+    for (int time = 0; time < 5; time++) pause(home, 900).run(6);
+
+    assertNoSecondCopy();
+  }
+
+  @Test
+  void aRegionThatStallsEverLongerSaysSoAndIsWaitedFor() {
+    var home = start(3).world.in(LISBON);
+    for (int millis = 80; millis < 500; millis += millis / 3) pause(home, millis).run(1);
+
+    assertEquals(0, feeds.routeChanges(NEAR) + feeds.routeChanges(FAR));
+    assertNoSecondCopy();
+  }
+
+  @Test
+  void aParentWhoseEveryTurnIsLateStillFeeds() {
+    var home = start(1).world.in(LISBON);
+    long received = feeds.bytesReceived(FAR);
+    for (int turn = 0; turn < 20; turn++) pause(home, 400).world.runFor(ofMillis(30));
+
+    assertBelow(feeds.bytesReceived(FAR) - received, 6L * FEED);
+    assertNoSecondCopy();
+  }
+
+  @Test
+  void aLinkOnTcpMayStandStillForARoundTrip() {
+    start(3).change(LISBON, FAR, path -> path.isTcpOnly = true);
+    for (int time = 0; time < 3; time++) {
+      long untilNanos = feeds.run(3).world.time.nowNanos() + 600_000_000;
+      feeds.change(LISBON, FAR, path -> path.heldUntilNanos = untilNanos);
+    }
+    feeds.run(3);
+
+    assertEquals(0, feeds.routeChanges(FAR));
+    assertNoSecondCopy();
+  }
+
+  private Feeds start(int replicas) {
+    var settings = Settings.of(replicas, replicas, replicas).withLanes(4);
+    feeds = new Feeds(settings, LISBON, VIRGINIA, SYDNEY).loadUnevenly(FEED);
+    return feeds;
+  }
+
+  private Feeds pause(List<Machine> machines, int millis) {
+    machines.forEach(machine -> machine.process.pause());
+    feeds.world.runFor(ofMillis(millis));
+    machines.forEach(machine -> machine.process.resume());
+    return feeds;
+  }
+
+  private void assertNoSecondCopy() {
+    assertEquals(0, feeds.world.relayJudge.secondCopies());
+  }
+}
