@@ -24,20 +24,21 @@ export async function startProxy(
   const port = await freePort();
   const name = program === 'nginx' ? 'nginx.conf' : 'haproxy.cfg';
   let config = readFileSync(join(ROOT, 'deploy/proxies', name), 'utf8')
+    .replace(/^ *server .*:808(\d)\b.*\n/gm, (line, index) => (replicas[index] ? line : ''))
     .replace(/\b(808|940)(\d)\b/g, (_, kind, index) => {
       return new URL(replicas[index]?.[kind === '808' ? 'client' : 'admin'] ?? '').port;
     })
     .replace(/:?8443/, `127.0.0.1:${port}`);
   if (!pems) {
     config = config
-      .replace(/^ *(ssl_|proxy_ssl_|default-server).*$| ssl (http2|crt.*)/gm, '')
-      .replace('https:', 'http:');
+      .replace(/^ *(ssl_|proxy_ssl_|default-server ssl).*$| ssl (http2|crt.*)/gm, '')
+      .replaceAll('https:', 'http:');
   }
   if (program === 'nginx') {
     const paths = ['client_body', 'proxy', 'fastcgi', 'uwsgi', 'scgi'].map(
       (use) => `${use}_temp_path ${use};`,
     );
-    config = `daemon off; pid nginx.pid; events {} http { ${paths.join(' ')}\n${config} }`;
+    config = `daemon off; pid nginx.pid; error_log error.log; events {} http { ${paths.join(' ')}\n${config} }`;
   }
   writeFileSync(join(folder, name), config);
   const options =

@@ -85,8 +85,9 @@ spec:
             # The pod's name resolves to its address, and is what `lantern status` then calls it.
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            # With no CPU limit, the JVM would size its threads for the whole node.
-            - {name: JAVA_OPTS, value: "-XX:ActiveProcessorCount=2"}
+            # With no CPU limit, the JVM would size its threads for the whole node. With less than
+            # 2 GiB, it would pick the serial collector.
+            - {name: JAVA_OPTS, value: "-XX:ActiveProcessorCount=2 -XX:+UseG1GC"}
           ports:
             - {name: client, containerPort: 8080}
             - {name: admin, containerPort: 9400}

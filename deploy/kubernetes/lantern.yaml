@@ -43,6 +43,16 @@ spec:
     - {name: peer-udp, port: 7400, protocol: UDP}
     - {name: admin, port: 9400}
 ---
+# This name resolves while some pod is ready and not being deleted. The preStop hook looks it up.
+apiVersion: v1
+kind: Service
+metadata: {name: lisbon-staying, namespace: lantern}
+spec:
+  clusterIP: None
+  selector: {app: lantern, region: lisbon}
+  ports:
+    - {name: admin, port: 9400}
+---
 # Any replica serves any client, so this needs no stickiness.
 apiVersion: v1
 kind: Service
@@ -77,7 +87,8 @@ spec:
       labels: {app: lantern, region: lisbon}
     spec:
       # The preStop hook may have to wait for another pod to be mended. Otherwise a pod stops within
-      # the config's drain and 10 s. To stop one regardless: kubectl delete pod --grace-period=1
+      # the config's drain and 10 s. A shorter grace period does not end a running hook; this does:
+      #   kubectl -n lantern exec POD -- touch /tmp/stop-now
       terminationGracePeriodSeconds: 86400
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -125,6 +136,7 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 3
           # A rollout ignores the disruption budget, so a pod waits here while its vote is needed.
+          # If no other pod is staying for a minute, the whole region is being deleted.
           lifecycle:
             preStop:
               exec:
@@ -132,12 +144,17 @@ spec:
                   - bash
                   - -c
                   - |
-                    while (
+                    is_needed() (
                       exec 3<>/dev/tcp/127.0.0.1/9400 &&
                         printf 'GET /stopz HTTP/1.0\r\n\r\n' >&3 &&
                         read -r -t 5 _ status _ <&3 &&
                         [ "$status" = 409 ]
-                    ); do sleep 1; done
+                    )
+                    alone=0
+                    while ((alone++ < 60)) && [ ! -e /tmp/stop-now ] && is_needed; do
+                      getent hosts lisbon-staying.lantern.svc.cluster.local. >/dev/null && alone=0
+                      sleep 1
+                    done
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import lantern.config.Config.KeyFile;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -90,11 +91,20 @@ public final class Authority {
    * @param names host names, addresses or replica ids, the first of them the subject
    */
   public Issued issue(List<String> names) throws GeneralSecurityException, IOException {
+    return issue(names, KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
+  }
+
+  /** Suits a client port on these hosts, and no peer accepts it. */
+  public Issued issueForBrowsers(List<String> hosts) throws GeneralSecurityException, IOException {
+    var names = Stream.concat(hosts.stream(), Stream.of(PeerTls.CLIENT_NAME)).toList();
+    return issue(names, KeyPurposeId.id_kp_serverAuth);
+  }
+
+  Issued issue(List<String> names, KeyPurposeId... purposes)
+      throws GeneralSecurityException, IOException {
     KeyPair pair = newKeyPair();
     var issuer = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
     var alternatives = names.stream().distinct().map(Authority::name).toArray(GeneralName[]::new);
-    var purposes =
-        new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     var builder =
         builder(issuer, new X500Name("CN=" + names.getFirst()), pair.getPublic(), CERTIFICATE_LIFE)
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))

@@ -19,7 +19,7 @@ import lantern.config.Config;
 
 /** Matches certificates to replicas by their subject alternative names, as RFC 9525 does. */
 final class CertifiedPeers implements PeerTls {
-  private static final int DNS_NAME = 2;
+  static final int DNS_NAME = 2;
   private static final int IP_ADDRESS = 7;
 
   private final Supplier<TlsContexts.ForPeers> contexts;
@@ -60,11 +60,12 @@ final class CertifiedPeers implements PeerTls {
     return names.contains(List.of(DNS_NAME, GATEWAY_NAME));
   }
 
+  /** None if the certificate is not for a peer. */
   private static Collection<List<?>> alternativeNames(SSLSession session) {
     try {
       var certificate = (X509Certificate) session.getPeerCertificates()[0];
       Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-      return names == null ? List.of() : names;
+      return names == null || !Chains.suitsPeers(certificate) ? List.of() : names;
     } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
       return List.of();
     }

@@ -38,6 +38,9 @@ final class Chains {
   static List<X509Certificate> forPeers(KeyBytes file, List<X509Certificate> authorities) {
     List<X509Certificate> chain = forServers(file);
     requireUse(file, chain.getFirst(), CLIENT_AUTH, "clientAuth, which a peer needs to dial");
+    if (!suitsPeers(chain.getFirst())) {
+      throw file.mistake("is the certificate for browsers, which peers refuse; use peer-cert.pem");
+    }
     try {
       var trust = (X509TrustManager) trusting(authorities).getTrustManagers()[0];
       trust.checkClientTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
@@ -45,6 +48,20 @@ final class Chains {
       warn(file, "is not accepted under peer_tls.ca, so peers will refuse it: " + e.getMessage());
     }
     return chain;
+  }
+
+  /**
+   * False for a certificate that is meant for browsers, whose key a proxy may hold too. A handshake
+   * would not ask whether the end that accepts may also dial.
+   */
+  static boolean suitsPeers(X509Certificate certificate) {
+    try {
+      var names = certificate.getSubjectAlternativeNames();
+      var forBrowsers = List.of(CertifiedPeers.DNS_NAME, PeerTls.CLIENT_NAME);
+      return allows(certificate, CLIENT_AUTH) && (names == null || !names.contains(forBrowsers));
+    } catch (CertificateException damaged) {
+      return false;
+    }
   }
 
   static TrustManagerFactory trusting(List<X509Certificate> authorities)
@@ -96,13 +113,18 @@ final class Chains {
 
   private static void requireUse(KeyBytes file, X509Certificate own, String use, String name) {
     try {
-      List<String> uses = own.getExtendedKeyUsage();
-      if (uses == null || uses.contains(use) || uses.contains(ANY_USE)) return;
+      if (allows(own, use)) return;
     } catch (CertificateException e) {
       throw file.mistake("the certificate's extended key usage is damaged");
     }
     throw file.mistake(
         "the certificate's extended key usage lacks " + name + "; get one that has it");
+  }
+
+  private static boolean allows(X509Certificate certificate, String use)
+      throws CertificateException {
+    List<String> uses = certificate.getExtendedKeyUsage();
+    return uses == null || uses.contains(use) || uses.contains(ANY_USE);
   }
 
   private static void warn(KeyBytes file, String cause) {

@@ -15,6 +15,7 @@ import java.security.interfaces.ECKey;
 import java.security.interfaces.RSAKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import lantern.config.Config.KeyFile;
 import lantern.config.ConfigException;
 import lantern.config.SmallFiles;
@@ -64,6 +65,12 @@ record KeyBytes(KeyFile file, String latin1) {
     if (secret.matches("[\\p{Print}\\s]*\\s")) {
       LOG.log(WARNING, "{0} ends in white space, which counts as part of the secret", file.path());
     }
+    if (secret.startsWith("\u00EF\u00BB\u00BF")) {
+      LOG.log(
+          WARNING,
+          "{0} starts with a byte order mark, which counts as part of the secret",
+          file.path());
+    }
     return secret.getBytes(ISO_8859_1);
   }
 
@@ -112,6 +119,12 @@ record KeyBytes(KeyFile file, String latin1) {
 
   /** A class of its own, so that Bouncy Castle is loaded only where there is a PEM file. */
   private static final class Pem {
+    private static final Pattern BOUNDARY = Pattern.compile("-----(BEGIN|END) [A-Z0-9 ]+-----");
+
+    /** Also one that an editor or a copy has damaged. */
+    private static final Pattern LOOSE_BOUNDARY =
+        Pattern.compile("(BEGIN|END)[^\\w\\n]+[A-Z ]*(CERTIFICATE|KEY|PARAMETERS|CRL|PKCS7)");
+
     /** Gives null for a block of another kind. */
     interface Converter<T> {
       @Nullable T convert(Object block) throws IOException, CertificateException;
@@ -119,11 +132,18 @@ record KeyBytes(KeyFile file, String latin1) {
 
     static <T> List<T> all(KeyBytes source, String kind, Converter<T> converter) {
       var found = new ArrayList<T>();
-      int begin = Math.max(0, source.latin1.indexOf("-----BEGIN ")); // Past a byte order mark.
-      try (var parser = new PEMParser(new StringReader(source.latin1.substring(begin)))) {
-        for (Object block; (block = parser.readObject()) != null; ) {
+      try {
+        // The parser takes any line that it does not know for a comment, and so a whole block whose
+        // first line has more on it, such as a byte order mark or the end of the block before.
+        String text = BOUNDARY.matcher(source.latin1).replaceAll("\n$0\n");
+        var parser = new PEMParser(new StringReader(text));
+        int blocks = 0;
+        for (Object block; (block = parser.readObject()) != null; blocks++) {
           T converted = converter.convert(block);
           if (converted != null) found.add(converted);
+        }
+        if (LOOSE_BOUNDARY.matcher(text).results().count() > 2L * blocks) {
+          throw new IOException("a block was passed over");
         }
       } catch (IOException | CertificateException | RuntimeException e) {
         throw source.mistake("is damaged or cut short; expected a PEM " + kind);

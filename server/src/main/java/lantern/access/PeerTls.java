@@ -13,6 +13,12 @@ public interface PeerTls {
   /** What a gateway's certificate names. No host can have this name. */
   String GATEWAY_NAME = "gateway.lantern.invalid";
 
+  /**
+   * What {@code lantern init}'s certificates for browsers name, since nginx checks all of an
+   * upstream's against one name. Whatever else it names, such a certificate is no peer's.
+   */
+  String CLIENT_NAME = "client.lantern.invalid";
+
   SslHandler dialling(ByteBufAllocator allocator);
 
   SslHandler accepting(ByteBufAllocator allocator);

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 import lantern.access.Authority;
 import lantern.access.PeerTls;
 import lantern.config.Config;
@@ -40,9 +39,6 @@ import picocli.CommandLine.Parameters;
     })
 final class InitCommand implements Callable<Void> {
   private static final String CONFIG = "lantern.yaml";
-
-  /** In every client certificate, since nginx checks all of an upstream's against one name. */
-  private static final String CLIENT_NAME = "client.lantern.invalid";
 
   private static final String GATEWAY_FOLDER = "gateway";
   private static final String SETTINGS =
@@ -191,10 +187,7 @@ final class InitCommand implements Callable<Void> {
     if (config.replicas().stream().anyMatch(one -> one.id().name().equals(GATEWAY_FOLDER))) {
       throw new ConfigException("a replica named gateway has the gateways' folder; rename it");
     }
-    var hosts = new ArrayList<>(gatewayHosts);
-    if (hosts.isEmpty()) hosts.addAll(List.of("localhost", "127.0.0.1"));
-    // Or else this certificate would pass for that of a replica on one of those hosts.
-    hosts.add(PeerTls.GATEWAY_NAME);
+    var hosts = gatewayHosts.isEmpty() ? List.of("localhost", "127.0.0.1") : gatewayHosts;
     fillFolder(GATEWAY_FOLDER, PeerTls.GATEWAY_NAME, hosts, !gatewayHosts.isEmpty(), authority);
   }
 
@@ -214,8 +207,7 @@ final class InitCommand implements Callable<Void> {
       write(issued, folder.resolve("peer-cert.pem"), folder.resolve("peer-key.pem"));
     }
     if (hasNewHosts || Files.notExists(folder.resolve("client-cert.pem"))) {
-      var issued =
-          authority.issue(Stream.concat(clientHosts.stream(), Stream.of(CLIENT_NAME)).toList());
+      var issued = authority.issueForBrowsers(clientHosts);
       write(issued, folder.resolve("client-cert.pem"), folder.resolve("client-key.pem"));
     }
   }

@@ -3,6 +3,7 @@ package lantern.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,13 +27,27 @@ import lantern.topic.Topic;
  */
 final class EventStream extends Subscriber {
   private static final int MAX_TOPICS = 32;
-  private static final int RETRY_MIN_MILLIS = 500;
-  private static final int RETRY_MAX_MILLIS = 5000;
+
+  /** How long a browser waits before it returns. It never lengthens that by itself. */
+  private enum Retry {
+    /** After a crash or a drain, when another server is likely to be ready. */
+    PROMPT(300, 1000),
+    /** After a refusal. */
+    SLOW(500, 5000);
+
+    final int minMillis;
+    final int maxMillis;
+
+    Retry(int minMillis, int maxMillis) {
+      this.minMillis = minMillis;
+      this.maxMillis = maxMillis;
+    }
+  }
 
   /** {@code x-accel-buffering} keeps nginx from holding events back. */
   private static final String RESPONSE =
       "HTTP/1.1 200 OK\r\ncontent-type: text/event-stream; charset=utf-8\r\n"
-          + "cache-control: no-store\r\nx-accel-buffering: no\r\nconnection: close\r\n"
+          + "cache-control: no-store\r\nx-accel-buffering: no\r\n"
           + Reply.CORS;
 
   private static final byte[] LINE_END = {'\r', '\n'};
@@ -62,8 +77,11 @@ final class EventStream extends Subscriber {
   void greet(HttpRequest request) {
     wire.channel().pipeline().addLast("subscriber", this);
     chunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
-    String framing = chunked ? "transfer-encoding: chunked\r\n\r\n" : "\r\n";
-    wire.put((RESPONSE + framing).getBytes(ISO_8859_1));
+    // Only if asked: told that the connection will close, Node's fetch takes a crash for a clean
+    // end.
+    String last = chunked && HttpUtil.isKeepAlive(request) ? "" : "connection: close\r\n";
+    String framing = chunked ? "transfer-encoding: chunked\r\n" : "";
+    wire.put((RESPONSE + last + framing + "\r\n").getBytes(ISO_8859_1));
     // By the standard, an event with no id makes the client forget the one that it had.
     String lastId = request.headers().get("last-event-id", "");
     if (!lastId.isEmpty()) cursors = new byte[][] {lastId.getBytes(ISO_8859_1)};
@@ -84,7 +102,7 @@ final class EventStream extends Subscriber {
       session.subscribe(topics.get(i), Start.parse(given.get(i)));
     }
     // Said now, so that browsers also spread their return after a crash.
-    putRetry();
+    putRetry(Retry.PROMPT);
   }
 
   @Override
@@ -134,20 +152,21 @@ final class EventStream extends Subscriber {
 
   @Override
   public boolean flush() {
-    if (failed) close();
+    if (failed) close(Retry.SLOW);
     return super.flush();
   }
 
   @Override
   void dismiss(Admission.Reason reason) {
-    close();
+    boolean isDrained = reason == Admission.Reason.STOPPING && !topics.isEmpty();
+    close(isDrained ? Retry.PROMPT : Retry.SLOW);
   }
 
   @Override
   void refuse(Refusal refusal) {
     if (closing) return;
     send(new Frame.Failure(refusal.code(), refusal.advice(), null));
-    close();
+    close(Retry.SLOW);
   }
 
   private Verdict.Accepted authenticate(HttpRequest request, Query query) throws Refusal {
@@ -209,8 +228,8 @@ final class EventStream extends Subscriber {
    * No blank line follows. One would dispatch an empty event, and by the standard that sets the
    * browser's last id to this stream's, which may as yet be none.
    */
-  private void putRetry() {
-    int millis = ThreadLocalRandom.current().nextInt(RETRY_MIN_MILLIS, RETRY_MAX_MILLIS);
+  private void putRetry(Retry retry) {
+    int millis = ThreadLocalRandom.current().nextInt(retry.minMillis, retry.maxMillis);
     byte[] line = ("retry: " + millis + "\n").getBytes(ISO_8859_1);
     beginChunk(line.length);
     wire.put(line);
@@ -227,10 +246,10 @@ final class EventStream extends Subscriber {
     if (chunked) wire.put(LINE_END);
   }
 
-  private void close() {
+  private void close(Retry retry) {
     if (closing) return;
     closing = true;
-    putRetry();
+    putRetry(retry);
     beginChunk(0);
     endChunk();
     leave();

@@ -40,6 +40,9 @@ import lantern.topic.Topics;
 
 /** A replica's client port. Its methods are safe on any thread but its own. */
 public final class Gateway implements AutoCloseable {
+  /** How long a drain waits before it closes the first subscriber, if it has the time. */
+  private static final Duration NOTICE = Duration.ofSeconds(1);
+
   private static final int ACCEPTS_AT_A_TIME = 256;
 
   /** The kernel lowers this to {@code net.core.somaxconn}. */
@@ -155,6 +158,8 @@ public final class Gateway implements AutoCloseable {
   public void drain(Duration atMost) {
     long startNanos = System.nanoTime();
     admission.stop();
+    // Subscribers that left before their load balancer had noticed would be sent back here.
+    waitWhile(() -> true, startNanos + Math.min(NOTICE.toNanos(), atMost.toNanos() / 20));
     Duration unhurried = BETWEEN_CLOSES.multipliedBy(admission.subscribers.get());
     Duration longest = atMost.multipliedBy(9).dividedBy(10);
     for (Shard shard : shards) {

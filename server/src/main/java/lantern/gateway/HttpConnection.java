@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Optional;
+import java.util.Set;
 import lantern.access.Access;
 import lantern.access.Grant;
 import lantern.access.Verdict;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's HTTP requests, until one of them turns it into a subscriber. */
 final class HttpConnection extends Client {
+  private static final Set<String> SUBSCRIBER_PATHS = Set.of("/v1/ws", "/v1/events");
+  private static final String REFUSAL_HEADER = "lantern-refusal";
+
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
   private static final long FIRST_REQUEST_NANOS = SECONDS.toNanos(10);
 
@@ -155,7 +159,15 @@ final class HttpConnection extends Client {
             : shard.parts.origins().objection(origin, request.headers().get(HOST));
     boolean welcome = objection.isEmpty();
     String path = pathOf(request.uri());
-    boolean mayUpgrade = welcome && replies.size() == 0 && request.method().equals(HttpMethod.GET);
+    // A proxy can pass a subscriber on to another server only before the upgrade or the 200.
+    Optional<Admission.Reason> bar =
+        welcome
+                && SUBSCRIBER_PATHS.contains(path)
+                && request.headers().contains(REFUSAL_HEADER, "503", false)
+            ? shard.admission.barToReading()
+            : Optional.empty();
+    boolean mayUpgrade =
+        welcome && bar.isEmpty() && replies.size() == 0 && request.method().equals(HttpMethod.GET);
     if (mayUpgrade && path.equals("/v1/events")) {
       reading = new Reading.Upgrade(request, new EventStream(shard, wire));
       return;
@@ -171,6 +183,7 @@ final class HttpConnection extends Client {
     reading = exchange.last ? new Reading.Nothing() : new Reading.Head();
     try {
       if (objection.isPresent()) throw new Refusal(ErrorCode.FORBIDDEN, objection.get());
+      if (bar.isPresent()) throw Admission.asRefusal(bar.get());
       route(request, path, exchange);
     } catch (Refusal refusal) {
       if (path.equals("/v1/publish")) shard.publishes.countRefused(refusal);

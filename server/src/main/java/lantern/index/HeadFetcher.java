@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import lantern.batch.TopicDigest;
 import lantern.disk.SerialExecutor;
 
@@ -61,7 +62,7 @@ final class HeadFetcher {
     }
     List<Runnable> done;
     synchronized (this) {
-      done = waiters.remove(wanted);
+      done = Objects.requireNonNull(waiters.remove(wanted));
       waiting -= done.size();
     }
     done.forEach(Runnable::run);

@@ -18,6 +18,7 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.stream.Stream;
 import lantern.cluster.ReplicaId;
@@ -88,6 +89,66 @@ class TlsTest {
     assertFalse(handshake(stranger.dialling(ALLOCATOR), member.accepting(ALLOCATOR)));
     assertFalse(handshake(member.dialling(ALLOCATOR), stranger.accepting(ALLOCATOR)));
     assertFalse(handshake(anonymous.newHandler(ALLOCATOR), member.accepting(ALLOCATOR)));
+  }
+
+  /** One of each kind that {@code init} has made, and one from an operator's own tools. */
+  @Test
+  void aCertificateForBrowsersNamesNoPeerAtEitherEnd() throws Exception {
+    PeerTls member = peer(ours, "lisbon-2");
+    String host = "one.peers.example";
+    var withBothUses = ours.issue(List.of(host, "client.lantern.invalid", PeerTls.GATEWAY_NAME));
+    for (var issued :
+        List.of(
+            ours.issue(List.of(host, "client.lantern.invalid")),
+            withBothUses,
+            ours.issueForBrowsers(List.of(host)),
+            ours.issue(List.of(host), KeyPurposeId.id_kp_serverAuth))) {
+      install(issued);
+      var cert = folder.dir.resolve("cert.pem").toFile();
+      var key = folder.dir.resolve("key.pem").toFile();
+      var server = SslContextBuilder.forServer(cert, key).build();
+      var client =
+          SslContextBuilder.forClient()
+              .keyManager(cert, key)
+              .trustManager(folder.dir.resolve("ca.pem").toFile())
+              .endpointIdentificationAlgorithm(null)
+              .build();
+      SslHandler dialling = member.dialling(ALLOCATOR);
+      SslHandler accepting = member.accepting(ALLOCATOR);
+      assertTrue(handshake(dialling, server.newHandler(ALLOCATOR)));
+      boolean hasCalled = handshake(client.newHandler(ALLOCATOR), accepting);
+
+      for (SslHandler end : hasCalled ? List.of(dialling, accepting) : List.of(dialling)) {
+        assertFalse(member.names(end.engine().getSession(), new ReplicaId("lisbon-1")));
+        assertFalse(member.allowsGateway(end.engine().getSession()));
+      }
+    }
+  }
+
+  @Test
+  void aChainIsReadWholeHoweverItsFilesWereSavedAndJoined() throws Exception {
+    String own = ours.issue(List.of("a.example")).cert();
+    String root = Files.readString(folder.dir.resolve("ca.pem"));
+    for (String chain :
+        List.of(
+            own.strip() + root,
+            ("\uFEFF" + own + "\uFEFF" + root).replace("\n", "\r\n"),
+            own + root.indent(2),
+            (own + root).replace("\n", " "),
+            "subject=a.example\n" + own + "\nsubject=root\n" + root)) {
+      folder.write("cert.pem", chain);
+      assertEquals(2, certificates().size(), chain);
+    }
+    for (String damaged :
+        List.of(root.substring(1), root.substring(40), root.replace("--", "\u2013"))) {
+      folder.write("cert.pem", own + damaged);
+      String message = assertThrows(ConfigException.class, this::certificates).getMessage();
+      assertTrue(message.contains("is damaged or cut short"), message);
+    }
+  }
+
+  private List<X509Certificate> certificates() {
+    return KeyBytes.read(new KeyFile(folder.dir.resolve("cert.pem"), "cert")).certificates();
   }
 
   @Test

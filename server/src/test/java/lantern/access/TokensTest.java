@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import lantern.Race;
 import lantern.config.Config.KeyFile;
 import lantern.config.Config.Parties;
 import lantern.config.ConfigException;
@@ -107,6 +108,21 @@ class TokensTest {
 
     assertEquals(covered, grant.maySubscribe(topic));
     assertFalse(grant.mayPublish(topic));
+  }
+
+  @Test
+  void noThreadRemembersATokenPastTheReplacementOfItsKey() throws Exception {
+    String token = hs256(SECRET, HS256, CLAIMS);
+    Race.Task rotate =
+        () -> {
+          for (int i = 0; i < 20; i++) {
+            boolean isOurs = i % 2 == 1;
+            folder.write("jwt.key", isOurs ? SECRET : "x".repeat(32));
+            settle(security);
+            assertEquals(isOurs, accepts(token));
+          }
+        };
+    Race.during(rotate, () -> accepts(token), () -> accepts(token));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.channel.EventLoop;
@@ -21,6 +22,7 @@ import lantern.access.Authority;
 import lantern.access.Security;
 import lantern.cluster.ReplicaId;
 import lantern.config.Config;
+import lantern.config.ConfigException;
 import lantern.net.PeerNetwork;
 import lantern.net.Sockets;
 import lantern.peer.Link;
@@ -74,16 +76,16 @@ class GatewayCertificateTest {
   }
 
   @Test
-  void itsClientCertificateIsNoReplicasThoughItNamesTheirHost() throws Exception {
-    for (var part : List.of("cert.pem", "key.pem")) {
-      Files.copy(
-          dir.resolve("gateway/client-" + part),
-          dir.resolve("gateway/peer-" + part),
-          StandardCopyOption.REPLACE_EXISTING);
-    }
-    var gateway = peer("gateway", CLAIMED);
-    for (var service : Service.values()) {
-      assertEquals(service == Service.GATEWAY, isAdmitted(gateway, service), service.name());
+  void aClientCertificateCannotBeUsedAsAPeersThoughItNamesTheirHost() throws Exception {
+    for (var folder : List.of("gateway", "local-2")) {
+      for (var part : List.of("cert.pem", "key.pem")) {
+        Files.copy(
+            dir.resolve(folder).resolve("client-" + part),
+            dir.resolve(folder).resolve("peer-" + part),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+      var refusal = assertThrows(ConfigException.class, () -> peer(folder, CLAIMED));
+      assertTrue(refusal.getMessage().contains("lacks clientAuth"), refusal.getMessage());
     }
   }
 

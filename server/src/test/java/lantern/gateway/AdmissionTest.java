@@ -267,6 +267,18 @@ class AdmissionTest {
   }
 
   @Test
+  void aProxyThatAsksIsTold503SoThatItCanTryAnotherServer() throws Exception {
+    try (var port = new Port()) {
+      String asks = "Lantern-Refusal: 503";
+      port.viewer(asks);
+      port.ready = false;
+      port.connect().request("GET /v1/events?topic=lisbon/board", asks).expect(503, "'not_ready'");
+      port.connect().request("GET /v1/ws", asks).expect(503, "'not_ready'");
+      port.webSocket().expectClose(1013);
+    }
+  }
+
+  @Test
   void anAddressInUseIsAPlainError() throws IOException {
     try (var port = new Port()) {
       assertThrows(IOException.class, () -> Gateway.start(port.gateway.address(), port.parts));

@@ -99,6 +99,14 @@ class EventStreamTest {
     assertThrows(EOFException.class, stream::rest);
   }
 
+  /** Node's fetch would take a crash for a clean end. */
+  @Test
+  void aStreamSaysThatItsConnectionWillCloseOnlyIfAsked() throws IOException {
+    assertFalse(port.connect().request(TWO_TOPICS).response().head().contains("connection:"));
+    Caller asked = port.connect().request(TWO_TOPICS, "Connection: close");
+    assertTrue(asked.response().head().contains("connection: close"));
+  }
+
   @Test
   void http10GetsNoChunks() throws IOException {
     Caller stream = port.connect().write(TWO_TOPICS + " HTTP/1.0\r\n\r\n");

@@ -137,8 +137,10 @@ public final class Wire {
 
   /** Says that nothing more will be written. */
   public void endOutput() {
-    if (tls != null) tls.closeOutbound();
-    else ((DuplexChannel) channel).shutdownOutput();
+    var duplex = (DuplexChannel) channel;
+    // A proxy that has pooled the connection may notice only the FIN, and not TLS's own goodbye.
+    if (tls != null) tls.closeOutbound().addListener(_ -> duplex.shutdownOutput());
+    else duplex.shutdownOutput();
   }
 
   /** The memory held by a TLS record that has only partly come. */
