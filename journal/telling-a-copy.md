@@ -56,3 +56,8 @@ It also found that terms go back with the disks. One disk from the lost history 
 term, won the next recovery, and stalled the lane. A fixed jump fails at the second loss, and nothing
 that survives a loss counts upwards except the wall clock. So a recovery's term is at least that. A
 wrong clock only takes this protection away.
+
+We also assumed that a reverted machine's wall clock gets stepped. With chrony's usual `makestep 1 3`
+it is only slewed, so it never leaps. A hypervisor's hardware clock follows the host, so the later of
+the two clocks now counts, read once a second. That was tested on files in the kernel's formats, and
+not on a real hypervisor.

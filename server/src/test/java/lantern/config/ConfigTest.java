@@ -103,6 +103,7 @@ class ConfigTest {
           audience: boards  | public_key_file: k  | 2: auth: needs exactly one of
           hmac_secret_file: keys/jwt.key | jwks_url: http://keys.example | 2: auth.jwks_url: expected an https URL
           hmac_secret_file: keys/jwt.key | jwks_url: https://keys.example | 2: auth: jwks_url needs issuer too
+          hmac_secret_file: keys/jwt.key, audience: boards | jwks_url: https://keys.example, issuer: us | 2: auth: jwks_url needs audience too
           allowed_origins   | allowed_hosts       | 5: allowed_hosts: expected a host name with no scheme
           443/              | 443/app             | 5: allowed_origins: expected an origin with no path
           'sydney:'         | 'syd/ney:'          | 7: regions.syd/ney: expected up to 63 letters

@@ -82,21 +82,16 @@ public final class Mutants {
       return output
           .lines()
           .map(line -> line.split(";", 2)[0])
-          .filter(line -> line.startsWith(SCENARIO_FAILED) || showsBroken(mutant, line))
+          .filter(line -> mutant.isOfProgress() || !line.contains("broken: in the end"))
+.filter(line -> line.startsWith(SCENARIO_FAILED) || isSeedThatItBreaks(line))
           .findFirst();
     } finally {
       run.destroyForcibly().waitFor();
     }
   }
 
-  private static boolean showsBroken(Mutant mutant, String line) {
-    return line.startsWith("seed ")
-        && line.contains(": broken")
-        && (mutant.isOfProgress() || !line.contains("broken: in the end"))
-        && passesUnbroken(line);
-  }
-
-  private static boolean passesUnbroken(String finding) {
+  private static boolean isSeedThatItBreaks(String finding) {
+    if (!finding.startsWith("seed ") || !finding.contains(": broken")) return false;
     try {
       Seeds.run(Long.parseLong(finding.split(" ", 3)[1]), false);
       return true;
