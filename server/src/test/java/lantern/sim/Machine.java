@@ -30,6 +30,9 @@ final class Machine extends Host {
 
   long syncNanos = USUAL_SYNC_NANOS;
 
+  /** The longest that a worker thread waits for a processor. */
+  long wakeNanos = MICROSECONDS.toNanos(60);
+
   /** What each read or write takes. */
   long accessNanos;
 
@@ -132,6 +135,12 @@ final class Machine extends Host {
       waitingForDisk.clear();
       waiting.forEach(step -> world.time.after(0, step));
     };
+  }
+
+  /** Its workers wait up to this much longer for each task, until the result is run. */
+  Runnable slowThreads(long nanos) {
+    wakeNanos += nanos;
+    return () -> wakeNanos -= nanos;
   }
 
   boolean mayBeSuspect() {

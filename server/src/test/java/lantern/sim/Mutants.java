@@ -83,7 +83,7 @@ public final class Mutants {
           .lines()
           .map(line -> line.split(";", 2)[0])
           .filter(line -> mutant.isOfProgress() || !line.contains("broken: in the end"))
-.filter(line -> line.startsWith(SCENARIO_FAILED) || isSeedThatItBreaks(line))
+          .filter(line -> line.startsWith(SCENARIO_FAILED) || isSeedThatItBreaks(line))
           .findFirst();
     } finally {
       run.destroyForcibly().waitFor();

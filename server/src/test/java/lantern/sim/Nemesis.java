@@ -32,6 +32,7 @@ final class Nemesis implements Watcher {
     OLD_DISK_AFTER_A_VOTE,
     DRAIN,
     PAUSE,
+    SLOW_THREADS,
     SLOW_DISK,
     HUNG_DISK,
     FULL_DISK,
@@ -150,6 +151,8 @@ final class Nemesis implements Watcher {
       case OLD_DISK_AFTER_A_VOTE -> doomedAfterTerm.put(victim, termsOf(victim));
       case DRAIN -> drain(victim.process);
       case PAUSE -> pause(victim.process);
+      case SLOW_THREADS ->
+          later(victim.slowThreads(MILLISECONDS.toNanos(world.random.nextInt(30))));
       case SLOW_DISK -> later(disks.slowDown(victim));
       case FULL_DISK -> later(disks.runShort(victim));
       case CLOCK_JUMP -> {

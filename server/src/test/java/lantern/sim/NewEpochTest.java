@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,35 @@ class NewEpochTest {
       assertEquals(1, copying.last().position());
       mend.run();
       Auditor.readEverything(world.settle());
+    }
+  }
+
+  /** Or each neighbour in turn would take the lane over, and fetch the snapshot again. */
+  @Test
+  void aNeighboursLongerLostBranchDoesNotMakeThePullerLookBehind() {
+    try (var world = World.running(Settings.of(1, 3).withLanes(1), 1)) {
+      var home = world.machines.getFirst();
+      var lane = world.topology.lanes().getFirst();
+      world.author.fields = 600;
+      world.author.start(ofMillis(50).toNanos());
+      var backup = world.runFor(ofSeconds(10)).machines.getFirst().snapshot();
+      world.runFor(ofSeconds(10)).author.stop();
+      var pullers = new HashSet<Machine>();
+      world.judge.excuseLoss(home.region);
+      Bottleneck.cap(world, world.in(0), world.in(1), 100_000);
+
+      home.restore(backup).start();
+
+      world.runUntil(
+          "all hold the new history",
+          () -> {
+            for (var machine : world.in(1)) {
+              if (!machine.process.report().relay().feeds().isEmpty()) pullers.add(machine);
+            }
+            var epochs = world.machines.stream().map(it -> it.logs.get(lane).last().epoch());
+            return epochs.distinct().count() == 1 && world.isWell(home);
+          });
+      assertEquals(1, pullers.size());
     }
   }
 

@@ -103,6 +103,11 @@ class SnapshotTest {
     absent.start();
     world.runUntil("it leads", () -> world.leaders(lane).contains(absent));
 
+    // While its disk hangs it installs no snapshot, so the leader finds it empty.
+    Runnable mend = other.start().hangDisk();
+    world.runFor(ofSeconds(2));
+    mend.run();
+
     assertEpochIsKept();
   }
 }

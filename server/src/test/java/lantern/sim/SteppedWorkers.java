@@ -1,7 +1,5 @@
 package lantern.sim;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,8 +15,6 @@ import lantern.disk.Workers;
  * of its reads and writes is taken before its thread's next task.
  */
 final class SteppedWorkers implements Workers, FaultyVolume.Device {
-  private static final long WAKE_MAX_NANOS = MICROSECONDS.toNanos(60);
-
   private final Instance process;
   private final Machine machine;
   private final World world;
@@ -91,7 +87,7 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
       Runnable next = due.poll();
       task = next == null ? null : new Coroutine(() -> run(next));
       if (task == null) return;
-      world.time.after(random.nextLong(WAKE_MAX_NANOS), () -> process.whenAwake(this::resume));
+      world.time.after(random.nextLong(machine.wakeNanos), () -> process.whenAwake(this::resume));
     }
 
     private void run(Runnable next) {
