@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import lantern.Race;
 import lantern.log.Entry;
@@ -80,7 +81,7 @@ final class RealThreadsTest {
             for (int i = 0; i < 2_000; i++) {
               int number = asked.incrementAndGet();
               worker.wake();
-              while (seen.get() < number) Thread.yield();
+              while (seen.get() < number) LockSupport.parkNanos(10_000);
             }
           };
       Race.run(ask, ask);

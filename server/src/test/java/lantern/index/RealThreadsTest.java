@@ -153,7 +153,7 @@ final class RealThreadsTest {
   private void turn() {
     rig.locked(rig.lane::apply);
     rig.indexes.flush();
-    Thread.yield();
+    LockSupport.parkNanos(10_000);
   }
 
   private void readAHead() {
