@@ -59,12 +59,13 @@ export class Cluster {
     await until(`${id} is ready`, () => answers(`${admin}/readyz`));
   }
 
-  /** A token for every topic, if the cluster was started with `--auth`. */
-  token(lifeSeconds: number): string {
+  /** A token, if the cluster was started with `--auth`. */
+  token(lifeSeconds: number, topics = ['*'], sub?: string): string {
     const secret = readFileSync(join(this.folder, 'dev', 'jwt.key'), 'utf8').replace(/\n$/, '');
     const claims = {
       exp: Math.ceil(Date.now() / 1000) + lifeSeconds,
-      lantern: { subscribe: ['*'], publish: ['*'] },
+      sub,
+      lantern: { subscribe: topics, publish: topics },
     };
     const body = [{ alg: 'HS256' }, claims]
       .map((part) => Buffer.from(JSON.stringify(part)).toString('base64url'))

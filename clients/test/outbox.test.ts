@@ -1,96 +1,151 @@
-// `./lantern outbox` between a real PostgreSQL and a real cluster, with the docs' tables and code.
+// `lantern outbox` at its daily work. Restores are in restores.test.ts.
 
-import { deepEqual, equal, match, rejects } from 'node:assert/strict';
-import { type ChildProcess, spawn } from 'node:child_process';
+import { deepEqual, equal, match, ok, rejects } from 'node:assert/strict';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
-import { pathToFileURL } from 'node:url';
-import { isDeepStrictEqual } from 'node:util';
-import { Lantern } from 'lantern-client';
-import WebSocket from 'ws';
+import pg from 'pg';
 import { range } from '../typescript/test/fakes.ts';
-import { Cluster, end, LAUNCHER, until } from './cluster.ts';
-import { Postgres } from './postgres.ts';
+import { answers, end, freePort, LAUNCHER, until } from './cluster.ts';
+import { Rig } from './outbox-rig.ts';
 import { output } from './programs.ts';
 
-let cluster: Cluster;
-let postgres: Postgres;
-// biome-ignore lint/suspicious/noExplicitAny: the docs' examples are plain JavaScript.
-let docs: any;
-let edits = 0;
+let rig: Rig;
+let db: pg.Pool;
 
 before(async () => {
-  [cluster, postgres] = await Promise.all([
-    Cluster.start('--regions', 'lisbon,sydney', '--replicas', '1', '--auth'),
-    Postgres.create(),
-  ]);
-  await cluster.control('delay', 'lisbon', 'sydney', '20');
-  await postgres.pool.query(cluster.example('outbox.md', 'outbox.sql'));
-  const file = join(cluster.folder, 'docs.mjs');
-  writeFileSync(
-    file,
-    cluster.example('outbox.md', 'outbox.mjs') + cluster.example('client.md', 'follow.mjs'),
-  );
-  docs = await import(pathToFileURL(file).href);
-  writeFileSync(join(cluster.folder, 'token'), `${cluster.token(3_600)}\r\n`);
+  rig = await Rig.start();
+  db = rig.postgres.pool;
 });
-after(() => Promise.all([cluster.stop(), postgres.remove()]));
+after(() => rig.stop());
 
-function startRelay(t: TestContext): ChildProcess {
-  const urls = cluster.replicas.map(({ client }) => client).join();
-  const relay = spawn(LAUNCHER, ['outbox', '--url', urls, '--token-file', 'token'], {
-    cwd: cluster.folder,
-    env: { ...process.env, DATABASE_URL: postgres.url, JAVA_OPTS: '-XX:TieredStopAtLevel=1' },
-    stdio: ['ignore', 'ignore', 'pipe'],
-  });
-  relay.stderr.on('data', (text) => t.diagnostic(`${text}`.trim()));
-  t.after(() => end(relay, 'SIGKILL'));
-  return relay;
+/** A transaction that stays open until the test ends. */
+async function begin(t: TestContext, how = '') {
+  const client = await db.connect();
+  t.after(() => client.release(true));
+  await client.query(`begin ${how}`);
+  return client;
 }
 
-/** Each edit is to a card of its own, so a page that misses or invents one stays wrong. */
-async function edit(topic: string, count: number) {
-  for (const _ of range(count)) await docs.moveCard(postgres.pool, topic, `${++edits}`, 'done');
-}
+test('a stalled relay shows on its pages and its admin port, until its token is renewed', async (t) => {
+  const topic = 'lisbon/stalled/board';
+  const renew = (seconds: number) =>
+    writeFileSync(join(rig.cluster.folder, 'brief'), rig.cluster.token(seconds));
+  const admin = `127.0.0.1:${await freePort()}`;
+  const get = async (path: string) => (await fetch(`http://${admin}${path}`)).text();
+  renew(3_600);
+  rig.startRelay(t, { tokenFile: 'brief', flags: ['--admin', admin] });
+  const pages = await rig.open(t, 'sydney', [topic]);
+  await until('it is ready', () => answers(`http://${admin}/readyz`));
 
-const waiting = async (topics = '%') =>
-  Number(
-    (await postgres.pool.query('select count(*) from outbox where topic like $1', [topics])).rows[0]
-      .count,
-  );
-const drained = (topics?: string) =>
-  until('the outbox is empty', async () => !(await waiting(topics)));
+  renew(-3_600);
+  await rig.edit(topic);
+  await until('the page says so', () => pages[0]?.state === 'lagging');
+  await until('it names the board', async () => (await get('/readyz')).includes(topic));
+  match(await get('/readyz'), /unauthorized/);
+  const metrics = await get('/metrics');
+  match(metrics, /^lantern_outbox_ready 0/m);
+  ok(Number(/^lantern_outbox_oldest_row_seconds{home="lisbon"} (.*)/m.exec(metrics)?.[1]) > 15);
 
-function connect(t: TestContext, region: string) {
-  const addresses = cluster.addresses(region);
-  const lantern = new Lantern({ addresses, token: cluster.token(3_600), WebSocket, onError() {} });
-  t.after(() => lantern.close());
-  return lantern;
-}
+  renew(3_600);
+  await rig.agree(pages);
+  await until('it is ready again', () => answers(`http://${admin}/readyz`));
+});
 
-/** Opens a page on each topic. The result waits until they all show what the database holds. */
-async function openPages(t: TestContext, region: string, topics: string[]) {
-  const lantern = connect(t, region);
-  const fetchBoard = (topic: string) => docs.fetchBoard(postgres.pool, topic);
-  const shown = new Map<string, object>();
-  for (const topic of topics) {
-    docs.openBoard(lantern, topic, fetchBoard, (cards: object) => shown.set(topic, cards));
-  }
-  const agree = async () => {
-    for (const topic of topics) {
-      await until(`${topic} equals the database`, async () =>
-        isDeepStrictEqual(shown.get(topic), (await fetchBoard(topic)).cards),
-      );
-    }
+test('a board that is locked holds up no other, and only its pages say that they lag', async (t) => {
+  const [held, other] = ['lisbon/locked/held', 'lisbon/locked/other'];
+  const first = rig.startRelay(t);
+  const pages = await rig.open(t, 'sydney', [held, other]);
+  await rig.heartbeat();
+  await end(first, 'SIGKILL');
+  for (const topic of [held, other]) await rig.docs.moveCard(db, topic, 'a', 'x'.repeat(300_000));
+  const holder = await begin(t);
+  await rig.edit(held, 1, holder);
+  rig.startRelay(t);
+  await rig.drained(other);
+  await rig.heartbeat();
+  await until('the two differ', () => pages.map(({ state }) => state).join() === 'lagging,live');
+  await holder.query('commit');
+  await rig.agree(pages);
+});
+
+test('finds the rows of a transaction that commits after later ones', async (t) => {
+  const [slow, quick] = ['lisbon/order/slow', 'lisbon/order/quick'];
+  rig.startRelay(t);
+  const pages = await rig.open(t, 'sydney', [slow, quick]);
+  const holder = await begin(t);
+  await rig.edit(slow, 2, holder);
+  await rig.edit(quick, 2);
+  await rig.drained(quick);
+  await holder.query('commit');
+  await rig.agree(pages);
+});
+
+test('does not walk through the deleted rows that an old snapshot keeps', async (t) => {
+  const topic = 'lisbon/snapshot/board';
+  const DEAD_ROWS = 50_000;
+  await (await begin(t, 'isolation level repeatable read')).query('select from pg_class');
+  await db.query(`
+    insert into boards values ('${topic}', 0, '{}');
+    insert into outbox select '${topic}', -n, 'null' from generate_series(1, ${DEAD_ROWS}) n;
+    delete from outbox where topic = '${topic}'`);
+  const entriesRead = async () => {
+    await until('its sessions have ended, and reported', async () => {
+      const sql = `select from pg_stat_activity where application_name = 'lantern outbox'`;
+      return (await db.query(sql)).rowCount === 0;
+    });
+    const sql = `select sum(idx_tup_read) from pg_stat_user_indexes where relname = 'outbox'`;
+    return Number((await db.query(sql)).rows[0].sum);
   };
-  await agree();
-  return agree;
-}
+  const before = await entriesRead();
+  const relay = rig.startRelay(t);
+  const pages = await rig.open(t, 'sydney', [topic]);
+  for (const _ of range(20)) await rig.edit(topic).then(() => rig.agree(pages));
+  await end(relay, 'SIGKILL');
+  const read = (await entriesRead()) - before;
+  ok(read > 0 && read < 3 * DEAD_ROWS, `it read ${read} index entries`);
+});
+
+test('drains rows that together are many times its heap', async (t) => {
+  await db.query(`
+    insert into boards select 'lisbon/heavy/' || n, 1, '{}' from generate_series(1, 300) n;
+    insert into outbox select topic, 1, to_json(repeat('x', 900000)) from boards
+    where topic like 'lisbon/heavy/%'`);
+  rig.startRelay(t, { heap: '96m' });
+  await rig.drained();
+});
+
+test("works through PgBouncer, and leaves the application's sessions as they were", async (t) => {
+  const { postgres } = rig;
+  const port = await freePort();
+  writeFileSync(join(postgres.folder, 'users'), '"app" ""\n');
+  writeFileSync(
+    join(postgres.folder, 'pool.ini'),
+    `[databases]\npostgres = host=127.0.0.1 port=${postgres.port}\n[pgbouncer]
+listen_addr = 127.0.0.1\nlisten_port = ${port}\nunix_socket_dir =\nauth_type = trust
+auth_file = users\npool_mode = transaction\ndefault_pool_size = 1\n`,
+  );
+  const pooler = postgres.spawn('pgbouncer', 'pool.ini');
+  const url = `postgres://app@127.0.0.1:${port}/postgres`;
+  const app = new pg.Pool({ connectionString: url, application_name: 'app' }).on('error', () => {});
+  t.after(() => app.end().then(() => end(pooler, 'SIGKILL')));
+  await until('PgBouncer answers', () => app.query('select').catch(() => false));
+  const session = async () => {
+    const sql = `select name, setting from pg_settings
+      union all select name, statement from pg_prepared_statements`;
+    return (await app.query(sql)).rows;
+  };
+  const before = await session();
+  rig.startRelay(t, { url });
+  const pages = await rig.open(t, 'sydney', ['lisbon/pooled/board']);
+  for (const _ of range(10))
+    await rig.edit('lisbon/pooled/board', 1, app).then(() => rig.agree(pages));
+  deepEqual(await session(), before);
+});
 
 test('two relays store each edit once and in order, though one freezes and both are killed', async (t) => {
   const topics = range(4).map((i) => `${i % 2 ? 'lisbon' : 'sydney'}/race/${i}`);
-  const lantern = connect(t, 'sydney');
+  const lantern = rig.connect(t, 'sydney');
   const seen = topics.map((topic) => {
     const log: unknown[] = [];
     const onReset = () => log.push('reset');
@@ -102,7 +157,7 @@ test('two relays store each edit once and in order, though one freezes and both 
     const log = [];
     while (editing) {
       log.push({ card: `${log.length % 7}`, column: `${log.length}` });
-      await docs.moveCard(postgres.pool, topic, log.at(-1)?.card, log.at(-1)?.column);
+      await rig.docs.moveCard(db, topic, log.at(-1)?.card, log.at(-1)?.column);
       await new Promise((resolve) => setTimeout(resolve, 5));
     }
     return log;
@@ -114,7 +169,7 @@ test('two relays store each edit once and in order, though one freezes and both 
     );
   };
   try {
-    const [one, two] = [startRelay(t), startRelay(t)];
+    const [one, two] = [rig.startRelay(t), rig.startRelay(t)];
     await flows();
     one.kill('SIGSTOP');
     await flows();
@@ -122,159 +177,86 @@ test('two relays store each edit once and in order, though one freezes and both 
     await end(two, 'SIGKILL');
     await flows();
     await end(one, 'SIGKILL');
-    startRelay(t);
+    rig.startRelay(t);
   } finally {
     editing = false;
   }
   const expected = await Promise.all(made);
-  await drained();
+  await rig.drained();
   await until('all arrive', () =>
     seen.every(({ length }, i) => length >= Number(expected[i]?.length)),
   );
   deepEqual(seen, expected);
 });
 
-/** Each takes a backup, and returns what restores it. */
-const BACKUPS: Record<string, () => Promise<() => Promise<unknown>>> = {
-  'a copy of its files, on the same timeline': async () => {
-    postgres.run(
-      'pg_basebackup',
-      '-d',
-      postgres.url,
-      '-D',
-      'copy',
-      '--checkpoint=fast',
-      '--no-sync',
-    );
-    return async () => {
-      await postgres.stop();
-      await postgres.start('copy');
-    };
-  },
-  'a dump, with no restart': async () => {
-    postgres.run('pg_dump', '--format=custom', '--file=dump', postgres.url);
-    return async () =>
-      postgres.run('pg_restore', '--clean', '--exit-on-error', '-d', postgres.url, 'dump');
-  },
-};
-
-for (const [index, [kind, backUp]] of Object.entries(BACKUPS).entries()) {
-  test(`every page ends equal to a database restored from ${kind}`, async (t) => {
-    const topic = (name: string) => `lisbon/restore-${index}/${name}`;
-    // Lantern has 3 edits that the restore loses. These many are made before a relay is back.
-    const newEdits = { quiet: 0, behind: 1, level: 3, past: 5 };
-    const sent = Object.keys(newEdits).map(topic);
-    const relay = startRelay(t);
-    for (const each of [...sent, topic('unsent')]) await edit(each, 2);
-    await drained();
-    const restore = await backUp();
-    for (const each of [...sent, topic('born later')]) await edit(each, 3);
-    await drained();
-    await end(relay, 'SIGKILL');
-    // This page's snapshot holds edits that Lantern never gets, so all the numbers will look right.
-    await edit(topic('unsent'), 2);
-    const all = [...sent, topic('born later'), topic('unsent')];
-    const agree = await openPages(t, 'sydney', all);
-
-    await restore();
-    for (const [name, count] of Object.entries(newEdits)) await edit(topic(name), count);
-    await edit(topic('unsent'), 2);
-    startRelay(t);
-    startRelay(t);
-    await agree();
-    for (const each of all) await edit(each, 2);
-    await agree();
-    await drained();
-  });
-}
-
-test('a relay that runs through a restore neither spoils it nor misses it', async (t) => {
-  const topic = 'lisbon/running/board';
-  startRelay(t);
-  await edit(topic, 2);
-  await drained();
-  const restore = await BACKUPS['a dump, with no restart']?.();
-  await edit(topic, 2);
-  const agree = await openPages(t, 'sydney', [topic]);
-  await drained();
-  await restore?.();
-  await agree();
-  await drained();
-});
-
-test('boards whose rows were put back in place are found too', async (t) => {
-  const [quiet, level] = ['lisbon/in-place/quiet', 'lisbon/in-place/level'];
-  startRelay(t);
-  for (const topic of [quiet, level]) await edit(topic, 3);
-  const agree = await openPages(t, 'sydney', [quiet, level]);
-  await drained();
-  await postgres.pool.query(`
-    update boards set seq = 0, cards = '{}' where topic like 'lisbon/in-place/%';
-    update boards set seq = 3, cards = '{"new": "done"}' where topic = '${level}';
-    insert into outbox select '${level}', n, '{"card": "new", "column": "done"}' from generate_series(1, 3) n`);
-  await agree();
-});
-
 test('an edit that is too large becomes a reset, and a bad topic holds up no other', async (t) => {
   const topic = 'lisbon/large/board';
-  const agree = await openPages(t, 'sydney', [topic]);
-  t.after(() => postgres.pool.query('delete from outbox'));
-  for (const bad of ['atlantis/board', 'lisbon//board']) await edit(bad, 1);
-  startRelay(t);
+  rig.startRelay(t);
+  const pages = await rig.open(t, 'sydney', [topic]);
+  t.after(() => db.query('delete from outbox'));
+  for (const bad of ['atlantis/board', 'lisbon//board']) await rig.edit(bad, 1);
   for (const size of [300_000, 2_000_000]) {
-    await docs.moveCard(postgres.pool, topic, 'large', 'x'.repeat(size));
-    await edit(topic, 1);
-    await agree();
+    await rig.docs.moveCard(db, topic, 'large', 'x'.repeat(size));
+    await rig.edit(topic, 1);
+    await rig.agree(pages);
   }
-  await drained(topic);
-  equal(await waiting(), 2);
+  await rig.drained(topic);
+  equal(await rig.waiting(), 2);
 });
 
 test('a frozen home delays no other, and a rebuilt one freezes no page', async (t) => {
   const [near, far] = ['lisbon/homes/board', 'sydney/homes/board'];
-  startRelay(t);
-  for (const topic of [near, far]) await edit(topic, 3);
-  const nearAgrees = await openPages(t, 'lisbon', [near]);
-  const farAgrees = await openPages(t, 'lisbon', [far]);
-  await drained();
+  rig.startRelay(t);
+  for (const topic of [near, far]) await rig.edit(topic, 3);
+  const nearPages = await rig.open(t, 'lisbon', [near]);
+  const farPages = await rig.open(t, 'lisbon', [far]);
+  await rig.drained();
 
-  await cluster.control('pause', 'sydney');
-  await postgres.pool.query(
+  await rig.cluster.control('pause', 'sydney');
+  await db.query(
     `insert into outbox select 'sydney/backlog/' || n, 1, 'null' from generate_series(1, 2000) n`,
   );
-  await edit(far, 2);
+  await rig.edit(far, 2);
   // A relay that waited for Sydney between rounds would need several minutes.
   let rounds = 0;
   await until('thirty rounds are done', async () => {
-    if (await waiting(near)) return false;
-    await edit(near, 1);
+    if (await rig.waiting(near)) return false;
+    await rig.edit(near, 1);
     return ++rounds > 30;
   });
-  await nearAgrees();
+  await rig.agree(nearPages);
 
-  await cluster.control('wipe', 'sydney');
-  await cluster.restart('sydney-1');
-  await drained();
-  await edit(far, 2);
-  await farAgrees();
+  await rig.cluster.control('wipe', 'sydney');
+  await rig.cluster.restart('sydney-1');
+  await rig.drained();
+  await rig.edit(far, 2);
+  await rig.agree(farPages);
 });
 
 test('drains a backlog in a table that the planner takes for empty', async (t) => {
-  await postgres.pool.query('vacuum analyze outbox');
-  startRelay(t);
-  for (const _ of range(8)) await edit('lisbon/backlog/0', 1).then(() => drained());
-  await postgres.pool.query(
+  await db.query('vacuum analyze outbox');
+  rig.startRelay(t);
+  for (const _ of range(8)) await rig.edit('lisbon/backlog/0', 1).then(() => rig.drained());
+  await db.query(
     `insert into outbox select 'lisbon/backlog/' || board, seq, 'null'
      from generate_series(1, 500) board, generate_series(1, 80) seq`,
   );
-  await drained();
+  await rig.drained();
 });
 
-test('says what is wrong with the database', async () => {
-  const run = (url: string) => output(cluster.folder, LAUNCHER, ['outbox', '--database', url]);
-  await rejects(run(postgres.url.replace(/postgres$/, 'template1')), /"boards" does not exist/);
+test('says what is wrong with the database, and ignores no parameter of its URL', async (t) => {
+  const { url } = rig.postgres;
+  const run = (url: string) => output(rig.cluster.folder, LAUNCHER, ['outbox', '--database', url]);
+  await rejects(run(url.replace(/postgres$/, 'template1')), /"boards" does not exist/);
   match(
     await run('mysql://app:secret@host').catch(({ stderr }) => stderr),
     /^lantern: --database: expected/,
   );
+  await rejects(run(`${url}?sslcrl=revoked.pem`), /cannot honour sslcrl/);
+
+  let log = '';
+  rig.startRelay(t, { url: `${url}?channel_binding=require` }).stderr?.on('data', (text) => {
+    log += text;
+  });
+  await until('it refuses a server that cannot bind', () => /channel binding/i.test(log));
 });

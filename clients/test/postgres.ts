@@ -13,9 +13,11 @@ export class Postgres {
   readonly folder = mkdtempSync(join(tmpdir(), 'lantern-postgres-'));
   readonly url: string;
   readonly pool: pg.Pool;
+  /** The folder that it runs from, inside `folder`. */
+  data = 'data';
   #server: ChildProcess | undefined;
 
-  private constructor(private readonly port: number) {
+  private constructor(readonly port: number) {
     this.url = `postgres://app@127.0.0.1:${port}/postgres`;
     // Tests stop the server under idle connections.
     this.pool = new pg.Pool({ connectionString: this.url }).on('error', () => {});
@@ -41,14 +43,21 @@ export class Postgres {
     execFileSync(program, args, { ...this.#options(), stdio: 'pipe' });
   }
 
-  async start(data = 'data'): Promise<void> {
+  /** Starts a program as the server's owner, in its folder. */
+  spawn(program: string, ...args: string[]): ChildProcess {
+    return spawn(program, args, { ...this.#options(), stdio: 'ignore' });
+  }
+
+  async start(data = this.data): Promise<void> {
+    this.data = data;
     const settings = ['-D', data, '-p', `${this.port}`, '-h', '127.0.0.1', '-k', '', '-F'];
-    this.#server = spawn('postgres', settings, { ...this.#options(), stdio: 'ignore' });
+    this.#server = this.spawn('postgres', ...settings);
     await until('PostgreSQL answers', () => this.pool.query('select').catch(() => false));
   }
 
-  async stop(): Promise<void> {
-    if (this.#server) await end(this.#server, 'SIGINT');
+  /** After `SIGQUIT` it starts as after a crash. */
+  async stop(signal: 'SIGINT' | 'SIGQUIT' = 'SIGINT'): Promise<void> {
+    if (this.#server) await end(this.#server, signal);
   }
 
   async remove(): Promise<void> {

@@ -15,13 +15,16 @@ export async function launchChromium(t: TestContext) {
 }
 
 /** The application's own web server, on another origin than any replica. */
-export async function serveSite(t: TestContext, files: Record<string, () => string>) {
-  const server = createServer(({ url = '' }, response) => {
+export async function serveSite(
+  t: TestContext,
+  files: Record<string, () => string | Promise<string>>,
+) {
+  const server = createServer(async ({ url = '' }, response) => {
     const file = files[url];
     response.writeHead(file ? 200 : 404, {
       'content-type': url.endsWith('js') ? 'text/javascript' : 'text/html',
     });
-    response.end(file?.());
+    response.end(await file?.());
   });
   await once(server.listen(0, '127.0.0.1'), 'listening');
   t.after(() => server.close().closeAllConnections());

@@ -102,3 +102,33 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, project: lisbon/acme, limit: keys}
             exp_annotations: {summary: "The project lisbon/acme is being refused, at the limit on keys"}
+
+  - name: an outbox pages only when none of its relays is ready
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lantern-outbox",database="served",instance="a"}', values: 1x10}
+      - {series: 'lantern_outbox_ready{job="lantern-outbox",database="served",instance="a"}', values: 1x10}
+      - {series: 'up{job="lantern-outbox",database="served",instance="b"}', values: 0x10}
+      - {series: 'up{job="lantern-outbox",database="stalled",instance="c"}', values: 1x10}
+      - {series: 'lantern_outbox_ready{job="lantern-outbox",database="stalled",instance="c"}', values: 0x10}
+      - {series: 'up{job="lantern-outbox",database="down",instance="d"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: LanternOutboxStalled
+        exp_alerts:
+          - exp_labels: {severity: page, database: stalled}
+            exp_annotations: {summary: "No relay of stalled keeps up, so pages lag behind the database"}
+          - exp_labels: {severity: page, database: down}
+            exp_annotations: {summary: "No relay of down keeps up, so pages lag behind the database"}
+
+  - name: one restore pages nobody, but two databases with one name do
+    interval: 1m
+    input_series:
+      - {series: 'lantern_outbox_generations_total{database="restored",home="lisbon"}', values: 0 0 2x8}
+      - {series: 'lantern_outbox_generations_total{database="twin",home="lisbon"}', values: 0+12x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: LanternOutboxKeepsReloading
+        exp_alerts:
+          - exp_labels: {severity: page, database: twin, home: lisbon}
+            exp_annotations: {summary: "Pages of twin keep reloading; does another database use its --name?"}

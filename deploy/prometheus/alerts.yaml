@@ -109,3 +109,27 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A {{ $labels.setting }} certificate in {{ $labels.region }} ends within 14 days"
+
+  # For a scrape job named lantern-outbox, whose targets are relays' --admin addresses, and carry a
+  # database label. A relay's /readyz gives the reason.
+  - name: lantern-outbox
+    rules:
+      - alert: LanternOutboxStalled
+        expr: max by (database) (lantern_outbox_ready or up{job="lantern-outbox"} * 0) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No relay of {{ $labels.database }} keeps up, so pages lag behind the database"
+
+      - alert: LanternOutboxRelayOut
+        expr: lantern_outbox_ready == 0 or up{job="lantern-outbox"} == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The relay {{ $labels.instance }} is down or not ready"
+
+      - alert: LanternOutboxKeepsReloading
+        expr: sum by (database, home) (increase(lantern_outbox_generations_total[10m])) > 6
+        labels: {severity: page}
+        annotations:
+          summary: "Pages of {{ $labels.database }} keep reloading; does another database use its --name?"

@@ -12,12 +12,12 @@ const COLUMNS = ['todo', 'doing', 'done'];
 
 const useCards = (lantern?: Lantern) =>
   useBoard<Cards, { card: string; column: string }>(lantern, SETTINGS.topic, {
-    load: async () => (await fetch('/board')).json(),
+    load: async (_, signal) => (await fetch('/board', { signal })).json(),
     apply: (cards, { data }) => ({ ...cards, [data.card]: data.column }),
   });
 
 function Board({ lantern }: Props) {
-  const { board = {}, resets } = useCards(lantern);
+  const { board = {}, lagMs, resets } = useCards(lantern);
   const [failed, setFailed] = useState(false);
   const move = async (card: string, column = 'todo') => {
     const query = new URLSearchParams({ card, column });
@@ -38,6 +38,7 @@ function Board({ lantern }: Props) {
             ))}
         </fieldset>
       ))}
+      {lagMs ? <p>{`Moves are ${Math.round(lagMs / 1000)} s behind the database.`}</p> : null}
       {resets > 0 && <p>The board was reloaded.</p>}
       {failed && <p role="alert">That move may not have been saved.</p>}
     </>

@@ -16,8 +16,11 @@ const app = buildSync({
 }).outputFiles[0]?.text;
 
 async function snapshot() {
-  const { rows } = await db.query('select seq, cards from boards where topic = $1', [TOPIC]);
-  return JSON.stringify({ seq: Number(rows[0].seq), board: rows[0].cards });
+  const { rows } = await db.query(
+    'select cards as board, seq, lantern_generation($1) as generation from boards where topic = $1',
+    [TOPIC],
+  );
+  return JSON.stringify({ ...rows[0], seq: Number(rows[0].seq) });
 }
 
 /** One statement changes the board and records the event. */

@@ -2,7 +2,7 @@ import { reconnectMs } from './backoff.ts';
 import type { Connection } from './connection.ts';
 import { LanternError, notify } from './error.ts';
 import type { EventFrame, HomeState, TopicFrame } from './frames.ts';
-import { Received, type Subscriber } from './subscription.ts';
+import { eventOf, type Subscriber } from './subscription.ts';
 
 /** `unauthorized` concerns the connection, which mends it with a new token. */
 const PASSING_ERRORS = new Set(['overloaded', 'not_ready', 'unauthorized']);
@@ -122,7 +122,7 @@ export class Channel {
       return;
     }
     const previous = this.#cursor;
-    const event = new Received(`${stream.epoch}-${frame.seq}`, frame, text);
+    const event = eventOf(`${stream.epoch}-${frame.seq}`, frame, text);
     stream.seq = frame.seq;
     this.#cursor = event.cursor;
     for (const subscriber of this.#subscribers) {

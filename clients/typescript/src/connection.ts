@@ -58,6 +58,9 @@ export class Connection {
   #state: ConnectionState = 'connecting';
   #socket: Socket | undefined;
   #sentToken: string | undefined;
+  /** One that came while the socket was being opened with the last. */
+  #unsentToken: string | undefined;
+  #renewal: Promise<void> | undefined;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   #heartbeatS = VISIBLE_HEARTBEAT_S;
   #connectedAtMs = 0;
@@ -108,6 +111,15 @@ export class Connection {
     if (error) this.#listener.error(error);
   }
 
+  /** Callers that come together share one new token. */
+  renewToken(): Promise<void> {
+    this.#renewal ??= this.#tokens.settled().then(async () => {
+      this.#renewal = undefined;
+      if (this.#state !== 'closed') this.#sendToken(await this.#tokens.renew());
+    });
+    return this.#renewal;
+  }
+
   close(): void {
     this.#abandonSocket();
     clearTimeout(this.#retryTimer);
@@ -138,6 +150,7 @@ export class Connection {
   #attach(socket: Socket, token: string | undefined): void {
     this.#socket = socket;
     this.#sentToken = token;
+    this.#unsentToken = undefined;
     this.#watchdog.start();
     socket.addEventListener('open', () => {
       if (socket !== this.#socket) return;
@@ -178,6 +191,7 @@ export class Connection {
     this.#connectedAtMs = steadyMs();
     this.#watchdog.expect(this.#heartbeatS);
     this.#enter('connected');
+    this.#sendToken(this.#unsentToken);
     this.#adjustHeartbeat();
   }
 
@@ -203,13 +217,16 @@ export class Connection {
 
   #renew(): void {
     this.#tokens.get().then(
-      (token) => {
-        if (!token || this.#state !== 'connected') return;
-        this.#sentToken = token;
-        this.send({ type: 'auth', token });
-      },
+      (token) => this.#sendToken(token),
       (error) => this.#listener.error(error),
     );
+  }
+
+  #sendToken(token: string | undefined): void {
+    this.#unsentToken = token;
+    if (!token || this.#state !== 'connected') return;
+    this.#sentToken = token;
+    this.send({ type: 'auth', token });
   }
 
   /** Even a hidden tab needs frames often enough to renew its token. */

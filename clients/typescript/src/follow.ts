@@ -1,72 +1,95 @@
-import { reconnectMs, STABLE_MS } from './backoff.ts';
+import { backoffMs, reconnectMs, STABLE_MS } from './backoff.ts';
 import { steadyMs } from './clock.ts';
+import type { Connection } from './connection.ts';
 import { LanternError, notify } from './error.ts';
+import { Heartbeats } from './heartbeat.ts';
+import { type Checked, type Loaded, Loader } from './snapshot.ts';
 import type {
+  LanternEvent,
   Position,
   Reset,
+  Subscribe,
   SubscribeOptions,
   Subscription,
   TopicState,
 } from './subscription.ts';
 
 export interface FollowOptions<T = unknown>
-  extends Pick<SubscribeOptions<T>, 'onEvent' | 'onCaughtUp' | 'onState' | 'onError'> {
+  extends Pick<SubscribeOptions<T>, 'onCaughtUp' | 'onState'> {
   /**
-   * Fetches and shows a snapshot: at the start, after each reset, and again if it throws. Return
-   * the `seq` of the last event that the snapshot holds, and events go on from exactly there.
-   * If you return nothing, the snapshot must be at least as new as `latest`, and events that it
-   * already holds may follow.
+   * Fetches and shows a snapshot: at the start, whenever the board is in doubt, and again if it
+   * throws or hangs. Return the snapshot, or the `seq` of the last event that it holds, and events
+   * go on from exactly there. If you return nothing, the snapshot must be at least as new as
+   * `latest`, and events that it already holds may follow.
    */
-  load(latest: Position): Loaded | Promise<Loaded>;
+  load(latest: Position, signal: AbortSignal): Loaded | Promise<Loaded>;
+  /** Each event after the snapshot. If it throws or rejects, the board is loaded again. */
+  onEvent(event: LanternEvent<T>): unknown;
   /** Events were missed for good, and `load` is about to be called again. */
   onReset?(reset: Reset): void;
+  /** How far the outbox has fallen behind the database: 0 once it is on time, `null` if unknown. */
+  onLag?(lagMs: number | null): void;
+  /** The topic was refused. It is asked for again, unless the state is now `closed`. */
+  onError?(error: LanternError): void;
 }
 
-// biome-ignore lint/suspicious/noConfusingVoidType: a function with no `return` is a valid loader.
-type Loaded = number | void;
+/** What a follower needs of its client. */
+export interface FollowerHost {
+  readonly connection: Connection;
+  readonly subscribe: Subscribe;
+  report(error: LanternError): void;
+  forget(follower: Follower): void;
+}
 
-type Subscribe = (options: SubscribeOptions) => Subscription;
+/** How long a blank page waits for Lantern before it shows a snapshot that nothing follows. */
+const PREVIEW_AFTER_MS = 1_000;
+/** A database's trouble reaches all of its viewers at once, so they spread their loads over this. */
+const CROWD_MS = 10_000;
+const LONGEST_REFUSED_MS = 60_000;
+/** A misspelt home is unknown everywhere, and each move interrupts the connection's other topics. */
+const MAX_MOVES = 3;
 
 /**
- * The snapshot-then-subscribe recipe. It is unsubscribed while a snapshot loads, so that events wait
- * in the replica's log and not in a buffer here.
+ * The snapshot-then-subscribe recipe. Whatever it cannot vouch for, it loads again, and it is not
+ * `live` meanwhile. It is unsubscribed while a snapshot loads, so that events wait in the replica's
+ * log and not in a buffer here.
  */
 export class Follower {
+  cursor: string | undefined;
+  readonly #topic: string;
   readonly #options: FollowOptions;
-  readonly #subscribe: Subscribe;
-  readonly #report: (error: LanternError) => void;
-  readonly #ended: () => void;
+  readonly #host: FollowerHost;
+  readonly #loader: Loader;
   #subscription: Subscription | undefined;
-  #cursor: string | undefined;
+  #heartbeats: Heartbeats | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
+  /** Counts the steps that were left, so that what one of them was waiting for is ignored. */
+  #step = 0;
   #state: TopicState = 'connecting';
+  #lagMs: number | null = 0;
+  #loadedAtMs = Number.POSITIVE_INFINITY;
   #failures = 0;
+  #refusals = 0;
+  #isRefused = false;
+  #isBlank = true;
   #closed = false;
 
-  constructor(
-    readonly topic: string,
-    options: FollowOptions,
-    subscribe: Subscribe,
-    report: (error: LanternError) => void,
-    ended: () => void,
-  ) {
+  constructor(topic: string, options: FollowOptions, host: FollowerHost) {
+    this.#topic = topic;
     this.#options = options;
-    this.#subscribe = subscribe;
-    this.#report = report;
-    this.#ended = ended;
+    this.#host = host;
+    this.#loader = new Loader(
+      (latest, signal) => options.load(latest, signal),
+      () => this.#startOver(),
+    );
     this.#findLatest();
   }
 
-  get cursor(): string | undefined {
-    return this.#cursor;
-  }
-
   close(): void {
-    if (this.#closed) return;
     this.#closed = true;
-    clearTimeout(this.#timer);
-    this.#subscription?.close();
-    this.#ended();
+    this.#leave();
+    this.#loader.close();
+    this.#host.forget(this);
   }
 
   /** Closes it for a reason that the application did not give. */
@@ -75,61 +98,159 @@ export class Follower {
     this.#enter('closed');
   }
 
+  /** There is another token or another replica, which may serve what the last refused. */
+  retry(): void {
+    if (this.#isRefused) this.#findLatest();
+  }
+
   #findLatest(): void {
+    this.#leave();
     const load = (latest: Position) => this.#load(latest);
-    this.#subscription = this.#subscribe({
+    this.#subscription = this.#host.subscribe(this.#topic, {
       onEvent: () => {},
       onReset: load,
       onCaughtUp: load,
       onState: (state) =>
-        this.#enter(state === 'connecting' || state === 'closed' ? state : 'catching_up'),
+        this.#show(state === 'connecting' || state === 'closed' ? state : 'catching_up'),
       onError: this.#refused,
     });
+    if (this.#isBlank) this.#timer = setTimeout(() => this.#preview(), PREVIEW_AFTER_MS);
   }
 
-  async #load(latest: Position): Promise<void> {
-    this.#subscription?.close();
+  async #preview(): Promise<void> {
+    const step = this.#step;
     try {
-      const seq = (await this.#options.load(latest)) ?? latest.seq;
-      if (!Number.isSafeInteger(seq) || seq < 0) throw new TypeError(`${seq} is not a seq`);
-      if (this.#closed) return;
-      this.#readAfter(seq, latest);
+      await this.#loader.load({ topic: this.#topic, seq: 0, cursor: '0' });
+      this.#isBlank = false;
     } catch (cause) {
-      if (this.#closed) return;
-      this.#startOver();
-      this.#report(new LanternError('no_snapshot', `${this.topic}: load failed: ${cause}`));
+      if (step !== this.#step) return;
+      this.#timer = setTimeout(() => this.#preview(), reconnectMs(this.#failures++));
+      this.#loadFailed(cause);
     }
   }
 
-  #readAfter(snapshotSeq: number, latest: Position): void {
+  async #load(latest: Position): Promise<void> {
+    const step = this.#leave();
+    const askedAtMs = steadyMs();
+    try {
+      const snapshot = await this.#loader.load(latest);
+      this.#isBlank = false;
+      if (step === this.#step) this.#readAfter(snapshot, latest, askedAtMs);
+    } catch (cause) {
+      if (step !== this.#step) return;
+      this.#startOver();
+      this.#loadFailed(cause);
+    }
+  }
+
+  #readAfter({ seq, generation }: Checked, latest: Position, askedAtMs: number): void {
     const cursorAt = (seq: number) => latest.cursor.replace(/\d+$/, `${seq}`);
-    const loadedAtMs = steadyMs();
-    this.#cursor = cursorAt(snapshotSeq);
-    this.#subscription = this.#subscribe({
+    // Events up to the generation's number are of a history that the database may have lost. The
+    // board's next edit comes as a reset, which takes it past them.
+    const fence = generation?.number ?? 0;
+    let boardState: TopicState = 'catching_up';
+    const changed = () => {
+      this.#show(boardState === 'live' ? (this.#heartbeats?.state ?? 'live') : boardState);
+      if (this.#heartbeats) this.#showLag(this.#heartbeats.lagMs);
+    };
+    this.#loadedAtMs = steadyMs();
+    this.cursor = cursorAt(seq);
+    this.#subscription = this.#host.subscribe(this.#topic, {
       // A snapshot may hold events that are still in an outbox. A cursor for those would be reset,
       // so they are read and skipped.
-      cursor: cursorAt(Math.min(snapshotSeq, latest.seq)),
-      onEvent: (event) => {
-        if (event.seq <= snapshotSeq) return;
-        this.#cursor = event.cursor;
-        this.#options.onEvent(event);
-      },
+      cursor: cursorAt(latest.seq <= fence ? latest.seq : Math.min(seq, latest.seq)),
+      onEvent: (event) => event.seq > Math.max(seq, fence) && this.#deliver(event),
       onCaughtUp: this.#options.onCaughtUp,
-      onState: (state) => this.#enter(state),
-      onReset: (reset) => {
-        if (steadyMs() - loadedAtMs >= STABLE_MS) this.#failures = 0;
-        this.#startOver();
-        this.#enter('catching_up');
-        if (!this.#closed) this.#options.onReset?.(reset);
+      onState: (state) => {
+        boardState = state;
+        changed();
       },
+      onReset: (reset) => this.#reset(reset),
       onError: this.#refused,
+    });
+    if (!generation) return;
+    this.#heartbeats = new Heartbeats(this.#topic, generation, askedAtMs, this.#host.subscribe, {
+      changed,
+      doubted: (newGeneration) => {
+        const waitMs = Math.random() * CROWD_MS;
+        if (newGeneration) this.#reset({ ...latest, reason: 'new_generation' }, waitMs);
+        else this.#startOver(waitMs);
+      },
+      refused: this.#refused,
     });
   }
 
+  /** What the handler throws still surfaces, as from any callback. */
+  #deliver(event: LanternEvent): void {
+    const step = this.#step;
+    const lost = (error: unknown) => {
+      if (step === this.#step) this.#startOver();
+      throw error;
+    };
+    this.cursor = event.cursor;
+    try {
+      const result = this.#options.onEvent(event);
+      if (result instanceof Promise) result.catch(lost);
+    } catch (error) {
+      lost(error);
+    }
+  }
+
+  #reset(reset: Reset, waitMs?: number): void {
+    this.#startOver(waitMs);
+    if (!this.#closed) notify(this.#options.onReset, reset);
+  }
+
   /** A reset can reach a whole region at once, and the wait spares the snapshot's server. */
-  #startOver(): void {
+  #startOver(waitMs?: number): void {
+    this.#leave();
+    this.#timer = setTimeout(() => this.#findLatest(), waitMs ?? reconnectMs(this.#failures++));
+    this.#show('catching_up');
+  }
+
+  readonly #refused = (error: LanternError): void => {
+    const { connection } = this.#host;
+    if (error.code === 'forbidden' || error.code === 'unknown_home') {
+      this.#leave();
+      this.#isRefused = true;
+      const refusals = this.#refusals++;
+      const seekAnother = async () => {
+        if (error.code === 'forbidden') await connection.renewToken().catch(this.#host.report);
+        else if (refusals < MAX_MOVES) connection.drop();
+        this.retry();
+      };
+      this.#timer = setTimeout(seekAnother, backoffMs(refusals, 500, LONGEST_REFUSED_MS));
+      this.#show('connecting');
+      if (this.#closed) return;
+    } else this.end();
+    (this.#options.onError ?? this.#host.report)(error);
+  };
+
+  /** Ends the current step, and returns the number of the next. */
+  #leave(): number {
+    if (steadyMs() - this.#loadedAtMs >= STABLE_MS) this.#failures = this.#refusals = 0;
+    this.#loadedAtMs = Number.POSITIVE_INFINITY;
+    this.#isRefused = false;
+    clearTimeout(this.#timer);
     this.#subscription?.close();
-    this.#timer = setTimeout(() => this.#findLatest(), reconnectMs(this.#failures++));
+    this.#heartbeats?.close();
+    this.#heartbeats = undefined;
+    return ++this.#step;
+  }
+
+  #loadFailed(cause: unknown): void {
+    this.#host.report(new LanternError('no_snapshot', `${this.#topic}: load failed: ${cause}`));
+  }
+
+  /** A subscription that is closed has not ended the board: only `end` does. */
+  #show(state: TopicState): void {
+    if (state !== 'closed') this.#enter(state);
+  }
+
+  #showLag(lagMs: number | null): void {
+    if (lagMs === this.#lagMs) return;
+    this.#lagMs = lagMs;
+    notify(this.#options.onLag, lagMs);
   }
 
   #enter(state: TopicState): void {
@@ -137,9 +258,4 @@ export class Follower {
     this.#state = state;
     notify(this.#options.onState, state);
   }
-
-  readonly #refused = (error: LanternError): void => {
-    this.end();
-    (this.#options.onError ?? this.#report)(error);
-  };
 }

@@ -4,6 +4,7 @@ export type { FollowOptions } from './follow.ts';
 export { Lantern, type LanternOptions, type Status } from './lantern.ts';
 export type { Receipt } from './publish/backlog.ts';
 export { Publisher, type PublisherOptions, type PublishOptions } from './publish/publisher.ts';
+export type { Snapshot } from './snapshot.ts';
 export type {
   LanternEvent,
   Position,

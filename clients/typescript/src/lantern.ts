@@ -2,7 +2,7 @@ import { bind } from './bind.ts';
 import { Channel, type Host } from './channel.ts';
 import { Connection, type ConnectionOptions, type ConnectionState } from './connection.ts';
 import { LanternError, notify } from './error.ts';
-import { Follower, type FollowOptions } from './follow.ts';
+import { Follower, type FollowerHost, type FollowOptions } from './follow.ts';
 import type { Frame, HomeState } from './frames.ts';
 import { type SubscribeOptions, Subscriber, type Subscription } from './subscription.ts';
 
@@ -26,6 +26,7 @@ export class Lantern {
   readonly state: ConnectionState = 'connecting';
   readonly #options: LanternOptions;
   readonly #host: Host;
+  readonly #followerHost: FollowerHost;
   readonly #channels = new Map<string, Channel>();
   readonly #followers = new Set<Follower>();
   readonly #homes = new Map<string, HomeState>();
@@ -49,7 +50,13 @@ export class Lantern {
       forget: (topic) => this.#channels.delete(topic),
       report: this.#report,
     };
-    bind(this, 'subscribe', 'follow', 'close');
+    this.#followerHost = {
+      connection,
+      subscribe: (topic, inner) => this.#read(topic, inner),
+      forget: (follower) => this.#followers.delete(follower),
+      report: this.#report,
+    };
+    bind(this, 'subscribe', 'follow', 'renewToken', 'close');
   }
 
   /** Delivers a topic's events in order, with no gap and no repeat, or says that it cannot. */
@@ -61,15 +68,18 @@ export class Lantern {
     return this.#read(topic, options);
   }
 
-  /** Loads a snapshot, delivers the events after it, and does both again after a reset. */
+  /** Loads a snapshot, delivers the events after it, and does both again when in doubt. */
   follow<T = unknown>(topic: string, options: FollowOptions<T>): Subscription {
     this.#check(topic);
     if (!options.onEvent || !options.load) throw new TypeError('follow needs load and onEvent');
-    const read = (inner: SubscribeOptions) => this.#read(topic, inner);
-    const ended = () => this.#followers.delete(follower);
-    const follower: Follower = new Follower(topic, options, read, this.#report, ended);
+    const follower = new Follower(topic, options, this.#followerHost);
     this.#followers.add(follower);
     return handle(topic, follower, () => follower.close());
+  }
+
+  /** Calls the token function now, and goes on with its token. Rejects with `no_token`. */
+  renewToken(): Promise<void> {
+    return this.#host.connection.renewToken();
   }
 
   /** Ends the connection and every subscription. Their cursors stay readable. */
@@ -102,6 +112,7 @@ export class Lantern {
     this.#leaving.clear();
     // Every channel is up to date before the application hears anything.
     for (const channel of this.#channels.values()) channel.restart();
+    if (state === 'connected') this.#retryRefused();
     for (const channel of this.#channels.values()) channel.settle();
     for (const home of lost)
       notify(this.#options.onStatus, { home, state: 'cut_off', lagMs: null });
@@ -120,6 +131,9 @@ export class Lantern {
         } else if (frame.type === 'error') {
           this.#report(new LanternError(frame.error, frame.message));
         }
+        break;
+      case 'authed':
+        this.#retryRefused();
         break;
       case 'unsubscribed': {
         const left = (this.#leaving.get(frame.topic) ?? 0) - 1;
@@ -141,6 +155,10 @@ export class Lantern {
         });
         break;
     }
+  }
+
+  #retryRefused(): void {
+    for (const follower of this.#followers) follower.retry();
   }
 
   readonly #report = (error: LanternError): void => {

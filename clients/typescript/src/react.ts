@@ -1,14 +1,18 @@
 // Everything here starts in an effect and ends in its clean-up, so StrictMode may run it twice.
 
 import { useEffect, useRef, useState } from 'react';
+import { steadyMs } from './clock.ts';
 import type { LanternError } from './error.ts';
+import { followInGroup } from './groups.ts';
 import { Lantern, type LanternOptions } from './lantern.ts';
+import { check, type Snapshot } from './snapshot.ts';
 import type { LanternEvent, Position, Reset, TopicState } from './subscription.ts';
+import { claimsOf, type Token } from './tokens.ts';
 
 export interface BoardOptions<Board, Edit> {
   /** Fetches a snapshot, with the `seq` of the last event that it holds. */
-  load(latest: Position): Promise<{ board: Board; seq: number }>;
-  /** Returns the board after an event, and leaves the old one as it was. */
+  load(latest: Position, signal: AbortSignal): Promise<Snapshot & { board: Board }>;
+  /** Returns the board after an event, and leaves the old one as it was. A throw reloads it. */
   apply(board: Board, event: LanternEvent<Edit>): Board;
   /** Events were missed for good. The old board stays until the new snapshot has loaded. */
   onReset?(reset: Reset): void;
@@ -18,29 +22,34 @@ export interface BoardView<Board> {
   /** Undefined until the first snapshot. */
   readonly board?: Board;
   readonly status: TopicState;
-  /** How often the board has had to be loaded again. */
+  /** How far the outbox has fallen behind the database: 0 while it is on time, `null` if unknown. */
+  readonly lagMs: number | null;
+  /** How often events were missed, so that the board had to be loaded again. */
   readonly resets: number;
-  /** Why the subscription was refused, once `status` is `closed`. */
+  /** Why the topic is refused. It is asked for again, unless `status` is `closed`. */
   readonly error?: LanternError;
 }
 
-const OPENING = { status: 'connecting', resets: 0 } as const;
+const OPENING = { status: 'connecting', lagMs: 0, resets: 0 } as const;
+const SERVED: TopicState[] = ['live', 'lagging', 'cut_off'];
+const RECHECK_MS = 1_000;
+const LONGEST_RECHECK_MS = 60_000;
 
 /**
  * A client that lives as long as the component, and is undefined in its first render. Other
- * `addresses`, or another token given as text, make a new one.
+ * `addresses`, or a token with another `sub`, make a new one. The same user's next token does not.
  */
 export function useLantern(options: LanternOptions): Lantern | undefined {
   const latest = useLatest(options);
   const [lantern, setLantern] = useState<Lantern>();
-  const { addresses, token } = options;
-  const identity = JSON.stringify([addresses, typeof token === 'function' || token]);
+  const [users, setUsers] = useState(0);
+  const nextUser = () => setUsers((count) => count + 1);
+  const identity = JSON.stringify([options.addresses, Boolean(options.token), users]);
   // biome-ignore lint/correctness/useExhaustiveDependencies: it stands for the options that matter.
   useEffect(() => {
-    const { token } = latest.current;
     const client = new Lantern({
       ...latest.current,
-      token: typeof token === 'function' ? () => (latest.current.token as typeof token)() : token,
+      token: latest.current.token ? forOneUser(() => latest.current.token, nextUser) : undefined,
       onState: (state) => latest.current.onState?.(state),
       onStatus: (status) => latest.current.onStatus?.(status),
       onError: (error) => (latest.current.onError ?? console.warn)(error),
@@ -48,10 +57,53 @@ export function useLantern(options: LanternOptions): Lantern | undefined {
     setLantern(client);
     return () => client.close();
   }, [identity]);
+  useNewTokens(lantern, options.token, nextUser);
   return lantern;
 }
 
-/** A board that follows a topic from a snapshot, and loads it again after each reset. */
+/** A token function that gives the tokens of its first user only. */
+function forOneUser(current: () => Token | undefined, userChanged: () => void): Token {
+  let first: { sub?: string } | undefined;
+  return async () => {
+    const source = current() ?? '';
+    const token = typeof source === 'function' ? await source() : source;
+    const claims = claimsOf(token);
+    first ??= claims;
+    if (claims.sub === first.sub) return token;
+    userChanged();
+    throw new Error('its token is for another user');
+  };
+}
+
+/**
+ * Gets a token whenever the option changes. A function that is written inline changes with every
+ * render, which may mean nothing, so that is asked less and less often.
+ */
+function useNewTokens(lantern: Lantern | undefined, token: Token | undefined, lost: () => void) {
+  const last = useRef({ token, wasStable: false, askedAtMs: steadyMs(), waitMs: RECHECK_MS });
+  const change = useRef<'certain' | 'possible'>(undefined);
+  useEffect(() => {
+    const { current } = last;
+    const isStable = token === current.token;
+    if (!isStable && (current.wasStable || typeof token !== 'function')) change.current = 'certain';
+    else if (!isStable) change.current ??= 'possible';
+    Object.assign(current, { token, wasStable: isStable && Boolean(lantern) });
+    if (!lantern || !change.current) return;
+    const isCertain = change.current === 'certain';
+    const ask = () => {
+      change.current = undefined;
+      current.askedAtMs = steadyMs();
+      current.waitMs = Math.min(2 * current.waitMs, LONGEST_RECHECK_MS);
+      // With no new token, the user may have signed out, and the old one must not serve on.
+      lantern.renewToken().catch(() => isCertain && lost());
+    };
+    const dueAtMs = current.askedAtMs + (isCertain ? RECHECK_MS : current.waitMs);
+    const timer = setTimeout(ask, dueAtMs - steadyMs());
+    return () => clearTimeout(timer);
+  });
+}
+
+/** A board that follows a topic from a snapshot, and loads it again whenever it is in doubt. */
 export function useBoard<Board, Edit = unknown>(
   lantern: Lantern | undefined,
   topic: string,
@@ -64,27 +116,34 @@ export function useBoard<Board, Edit = unknown>(
       view = { ...view, ...part };
       show(view);
     };
-    return client.follow<Edit>(topic, {
-      async load(position) {
-        const { board, seq } = await latest.current.load(position);
-        change({ board });
-        return seq;
+    return followInGroup<Edit>(client, topic, {
+      async load(position, signal) {
+        const snapshot = await latest.current.load(position, signal);
+        signal.throwIfAborted();
+        if (snapshot?.board === undefined) {
+          throw new TypeError(`expected {board, seq}, not {${Object.keys(snapshot ?? {})}}`);
+        }
+        check({ seq: snapshot.seq });
+        change({ board: snapshot.board });
+        return snapshot;
       },
       onEvent: (event) => change({ board: latest.current.apply(view.board as Board, event) }),
       onReset(reset) {
         change({ resets: view.resets + 1 });
         latest.current.onReset?.(reset);
       },
-      onState: (status) => change({ status }),
+      onState: (status) =>
+        change({ status, error: SERVED.includes(status) ? undefined : view.error }),
+      onLag: (lagMs) => change({ lagMs }),
       onError: (error) => change({ error }),
     });
   });
 }
 
-/** A topic's status alone, for a badge that is far from its board. */
+/** A topic's status alone, for a badge. It is `live` only while the topic's boards all are. */
 export function useStatus(lantern: Lantern | undefined, topic: string): TopicState {
-  return useTopic<TopicState>(lantern, topic, 'connecting', (client, onState) =>
-    client.subscribe(topic, { onState, onEvent() {}, onReset() {} }),
+  return useTopic<TopicState>(lantern, topic, 'connecting', (client, show) =>
+    followInGroup(client, topic, { load() {}, onEvent() {} }, show),
   );
 }
 

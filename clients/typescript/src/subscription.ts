@@ -17,7 +17,8 @@ export interface LanternEvent<T = unknown> extends Position {
 }
 
 export interface Reset extends Position {
-  readonly reason: ResetReason;
+  /** Only `follow` gives `new_generation`: the outbox's database may have lost history. */
+  readonly reason: ResetReason | 'new_generation';
 }
 
 /** `live` means connected, caught up, and within a second of the home. */
@@ -46,6 +47,8 @@ export interface Subscription {
   close(): void;
 }
 
+export type Subscribe = (topic: string, options: SubscribeOptions) => Subscription;
+
 /** One subscription's cursor. It outlives sockets, and moves only by what the application got. */
 export class Subscriber {
   cursor: string | undefined;
@@ -73,31 +76,8 @@ export class Subscriber {
   }
 }
 
-// Not private fields, which cannot be read through a framework's proxy.
-const FRAME = Symbol();
-const TEXT = Symbol();
-
-export class Received implements LanternEvent {
-  readonly topic: string;
-  readonly seq: number;
-  readonly data: unknown;
-  readonly [FRAME]: EventFrame;
-  readonly [TEXT]: string;
-
-  constructor(
-    readonly cursor: string,
-    frame: EventFrame,
-    text: string,
-  ) {
-    this.topic = frame.topic;
-    this.seq = frame.seq;
-    this.data = frame.data;
-    this[FRAME] = frame;
-    this[TEXT] = text;
-  }
-
-  get json(): string {
-    const isLast = Object.keys(this[FRAME]).join() === 'type,topic,seq,data';
-    return memberText(this[TEXT], 'data', isLast) ?? 'null';
-  }
+export function eventOf(cursor: string, frame: EventFrame, text: string): LanternEvent {
+  const { topic, seq, data } = frame;
+  const isLast = Object.keys(frame).join() === 'type,topic,seq,data';
+  return { topic, seq, cursor, data, json: memberText(text, 'data', isLast) ?? 'null' };
 }

@@ -17,6 +17,7 @@ export class Tokens {
   /** The last token fetched, which serves on while its renewal keeps failing. */
   #last: { token: string; lifeMs: number; expiresAtMs: number } | undefined;
   #failures = 0;
+  #failure: LanternError | undefined;
 
   constructor(source: Token | undefined) {
     this.#source = source;
@@ -49,6 +50,20 @@ export class Tokens {
     return this.#token;
   }
 
+  /** Waits for a fetch that is under way, which may be older than the reason to want another. */
+  async settled(): Promise<void> {
+    await this.#token?.catch(() => {});
+  }
+
+  /** Fetches a token before it is due. The last one is no answer to this, though it serves on. */
+  async renew(): Promise<string | undefined> {
+    if (typeof this.#source !== 'function') return undefined;
+    if (Number.isFinite(this.#renewAtMs)) this.#renewAtMs = 0;
+    const token = await this.get();
+    if (this.#failure) throw this.#failure;
+    return token;
+  }
+
   /** The server refused the token, whatever this machine's clock says of it. */
   refused(): void {
     if (this.#last && Number.isFinite(this.#renewAtMs)) this.#renewAtMs = 0;
@@ -71,22 +86,28 @@ export class Tokens {
       const token = await Promise.race([source(), timeout]);
       this.#use(token, likelyLifeMs(token));
       this.#failures = 0;
+      this.#failure = undefined;
       return token;
     } catch (cause) {
       this.#renewAtMs = steadyMs() + SHORTEST_USE_MS + reconnectMs(this.#failures++);
+      this.#failure = new LanternError('no_token', `the token function failed: ${cause}`);
       if (this.#last && steadyMs() < this.#last.expiresAtMs) return this.#last.token;
-      throw new LanternError('no_token', `the token function failed: ${cause}`);
+      throw this.#failure;
     } finally {
       clearTimeout(timer);
     }
   }
 }
 
-/** This device's clock is believed only where it falls within the token's life. */
-function likelyLifeMs(token: string): number {
+export function claimsOf(token: string): { sub?: string; exp: number; iat: number } {
   const payload = token.split('.')[1];
   if (!payload) throw new TypeError('it did not return a JWT');
-  const { exp, iat } = JSON.parse(atob(payload.replaceAll('-', '+').replaceAll('_', '/')));
+  return JSON.parse(atob(payload.replaceAll('-', '+').replaceAll('_', '/')));
+}
+
+/** This device's clock is believed only where it falls within the token's life. */
+function likelyLifeMs(token: string): number {
+  const { exp, iat } = claimsOf(token);
   const leftMs = exp * 1000 - Date.now();
   const wholeMs = (exp - iat) * 1000;
   if (leftMs > 0 && !(leftMs > wholeMs)) return leftMs;

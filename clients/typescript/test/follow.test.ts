@@ -1,8 +1,9 @@
-import { deepEqual } from 'node:assert/strict';
+import { deepEqual, equal, ok } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
 import type { FollowOptions } from '../src/index.ts';
 import {
   event,
+  jwt,
   refusal,
   reset,
   scene,
@@ -15,13 +16,13 @@ import {
 
 /** A follower that has learnt that the topic is at 5, and is loading. */
 async function loading(t: TestContext, load: FollowOptions['load']) {
-  const { lantern, accepted, pass, seen, handlers } = scene(t);
+  const { lantern, accepted, pass, idle, seen, handlers } = scene(t);
   const follower = lantern.follow(TOPIC, { load, onEvent: handlers.onEvent });
   const socket = await accepted();
   socket.say(subscribed(5), event(6));
   deepEqual(socket.requests(), [subscribe(), UNSUBSCRIBE]);
   socket.say(UNSUBSCRIBED);
-  return { lantern, follower, socket, pass, seen, handlers };
+  return { lantern, follower, socket, pass, idle, seen, handlers };
 }
 
 for (const [snapshot, from] of [
@@ -62,6 +63,8 @@ test('loads again after a reset, and delivers nothing until it has', async (t) =
 for (const [fault, load] of Object.entries<FollowOptions['load']>({
   throws: () => Promise.reject(new Error('down')),
   'returns no seq': () => 1.5,
+  "returns an error's body": () => ({ error: 'down' }) as never,
+  'has no generation yet': () => ({ seq: 5, generation: null }),
 })) {
   test(`starts over when load ${fault}`, async (t) => {
     const { socket, pass, seen } = await loading(t, load);
@@ -79,10 +82,92 @@ test('closing during a load subscribes to nothing, and frees the topic', async (
   deepEqual(socket.requests(), [subscribe('0')]);
 });
 
-test('ends on a refusal', async (t) => {
+test('ends on a refusal that nothing can mend', async (t) => {
   const { socket, pass, seen } = await loading(t, () => 5);
   await pass();
+  socket.say(refusal('bad_topic'));
+  await pass(3_000);
+  deepEqual([socket.requests(), seen], [[subscribe('e-5')], ['bad_topic']]);
+});
+
+test('asks for a forbidden topic again with a new token, less and less often', async (t) => {
+  const token = t.mock.fn(() => jwt(7_200));
+  const { lantern, accepted, idle, handlers } = scene(t, { token });
+  lantern.follow(TOPIC, { load: () => 5, onEvent: handlers.onEvent });
+  const socket = await accepted();
+  socket.say({ type: 'authed' });
+  socket.requests();
   socket.say(refusal('forbidden'));
-  await pass(10_000);
-  deepEqual([socket.requests(), seen], [[subscribe('e-5')], ['forbidden']]);
+  await idle(socket, 1);
+  deepEqual(
+    socket.requests().map(({ type }) => type),
+    ['auth', 'subscribe'],
+  );
+  socket.say(refusal('forbidden'));
+  for (let second = 0; second < 600; second++) {
+    await idle(socket, 1);
+    if (socket.requests().length > 0) socket.say(refusal('forbidden'));
+  }
+  ok(token.mock.callCount() > 10 && token.mock.callCount() < 40, `${token.mock.callCount()}`);
+});
+
+test('tries other replicas for an unknown home, but not for ever', async (t) => {
+  const { lantern, accepted, idle, handlers } = scene(t);
+  lantern.follow(TOPIC, { load: () => 5, onEvent: handlers.onEvent });
+  let socket = await accepted();
+  let moves = 0;
+  for (let second = 0; second < 300; second++) {
+    if (socket.requests().length > 0) socket.say(refusal('unknown_home'));
+    await idle(socket, 1);
+    if (!socket.closed) continue;
+    socket = await accepted();
+    moves++;
+  }
+  equal(moves, 3);
+});
+
+test('gives up a load that hangs, and loads again if it shows its snapshot after all', async (t) => {
+  const calls: { signal: AbortSignal; finish(seq: number): void }[] = [];
+  const { socket, idle, pass, seen } = await loading(
+    t,
+    (_, signal) => new Promise<number>((finish) => calls.push({ signal, finish })),
+  );
+  await idle(socket, 11);
+  deepEqual(
+    [socket.requests(), seen, calls[0]?.signal.aborted],
+    [[subscribe()], ['no_snapshot'], true],
+  );
+  socket.say(subscribed(7), UNSUBSCRIBED);
+  await pass();
+  calls[1]?.finish(7);
+  await pass();
+  deepEqual(socket.requests(), [UNSUBSCRIBE, subscribe('e-7')]);
+  calls[0]?.finish(5);
+  await idle(socket, 2);
+  deepEqual(socket.requests(), [UNSUBSCRIBE, subscribe()]);
+});
+
+test('a loader that has given a number cannot pass off an error for a snapshot', async (t) => {
+  const answers = [5, undefined];
+  const { socket, pass, seen } = await loading(t, () => answers.shift());
+  await pass();
+  socket.say(reset('e', 6), UNSUBSCRIBED);
+  await pass(500);
+  socket.say(subscribed(6));
+  await pass();
+  deepEqual(seen, ['no_snapshot']);
+});
+
+test('shows a snapshot while Lantern is unreachable, and loads another when it answers', async (t) => {
+  const { lantern, accepted, pass, seen } = scene(t);
+  lantern.follow(TOPIC, {
+    load: ({ cursor }) => void seen.push(`load at ${cursor}`),
+    onEvent() {},
+    onState: (state) => seen.push(state),
+  });
+  await pass(5_000);
+  deepEqual(seen, ['load at 0']);
+  (await accepted()).say(subscribed(5));
+  await pass();
+  deepEqual(seen, ['load at 0', 'catching_up', 'load at e-5']);
 });

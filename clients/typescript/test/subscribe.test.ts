@@ -125,9 +125,9 @@ test('a callback that throws is reported as uncaught, and delivery goes on', asy
   throws(later.mock.calls[0]?.arguments[0] as () => void, /a bug in the page/);
 });
 
-test('gives the exact text of data, wherever it stands in the frame', async (t) => {
+test('gives the exact text of data, wherever it stands in the frame, and in a copy too', async (t) => {
   const { lantern, accepted, seen, handlers } = scene(t);
-  lantern.subscribe(TOPIC, { ...handlers, onEvent: ({ json }) => seen.push(json) });
+  lantern.subscribe(TOPIC, { ...handlers, onEvent: (event) => seen.push({ ...event }.json) });
   const socket = await accepted();
   socket.say(subscribed(0));
   const texts = [

@@ -2,11 +2,13 @@ package lantern.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import lantern.admin.OutboxAdmin;
 import lantern.config.ConfigException;
 import lantern.outbox.Database;
 import lantern.outbox.Relay;
@@ -41,12 +43,23 @@ final class OutboxCommand implements Callable<Void> {
   private String database = "";
 
   @Option(
-      names = "--data",
-      paramLabel = "DIR",
+      names = "--name",
+      paramLabel = "NAME",
       description =
-          "Where it lists new boards, which a restored database may not know. One folder for each"
-              + " database. Default: .lantern/outbox.")
-  private Path data = Path.of(".lantern", "outbox");
+          "Heartbeats go to HOME/_outbox/NAME, which no other database may use. Default: the name in"
+              + " use, or at first the database's own.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--admin",
+      paramLabel = "HOST:PORT",
+      description = "Serve /healthz, /readyz and /metrics here.")
+  private @Nullable InetSocketAddress admin;
+
+  /** Accepted and ignored, as older command lines have it. A relay keeps nothing on disk. */
+  @SuppressWarnings("unused")
+  @Option(names = "--data", hidden = true)
+  private @Nullable Path data;
 
   @Option(
       names = "--token-file",
@@ -59,12 +72,17 @@ final class OutboxCommand implements Callable<Void> {
   @Override
   public Void call() throws GeneralSecurityException, IOException, InterruptedException {
     if (database.isEmpty()) throw new ConfigException("give --database, or set DATABASE_URL");
+    if (name != null && !name.matches("[\\w.-]{1,64}")) {
+      throw new ConfigException("--name: expected up to 64 letters, digits, dots, - and _");
+    }
     var builder = client.publisher().timeout(RETRY_FOR).maxPendingBytes(MAX_PENDING_BYTES);
     if (tokenFile instanceof Path file) {
       read(file); // A missing file is reported now, and by name.
       builder.token(() -> read(file));
     }
-    new Relay(new Database(database), builder, data).run();
+    var relay = new Relay(new Database(database), name, builder);
+    if (admin != null) new OutboxAdmin(relay::report).listen(admin);
+    relay.run();
     return null;
   }
 

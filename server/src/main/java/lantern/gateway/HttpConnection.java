@@ -214,6 +214,11 @@ final class HttpConnection extends Client {
         if (replies.size() > 0) Transport.limitUnsentBytes(wire.channel());
         replies.finishFirst();
       }
+      case "/v1/homes" -> {
+        requireGetOrHead(request);
+        authenticate(request);
+        exchange.answer(new TopicNames(shard.parts.topology()).homes());
+      }
       case "/v1/client.js" -> {
         requireGetOrHead(request);
         exchange.answer(BrowserClient.REPLY);

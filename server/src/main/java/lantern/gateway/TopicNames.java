@@ -14,4 +14,10 @@ record TopicNames(Topology topology) {
     }
     return topic;
   }
+
+  Reply homes() {
+    var json = new JsonWriter().open('{').name("homes").open('[');
+    topology.regions().forEach(home -> json.rawElement('"' + JsonWriter.escape(home.name()) + '"'));
+    return Reply.json(200, json.close(']').close('}'));
+  }
 }

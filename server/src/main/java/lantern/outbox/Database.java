@@ -1,8 +1,5 @@
 package lantern.outbox;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -10,27 +7,31 @@ import java.util.Properties;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.regex.Pattern;
-import lantern.config.ConfigException;
 
-/** A few connections to PostgreSQL. One that fails is dropped, and the next use opens another. */
+/**
+ * A few connections to PostgreSQL. Nothing outlasts a transaction, neither a setting nor a prepared
+ * statement, since a pooler may give the session to the application next.
+ */
 public final class Database {
   private static final int MAX_CONNECTIONS = 4;
-  private static final Pattern LIBPQ_URL =
-      Pattern.compile("postgres(?:ql)?://(?:([^:@/]*)(?::([^@/]*))?@)?(.*)");
 
   /**
    * The relay gives up a lock before PostgreSQL would pick a deadlock's victim, which might be the
    * application, and a frozen relay soon loses the locks that it holds. An outbox is mostly empty,
    * so its statistics would have the planner scan a backlog once for each row.
    */
-  private static final String SESSION =
+  private static final String SETTINGS =
       """
-      set lock_timeout = '500ms'; set idle_in_transaction_session_timeout = '5s';
-      set statement_timeout = '20s'; set enable_seqscan = off; set jit = off""";
+      set transaction isolation level read committed;
+      set local lock_timeout = '500ms'; set local idle_in_transaction_session_timeout = '5s';
+      set local statement_timeout = '20s'; set local enable_seqscan = off; set local jit = off""";
 
   interface Work<T> {
-    T in(Tables tables) throws SQLException;
+    T in(Sql sql) throws SQLException;
+  }
+
+  interface Change {
+    void in(Sql sql) throws SQLException;
   }
 
   private final String url;
@@ -42,34 +43,40 @@ public final class Database {
    * @param address a {@code postgres://} URL as psql takes it, or a JDBC one
    */
   public Database(String address) {
+    var given = DatabaseUrl.parse(address);
+    url = given.jdbc();
     settings.setProperty("ApplicationName", "lantern outbox");
     settings.setProperty("targetServerType", "primary");
     settings.setProperty("socketTimeout", "30");
-    var libpq = LIBPQ_URL.matcher(address);
-    if (libpq.matches()) {
-      if (libpq.group(1) != null) settings.setProperty("user", decode(libpq.group(1)));
-      if (libpq.group(2) != null) settings.setProperty("password", decode(libpq.group(2)));
-    }
-    url = libpq.matches() ? "jdbc:postgresql://" + libpq.group(3) : address;
-    try {
-      DriverManager.getDriver(url);
-    } catch (SQLException e) {
-      throw badAddress();
-    }
+    settings.setProperty("prepareThreshold", "0");
+    // The driver then names the application as it logs in, and not with a SET afterwards.
+    settings.setProperty("assumeMinServerVersion", "12");
+    settings.putAll(given.settings());
+  }
+
+  void change(Change change) throws SQLException {
+    transaction(
+        sql -> {
+          change.in(sql);
+          return true;
+        });
   }
 
   <T> T transaction(Work<T> work) throws SQLException {
     turns.acquireUninterruptibly();
     try {
       var connection = idle.poll();
-      if (connection == null) connection = connect();
+      if (connection == null) connection = DriverManager.getConnection(url, settings);
       try {
-        T result = work.in(new Tables(connection));
+        connection.setAutoCommit(false);
+        var sql = new Sql(connection);
+        sql.execute(SETTINGS);
+        T result = work.in(sql);
         connection.commit();
         idle.add(connection);
         return result;
-      } catch (SQLException e) {
-        connection.close();
+      } catch (SQLException | RuntimeException e) {
+        recover(connection, e);
         throw e;
       }
     } finally {
@@ -77,26 +84,17 @@ public final class Database {
     }
   }
 
-  private Connection connect() throws SQLException {
-    var connection = DriverManager.getConnection(url, settings);
-    try (var statement = connection.createStatement()) {
-      statement.execute(SESSION);
+  /** A connection that gave up a lock is sound. Any other may be dead, or to a former primary. */
+  private void recover(Connection connection, Exception failure) throws SQLException {
+    if (!isLockTimeout(failure)) {
+      connection.close();
+      return;
     }
-    connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-    connection.setAutoCommit(false);
-    return connection;
+    connection.rollback();
+    idle.add(connection);
   }
 
-  private static String decode(String text) {
-    try {
-      return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
-    } catch (IllegalArgumentException e) {
-      throw badAddress();
-    }
-  }
-
-  /** It does not quote the address, which may hold a password. */
-  private static ConfigException badAddress() {
-    return new ConfigException("--database: expected postgres://USER:PASSWORD@HOST:PORT/NAME");
+  static boolean isLockTimeout(Exception failure) {
+    return failure instanceof SQLException e && "55P03".equals(e.getSQLState());
   }
 }

@@ -1,139 +1,152 @@
 package lantern.outbox;
 
 import static java.lang.System.Logger.Level.WARNING;
-import static java.util.Objects.requireNonNull;
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.groupingBy;
 
-import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import lantern.client.PublishException;
 import lantern.client.Publisher;
+import lantern.client.Receipt;
+import lantern.outbox.Backlog.Turn;
+import lantern.outbox.Resets.Request;
 
 /**
  * Publishes one home's rows on a thread of its own, so that a home that is down delays no other.
  */
 final class Home {
   private static final System.Logger LOG = System.getLogger(Home.class.getName());
-  private static final int ROUND_MAX_TOPICS = 1_000;
-
-  /** The rest wait in the database, and are offered again. */
-  private static final int MAX_TOPICS = 100_000;
-
-  /** A refusal splits the request that it is in, so a refused topic sits out for a while. */
-  private static final Duration REFUSED_FOR = Duration.ofSeconds(5);
-
+  private static final int ROUND_MAX_BOARDS = 1_000;
+  private static final Duration AWAIT_HEARTBEAT = Duration.ofMillis(100);
   private static final Set<String> BAD_DATA = Set.of("too_large", "bad_request");
 
+  final Backlog backlog;
+
+  private final String name;
   private final Database database;
   private final Publisher publisher;
-  private final NewBoards newBoards;
+  private final Resets resets;
+  private final Heartbeat heartbeat;
+  private final Loop beats;
+  private final Loop rounds;
+  private final AtomicLong published = new AtomicLong();
+  private volatile String lastRefusal = "none was refused";
 
-  // Guarded by this.
-  private final SequencedSet<String> waiting = new LinkedHashSet<>();
-  private final Set<String> refused = new HashSet<>();
-  private long firstRefusedNanos;
-  private boolean working;
-
-  Home(Database database, Publisher publisher, NewBoards newBoards) {
+  Home(
+      String name,
+      Backlog backlog,
+      Heartbeat heartbeat,
+      Database database,
+      Publisher publisher,
+      Resets resets) {
+    this.name = name;
     this.database = database;
     this.publisher = publisher;
-    this.newBoards = newBoards;
+    this.resets = resets;
+    this.backlog = backlog;
+    this.heartbeat = heartbeat;
+    this.beats = new Loop("send heartbeats to " + name, heartbeat::beat);
+    this.rounds = new Loop("relay rows to " + name, this::round);
   }
 
-  /** Says that the topic has rows. */
-  synchronized void offer(String topic) {
-    if (System.nanoTime() - firstRefusedNanos > REFUSED_FOR.toNanos()) refused.clear();
-    if (waiting.size() < MAX_TOPICS && !refused.contains(topic)) waiting.add(topic);
+  void start() {
+    beats.start();
+    rounds.start();
   }
 
-  synchronized void wake() {
-    if (working || waiting.isEmpty()) return;
-    working = true;
-    Loop.start(
-        () -> {
-          var topics = take();
-          if (topics.isEmpty()) return Loop.DONE;
-          relay(topics);
-          return Duration.ZERO;
-        });
+  Report.Home report() {
+    var troubles = new ArrayList<String>();
+    // A relay need not be allowed to publish to a home where it has no boards.
+    if (backlog.size() > 0 || published.get() > 0) beats.trouble().ifPresent(troubles::add);
+    rounds.trouble().ifPresent(troubles::add);
+    return Report.Home.of(
+        name, backlog, lastRefusal, published.get(), heartbeat.generationsStarted(), troubles);
   }
 
-  synchronized boolean isIdle() {
-    return !working;
+  private Duration round() throws SQLException, InterruptedException {
+    var turns = backlog.take(ROUND_MAX_BOARDS);
+    Optional<Rows.Read> read = Optional.empty();
+    Map<String, Failure> failures = Map.of();
+    try {
+      var found = database.transaction(sql -> read(sql, turns));
+      if (found.isEmpty()) return AWAIT_HEARTBEAT;
+      failures = publish(found.get().rows());
+      read = found;
+    } finally {
+      if (read.isEmpty()) turns.forEach(turn -> backlog.again(turn, turn.fromSeq()));
+    }
+    settle(turns, read.get(), failures);
+    return Duration.ZERO;
   }
 
-  private synchronized List<String> take() {
-    var topics = new ArrayList<String>();
-    while (topics.size() < ROUND_MAX_TOPICS && !waiting.isEmpty())
-      topics.add(waiting.removeFirst());
-    working = !topics.isEmpty();
-    return topics;
+  private Optional<Rows.Read> read(Sql sql, List<Turn> turns) throws SQLException {
+    var generation = heartbeat.generation(sql);
+    if (generation.isEmpty()) return Optional.empty();
+    return Optional.of(Rows.oldest(sql, turns, generation.getAsLong()));
   }
 
-  private synchronized void refuse(String topic) {
-    if (refused.isEmpty()) firstRefusedNanos = System.nanoTime();
-    if (refused.size() < MAX_TOPICS) refused.add(topic);
-    waiting.remove(topic);
-  }
-
-  private void relay(List<String> topics) throws SQLException, IOException {
-    var rows = database.transaction(tables -> tables.oldest(topics));
-    if (rows.isEmpty()) return;
-    newBoards.add(rows.stream().filter(row -> row.seq() == 1).map(Row::topic).toList());
-    var receipts = rows.stream().map(row -> row.publish(publisher)).toList();
-    var stored = new ArrayList<Row>();
+  /** Deletes the rows that were stored, and returns each board's first that was not. */
+  private Map<String, Failure> publish(List<Row> rows) throws SQLException {
     var failures = new HashMap<String, Failure>();
-    for (int i = 0; i < rows.size(); i++) {
-      var row = rows.get(i);
-      try {
-        receipts.get(i).join();
-        stored.add(row);
-      } catch (CompletionException e) {
-        failures.putIfAbsent(row.topic(), Failure.of(row, e));
-      }
+    var receipts = new LinkedHashMap<Row, CompletableFuture<Receipt>>();
+    for (var row : rows) {
+      if (row.isFenced()) failures.putIfAbsent(row.topic(), new Failure(row, "fenced", "", 0));
+      if (!failures.containsKey(row.topic())) receipts.put(row, row.publish(publisher));
     }
-    database.transaction(tables -> tables.delete(stored));
-    if (!failures.isEmpty()) mend(failures);
-  }
-
-  private void mend(Map<String, Failure> failures) throws SQLException {
-    var stuck = new ArrayList<Row>();
-    var causes = new HashMap<String, String>();
-    for (var failure : failures.values()) {
-      if (failure.needsReset()) {
-        stuck.add(failure.row());
-      } else {
-        refuse(failure.row().topic());
-        causes.putIfAbsent(failure.code(), failure.message());
-      }
-    }
-    causes.values().forEach(cause -> LOG.log(WARNING, "rows wait: " + cause));
-    var heads = new HashMap<String, Long>();
-    database.transaction(
-        tables -> {
-          // A row that has gone was sent or replaced by another relay, and needs nothing more.
-          for (var topic : tables.delete(stuck)) {
-            heads.put(topic, requireNonNull(failures.get(topic)).head());
+    var stored = new ArrayList<Row>();
+    receipts.forEach(
+        (row, receipt) -> {
+          try {
+            long seq = receipt.join().seq();
+            stored.add(row);
+            // A board that was deleted may have been put back, with a lower number.
+            if (row.seq() == 0) resets.request(Request.ifBehind(row.topic(), seq));
+          } catch (CompletionException e) {
+            failures.putIfAbsent(row.topic(), Failure.of(row, e));
           }
-          tables.reset(heads);
-          return heads;
         });
-    for (var failure : failures.values()) {
-      if (!heads.containsKey(failure.row().topic())) continue;
-      LOG.log(WARNING, "a reset replaces row " + failure.row().seq() + ": " + failure.message());
+    if (!stored.isEmpty()) database.change(sql -> Rows.delete(sql, stored));
+    published.addAndGet(stored.size());
+    return failures;
+  }
+
+  private void settle(List<Turn> turns, Rows.Read read, Map<String, Failure> failures) {
+    var byTopic = read.rows().stream().collect(groupingBy(Row::topic));
+    var refusals = new HashMap<String, String>();
+    // Boards that the limit in bytes left out go first next time.
+    for (var turn :
+        turns.stream().sorted(comparing(one -> byTopic.containsKey(one.topic()))).toList()) {
+      var rows = byTopic.getOrDefault(turn.topic(), List.of());
+      var failure = failures.get(turn.topic());
+      if (failure == null) {
+        if (rows.size() < read.limit()) backlog.drained(turn);
+        else backlog.again(turn, rows.isEmpty() ? turn.fromSeq() : rows.getLast().seq() + 1);
+      } else if (failure.isEarly() && turn.fromSeq() > 0) {
+        backlog.again(turn, 0); // The board may have older rows that no scan has reached yet.
+      } else {
+        backlog.rest(turn);
+        if (failure.needsReset()) resets.request(failure.reset());
+        else refusals.putIfAbsent(failure.code(), failure.message());
+      }
+    }
+    for (var refusal : refusals.values()) {
+      LOG.log(WARNING, "rows wait: " + refusal);
+      lastRefusal = refusal;
     }
   }
 
-  /** A topic's first row that was not stored. */
+  /** A board's first row that was not stored. */
   private record Failure(Row row, String code, String message, long head) {
     static Failure of(Row row, CompletionException failure) {
       return failure.getCause() instanceof PublishException e
@@ -141,8 +154,19 @@ final class Home {
           : new Failure(row, "too_large", row.topic() + ": its data is too large or too deep", 0);
     }
 
+    boolean isEarly() {
+      return code.equals("wrong_seq") && row.seq() > head + 1;
+    }
+
     boolean needsReset() {
-      return code.equals("wrong_seq") || (BAD_DATA.contains(code) && !row.isReset());
+      return row.isFenced()
+          || code.equals("wrong_seq")
+          || (BAD_DATA.contains(code) && !row.isReset());
+    }
+
+    Request reset() {
+      var cause = row.isFenced() ? null : "row " + row.seq() + " met " + message;
+      return Request.replacing(row, Math.max(head, row.generation()), cause);
     }
   }
 }

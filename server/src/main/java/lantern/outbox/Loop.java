@@ -1,46 +1,66 @@
 package lantern.outbox;
 
 import static java.lang.System.Logger.Level.ERROR;
+import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Repeats a step on its own thread. A step that fails is logged, and tried again. */
 final class Loop {
-  static final Duration DONE = Duration.ofSeconds(-1);
-
   private static final System.Logger LOG = System.getLogger(Loop.class.getName());
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
   interface Step {
-    /** Returns the pause before the next run, or {@link #DONE}. */
-    Duration run() throws SQLException, IOException;
+    /** Returns the pause before the next run. */
+    Duration run() throws SQLException, IOException, InterruptedException;
   }
 
-  private Loop() {}
+  private final String job;
+  private final Step step;
+  private volatile @Nullable String trouble;
 
-  static Thread start(Step step) {
+  /**
+   * @param job completes "cannot …"
+   */
+  Loop(String job, Step step) {
+    this.job = job;
+    this.step = step;
+  }
+
+  Thread start() {
     return Thread.startVirtualThread(
         () -> {
           try {
-            for (var pause = attempt(step); !pause.equals(DONE); pause = attempt(step)) {
-              Thread.sleep(pause);
-            }
+            while (true) Thread.sleep(attempt());
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           }
         });
   }
 
-  private static Duration attempt(Step step) {
+  /** Why the last run failed, if it did. */
+  Optional<String> trouble() {
+    return Optional.ofNullable(trouble);
+  }
+
+  private Duration attempt() throws InterruptedException {
     try {
-      return step.run();
+      var pause = step.run();
+      if (trouble != null) LOG.log(INFO, "can " + job + " again");
+      trouble = null;
+      return pause;
     } catch (SQLException | IOException e) {
-      LOG.log(WARNING, "trying again after " + e);
+      var now = "cannot " + job + ": " + e.getMessage();
+      if (!now.equals(trouble)) LOG.log(WARNING, now);
+      trouble = now;
     } catch (RuntimeException e) {
-      LOG.log(ERROR, "trying again", e);
+      LOG.log(ERROR, "cannot " + job, e);
+      trouble = "cannot " + job + ": " + e;
     }
     return AFTER_FAILURE;
   }

@@ -1,76 +1,145 @@
 package lantern.outbox;
 
 import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import lantern.client.Publisher;
 import lantern.config.ConfigException;
+import org.jspecify.annotations.Nullable;
 
-/** Looks for topics with rows in the outbox, and hands each to its home. */
+/** Looks for boards with rows in the outbox, and hands each to its home. */
 public final class Relay {
   private static final System.Logger LOG = System.getLogger(Relay.class.getName());
-  private static final int PAGE_TOPICS = 10_000;
   private static final Duration POLL_EVERY = Duration.ofMillis(20);
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
-  /** Far more than a cluster has. Misspelt topics could name any number. */
-  private static final int MAX_IDLE_HOMES = 1_000;
+  /** A scan of the whole outbox rests this many times as long as it took. */
+  private static final int FULL_SCAN_REST = 20;
 
   /** PostgreSQL's codes for a bad login, a missing database, and a missing table or right. */
   private static final String SET_UP_MISTAKE = "(28|3D|42)...|08004";
 
+  private static final String STRAY = "the topic is too long, or names no home of the cluster";
+
   private final Database database;
+  private final @Nullable String name;
   private final Publisher publisher;
 
-  /** A probe is meant to be refused, and would abort the rows that were queued behind it. */
-  private final Publisher prober;
+  /** Heartbeats neither wait behind rows nor, if they are refused, split the rows' requests. */
+  private final Publisher heartbeats;
 
-  private final NewBoards newBoards;
-  private final Map<String, Home> homes = new HashMap<>();
-  private String scannedThrough = "";
+  private final Resets resets;
+  private final Map<String, Home> homes = new ConcurrentHashMap<>();
 
-  public Relay(Database database, Publisher.Builder publishers, Path folder) throws IOException {
+  /** The boards that no home can take. Their rows stay where they are. */
+  private final Backlog strays = new Backlog();
+
+  private final List<Loop> loops;
+  private volatile boolean hasTxid;
+  private @Nullable String snapshot;
+
+  /**
+   * @param name tells this database's heartbeats from others'; by default it is the database's own
+   */
+  public Relay(Database database, @Nullable String name, Publisher.Builder publishers) {
     this.database = database;
+    this.name = name;
     this.publisher = publishers.build();
-    this.prober = publishers.build();
-    this.newBoards = new NewBoards(folder);
+    this.heartbeats = publishers.build();
+    this.resets = new Resets(database, topic -> backlogOf(topic).wake(topic));
+    this.loops =
+        List.of(
+            new Loop("list the cluster's homes", this::findHomes),
+            new Loop("set up its own tables", this::addOwnTables),
+            new Loop("read new rows", this::poll),
+            new Loop("read the outbox", this::scanAll),
+            new Loop("reset boards", resets::work),
+            new Loop("compare boards", new Scrub(database, publishers.build(), resets)::nextPage));
   }
 
   /** Runs for ever, and waits for a database or a cluster that is down. */
   public void run() throws InterruptedException {
     try {
-      database.transaction(
-          tables -> {
-            tables.check();
-            return tables.lockProgress();
-          });
+      database.change(Schema::check);
+      addOwnTables();
     } catch (SQLException e) {
       if (String.valueOf(e.getSQLState()).matches(SET_UP_MISTAKE)) {
         throw new ConfigException("the database is not as docs/outbox.md says: " + e.getMessage());
       }
     }
-    var restores = new Restores(database, prober, newBoards);
-    Loop.start(restores::watch);
-    Loop.start(restores::findLost);
-    Loop.start(restores::scrub);
+    loops.forEach(Loop::start);
     LOG.log(INFO, "watching the outbox");
-    Loop.start(this::scan).join();
+    // It works without the column, so a failure here is logged but does not make it unready.
+    new Loop("add the column txid to the outbox", this::addTxid).start().join();
   }
 
-  private Duration scan() throws SQLException {
-    var topics = database.transaction(tables -> tables.waitingAfter(scannedThrough, PAGE_TOPICS));
-    if (homes.size() > MAX_IDLE_HOMES) homes.values().removeIf(Home::isIdle);
-    for (var topic : topics) {
-      homes
-          .computeIfAbsent(topic.split("/", 2)[0], _ -> new Home(database, publisher, newBoards))
-          .offer(topic);
+  public Report report() {
+    var reports = new ArrayList<Report.Home>();
+    homes.values().forEach(home -> reports.add(home.report()));
+    reports.add(Report.Home.of("", strays, STRAY, 0, 0, List.of()));
+    var troubles = new ArrayList<String>();
+    loops.forEach(loop -> loop.trouble().ifPresent(troubles::add));
+    if (homes.isEmpty()) troubles.add("it has not heard from the cluster");
+    reports.forEach(home -> troubles.addAll(home.troubles()));
+    return new Report(reports, resets.count(), troubles);
+  }
+
+  /** A home needs heartbeats even with no board in the database, which may have lost them all. */
+  private Duration findHomes() throws IOException, InterruptedException {
+    for (var region : publisher.homes()) {
+      if (homes.containsKey(region)) continue;
+      var backlog = new Backlog();
+      var heartbeat = new Heartbeat(region, name, database, heartbeats, backlog);
+      var home = new Home(region, backlog, heartbeat, database, publisher, resets);
+      homes.put(region, home);
+      home.start();
     }
-    homes.values().forEach(Home::wake);
-    scannedThrough = topics.size() < PAGE_TOPICS ? "" : topics.getLast();
+    for (var topic : strays.waitingOver(Heartbeat.EVERY, 1)) {
+      LOG.log(WARNING, "rows wait: " + topic + ": " + STRAY);
+    }
+    return Heartbeat.EVERY;
+  }
+
+  private Duration addOwnTables() throws SQLException {
+    database.change(Schema::addOwnTables);
+    return LOOK_EVERY;
+  }
+
+  private Duration addTxid() throws SQLException {
+    hasTxid = database.transaction(Schema::hasTxid);
+    if (!hasTxid) database.change(Schema::addTxid);
+    hasTxid = true;
+    return LOOK_EVERY;
+  }
+
+  private Duration poll() throws SQLException {
+    if (hasTxid) snapshot = database.transaction(sql -> Rows.scanSince(sql, snapshot, this::offer));
     return POLL_EVERY;
+  }
+
+  /** Finds the rows that are not new: those of before it started, restored, or once refused. */
+  private Duration scanAll() throws SQLException {
+    long startNanos = System.nanoTime();
+    database.change(sql -> Rows.scanAll(sql, this::offer));
+    homes.values().forEach(home -> home.backlog.forgetUnlessOfferedSince(startNanos));
+    strays.forgetUnlessOfferedSince(startNanos);
+    var took = Duration.ofNanos(System.nanoTime() - startNanos);
+    return hasTxid ? LOOK_EVERY.plus(took.multipliedBy(FULL_SCAN_REST)) : POLL_EVERY.plus(took);
+  }
+
+  private void offer(String topic, long seq) {
+    backlogOf(topic).offer(topic, seq);
+  }
+
+  private Backlog backlogOf(String topic) {
+    var home = homes.get(topic.split("/", 2)[0]);
+    return home == null || topic.length() > Rows.TOPIC_MAX_CHARS ? strays : home.backlog;
   }
 }

@@ -15,13 +15,18 @@ import lantern.client.Receipt;
  * @param seq 0 for a reset of a board that does not exist, which takes any number
  * @param data empty if it is too large to be worth reading
  * @param writer the transaction that wrote it, which tells it from a later row with its number
- * @param incarnation of the database that it was read from
+ * @param generation of the database that it was read from
  */
-record Row(String topic, long seq, String data, String writer, String incarnation) {
+record Row(String topic, long seq, String data, String writer, long generation) {
   static final String RESET = "{\"lantern\": \"reset\"}";
 
   boolean isReset() {
     return data.equals(RESET);
+  }
+
+  /** Pages ignore such numbers, since a history that was lost may have used them. */
+  boolean isFenced() {
+    return seq != 0 && seq <= generation;
   }
 
   CompletableFuture<Receipt> publish(Publisher publisher) {
@@ -36,7 +41,7 @@ record Row(String topic, long seq, String data, String writer, String incarnatio
 
   /** Only a duplicate of this key proves that this row was sent. A used number proves nothing. */
   private String key() {
-    var identity = String.join(" ", incarnation, writer, Long.toString(seq), data);
+    var identity = String.join(" ", Long.toString(generation), writer, Long.toString(seq), data);
     return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString();
   }
 }

@@ -1,5 +1,6 @@
 package lantern.client;
 
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -90,6 +91,11 @@ public final class Publisher implements AutoCloseable {
   /** As {@link #reset(String)}, with an event's options. Any {@code seq} above the last will do. */
   public CompletableFuture<Receipt> reset(String topic, @Nullable String key, @Nullable Long seq) {
     return enqueue(topic, null, key, seq);
+  }
+
+  /** The regions that a topic may start with. It blocks, and tries each replica once. */
+  public List<String> homes() throws IOException, InterruptedException {
+    return sender.homes();
   }
 
   private CompletableFuture<Receipt> enqueue(

@@ -1,5 +1,6 @@
 package lantern.client;
 
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -56,11 +57,9 @@ final class Sender {
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofByteArray(body));
     try {
-      if (token != null) request.header("Authorization", "Bearer " + token.get().strip());
-    } catch (Exception e) {
-      // The exception's text is left out, since that of a bad header would hold the token.
-      return new Reply.Whole(
-          "no_token", "the token supplier failed with " + e.getClass().getName());
+      authorize(request);
+    } catch (IOException e) {
+      return new Reply.Whole("no_token", String.valueOf(e.getMessage()));
     }
     // A request's own timeout ends with the headers, and a replica can stall after those.
     long startMillis = Moment.now().steadyMillis();
@@ -78,6 +77,43 @@ final class Sender {
           cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
       return new Reply.Whole(
           unsent ? "unreachable" : Failure.OUTCOME_UNKNOWN, replica + " did not answer: " + cause);
+    }
+  }
+
+  List<String> homes() throws IOException, InterruptedException {
+    var route = routeTo("");
+    for (int left = replicas.size() - 1; ; left--) {
+      int index = route.replica();
+      try {
+        return homesOf(replicas.get(index).resolve("homes"), route.timeoutMillis(0));
+      } catch (IOException e) {
+        route.failed(index);
+        if (left == 0) throw e;
+      }
+    }
+  }
+
+  private List<String> homesOf(URI uri, long timeoutMillis)
+      throws IOException, InterruptedException {
+    var request = HttpRequest.newBuilder(uri);
+    authorize(request);
+    var exchange = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      var response = exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
+      return Wire.homes(response.statusCode(), response.body());
+    } catch (ExecutionException | TimeoutException e) {
+      exchange.cancel(true);
+      throw new IOException(
+          uri + " did not answer: " + (e.getCause() == null ? e : e.getCause()), e);
+    }
+  }
+
+  private void authorize(HttpRequest.Builder request) throws IOException {
+    try {
+      if (token != null) request.header("Authorization", "Bearer " + token.get().strip());
+    } catch (Exception e) {
+      // The exception's text is left out, since that of a bad header would hold the token.
+      throw new IOException("the token supplier failed with " + e.getClass().getName());
     }
   }
 

@@ -83,6 +83,25 @@ final class Wire {
         new Failure(code, "the answer was " + status + ", and " + flaw), retryAfterMillis);
   }
 
+  /** The answer to {@code GET /v1/homes}. */
+  static List<String> homes(int status, byte[] body) throws IOException {
+    if (status == 404) throw new IOException("there is no /v1/homes; upgrade the replicas first");
+    if (status != 200
+        && reply(status, body, 1, OptionalLong.empty()).result(0) instanceof Failure e) {
+      throw new IOException(e.code() + ": " + e.message());
+    }
+    var homes = new ArrayList<String>();
+    try (var parser = JSON.createParser(body)) {
+      parser.nextToken();
+      for (var name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        if (!name.equals("homes")) parser.skipChildren();
+        else while (parser.nextToken() == JsonToken.VALUE_STRING) homes.add(parser.getText());
+      }
+    }
+    return homes;
+  }
+
   private static Result result(JsonParser parser) throws IOException {
     String topic = "";
     String cursor = "";

@@ -1,0 +1,136 @@
+import { type ChildProcess, spawn } from 'node:child_process';
+import { writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import type { TestContext } from 'node:test';
+import { pathToFileURL } from 'node:url';
+import { isDeepStrictEqual } from 'node:util';
+import { Lantern, type TopicState } from 'lantern-client';
+import WebSocket from 'ws';
+import { range } from '../typescript/test/fakes.ts';
+import { Cluster, end, LAUNCHER, until } from './cluster.ts';
+import { Postgres } from './postgres.ts';
+
+export interface Page {
+  readonly topic: string;
+  cards?: object;
+  state?: TopicState;
+  loads: number;
+}
+
+export interface RelayOptions {
+  url?: string;
+  tokenFile?: string;
+  flags?: string[];
+  heap?: string;
+}
+
+/** A real PostgreSQL and a real cluster, with the docs' tables and code between them. */
+export class Rig {
+  #edits = 0;
+
+  private constructor(
+    readonly cluster: Cluster,
+    readonly postgres: Postgres,
+    // biome-ignore lint/suspicious/noExplicitAny: the docs' examples are plain JavaScript.
+    readonly docs: any,
+  ) {}
+
+  static async start(): Promise<Rig> {
+    const [cluster, postgres] = await Promise.all([
+      Cluster.start('--regions', 'lisbon,sydney', '--replicas', '1', '--auth'),
+      Postgres.create(),
+    ]);
+    await cluster.control('delay', 'lisbon', 'sydney', '20');
+    await postgres.pool.query(cluster.example('outbox.md', 'outbox.sql'));
+    const file = join(cluster.folder, 'docs.mjs');
+    writeFileSync(
+      file,
+      cluster.example('outbox.md', 'outbox.mjs') + cluster.example('client.md', 'follow.mjs'),
+    );
+    writeFileSync(join(cluster.folder, 'token'), `${cluster.token(3_600)}\r\n`);
+    return new Rig(cluster, postgres, await import(pathToFileURL(file).href));
+  }
+
+  async stop(): Promise<void> {
+    await Promise.all([this.cluster.stop(), this.postgres.remove()]);
+  }
+
+  startRelay(t: TestContext, options: RelayOptions = {}): ChildProcess {
+    const { url = this.postgres.url, tokenFile = 'token', flags = [], heap = '256m' } = options;
+    const urls = this.cluster.replicas.map(({ client }) => client).join();
+    const JAVA_OPTS = `-XX:TieredStopAtLevel=1 -XX:+ExitOnOutOfMemoryError -Xmx${heap}`;
+    const relay = spawn(LAUNCHER, ['outbox', '--url', urls, '--token-file', tokenFile, ...flags], {
+      cwd: this.cluster.folder,
+      env: { ...process.env, DATABASE_URL: url, JAVA_OPTS },
+      stdio: ['ignore', 'ignore', 'pipe'],
+    });
+    relay.stderr.on('data', (text) => t.diagnostic(`${text}`.trim()));
+    t.after(() => end(relay, 'SIGKILL'));
+    return relay;
+  }
+
+  /** Each edit is to a card of its own, so a page that misses or invents one stays wrong. */
+  async edit(topic: string, count = 1, db: object = this.postgres.pool): Promise<void> {
+    for (const _ of range(count)) await this.docs.moveCard(db, topic, `${++this.#edits}`, 'done');
+  }
+
+  fetchBoard(topic: string): Promise<{ board: object; seq: number; generation: string }> {
+    return this.docs.fetchBoard(this.postgres.pool, topic);
+  }
+
+  async waiting(topics = '%'): Promise<number> {
+    const sql = 'select count(*) from outbox where topic like $1';
+    return Number((await this.postgres.pool.query(sql, [topics])).rows[0].count);
+  }
+
+  drained(topics?: string): Promise<void> {
+    return until('the outbox is empty', async () => !(await this.waiting(topics)));
+  }
+
+  connect(t: TestContext, region: string): Lantern {
+    const addresses = this.cluster.addresses(region);
+    const token = this.cluster.token(3_600);
+    const lantern = new Lantern({ addresses, token, WebSocket, onError() {} });
+    t.after(() => lantern.close());
+    return lantern;
+  }
+
+  /** Opens a page on each topic, and waits until they all show the database. */
+  async open(t: TestContext, region: string, topics: string[], state: TopicState = 'live') {
+    const lantern = this.connect(t, region);
+    const pages = topics.map((topic) => {
+      const page: Page = { topic, loads: 0 };
+      const fetchBoard = () => this.fetchBoard(topic).finally(() => page.loads++);
+      const render = (cards: object) => Object.assign(page, { cards });
+      this.docs.openBoard(lantern, topic, fetchBoard, render, (state: TopicState) => {
+        page.state = state;
+      });
+      return page;
+    });
+    await this.agree(pages, state);
+    return pages;
+  }
+
+  async agree(pages: Page[], state: TopicState = 'live'): Promise<void> {
+    for (const page of pages) {
+      await until(`${page.topic} is ${state}, and equals the database`, async () => {
+        const { board } = await this.fetchBoard(page.topic).catch(() => ({ board: null }));
+        return page.state === state && isDeepStrictEqual(page.cards, board);
+      });
+    }
+  }
+
+  /** Waits until Lantern has stored a heartbeat that was written from now on. */
+  async heartbeat(home = 'lisbon'): Promise<void> {
+    const { pool } = this.postgres;
+    const { now } = (await pool.query('select now()::text')).rows[0];
+    const sql =
+      'select from lantern_generations where home = $1 and key is null and written_at > $2';
+    await until('a heartbeat', () =>
+      pool.query(sql, [home, now]).then(
+        ({ rowCount }) => rowCount,
+        () => false,
+      ),
+    );
+  }
+}

@@ -1,0 +1,126 @@
+// Random edits, restores, restarts and failing loads. A seed fixes the actions, but not how they
+// interleave with the real processes. For more: SEEDS=2,3,4 STEPS=200 npx tsx --test <this file>
+
+import { deepEqual, ok } from 'node:assert/strict';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import type { TopicState } from 'lantern-client';
+import { range } from '../typescript/test/fakes.ts';
+import { BACKUPS } from './backups.ts';
+import { end } from './cluster.ts';
+import { type Page, Rig } from './outbox-rig.ts';
+
+const SEEDS = (process.env.SEEDS ?? '1').split(',').map(Number);
+const STEPS = Number(process.env.STEPS ?? 120);
+const CHECK_EVERY_STEPS = 40;
+const TOPICS = range(10).map((n) => `${n % 2 ? 'lisbon' : 'sydney'}/random/${n}`);
+
+function randomFrom(seed: number) {
+  let state = seed * 7919;
+  return (limit: number) => {
+    state = (state * 48271) % 2147483647;
+    return state % limit;
+  };
+}
+
+const named = (cards: object = {}) => Object.keys(cards).sort().join();
+
+for (const seed of SEEDS) {
+  test(`a page that says live shows a board that existed, and ends on the last, seed ${seed}`, async (t) => {
+    const rig = await Rig.start();
+    const { postgres } = rig;
+    const [below, luck] = [randomFrom(seed), randomFrom(seed + 1_000)];
+    const pick = <T>(items: T[]) => items[below(items.length)] as T;
+    const pages: Page[] = [];
+    const restores: (() => Promise<unknown>)[] = [];
+    const relays = [rig.startRelay(t)];
+    const clients = ['lisbon', 'sydney'].map((region) => rig.connect(t, region));
+    t.after(() => rig.stop());
+    // Every edit adds a card of its own, so a mix of two histories is in neither.
+    const [existed, shownLive] = [new Set(['']), new Set<string>()];
+    let loadsFail = false;
+
+    async function flakyFetch(topic: string) {
+      const snapshot = await rig.fetchBoard(topic);
+      const fault = loadsFail ? luck(8) : -1;
+      if (fault === 0) throw new Error('the network failed');
+      if (fault === 1) return { statusCode: 500, error: 'Internal Server Error' };
+      if (fault === 2) await sleep(2_000);
+      if (fault === 3) await sleep(12_000); // It is given up, and then shows its old snapshot.
+      return snapshot;
+    }
+
+    function openPage(topic = pick(TOPICS)) {
+      const page: Page = { topic, loads: 0 };
+      // The client has its say in the same task, so no page is painted between the two.
+      const show = (part: Partial<Page>) => {
+        Object.assign(page, part);
+        setImmediate(() => page.state === 'live' && shownLive.add(named(page.cards)));
+      };
+      const onState = (state: TopicState) => show({ state });
+      rig.docs.openBoard(
+        pick(clients),
+        topic,
+        flakyFetch,
+        (cards: object) => show({ cards }),
+        onState,
+      );
+      pages.push(page);
+    }
+
+    async function edit() {
+      const topic = pick(TOPICS);
+      for (const _ of range(1 + below(3))) {
+        await rig.edit(topic);
+        const sql = 'select cards from boards where topic = $1';
+        existed.add(named((await postgres.pool.query(sql, [topic])).rows[0].cards));
+      }
+    }
+
+    const restart = (signal: 'SIGINT' | 'SIGQUIT') =>
+      postgres.stop(signal).then(() => postgres.start());
+    const actions: [weight: number, name: string, act: () => unknown][] = [
+      [14, 'edit', edit],
+      [4, 'open', () => openPage()],
+      [2, 'wait', () => sleep(below(3_000))],
+      [2, 'back up', async () => restores.push(await pick(Object.values(BACKUPS))(postgres))],
+      [2, 'restore', () => pick(restores)()],
+      [1, 'restart', () => restart('SIGINT')],
+      [1, 'crash', () => restart('SIGQUIT')],
+      [1, 'kill relays', () => Promise.all(relays.splice(0).map((one) => end(one, 'SIGKILL')))],
+      [2, 'start a relay', () => relays.length < 2 && relays.push(rig.startRelay(t))],
+      [1, 'freeze a relay', () => relays[0]?.kill('SIGSTOP')],
+      [2, 'thaw', () => relays[0]?.kill('SIGCONT')],
+      [1, 'cut', () => rig.cluster.control('cut', 'sydney')],
+      [2, 'heal', () => rig.cluster.control('heal')],
+    ];
+    const deck = actions.flatMap((action) => range(action[0]).map(() => action));
+
+    restores.push(await BACKUPS["a dump that lacks the relay's tables"](postgres));
+    for (const topic of TOPICS) openPage(topic);
+    await rig.agree(pages);
+    const story: string[] = [];
+    t.after(() => t.diagnostic(story.join(', ')));
+    for (const step of range(STEPS)) {
+      const [, name, act] = pick(deck);
+      story.push(name);
+      loadsFail = true;
+      await act();
+      await sleep(below(200));
+      if (step % CHECK_EVERY_STEPS > 0 && step < STEPS) continue;
+
+      story.push('CHECK');
+      loadsFail = false;
+      await rig.cluster.control('heal');
+      relays[0]?.kill('SIGCONT');
+      if (relays.length === 0) relays.push(rig.startRelay(t));
+      await rig.drained();
+      await rig.agree(pages);
+    }
+    ok(shownLive.size > TOPICS.length, 'pages were live on many boards');
+    deepEqual(
+      [...shownLive].filter((board) => !existed.has(board)),
+      [],
+    );
+  });
+}

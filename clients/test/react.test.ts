@@ -1,0 +1,169 @@
+// The hooks in Chromium, under StrictMode.
+
+import { deepEqual, equal } from 'node:assert/strict';
+import { after, before, type TestContext, test } from 'node:test';
+import { buildSync } from 'esbuild';
+import { Publisher } from 'lantern-client';
+import { BACKUPS } from './backups.ts';
+import { ROOT } from './cluster.ts';
+import { Rig } from './outbox-rig.ts';
+import { launchChromium, serveSite } from './web.ts';
+
+let rig: Rig;
+
+before(async () => {
+  rig = await Rig.start();
+});
+after(() => rig.stop());
+
+/** Renders the `App` in this JSX. The routes answer its own requests, with JSON. */
+async function render(t: TestContext, jsx: string, routes: Record<string, () => unknown>) {
+  const contents = `${jsx}
+    import { StrictMode, useCallback, useState } from 'react';
+    import { createRoot } from 'react-dom/client';
+    const addresses = ${JSON.stringify(rig.cluster.addresses('sydney'))};
+    const get = async (path) => (await fetch(path)).json();
+    createRoot(document.querySelector('main')).render(<StrictMode><App /></StrictMode>);`;
+  const { outputFiles } = buildSync({
+    stdin: { contents, loader: 'jsx', resolveDir: ROOT },
+    tsconfig: `${ROOT}/tsconfig.json`,
+    jsx: 'automatic',
+    bundle: true,
+    write: false,
+  });
+  const site = await serveSite(t, {
+    '/': () => '<main></main><script src="/app.js"></script>',
+    '/app.js': () => outputFiles[0]?.text ?? '',
+    ...Object.fromEntries(
+      Object.entries(routes).map(([path, answer]) => [
+        path,
+        async () => JSON.stringify(await answer()),
+      ]),
+    ),
+  });
+  const page = await (await launchChromium(t)).newPage();
+  const sockets: unknown[] = [];
+  page.on('websocket', (socket) => sockets.push(socket)).setDefaultTimeout(60_000);
+  await page.goto(site);
+  return {
+    page,
+    sockets,
+    shows: (text: string) => page.getByText(text, { exact: true }).waitFor(),
+  };
+}
+
+const HOOKS = `import { useBoard, useLantern, useStatus } from 'lantern-client/react';`;
+
+function publish(topic: string, data: unknown) {
+  const addresses = rig.cluster.addresses('lisbon');
+  return new Publisher({ addresses, token: rig.cluster.token(600) }).publish(topic, data);
+}
+
+test("the docs' component shows the docs' fetchBoard, through a failing server and a restore", async (t) => {
+  const topic = 'lisbon/acme/roadmap';
+  const move = (card: string) => rig.docs.moveCard(rig.postgres.pool, topic, card, 'done');
+  let failures = 2;
+  rig.startRelay(t);
+  await move('Design');
+  const { page, shows } = await render(
+    t,
+    `${rig.cluster.example('client.md', 'roadmap.jsx')}
+    const token = () => get('/token');
+    const App = () => <Roadmap addresses={addresses} token={token} />;`,
+    {
+      '/token': () => rig.cluster.token(600, ['lisbon/acme/*', 'lisbon/_outbox/*']),
+      '/roadmap': () => (failures-- > 0 ? { error: 'down' } : rig.fetchBoard(topic).catch(String)),
+    },
+  );
+  const live = page.locator('.live li');
+  await live.first().waitFor();
+  const restore = await BACKUPS['a dump, with no restart'](rig.postgres);
+  await move('Build');
+  await shows('Build: done');
+  failures = 2;
+  await restore();
+  await page.getByText('Build').waitFor({ state: 'detached' });
+  await move('Ship');
+  await live.getByText('Ship').waitFor();
+  deepEqual((await live.allTextContents()).sort(), ['Design: done', 'Ship: done']);
+});
+
+const TOKENS = {
+  'a function from useCallback': `useCallback(() => get('/' + session.user), [session])`,
+  'an inline function': `() => get('/' + session.user)`,
+  text: 'session.token',
+};
+
+for (const [index, [kind, token]] of Object.entries(TOKENS).entries()) {
+  test(`with ${kind}, a new token disturbs nothing, and a new user sees nothing of the old`, async (t) => {
+    const topic = (user: string, name = 'board') => `lisbon/${user}/${name}-${index}`;
+    const granted = [topic('ann')];
+    const tokens = {
+      ann: () => rig.cluster.token(600, granted, 'ann'),
+      bob: () => rig.cluster.token(600, [topic('bob')], 'bob'),
+    };
+    const { page, sockets, shows } = await render(
+      t,
+      `${HOOKS}
+      function Board({ lantern, topic }) {
+        const { board = 'nothing', status, error } = useBoard(lantern, topic, {
+          load: async ({ seq }) => ({ board: await get('/board'), seq }),
+          apply: (_, { data }) => data,
+        });
+        return <p>{topic} {board} {error?.code ?? status}</p>;
+      }
+      function App() {
+        const [session, signIn] = useState({ user: 'ann', token: '${tokens.ann()}' });
+        const lantern = useLantern({ addresses, token: ${token} });
+        window.signIn = signIn;
+        return ${JSON.stringify([topic('ann'), topic('ann', 'new'), topic('bob')])}.map(
+          (topic) => <Board key={topic} lantern={lantern} topic={topic} />);
+      }`,
+      { '/ann': tokens.ann, '/bob': tokens.bob, '/board': () => 'loaded' },
+    );
+    const signIn = (user: 'ann' | 'bob') =>
+      page.evaluate(`signIn(${JSON.stringify({ user, token: tokens[user]() })})`);
+    await shows(`${topic('ann')} loaded live`);
+    await publish(topic('ann'), 'secret');
+    await shows(`${topic('ann')} secret live`);
+    await page.getByText(new RegExp(`${topic('ann', 'new')} .* forbidden`)).waitFor();
+
+    const opened = sockets.length;
+    granted.push(topic('ann', 'new'));
+    await signIn('ann');
+    await shows(`${topic('ann', 'new')} loaded live`);
+    await shows(`${topic('ann')} secret live`);
+    equal(sockets.length, opened);
+
+    await signIn('bob');
+    await shows(`${topic('bob')} loaded live`);
+    await page.getByText(new RegExp(`${topic('ann')} (nothing|loaded) forbidden`)).waitFor();
+  });
+}
+
+test('a board whose apply throws is loaded again, and its badge says so meanwhile', async (t) => {
+  const topic = 'lisbon/throws/board';
+  let answer = Promise.resolve({ board: ['a'], seq: 0 });
+  const { shows } = await render(
+    t,
+    `${HOOKS}
+    function App() {
+      const lantern = useLantern({ addresses, token: '${rig.cluster.token(600)}' });
+      const { board } = useBoard(lantern, '${topic}', {
+        load: () => get('/board'),
+        apply: (cards, { data }) => [...cards, data.card.name],
+      });
+      return <p>{board?.join()} {useStatus(lantern, '${topic}')}</p>;
+    }`,
+    { '/board': () => answer },
+  );
+  await shows('a live');
+  let release = () => {};
+  answer = new Promise((resolve) => {
+    release = () => resolve({ board: ['a', 'b'], seq: 1 });
+  });
+  await publish(topic, {});
+  await shows('a catching_up');
+  release();
+  await shows('a,b live');
+});

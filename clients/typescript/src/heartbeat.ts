@@ -1,0 +1,124 @@
+import { steadyMs } from './clock.ts';
+import type { LanternError } from './error.ts';
+import type { LanternEvent, Subscribe, Subscription, TopicState } from './subscription.ts';
+
+/** What the database knew of its outbox relays when a snapshot was read. */
+export interface Generation {
+  /** Where their heartbeats go. */
+  readonly topic: string;
+  /** Changes when the database may have lost history. Its own events are numbered above this. */
+  readonly number: number;
+  /** Changes when the database restarts, or the heartbeats pause. */
+  readonly run: string;
+  /** The last heartbeat written. */
+  readonly beat: number;
+  /** Since a heartbeat of this run last reached Lantern; `null` if none has. */
+  readonly ageMs: number | null;
+}
+
+interface Beat {
+  readonly generation: number;
+  readonly run: string;
+  /** How long the oldest late row has waited, or 0. */
+  readonly lag_ms: number;
+  /** The hashes of the topics that have late rows. Left out when they are too many to list. */
+  readonly late?: number[];
+}
+
+interface Listener {
+  /** `state` or `lagMs` may have changed. */
+  changed(): void;
+  /** The snapshot may hold edits that the database has lost. */
+  doubted(newGeneration: boolean): void;
+  refused(error: LanternError): void;
+}
+
+const BEAT_EVERY_MS = 5_000;
+/** One heartbeat may be missed. */
+const SILENCE_MS = 12_000;
+
+export function parseGeneration(text: string | null): Generation {
+  if (text === null)
+    throw new Error('its generation is null: no outbox relay serves that home yet');
+  const generation = typeof text === 'string' && text.startsWith('{') && JSON.parse(text);
+  if (typeof generation.topic === 'string') return generation;
+  throw new TypeError('its generation is not the text that lantern_generation returns');
+}
+
+/** Follows the outbox's heartbeats, to tell whether one snapshot and its events can be trusted. */
+export class Heartbeats {
+  /** How far the board is behind the database: 0 while rows are on time, `null` if unknown. */
+  lagMs: number | null = 0;
+  readonly #boardHash: number;
+  readonly #snapshot: Generation;
+  readonly #listener: Listener;
+  readonly #subscription: Subscription;
+  #state: TopicState = 'catching_up';
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  /** A later heartbeat of the snapshot's run has come. Losing the snapshot would lose that too. */
+  #confirmed = false;
+
+  constructor(
+    board: string,
+    snapshot: Generation,
+    askedAtMs: number,
+    subscribe: Subscribe,
+    listener: Listener,
+  ) {
+    this.#boardHash = hash(board);
+    this.#snapshot = snapshot;
+    this.#listener = listener;
+    if (snapshot.ageMs === null) this.lagMs = null;
+    else this.#heardAt(askedAtMs - snapshot.ageMs);
+    this.#subscription = subscribe(snapshot.topic, {
+      onEvent: (event) => this.#receive(event as LanternEvent<Beat>),
+      onReset() {}, // The next heartbeat says all that the missed ones did.
+      onState: (state) => {
+        this.#state = state;
+        listener.changed();
+      },
+      onError: listener.refused,
+    });
+  }
+
+  get state(): TopicState {
+    return this.#state === 'live' && this.lagMs !== 0 ? 'lagging' : this.#state;
+  }
+
+  close(): void {
+    clearTimeout(this.#timer);
+    this.#subscription.close();
+  }
+
+  #receive({ seq, data }: LanternEvent<Beat>): void {
+    const newGeneration = data.generation !== this.#snapshot.number;
+    const decides = !this.#confirmed && seq > this.#snapshot.beat;
+    if (newGeneration || (decides && data.run !== this.#snapshot.run)) {
+      this.#listener.doubted(newGeneration);
+      return;
+    }
+    this.#confirmed ||= decides;
+    // A replayed heartbeat may be of any age.
+    if (this.#state === 'catching_up') return;
+    this.lagMs = (data.late?.includes(this.#boardHash) ?? true) ? data.lag_ms : 0;
+    this.#heardAt(steadyMs());
+    this.#listener.changed();
+  }
+
+  #heardAt(atMs: number): void {
+    const ageMs = Math.round(steadyMs() - atMs);
+    if (ageMs >= SILENCE_MS) this.lagMs = ageMs;
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(
+      () => {
+        this.#heardAt(atMs);
+        this.#listener.changed();
+      },
+      ageMs < SILENCE_MS ? SILENCE_MS - ageMs : BEAT_EVERY_MS,
+    );
+  }
+}
+
+/** Java's `String.hashCode`. Every viewer gets the heartbeat, so it holds no topic's name. */
+const hash = (topic: string) =>
+  topic.split('').reduce((sum, char) => (Math.imul(sum, 31) + char.charCodeAt(0)) | 0, 0);

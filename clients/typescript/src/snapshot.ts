@@ -1,0 +1,98 @@
+import { type Generation, parseGeneration } from './heartbeat.ts';
+import type { Position } from './subscription.ts';
+
+/** Where a snapshot stands. */
+export interface Snapshot {
+  /** The last event that it holds. */
+  readonly seq: number;
+  /** From the outbox's `lantern_generation`, which gives `null` until a relay has run. */
+  readonly generation?: string | null;
+}
+
+// biome-ignore lint/suspicious/noConfusingVoidType: a function with no `return` is a valid loader.
+export type Loaded = Snapshot | number | void;
+export type Load = (latest: Position, signal: AbortSignal) => Loaded | Promise<Loaded>;
+
+export interface Checked {
+  readonly seq: number;
+  readonly generation?: Generation;
+}
+
+const FIRST_TIMEOUT_MS = 10_000;
+const LONGEST_TIMEOUT_MS = 160_000;
+
+/**
+ * Calls the application's `load`, one call at a time, and checks what it returns. A call shows its
+ * snapshot by itself, so one that finishes after it was given up may have replaced a newer one.
+ */
+export class Loader {
+  readonly #load: Load;
+  readonly #overwritten: () => void;
+  #queue: Promise<unknown> = Promise.resolve();
+  #running: AbortController | undefined;
+  #timeoutMs = FIRST_TIMEOUT_MS;
+  #lateCalls = 0;
+  #returnsSeq = false;
+  #closed = false;
+
+  constructor(load: Load, overwritten: () => void) {
+    this.#load = load;
+    this.#overwritten = overwritten;
+  }
+
+  load(latest: Position): Promise<Checked> {
+    const result = this.#queue.then(() => this.#call(latest));
+    this.#queue = result.catch(() => {});
+    return result;
+  }
+
+  close(): void {
+    this.#closed = true;
+    this.#running?.abort();
+  }
+
+  async #call(latest: Position): Promise<Checked> {
+    if (this.#closed) throw new Error('the subscription is closed');
+    const running = new AbortController();
+    const { signal } = running;
+    const lateCalls = this.#lateCalls;
+    this.#running = running;
+    const timer = setTimeout(() => {
+      running.abort(new Error(`it took over ${this.#timeoutMs / 1000} s`));
+      this.#timeoutMs = Math.min(2 * this.#timeoutMs, LONGEST_TIMEOUT_MS);
+    }, this.#timeoutMs);
+    try {
+      const loaded = await new Promise<Loaded>((resolve, reject) => {
+        signal.addEventListener('abort', () => reject(signal.reason));
+        Promise.resolve(this.#load(latest, signal)).then((value) => {
+          if (signal.aborted) this.#finishedLate();
+          resolve(value);
+        }, reject);
+      });
+      if (lateCalls !== this.#lateCalls) throw new Error('an earlier call finished meanwhile');
+      // A loader that has named a number before has now read an error's body for a snapshot.
+      if (loaded == null && !this.#returnsSeq) return { seq: latest.seq };
+      this.#returnsSeq = true;
+      return check(loaded);
+    } finally {
+      clearTimeout(timer);
+      this.#running = undefined;
+    }
+  }
+
+  #finishedLate(): void {
+    this.#lateCalls++;
+    if (!this.#running && !this.#closed) this.#overwritten();
+  }
+}
+
+/** Throws unless this is a snapshot or its number. */
+export function check(loaded: Loaded): Checked {
+  const { seq, generation } = (
+    typeof loaded === 'number' ? { seq: loaded } : { ...loaded }
+  ) as Snapshot;
+  if (!Number.isSafeInteger(seq) || seq < 0) {
+    throw new TypeError(`its seq must be a whole number, not ${JSON.stringify(seq)}`);
+  }
+  return generation === undefined ? { seq } : { seq, generation: parseGeneration(generation) };
+}

@@ -1,0 +1,78 @@
+// A board whose snapshot carries the outbox's generation.
+
+import { deepEqual, equal } from 'node:assert/strict';
+import { type TestContext, test } from 'node:test';
+import { event, scene, subscribe, subscribed, TOPIC, UNSUBSCRIBED } from './fakes.ts';
+
+const BEATS = 'lisbon/_outbox/app';
+/** `"lisbon/board".hashCode()` in Java. */
+const HASH = -347339966;
+
+/** Lantern has the topic up to 5, and heartbeats up to 10. */
+async function open(t: TestContext, seq: number, changes: object = {}) {
+  const { lantern, accepted, pass, idle, seen, handlers } = scene(t);
+  const generation = { topic: BEATS, number: 0, run: 'a', beat: 10, ageMs: 0, ...changes };
+  const page = { state: '', lagMs: 0 as number | null };
+  lantern.follow(TOPIC, {
+    load: () => ({ seq, generation: JSON.stringify(generation) }),
+    onEvent: handlers.onEvent,
+    onReset: ({ reason }) => seen.push(reason),
+    onState: (state) => Object.assign(page, { state }),
+    onLag: (lagMs) => Object.assign(page, { lagMs }),
+  });
+  const socket = await accepted();
+  socket.say(subscribed(5), { type: 'status', home: 'lisbon', state: 'live' }, UNSUBSCRIBED);
+  socket.requests();
+  await pass();
+  const [asked] = socket.requests();
+  socket.say(subscribed(Number(asked?.cursor?.slice(2)), 5), { ...subscribed(10), topic: BEATS });
+  let last = 10;
+  const beat = (changes: object = {}) => {
+    const data = { generation: generation.number, run: 'a', lag_ms: 0, late: [], ...changes };
+    socket.say({ ...event(++last), topic: BEATS, data });
+  };
+  return { socket, idle, seen, page, asked, beat };
+}
+
+test('lags while heartbeats are missing, or say that its own rows are late', async (t) => {
+  const { socket, idle, page, beat } = await open(t, 5, { ageMs: 4_000 });
+  await idle(socket, 7);
+  deepEqual(page, { state: 'live', lagMs: 0 });
+  await idle(socket, 6);
+  deepEqual(page, { state: 'lagging', lagMs: 17_000 });
+  beat({ lag_ms: 6_000, late: [HASH + 1] });
+  deepEqual(page, { state: 'live', lagMs: 0 });
+  beat({ lag_ms: 7_000, late: [HASH] });
+  deepEqual(page, { state: 'lagging', lagMs: 7_000 });
+  beat({ lag_ms: 8_000, late: undefined });
+  deepEqual(page, { state: 'lagging', lagMs: 8_000 });
+});
+
+test('is not live on a snapshot that no heartbeat vouches for', async (t) => {
+  deepEqual((await open(t, 5, { ageMs: null })).page, { state: 'lagging', lagMs: null });
+});
+
+test('reloads for a new generation', async (t) => {
+  const { seen, page, beat } = await open(t, 5);
+  beat();
+  beat({ generation: 1_000 });
+  deepEqual([seen, page.state], [['new_generation'], 'catching_up']);
+});
+
+for (const [beatsBefore, state] of [
+  [0, 'catching_up'],
+  [1, 'live'],
+] as const) {
+  test(`is ${state} after a restart that came ${beatsBefore} heartbeats after its snapshot`, async (t) => {
+    const { page, beat } = await open(t, 5);
+    if (beatsBefore) beat();
+    beat({ run: 'b' });
+    equal(page.state, state);
+  });
+}
+
+test('applies no event of an earlier generation, whether it was there or comes late', async (t) => {
+  const { socket, seen, page, asked } = await open(t, 2, { number: 1_000 });
+  socket.say(event(6));
+  deepEqual([asked, seen, page.state], [subscribe('e-5'), [], 'live']);
+});

@@ -1,0 +1,132 @@
+package lantern.outbox;
+
+import static lantern.outbox.Sql.numberArray;
+import static lantern.outbox.Sql.textArray;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import lantern.outbox.Backlog.Turn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table {@code outbox}. A long snapshot, as of {@code pg_dump}, keeps every deleted row in it,
+ * so all but {@link #scanAll} go by index to the rows that they want.
+ */
+final class Rows {
+  /** Scans give one more character than this at most, so that a name's size is bounded too. */
+  static final int TOPIC_MAX_CHARS = 255;
+
+  private static final int READ_MAX_ROWS = 4_000;
+  private static final int READ_MAX_BYTES = 4 << 20;
+  private static final int FIRST_FETCH_ROWS = 16;
+  private static final int SCAN_FETCH_ROWS = 2_000;
+
+  /**
+   * Some boards' oldest rows.
+   *
+   * @param limit a board with fewer rows than this has no more
+   */
+  record Read(List<Row> rows, int limit) {}
+
+  private Rows() {}
+
+  /** Gives each board that has rows, and its lowest number. */
+  static void scanAll(Sql sql, ObjLongConsumer<String> waiting) throws SQLException {
+    sql.execute(
+        """
+        set local enable_seqscan = on; set local enable_indexscan = off;
+        set local enable_bitmapscan = off; set local max_parallel_workers_per_gather = 0""");
+    try (var statement = sql.prepare("select left(topic, 256), min(seq) from outbox group by 1")) {
+      statement.setFetchSize(SCAN_FETCH_ROWS);
+      for (var row = statement.executeQuery(); row.next(); ) {
+        waiting.accept(row.getString(1), row.getLong(2));
+      }
+    }
+  }
+
+  /**
+   * As {@link #scanAll}, for the transactions that have committed since a snapshot: those that were
+   * running then, and those that began later. Returns the snapshot to pass next time.
+   */
+  static String scanSince(Sql sql, @Nullable String snapshot, ObjLongConsumer<String> waiting)
+      throws SQLException {
+    var query =
+        """
+        select txid_current_snapshot()::text, null, null
+        union all
+        select null, left(topic, 256), min(seq) from (
+          select topic, seq from outbox where txid >= txid_snapshot_xmax(?::txid_snapshot)
+          union all
+          select topic, seq from outbox
+          where txid = any (array(select txid_snapshot_xip(?::txid_snapshot))) offset 0) new
+        group by 2""";
+    String next = "";
+    try (var statement = sql.prepare(query, snapshot, snapshot)) {
+      statement.setFetchSize(SCAN_FETCH_ROWS);
+      for (var row = statement.executeQuery(); row.next(); ) {
+        if (row.getString(1) != null) next = row.getString(1);
+        else waiting.accept(row.getString(2), row.getLong(3));
+      }
+    }
+    return next;
+  }
+
+  /**
+   * Boards take turns, so that each has its share within the limits. The server stops sending data
+   * at the limit in bytes, and it measures only the rows that are fetched.
+   */
+  static Read oldest(Sql sql, List<Turn> turns, long generation) throws SQLException {
+    var query =
+        """
+        select topic, seq, writer, case
+          when sum(bytes) over (rows unbounded preceding) - bytes >= ? then null
+          when bytes = 0 then '' else data::text end
+        from (
+          select *, case when pg_column_size(data) < 1e6 and octet_length(data::text) < 1e6
+            then octet_length(data::text) else 0 end as bytes
+          from (
+            select topic, oldest.*
+            from unnest(?, ?) with ordinality given (topic, from_seq, place), lateral (
+              select seq, data, xmin::text as writer, row_number() over (order by seq) as turn
+              from outbox where topic = given.topic and seq >= from_seq order by seq limit ?) oldest
+            order by turn, place offset 0) sorted offset 0) sized""";
+    int limit = READ_MAX_ROWS / turns.size();
+    var topics = textArray(turns, Turn::topic);
+    try (var statement =
+        sql.prepare(query, READ_MAX_BYTES, topics, numberArray(turns, Turn::fromSeq), limit)) {
+      statement.setFetchSize(FIRST_FETCH_ROWS);
+      var rows = new ArrayList<Row>();
+      for (var row = statement.executeQuery(); row.next(); ) {
+        var data = row.getString(4);
+        if (data == null) return new Read(rows, 0);
+        rows.add(new Row(row.getString(1), row.getLong(2), data, row.getString(3), generation));
+        row.setFetchSize(Math.max(FIRST_FETCH_ROWS, 3 * rows.size()));
+      }
+      return new Read(rows, limit);
+    }
+  }
+
+  /**
+   * Returns the topics of the rows that it deleted. It leaves those that another relay is deleting,
+   * so that relays never wait for each other. No plan for this can scan the table.
+   */
+  static List<String> delete(Sql sql, Collection<Row> rows) throws SQLException {
+    if (rows.isEmpty()) return List.of();
+    return sql.texts(
+        """
+        with found as (
+          select one.* from unnest(?, ?, ?) given (topic, seq, writer), lateral (
+            select tableoid as part, ctid as place from outbox
+            where topic = given.topic and seq = given.seq and xmin = writer::xid
+            for update skip locked) one)
+        delete from outbox where ctid = any (array(select place from found))
+          and ((tableoid, ctid::text) in (select part, place::text from found)) is true
+        returning topic""",
+        textArray(rows, Row::topic),
+        numberArray(rows, Row::seq),
+        textArray(rows, Row::writer));
+  }
+}
