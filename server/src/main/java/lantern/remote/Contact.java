@@ -15,7 +15,6 @@ final class Contact {
   final Link link;
   final Outbox<Request> outbox;
   final PartCodec parts = new PartCodec();
-  final Inflow inflow = new Inflow();
   final long dialledAtNanos;
 
   /** When it is next due to be told whether it is in use. */

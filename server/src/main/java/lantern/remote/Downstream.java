@@ -16,17 +16,14 @@ import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's end of one gateway's link. Slices and pages each have a window: bytes that the
- * gateway has yet to unpack. While one is full the gateway lags, or its reads wait.
+ * A replica's end of one gateway's link. Slices and pages are each sent against credit from the
+ * gateway. Without it the gateway lags, or its reads wait.
  */
 final class Downstream {
-  private static final int SLICE_WINDOW_BYTES = 2 << 20;
-  private static final int PAGE_WINDOW_BYTES = 4 << 20;
-
   /** Pages wait for this, so that slices never queue behind many of them. */
   private static final int CLEAR_BYTES = 512 << 10;
 
-  /** Only small answers are sent outside the windows, so this gateway asks and does not listen. */
+  /** Only small answers are sent without credit, so this gateway asks and does not listen. */
   private static final int HOPELESS_BYTES = 64 << 20;
 
   private static final long SILENT_NANOS = SECONDS.toNanos(10);
@@ -45,8 +42,8 @@ final class Downstream {
   /** The reader bounds these. */
   private final ArrayDeque<Reply.Paged> pages = new ArrayDeque<>();
 
-  private long unackedSliceBytes;
-  private long unackedPageBytes;
+  private long sliceCreditBytes;
+  private long pageCreditBytes;
 
   /** Null unless it uses this replica. */
   private @Nullable Census census;
@@ -78,12 +75,9 @@ final class Downstream {
         if (slicers.get(follow.lane()) instanceof Slicer lane) lane.follow(this, follow, nowNanos);
       }
       case Request.Filter filter -> filter(filter, nowNanos);
-      case Request.Ack(long sliceBytes, long pageBytes) -> {
-        unackedSliceBytes -= sliceBytes;
-        unackedPageBytes -= pageBytes;
-        if (unackedSliceBytes < 0 || unackedPageBytes < 0) {
-          throw new WireReader.Malformed("more is acknowledged than was sent");
-        }
+      case Request.Credit(long sliceBytes, long pageBytes) -> {
+        sliceCreditBytes += sliceBytes;
+        pageCreditBytes += pageBytes;
       }
       case Request.Read(long id, var read) ->
           reader.read(read, page -> inbox.add(_ -> pages.add(new Reply.Paged(id, page))));
@@ -92,11 +86,11 @@ final class Downstream {
 
   /** Whether it may be sent its slices of another entry. */
   boolean hasRoom() {
-    return unackedSliceBytes < SLICE_WINDOW_BYTES && !hasLeft && !link.isClosed();
+    return sliceCreditBytes > 0 && !hasLeft && !link.isClosed();
   }
 
   void send(Reply reply, long nowNanos) {
-    if (reply instanceof Reply.Slice slice) unackedSliceBytes += slice.windowBytes();
+    if (reply instanceof Reply.Slice slice) sliceCreditBytes -= slice.creditBytes();
     outbox.add(reply, nowNanos);
   }
 
@@ -104,7 +98,7 @@ final class Downstream {
   boolean flush(long nowNanos) {
     while (hasPageToSend() && link.queuedBytes() < CLEAR_BYTES) {
       var paged = pages.removeFirst();
-      unackedPageBytes += paged.windowBytes();
+      pageCreditBytes -= paged.creditBytes();
       outbox.add(paged, nowNanos);
       reader.release(paged.page());
     }
@@ -133,7 +127,7 @@ final class Downstream {
   }
 
   private boolean hasPageToSend() {
-    return !pages.isEmpty() && unackedPageBytes < PAGE_WINDOW_BYTES && !hasLeft;
+    return !pages.isEmpty() && pageCreditBytes > 0 && !hasLeft;
   }
 
   private void leave() {

@@ -5,12 +5,9 @@ import java.util.function.ToLongFunction;
 
 /**
  * What one replica has sent a gateway that is still compressed. It is unpacked only as fast as the
- * client port takes it, and acknowledged then, so the replica's windows bound it.
+ * client port takes it, and the replica is given credit only for what has been unpacked.
  */
 final class Inflow {
-  /** Well below either window. */
-  private static final int ACK_EVERY_BYTES = 256 << 10;
-
   /** So that a turn is short, and the port can say that it is full before much more has come. */
   private static final int UNPACK_BYTES_PER_TURN = 512 << 10;
 
@@ -19,8 +16,20 @@ final class Inflow {
 
   private final ArrayDeque<Reply.Streamed> stream = new ArrayDeque<>();
   private final ArrayDeque<Reply.Paged> pages = new ArrayDeque<>();
+  private final int windowBytes;
+
+  // Credit that the replica has yet to be given.
   private long sliceBytes;
   private long pageBytes;
+
+  /**
+   * @param windowBytes of slices, and again of pages. The last entry or page may run over.
+   */
+  Inflow(int windowBytes) {
+    this.windowBytes = windowBytes;
+    this.sliceBytes = windowBytes;
+    this.pageBytes = windowBytes;
+  }
 
   void add(Reply.Streamed reply) {
     stream.add(reply);
@@ -43,7 +52,7 @@ final class Inflow {
   void takeStream(ToLongFunction<Reply.Streamed> take) {
     for (long bytes = 0; bytes < UNPACK_BYTES_PER_TURN && !stream.isEmpty(); ) {
       var reply = stream.removeFirst();
-      if (reply instanceof Reply.Slice slice) sliceBytes += slice.windowBytes();
+      if (reply instanceof Reply.Slice slice) sliceBytes += slice.creditBytes();
       bytes += MESSAGE_BYTES + take.applyAsLong(reply);
     }
   }
@@ -52,20 +61,16 @@ final class Inflow {
   void takePages(ToLongFunction<Reply.Paged> take) {
     for (long bytes = 0; bytes < UNPACK_BYTES_PER_TURN && !pages.isEmpty(); ) {
       var page = pages.removeFirst();
-      pageBytes += page.windowBytes();
+      pageBytes += page.creditBytes();
       bytes += MESSAGE_BYTES + take.applyAsLong(page);
     }
   }
 
-  void acknowledge(Outbox<Request> outbox, long nowNanos) {
-    if (sliceBytes + pageBytes < ACK_EVERY_BYTES) return;
-    outbox.add(new Request.Ack(sliceBytes, pageBytes), nowNanos);
+  void giveCredit(Outbox<Request> outbox, long nowNanos) {
+    if (sliceBytes + pageBytes <= windowBytes / 8) return;
+    outbox.add(new Request.Credit(sliceBytes, pageBytes), nowNanos);
     sliceBytes = 0;
     pageBytes = 0;
   }
 
-  void clear() {
-    stream.clear();
-    pages.clear();
-  }
 }

@@ -59,16 +59,16 @@ sealed interface Reply extends Message {
 
   /** One topic's part of a batch, as it is stored. The gateway may have these events already. */
   record Slice(TopicDigest topic, long firstSeq, Part part) implements Streamed {
-    /** What it counts for in {@link Request.Ack}. */
-    long windowBytes() {
+    /** What it counts for in {@link Request.Credit}. */
+    long creditBytes() {
       return part.blobs().length + 128;
     }
   }
 
   /** Answers a read. Any events are {@link Page.Packed}. */
   record Paged(long readId, Topics.Answer page) implements Reply {
-    /** What it counts for in {@link Request.Ack}. */
-    long windowBytes() {
+    /** What it counts for in {@link Request.Credit}. */
+    long creditBytes() {
       return page.heapBytes() + 128;
     }
   }

@@ -39,8 +39,8 @@ sealed interface Request extends Message {
    */
   record Follow(LaneId lane, @Nullable LogId after, long epochAgeNanos) implements Request {}
 
-  /** The gateway has unpacked this many more bytes, so as many more may be sent. */
-  record Ack(long sliceBytes, long pageBytes) implements Request {}
+  /** The gateway has room for this many more bytes: at first, and as it unpacks what it was sent. */
+  record Credit(long sliceBytes, long pageBytes) implements Request {}
 
   record Read(long id, Topics.Read read) implements Request {}
 
@@ -65,7 +65,7 @@ sealed interface Request extends Message {
         if (after != null) out.logId(after);
         out.number(epochAgeNanos);
       }
-      case Ack(long sliceBytes, long pageBytes) ->
+      case Credit(long sliceBytes, long pageBytes) ->
           out.number(4).number(sliceBytes).number(pageBytes);
       case Read(long id, Topics.Read read) -> {
         Message.write(read.after(), out.number(5).number(id).text(read.topic().name()));
@@ -87,7 +87,7 @@ sealed interface Request extends Message {
               Message.readLane(in),
               in.packed(() -> Message.readDigest(in)));
       case 3 -> new Follow(Message.readLane(in), in.flag() ? in.logId() : null, in.count());
-      case 4 -> new Ack(in.count(), in.count());
+      case 4 -> new Credit(in.count(), in.count());
       case 5 -> new Read(in.count(), readRead(in));
       default -> new Publish(in.count(), in.int64(), in.list(() -> Codec.readDraft(in)));
     };

@@ -52,6 +52,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(3000);
 
   private final Supplier<Census> census;
+  private final int windowBytes;
   private final Inbox inbox;
   private final Failover failover;
   private final Mirror mirror;
@@ -61,6 +62,10 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private final Forwarder forwarder = new Forwarder();
   private final Map<String, Long> moves = new TreeMap<>();
   private final AtomicLong backlogBytes = new AtomicLong();
+
+  /** From the active replica. */
+  private Inflow inflow;
+
   private long tickAtNanos;
   private long sweepAtNanos;
   private long heardAtNanos;
@@ -73,6 +78,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
 
   /**
    * @param maxTopics past this many, clients of another are told to retry
+   * @param windowBytes how much may be on its way or wait to be unpacked: of slices, and of pages
    * @param wake asks, from any thread, for a turn soon
    */
   public Upstream(
@@ -81,10 +87,13 @@ public final class Upstream implements Endpoint, Topics, Freshness {
       Network network,
       Supplier<Census> census,
       long maxTopics,
+      int windowBytes,
       Runnable wake,
       RandomGenerator random,
       long nowNanos) {
     this.census = census;
+    this.windowBytes = windowBytes;
+    this.inflow = new Inflow(windowBytes);
     this.inbox = new Inbox(wake, BATCH_NANOS);
     this.failover = new Failover(topology.replicas(region), network, random, nowNanos);
     this.mirror = new Mirror(maxTopics, inbox::nudge);
@@ -150,7 +159,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     if (nowNanos - tickAtNanos >= 0) tick(nowNanos);
     var active = failover.active();
     if (active != null && active.link.isUp()) {
-      active.inflow.acknowledge(active.outbox, nowNanos);
+      inflow.giveCredit(active.outbox, nowNanos);
       filter.send(active.outbox, nowNanos);
       reads.send(active.outbox, nowNanos);
       forwarder.send(active, nowNanos);
@@ -158,7 +167,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
       reads.giveUp();
       forwarder.refuseHeld();
     }
-    if (active != null && !active.inflow.isEmpty()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
+    if (!inflow.isEmpty()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
     for (var contact : failover.contacts()) contact.outbox.flush(nowNanos);
     return nowNanos + Math.min(waitNanos, tickAtNanos - nowNanos);
   }
@@ -175,8 +184,8 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private void take(Contact from, Reply reply) {
     boolean isActive = from.equals(failover.active());
     switch (reply) {
-      case Reply.Streamed streamed when isActive -> from.inflow.add(streamed);
-      case Reply.Paged page when isActive -> from.inflow.add(page);
+      case Reply.Streamed streamed when isActive -> inflow.add(streamed);
+      case Reply.Paged page when isActive -> inflow.add(page);
       case Reply.Streamed _, Reply.Paged _ -> {}
       case Reply.Outcomes outcomes -> forwarder.take(from, outcomes);
       case Reply.Status status -> {
@@ -188,12 +197,12 @@ public final class Upstream implements Endpoint, Topics, Freshness {
 
   private void unpack(Contact from, long nowNanos) {
     if (mirror.hasRoom()) {
-      from.inflow.takeStream(reply -> filter.take(reply, unpacker, from.link, nowNanos));
+      inflow.takeStream(reply -> filter.take(reply, unpacker, from.link, nowNanos));
       mirror.flush();
     }
-    if (from.inflow.isStreamWaiting()) heldBackAtNanos = nowNanos;
+    if (inflow.isStreamWaiting()) heldBackAtNanos = nowNanos;
     if (backlogBytes.get() < BACKLOG_MAX_BYTES) {
-      from.inflow.takePages(page -> reads.take(page, unpacker, nowNanos));
+      inflow.takePages(page -> reads.take(page, unpacker, nowNanos));
     }
   }
 
@@ -238,11 +247,11 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private void moved(@Nullable Contact from, Failover.Move move, long nowNanos) {
     filter.resume(move.to().outbox, nowNanos);
     reads.startOver();
+    inflow = new Inflow(windowBytes);
     heldBackAtNanos = nowNanos;
     homes = move.to().status.homes();
     move.to().remindAtNanos = nowNanos;
     if (from == null) return;
-    from.inflow.clear();
     from.remindAtNanos = nowNanos;
     moves.merge(move.reason().label, 1L, Long::sum);
     LOG.log(

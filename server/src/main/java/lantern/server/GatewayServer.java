@@ -25,6 +25,9 @@ public final class GatewayServer {
   private static final System.Logger LOG = System.getLogger(GatewayServer.class.getName());
   private static final int HEAP_BYTES_PER_TOPIC = 1536;
 
+  /** Over half a second of the slices for 15,000 viewers at the full load. */
+  private static final int WINDOW_BYTES = 2 << 20;
+
   private final Config config;
   private final Meters meters = new Meters();
   private final Security security;
@@ -111,6 +114,7 @@ public final class GatewayServer {
                 network,
                 census,
                 maxTopics,
+                WINDOW_BYTES,
                 wake,
                 new SplittableRandom(),
                 System.nanoTime()));

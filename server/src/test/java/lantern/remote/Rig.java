@@ -63,6 +63,7 @@ final class Rig {
             (id, _) -> dial(replicas.get(ids.indexOf(id))),
             () -> new Census("", "", 0, 0, 0, 0, 0, 0),
             100_000,
+            2 << 20,
             () -> {},
             new SplittableRandom(1),
             nowNanos);

@@ -70,6 +70,7 @@ final class GatewayHost extends Host {
               (peer, service) -> world.wires.dial(this, peer, service),
               () -> new Census("", "", 0, 0, 0, 0, 0, 0),
               1000,
+              world.any(List.of(1, 1000, 2 << 20)),
               this::wake,
               world.random.split(),
               nowNanos());
