@@ -164,8 +164,8 @@ final class Filter {
   }
 
   private void take(Reply.Position position, Link from, long nowNanos) {
-    var lane = lanes.get(position.lane());
-    check(lane != null, "a replica streams only the lanes that were asked for");
+    var lane =
+        requireNonNull(lanes.get(position.lane()), "a replica streams only what is followed");
     if (position.isRestart()) {
       for (var watch : watches.values()) {
         if (watch.state != State.CURRENT || !watch.lane.equals(lane)) continue;
@@ -178,8 +178,8 @@ final class Filter {
   }
 
   private Watch answered(TopicDigest topic) {
-    var watch = watches.get(topic);
-    check(watch != null && watch.state == State.ASKED, "each watch is answered once");
+    var watch = requireNonNull(watches.get(topic), "a watch stays until it is answered");
+    check(watch.state == State.ASKED, "each watch is answered once");
     return watch;
   }
 

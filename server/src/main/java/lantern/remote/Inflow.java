@@ -72,5 +72,4 @@ final class Inflow {
     sliceBytes = 0;
     pageBytes = 0;
   }
-
 }

@@ -61,7 +61,7 @@ sealed interface Reply extends Message {
   record Slice(TopicDigest topic, long firstSeq, Part part) implements Streamed {
     /** What it counts for in {@link Request.Credit}. */
     long creditBytes() {
-      return part.blobs().length + 128;
+      return part.blobs().length + 128L;
     }
   }
 

@@ -39,7 +39,9 @@ sealed interface Request extends Message {
    */
   record Follow(LaneId lane, @Nullable LogId after, long epochAgeNanos) implements Request {}
 
-  /** The gateway has room for this many more bytes: at first, and as it unpacks what it was sent. */
+  /**
+   * The gateway has room for this many more bytes: at first, and as it unpacks what it was sent.
+   */
   record Credit(long sliceBytes, long pageBytes) implements Request {}
 
   record Read(long id, Topics.Read read) implements Request {}
