@@ -87,7 +87,7 @@ final class Fetcher implements AutoCloseable {
   private void pack(OpenPage page) {
     var steps = page.steps.reversed();
     var parts = new ArrayList<Page.Part>(1);
-    int bytesLeft = page.request.read().maxBytes() / TIMES_COMPRESSED;
+    int bytesLeft = page.maxBytes / TIMES_COMPRESSED;
     long nextSeq = steps.getFirst().posting().group().firstSeq();
     for (int from = 0, to = 0; to < steps.size() && (to == 0 || bytesLeft > 0); from = to) {
       var first = steps.get(from).posting();

@@ -17,12 +17,14 @@ final class OpenPage {
   final TopicDigest topic;
   final boolean isShared;
   final long throughSeq;
+  final int maxBytes;
   final long expiredThrough;
 
   /** Newest first. Once the search is over, the last leads to its next event. */
   final List<Step> steps = new ArrayList<>();
 
   private final List<Event> events = new ArrayList<>();
+  private long nextSeq;
   private long bytes;
   private boolean isAnswered;
 
@@ -31,12 +33,14 @@ final class OpenPage {
     this.view = view;
     this.topic = TopicDigest.of(request.read().topic());
     this.isShared = !request.account().isPacked && cache.isShared(topic);
+    this.nextSeq = request.read().after().seq() + 1;
+    this.maxBytes = request.read().maxBytes();
     this.throughSeq = request.read().after().seq() + request.eventsWanted(view);
     this.expiredThrough = request.expiredThrough(view);
   }
 
   long nextSeq() {
-    return request.read().after().seq() + events.size() + 1;
+    return nextSeq;
   }
 
   boolean isAnswered() {
@@ -46,8 +50,9 @@ final class OpenPage {
   /** Takes the event at {@link #nextSeq} if it fits, and answers once the page is full. */
   void offer(Event event) {
     bytes += event.data().length;
-    boolean fits = events.isEmpty() || bytes <= request.read().maxBytes();
+    boolean fits = events.isEmpty() || bytes <= maxBytes;
     if (fits) events.add(event);
+    nextSeq++;
     if (!fits || event.seq() == throughSeq) answer(new Page.Events(events, view.head()));
   }
 

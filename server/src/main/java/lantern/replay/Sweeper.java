@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a crowd's passes on one thread, a lane at a time. */
 final class Sweeper {
-  /** The clients of a crowded lane come back for their next pages: wait, while it is in memory. */
-  private static final Duration LINGER = Duration.ofMillis(250);
+  /**
+   * The clients of a crowded lane come back for their next pages. It waits for them as long as the
+   * lane took to load, up to this.
+   */
+  private static final Duration MAX_LINGER = Duration.ofMillis(250);
 
   /** By the time that this many of a crowd are answered, nearly all that it needs is in memory. */
   private static final int LOADING_READS = 16;
@@ -41,6 +44,7 @@ final class Sweeper {
 
   private int firstComersLeft;
   private long stayUntilNanos;
+  private long lingerNanos;
   private long lingerUntilNanos;
 
   /** With no {@code stay}, it moves on after each pass. */
@@ -71,7 +75,9 @@ final class Sweeper {
   private void load(LaneId lane, Stay stay) {
     stay.disk.lock();
     try {
+      long startNanos = clock.getAsLong();
       pass(lane, LOADING_READS, Demand.CROWD);
+      lingerNanos = Math.min(clock.getAsLong() - startNanos, MAX_LINGER.toNanos());
     } finally {
       stay.disk.unlock();
     }
@@ -93,8 +99,8 @@ final class Sweeper {
   }
 
   private void linger() {
-    lingerUntilNanos = clock.getAsLong() + LINGER.toNanos();
-    worker.wakeAfter(LINGER);
+    lingerUntilNanos = clock.getAsLong() + lingerNanos;
+    worker.wakeAfter(Duration.ofNanos(lingerNanos));
   }
 
   /** Returns how many reads it has dealt with. */

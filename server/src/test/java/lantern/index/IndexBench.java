@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * IndexBench FOLDER WORKLOAD fill SECONDS            that much of the feed, as fast as it goes
  * IndexBench FOLDER WORKLOAD storm CLIENTS SECONDS…  clients return after each of these absences
+ * IndexBench FOLDER WORKLOAD packed CLIENTS SECONDS… the same through a gateway, unchecked
  * </pre>
  */
 public final class IndexBench {
@@ -87,8 +88,10 @@ public final class IndexBench {
     int[] numbers = Arrays.stream(args).skip(3).mapToInt(Integer::parseInt).toArray();
     switch (args[2]) {
       case "fill" -> bench.fill(numbers[0]);
-      case "storm" -> {
-        for (int i = 1; i < numbers.length; i++) bench.storm(numbers[0], numbers[i]);
+      case "storm", "packed" -> {
+        for (int i = 1; i < numbers.length; i++) {
+          bench.storm(numbers[0], numbers[i], args[2].equals("packed"));
+        }
       }
 
       default -> throw new IllegalArgumentException(args[2]);
@@ -138,10 +141,10 @@ public final class IndexBench {
     return lane.index().appliedThrough() < lane.log().committedThrough();
   }
 
-  private record Answer(Topics.Read read, Topics.Page page) {}
+  private record Answer(Topics.Read read, Topics.Answer page) {}
 
   /** Pages through every cursor as the gateway does, and checks each event. */
-  private void storm(int clients, int awaySeconds) throws InterruptedException {
+  private void storm(int clients, int awaySeconds, boolean isPacked) throws InterruptedException {
     var random = new SplittableRandom();
     var reads = new ArrayList<Topics.Read>();
     for (int client = 0; client < clients; client++) {
@@ -153,8 +156,11 @@ public final class IndexBench {
       }
     }
     var answers = new LinkedBlockingQueue<Answer>();
+    var gateway = indexes.packedReader(16 << 20);
     Consumer<Topics.Read> ask =
-        read -> indexes.topics().read(read, page -> answers.add(new Answer(read, page)));
+        isPacked
+            ? read -> gateway.read(read, page -> answers.add(new Answer(read, page)))
+            : read -> indexes.topics().read(read, page -> answers.add(new Answer(read, page)));
     long startNanos = System.nanoTime();
     double cpuBefore = replayCpuSeconds();
     reads.forEach(ask);
@@ -163,17 +169,11 @@ public final class IndexBench {
     for (int behind = reads.size(); behind > 0; pages++) {
       while (answers.isEmpty()) Thread.sleep(1); // As busy event loops do, take many at a time.
       var answer = answers.take();
-      var page = (Topics.Page.Events) answer.page;
-      long seq = answer.read.after().seq();
-      int number = Catalog.number(answer.read.topic().name());
-      for (var event : page.events()) {
-        var stamp = Stamp.read(event.data(), 0, event.data().length);
-        check(
-            stamp != null && stamp.topic() == number && stamp.serial() == ++seq, "the next event");
-      }
-      events += page.events().size();
+      long seq = lastSeqOf(answer);
+      if (isPacked) gateway.release(answer.page);
+      events += seq - answer.read.after().seq();
       int maxBytes = Math.min(128 << 10, 2 * answer.read.maxBytes());
-      if (seq == page.head().seq()) behind--;
+      if (seq == indexes.topics().head(answer.read.topic()).orElseThrow().seq()) behind--;
       else
         ask.accept(
             new Topics.Read(answer.read.topic(), new Cursor(EPOCH, seq), 1000, maxBytes, true));
@@ -181,6 +181,19 @@ public final class IndexBench {
     System.out.printf(
         "%d clients, %d s away: %d events in %d pages, in %.2f s, with %.2f s of replay CPU%n",
         clients, awaySeconds, events, pages, since(startNanos), replayCpuSeconds() - cpuBefore);
+  }
+
+  private static long lastSeqOf(Answer answer) {
+    if (answer.page instanceof Topics.Page.Packed(long firstSeq, var parts, _)) {
+      return firstSeq - 1 + parts.stream().mapToLong(Topics.Page.Part::count).sum();
+    }
+    long seq = answer.read.after().seq();
+    int number = Catalog.number(answer.read.topic().name());
+    for (var event : ((Topics.Page.Events) answer.page).events()) {
+      var stamp = Stamp.read(event.data(), 0, event.data().length);
+      check(stamp != null && stamp.topic() == number && stamp.serial() == ++seq, "the next event");
+    }
+    return seq;
   }
 
   private Topic topic(int number) {
