@@ -123,7 +123,7 @@ final class Fetcher implements AutoCloseable {
     into.limit(start + length);
     bytesRead.add(length);
     if (mappings.readPart(log, step.run(), posting.position(), posting.group().offset(), into)
-        && Checksum.of(into.array(), start, length) == posting.checksum()) {
+        && Checksum.of(into.array(), into.arrayOffset() + start, length) == posting.checksum()) {
       return true;
     }
     // Reading the whole entry tells trimming from damage, and has damage repaired.

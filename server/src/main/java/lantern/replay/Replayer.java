@@ -63,7 +63,10 @@ public final class Replayer implements AutoCloseable {
   private final Function<Topic, Optional<View>> views;
   private final Account own = new Account(false, OWN_BUDGET_BYTES);
   private final AtomicLong waiting = new AtomicLong();
-  private final Crowd recent = new Crowd();
+
+  /** One for each sweeper, so that a lane's newest files are mapped only once. */
+  private final List<Crowd> recent = new ArrayList<>();
+
   private final Crowd old = new Crowd();
   private final ColdCursors coldCursors = new ColdCursors();
   private final LongAdder bytesRead = new LongAdder();
@@ -80,9 +83,12 @@ public final class Replayer implements AutoCloseable {
     this.workers = workers;
     this.topology = topology;
     this.views = views;
-    this.loneOld = new Lone("replay-old", ANY_AGE, old::add, old);
-    this.loneRecent = new Lone("replay", RECENT, loneOld::add, recent);
-    for (int i = 0; i < sweepers; i++) startSweeper("replay-crowd", recent, RECENT, null);
+    this.loneOld = new Lone("replay-old", ANY_AGE, old::add, old::add);
+    this.loneRecent = new Lone("replay", RECENT, loneOld::add, this::addToRecent);
+    for (int i = 0; i < sweepers; i++) {
+      recent.add(new Crowd());
+      startSweeper("replay-crowd", recent.getLast(), RECENT, null);
+    }
     var stay = new Sweeper.Stay(OLD_STAY, new ReentrantLock(true));
     for (int i = 0; i < Math.max(sweepers, MIN_OLD_SWEEPERS); i++) {
       startSweeper("replay-old-crowd", old, ANY_AGE, stay);
@@ -126,7 +132,7 @@ public final class Replayer implements AutoCloseable {
 
     public void close() {
       account.close();
-      recent.forget(account);
+      recent.forEach(crowd -> crowd.forget(account));
       old.forget(account);
     }
   }
@@ -137,7 +143,7 @@ public final class Replayer implements AutoCloseable {
     return old.size() >= Crowd.DENSE_READS
         || old.size(lane) > 0
         || !loneOld.reads.isEmpty()
-        || nowNanos - recent.oldestNanos(lane).orElse(nowNanos) >= HELD_UP.toNanos();
+        || nowNanos - recentOf(lane).oldestNanos(lane).orElse(nowNanos) >= HELD_UP.toNanos();
   }
 
   public long waitingReads() {
@@ -171,7 +177,15 @@ public final class Replayer implements AutoCloseable {
         new WaitingRead(lane, read, callback, view.orElseThrow(), nowNanos, account, rank, waiting);
     if (coldCursors.contains(read.topic(), read.after().seq())) addToOld(request);
     else if (account.arrivesAlone(rank, !read.underWay(), nowNanos)) loneRecent.add(request);
-    else recent.add(request);
+    else addToRecent(request);
+  }
+
+  private Crowd recentOf(LaneId lane) {
+    return recent.get(lane.number() % recent.size());
+  }
+
+  private void addToRecent(WaitingRead request) {
+    recentOf(request.lane()).add(request);
   }
 
   private void addToOld(WaitingRead request) {
@@ -180,7 +194,7 @@ public final class Replayer implements AutoCloseable {
 
   private void charge(Account account, long bytes) {
     if (!account.charge(bytes)) return;
-    recent.wake();
+    recent.forEach(Crowd::wake);
     old.wake();
   }
 
@@ -206,11 +220,11 @@ public final class Replayer implements AutoCloseable {
   /** A thread that answers reads one at a time, and its short queue. */
   private final class Lone {
     private final BlockingQueue<WaitingRead> reads = new ArrayBlockingQueue<>(MAX_LONE_READS);
-    private final Crowd overflow;
+    private final Consumer<WaitingRead> overflow;
     private final PageReader reader;
     private final Worker worker;
 
-    Lone(String name, Duration reach, Consumer<WaitingRead> older, Crowd overflow) {
+    Lone(String name, Duration reach, Consumer<WaitingRead> older, Consumer<WaitingRead> overflow) {
       var thread = workers.executor(name);
       this.overflow = overflow;
       this.reader = readerOn(thread, reach, older);
@@ -220,7 +234,7 @@ public final class Replayer implements AutoCloseable {
 
     void add(WaitingRead read) {
       if (reads.offer(read)) worker.wake();
-      else overflow.add(read);
+      else overflow.accept(read);
     }
 
     private Worker.Next round() {
