@@ -30,3 +30,7 @@ The client was already level with a bare socket and `JSON.parse` at each size, s
 | The same, 64 KiB | 1,063 (922–1,088) | 1,021 (929–1,138) | None: the cost was the encoding, not the allocation. |
 
 Later, the TypeScript publisher was still the slowest library at 64 KiB. Encoding a large event once, in place of counting, joining and encoding it, took its CPU from 1,330 µs an event (1,251 to 1,420) to 986 (900 to 1,077): six alternating rounds each, on a shared machine. At 64 B the two were within noise. Three fifths of what is left is `JSON.stringify` of the caller's data.
+
+**Whatever a board cannot vouch for, it reloads.** A failed load, a handler that threw and a refusal each used to leave a wrong board `live`, or end it for good. They now share one path: leave the subscription, say so, wait a random time, and load. A load that was given up is the odd case. It shows its snapshot by itself, so if it finishes after all, it may have replaced a newer one, and that too is a reason to load.
+
+**A user is a token's `sub`.** Making a new client whenever `token` changes would blank the board at each renewal, and an inline function changes with every render. So `useLantern` fetches the token and compares `sub`. A function that had been stable is asked at once. One that never is gets asked less and less often, or a busy board would fetch a token for each event.

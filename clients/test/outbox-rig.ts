@@ -15,6 +15,8 @@ export interface Page {
   cards?: object;
   state?: TopicState;
   loads: number;
+  /** How often it has become `live`. */
+  lives: number;
 }
 
 export interface RelayOptions {
@@ -99,11 +101,12 @@ export class Rig {
   async open(t: TestContext, region: string, topics: string[], state: TopicState = 'live') {
     const lantern = this.connect(t, region);
     const pages = topics.map((topic) => {
-      const page: Page = { topic, loads: 0 };
+      const page: Page = { topic, loads: 0, lives: 0 };
       const fetchBoard = () => this.fetchBoard(topic).finally(() => page.loads++);
       const render = (cards: object) => Object.assign(page, { cards });
       this.docs.openBoard(lantern, topic, fetchBoard, render, (state: TopicState) => {
         page.state = state;
+        if (state === 'live') page.lives++;
       });
       return page;
     });

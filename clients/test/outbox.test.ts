@@ -61,10 +61,13 @@ test('a board that is locked holds up no other, and only its pages say that they
   for (const topic of [held, other]) await rig.docs.moveCard(db, topic, 'a', 'x'.repeat(300_000));
   const holder = await begin(t);
   await rig.edit(held, 1, holder);
+  await until('both lag', () => pages.every(({ state }) => state === 'lagging'));
+  const lives = pages[0]?.lives;
   rig.startRelay(t);
   await rig.drained(other);
   await rig.heartbeat();
   await until('the two differ', () => pages.map(({ state }) => state).join() === 'lagging,live');
+  equal(pages[0]?.lives, lives, 'not even the first heartbeat of the new relay made it live');
   await holder.query('commit');
   await rig.agree(pages);
 });

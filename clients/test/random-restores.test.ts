@@ -51,7 +51,7 @@ for (const seed of SEEDS) {
     }
 
     function openPage(topic = pick(TOPICS)) {
-      const page: Page = { topic, loads: 0 };
+      const page: Page = { topic, loads: 0, lives: 0 };
       // The client has its say in the same task, so no page is painted between the two.
       const show = (part: Partial<Page>) => {
         Object.assign(page, part);

@@ -19,8 +19,8 @@ export interface Generation {
 interface Beat {
   readonly generation: number;
   readonly run: string;
-  /** How long the oldest late row has waited, or 0. */
-  readonly lag_ms: number;
+  /** How long the oldest late row has waited: 0 if none is late, `null` if unknown. */
+  readonly lag_ms: number | null;
   /** The hashes of the topics that have late rows. Left out when they are too many to list. */
   readonly late?: number[];
 }

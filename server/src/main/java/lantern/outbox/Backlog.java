@@ -42,6 +42,9 @@ final class Backlog {
   private final Map<String, Board> boards = new HashMap<>();
   private final SequencedSet<String> ready = new LinkedHashSet<>();
 
+  private final long madeNanos = System.nanoTime();
+  private boolean scanned;
+
   /** Says that the board has a row with this number. */
   synchronized void offer(String topic, long seq) {
     if (boards.size() >= MAX_BOARDS && !boards.containsKey(topic)) return;
@@ -50,10 +53,16 @@ final class Backlog {
     queue(topic, board, seq);
   }
 
-  /** After a scan of the whole outbox that began at this time. */
-  synchronized void forgetUnlessOfferedSince(long nanos) {
+  /** A scan of the whole outbox began at this time, so a board not offered since has no rows. */
+  synchronized void scannedSince(long nanos) {
+    scanned |= nanos - madeNanos > 0;
     boards.values().removeIf(board -> !board.taken && board.offeredNanos - nanos < 0);
     ready.removeIf(topic -> !boards.containsKey(topic));
+  }
+
+  /** Whether it has been told of the rows that are older than itself. */
+  synchronized boolean isScanned() {
+    return scanned;
   }
 
   /** Waits for at least one board. */

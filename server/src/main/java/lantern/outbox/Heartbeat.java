@@ -76,6 +76,7 @@ final class Heartbeat {
   }
 
   Duration beat() throws SQLException, IOException {
+    if (!backlog.isScanned()) return Relay.POLL_EVERY;
     var beat = database.transaction(this::writeIfDue);
     if (beat.key() == null) {
       answered = beat;
@@ -147,16 +148,17 @@ final class Heartbeat {
 
   /** Every viewer reads this, so it names late boards only by their hashes. */
   private String data(Beat beat) {
-    var late = backlog.waitingOver(EVERY, MAX_LISTED_BOARDS + 1);
-    long lagMillis = late.isEmpty() ? 0 : backlog.oldest().toMillis();
+    // Rows that are there when a relay starts, or after a pause, may have waited for any time.
+    boolean knowsAges = answered instanceof Beat last && last.run().equals(beat.run());
+    var late = backlog.waitingOver(knowsAges ? EVERY : Duration.ZERO, MAX_LISTED_BOARDS + 1);
+    var lag =
+        late.isEmpty() ? "0" : knowsAges ? Long.toString(backlog.oldest().toMillis()) : "null";
     var hashes = late.stream().map(String::hashCode).toList();
-    return "{\"generation\":"
-        + beat.generation()
-        + ",\"run\":\""
-        + beat.run()
-        + "\",\"lag_ms\":"
-        + lagMillis
-        + (late.size() > MAX_LISTED_BOARDS ? "" : ",\"late\":" + hashes)
-        + "}";
+    return "{\"generation\":%s,\"run\":\"%s\",\"lag_ms\":%s%s}"
+        .formatted(
+            beat.generation(),
+            beat.run(),
+            lag,
+            late.size() > MAX_LISTED_BOARDS ? "" : ",\"late\":" + hashes);
   }
 }

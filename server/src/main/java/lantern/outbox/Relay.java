@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Looks for boards with rows in the outbox, and hands each to its home. */
 public final class Relay {
   private static final System.Logger LOG = System.getLogger(Relay.class.getName());
-  private static final Duration POLL_EVERY = Duration.ofMillis(20);
+  static final Duration POLL_EVERY = Duration.ofMillis(20);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
   /** A scan of the whole outbox rests this many times as long as it took. */
@@ -128,10 +128,14 @@ public final class Relay {
   private Duration scanAll() throws SQLException {
     long startNanos = System.nanoTime();
     database.change(sql -> Rows.scanAll(sql, this::offer));
-    homes.values().forEach(home -> home.backlog.forgetUnlessOfferedSince(startNanos));
-    strays.forgetUnlessOfferedSince(startNanos);
+    homes.values().forEach(home -> home.backlog.scannedSince(startNanos));
+    strays.scannedSince(startNanos);
     var took = Duration.ofNanos(System.nanoTime() - startNanos);
-    return hasTxid ? LOOK_EVERY.plus(took.multipliedBy(FULL_SCAN_REST)) : POLL_EVERY.plus(took);
+    boolean polls =
+        hasTxid
+            && !homes.isEmpty()
+            && homes.values().stream().allMatch(home -> home.backlog.isScanned());
+    return polls ? LOOK_EVERY.plus(took.multipliedBy(FULL_SCAN_REST)) : POLL_EVERY.plus(took);
   }
 
   private void offer(String topic, long seq) {
