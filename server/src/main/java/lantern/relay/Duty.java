@@ -73,12 +73,17 @@ final class Duty {
         switch (role) {
           case FOLLOWER, STANDBY, READY -> {
             if (!isBest || unheardPuller) yield isNext ? Role.STANDBY : Role.FOLLOWER;
-            if (puller == null) yield Role.PULLER;
+            if (puller == null) yield isPromisedToAnother(peers) ? Role.STANDBY : Role.PULLER;
             yield mayRelieve(puller, nowNanos) ? Role.READY : Role.STANDBY;
           }
           case PULLER -> isRelieved(own, peers, nowNanos) ? Role.RESIGNING : Role.PULLER;
           case RESIGNING -> isPulling ? Role.RESIGNING : Role.FOLLOWER;
         };
+  }
+
+  /** One that is ready takes the lane as soon as it is free, before it can hear of a better. */
+  private boolean isPromisedToAnother(Peers peers) {
+    return role != Role.READY && peers.any(peer -> peer.status().claim() == Claim.READY);
   }
 
   private boolean mayRelieve(Peer puller, long nowNanos) {

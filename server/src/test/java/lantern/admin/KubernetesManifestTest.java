@@ -13,7 +13,9 @@ import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Test;
 import org.yaml.snakeyaml.Yaml;
 
-/** The manifest must roll in the steps that the simulator's {@code RolloutTest} shows to be safe. */
+/**
+ * The manifest must roll in the steps that the simulator's {@code RolloutTest} shows to be safe.
+ */
 class KubernetesManifestTest {
   @Test
   void aRolloutTakesNoPodUntilTheLastOneVotesAndThisOneCanBeSpared() throws IOException {
