@@ -191,6 +191,8 @@ final class HttpConnection extends Client {
       // refusing each of a long pipeline would add to an overload.
       refuse(exchange, refusal, !isRead(request) || refusal.code() == ErrorCode.OVERLOADED);
     }
+    if (reading instanceof Reading.Head && decoder != null && decoder.hasMore())
+      shard.awaitTurn(wire.valve);
   }
 
   private void route(HttpRequest request, String path, Exchange exchange) throws Refusal {

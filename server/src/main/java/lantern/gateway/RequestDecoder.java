@@ -44,6 +44,11 @@ final class RequestDecoder extends HttpRequestDecoder {
     return internalBuffer().capacity() + 2 * largestHeadBytes + parsed;
   }
 
+  /** Whether bytes wait behind the request that was last passed on. */
+  boolean hasMore() {
+    return internalBuffer().isReadable();
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {

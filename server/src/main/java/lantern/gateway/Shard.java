@@ -13,6 +13,7 @@ import lantern.delivery.Delivery;
 import lantern.delivery.Tally;
 import lantern.gateway.wire.SpillFile;
 import lantern.gateway.wire.Tls;
+import lantern.gateway.wire.Valve;
 import lantern.gateway.wire.Wire;
 import lantern.gateway.wire.WriteBuffer;
 import lantern.publish.Door;
@@ -45,6 +46,7 @@ final class Shard {
 
   private final WriteBuffer writeBuffer;
   private final ArrayDeque<Arrival> lobby = new ArrayDeque<>();
+  private final ArrayDeque<Valve> pipelines = new ArrayDeque<>();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Runnable work = fatal(this::work);
   private final Pressure pressure;
@@ -101,6 +103,16 @@ final class Shard {
     loop.execute(() -> subscribers.dismissAll(over, loop));
   }
 
+  /**
+   * Reads a connection's next request after the others have had a turn. Otherwise each new socket
+   * could bring a hundred requests, and the lobby would move a hundred times slower.
+   */
+  void awaitTurn(Valve valve) {
+    valve.pause();
+    pipelines.addLast(valve);
+    if (!woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
+  }
+
   private void wake() {
     if (!woken.get() && !woken.getAndSet(true)) execute(work);
   }
@@ -125,8 +137,10 @@ final class Shard {
     boolean more = delivery.work(nowNanos);
     if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
     startArrivals(nowNanos);
+    for (int i = 0; i < STARTS_AT_A_TIME && !pipelines.isEmpty(); i++) pipelines.remove().unpause();
+    more |= !lobby.isEmpty() || !pipelines.isEmpty();
     // The loop runs a plain task at once, and a scheduled one only after it has polled the sockets.
-    if ((more || !lobby.isEmpty()) && !woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
+    if (more && !woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
     else if (delivery.isLingering()) nap();
   }
 

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import lantern.access.Grant;
 import lantern.gateway.wire.Transport;
 import lantern.topic.Topic;
@@ -71,6 +73,34 @@ class GreedyClientsTest {
         port.waitForEveryShard();
       }
       slow.write("'}").expect(200, "'seq':1");
+    }
+  }
+
+  @Test
+  void aLongPipelineOfReadsTakesTurnsWithOtherConnections() throws Exception {
+    try (var port = port(1 << 20, "quiet", "greedy")) {
+      String read = "GET /v1/history?topic=lisbon/a HTTP/1.1\r\n" + GREEDY + "\r\n\r\n";
+      // A connection that starts with a read stays on the subscribers' thread.
+      Caller quiet = port.connect().request("GET /").expect(404, "");
+      Caller greedy = port.connect().request("GET /").expect(404, "");
+      var threadMayGoOn = new CompletableFuture<Void>();
+      var tokensCheckedAtEachPublish = new LinkedBlockingQueue<Integer>();
+      port.publisher =
+          (drafts, answer) -> {
+            tokensCheckedAtEachPublish.add(port.tokensChecked.get());
+            threadMayGoOn.join();
+            answer.accept(port.store(drafts));
+          };
+      String event = "{'topic':'lisbon/a','data':1}";
+      String head = "POST /v1/publish HTTP/1.1\r\n" + GREEDY + "\r\nContent-Length: ";
+      greedy.write(head + event.length() + "\r\n\r\n" + event + read.repeat(300));
+      tokensCheckedAtEachPublish.take();
+      quiet.post(event, QUIET);
+      threadMayGoOn.complete(null);
+
+      int before = tokensCheckedAtEachPublish.take();
+      assertTrue(before < 10, before + " requests went first");
+      for (int i = 0; i <= 300; i++) greedy.expect(200, "");
     }
   }
 

@@ -23,28 +23,47 @@ public final class Valve {
 
   private final Channel channel;
   private boolean shut;
+  private boolean paused;
 
   Valve(Channel channel) {
     this.channel = channel;
   }
 
   public boolean isShut() {
-    return shut;
+    return shut || paused;
   }
 
   public void shut() {
-    if (shut || !channel.isOpen()) return;
-    shut = true;
-    channel.config().setAutoRead(false);
-    channel.pipeline().addFirst(NO_READS);
+    set(true, paused);
   }
 
   public void open() {
-    if (!shut || !channel.isOpen()) return;
-    shut = false;
-    channel.pipeline().remove(NO_READS);
-    // Later, since the caller may be in the middle of a reply or a turn.
-    channel.eventLoop().execute(this::resume);
+    set(false, paused);
+  }
+
+  /** Keeps it shut until {@link #unpause}, whoever opens it meanwhile. */
+  public void pause() {
+    set(shut, true);
+  }
+
+  public void unpause() {
+    set(shut, false);
+  }
+
+  private void set(boolean nowShut, boolean nowPaused) {
+    if (!channel.isOpen()) return;
+    boolean wasShut = isShut();
+    shut = nowShut;
+    paused = nowPaused;
+    if (isShut() == wasShut) return;
+    if (isShut()) {
+      channel.config().setAutoRead(false);
+      channel.pipeline().addFirst(NO_READS);
+    } else {
+      channel.pipeline().remove(NO_READS);
+      // Later, since the caller may be in the middle of a reply or a turn.
+      channel.eventLoop().execute(this::resume);
+    }
   }
 
   /** What the decoder holds comes first, and may shut the valve again. */
@@ -54,6 +73,6 @@ public final class Valve {
     var tls = pipeline.context(SslHandler.class);
     if (tls == null) pipeline.fireChannelRead(Unpooled.EMPTY_BUFFER);
     else tls.fireChannelRead(Unpooled.EMPTY_BUFFER);
-    if (!shut) channel.config().setAutoRead(true);
+    if (!isShut()) channel.config().setAutoRead(true);
   }
 }
