@@ -102,24 +102,24 @@ final class Supply {
     boolean provenNewer = isNewerThan(askedAtNanos);
     var differs = provenNewer ? Continuation.REPLACED : Continuation.NOT_KNOWN;
     if (other.position() >= own.position()) return differs;
-    return switch (lane.log().read(other.position() + 1, 1)) {
+    // The next entry names the chain, but only the mark's own shows whether its epoch is right.
+    boolean checksEpoch =
+        !other.epoch().equals(own.epoch()) && other.position() >= lane.log().firstPosition();
+    return switch (lane.log().read(other.position() + (checksEpoch ? 0 : 1), 1)) {
       case Read.Pending _ -> Continuation.NOT_KNOWN;
       case Read.Trimmed _ ->
           other.position() == 0 || other.epoch().equals(own.epoch()) || provenNewer
               ? Continuation.TRIMMED
               : Continuation.NOT_KNOWN;
-      case Read.Entries(var entries)
-          when entries.isEmpty() || entries.getFirst().previousChain() != other.chain() ->
-          differs;
-      case Read.Entries(var entries) when other.position() == 0 ->
-          lane.mayBeCopiedFrom(entries.getFirst()) ? Continuation.YES : Continuation.TRIMMED;
-      case Read.Entries _ when other.epoch().equals(own.epoch()) -> Continuation.YES;
-      case Read.Entries _ ->
-          switch (lane.log().read(other.position(), 1)) {
-            case Read.Pending _ -> Continuation.NOT_KNOWN;
-            case Read.Entries(var held) when !held.getFirst().logId().equals(other) -> differs;
-            case Read.Entries _, Read.Trimmed _ -> Continuation.YES;
-          };
+      case Read.Entries(var entries) -> {
+        var entry = entries.getFirst();
+        boolean fits =
+            checksEpoch ? entry.logId().equals(other) : entry.previousChain() == other.chain();
+        if (!fits) yield differs;
+        yield other.position() > 0 || lane.mayBeCopiedFrom(entry)
+            ? Continuation.YES
+            : Continuation.TRIMMED;
+      }
     };
   }
 

@@ -158,6 +158,29 @@ class NewEpochTest {
     }
   }
 
+  /** In some rounds its mark ends a segment, and the home has room to load only one at a time. */
+  @Test
+  void aRegionThatIsBehindInTheOldEpochGoesOnIntoTheNew() {
+    var usual = Settings.of(1, 1);
+    var littleMemory = new Settings(usual.replicas(), 1, usual.retention(), true, true, false);
+    try (var world = World.running(littleMemory, 1)) {
+      var home = world.machines.getFirst();
+      world.judge.excuseLoss(home.region);
+      world.author.fields = 2_000;
+      for (int round = 0; round < 4; round++) {
+        world.author.start(ofMillis(20).toNanos());
+        Runnable mend = world.runFor(ofSeconds(1)).isolate(List.of(home));
+        world.runFor(ofSeconds(1)).author.stop();
+        home.restore(home.kill().snapshot()).start();
+        world.runFor(ofSeconds(5));
+
+        mend.run();
+
+        world.settle();
+      }
+    }
+  }
+
   private static List<Viewer> viewersOnEach(World world, List<Machine> machines) {
     var topics = List.of(world.topics.getFirst());
     return machines.stream().map(machine -> world.view(topics, List.of(machine))).toList();
