@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * region, so a gateway comes to see every replica's load without a link to each.
  */
 final class Failover {
-  /** A link that is silent for this long is closed. Until then, the gateway is not cut off. */
+  /** A replica that is silent for this long is dialled again. Until then, nobody is cut off. */
   static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** For want of another, the active link is kept longer: a replica that wakes has its reads. */
+  private static final long KEEP_ACTIVE_NANOS = MILLISECONDS.toNanos(5000);
 
   private static final int SPARES = 2;
   private static final long REDIAL_NANOS = MILLISECONDS.toNanos(250);
@@ -167,16 +170,28 @@ final class Failover {
           spares.contains(contact)
               ? spares.indexOf(contact) >= spares.size() - SPARES
               : contact.equals(active) || isNew;
-      boolean isSilent = contact.link.silenceNanos(nowNanos) > GIVE_UP_NANOS;
-      if (isSilent || (!isWanted && contact.publishes == 0)) contact.link.close();
+      long limitNanos = contact.equals(active) ? KEEP_ACTIVE_NANOS : GIVE_UP_NANOS;
+      boolean isSilent = contact.link.silenceNanos(nowNanos) > limitNanos;
+      if (isSilent || ((!isWanted || isRedundant(contact, nowNanos)) && contact.publishes == 0)) {
+        contact.link.close();
+      }
     }
     contacts.removeIf(contact -> contact.link.isClosed());
+  }
+
+  /** A second link to the active replica, which has turned out to answer on the first. */
+  private boolean isRedundant(Contact contact, long nowNanos) {
+    return active != null
+        && !contact.equals(active)
+        && contact.link.peer().equals(active.link.peer())
+        && active.isAnswering(nowNanos);
   }
 
   private void dialNext(long nowNanos) {
     dialAtNanos = nowNanos + REDIAL_NANOS;
     for (var id : rotation) {
-      if (contacts.stream().anyMatch(contact -> contact.link.peer().equals(id))) continue;
+      var links = contacts.stream().map(one -> one.link).filter(link -> link.peer().equals(id));
+      if (links.anyMatch(link -> link.silenceNanos(nowNanos) <= GIVE_UP_NANOS)) continue;
       contacts.add(new Contact(network.dial(id, Service.GATEWAY), nowNanos));
       rotation.remove(id);
       rotation.add(id);

@@ -227,6 +227,7 @@ final class Slicer {
       isTaken |= takes;
     }
     if (!isTaken) return;
+    table.prefetch(parsed.groups());
     for (var group : parsed.groups()) {
       table.watchersOf(group.topic(), watchers);
       Reply.Slice slice = null;

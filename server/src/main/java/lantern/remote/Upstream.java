@@ -165,8 +165,8 @@ public final class Upstream implements Endpoint, Topics, Freshness {
       forwarder.send(active, nowNanos);
     } else if (!ready) {
       reads.giveUp();
-      forwarder.refuseHeld();
     }
+    if (!ready) forwarder.refuseHeld();
     if (!inflow.isEmpty()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
     for (var contact : failover.contacts()) contact.outbox.flush(nowNanos);
     return nowNanos + Math.min(waitNanos, tickAtNanos - nowNanos);

@@ -2,6 +2,8 @@ package lantern.remote;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.List;
+import lantern.batch.Batch;
 import lantern.batch.TopicDigest;
 
 /**
@@ -17,6 +19,10 @@ final class WatchTable {
   private int slotWords = DIGEST_WORDS + 1;
   private long[] words = new long[slots * slotWords];
   private int size;
+
+  /** Keeps the compiler from dropping the loads. */
+  @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
+  private long prefetched;
 
   /** How many topics someone watches. */
   int size() {
@@ -52,6 +58,13 @@ final class WatchTable {
     }
     int needed = Math.max(MIN_SLOTS, Integer.highestOneBit(size) * 4);
     if (needed < slots / 2) resize(needed, slotWords);
+  }
+
+  /** Says what is about to be looked up, so that the CPU's cache misses overlap. */
+  void prefetch(List<Batch.Group> groups) {
+    long sum = 0;
+    for (int i = 0; i < groups.size(); i++) sum += words[home(groups.get(i).topic().high()) + DIGEST_WORDS];
+    prefetched = sum;
   }
 
   /** Replaces the contents of {@code seats} with those that watch the topic. */

@@ -43,7 +43,8 @@ final class GatewayThreads {
             replica::canPublish,
             replica::fitness,
             () -> attached().size());
-    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    // Each thread reads every batch, so more of them cost more when all is calm.
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     for (int i = 0; i < count; i++) {
       threads.add(
           new LinkThread<>(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import lantern.publish.Outcome;
@@ -426,6 +427,22 @@ class UpstreamTest {
     rig.run(1000);
 
     assertEquals(1, firstNumber(pages));
+  }
+
+  @Test
+  void theOnlyReplicaKeepsItsReadsThroughAPause() {
+    second.kill();
+    first.topics.publish(BOARD, 1);
+    rig.run(10);
+    first.isFrozen = true;
+    var pages = rig.read(BOARD, at(0), false);
+    rig.run(3000);
+    first.isFrozen = false;
+    rig.run(500);
+    assertEquals(1, firstNumber(pages));
+    var report = rig.gateway.report(rig.nowNanos);
+    assertEquals(List.of(), report.spares());
+    assertEquals(Set.of(0L), Set.copyOf(report.moves().values()));
   }
 
   @Test
