@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import lantern.cluster.LaneId;
 import lantern.peer.Link;
 import lantern.peer.WireReader;
@@ -26,6 +27,9 @@ final class Downstream {
   /** Only small answers are sent without credit, so this gateway asks and does not listen. */
   private static final int HOPELESS_BYTES = 64 << 20;
 
+  /** Each takes some 200 bytes. A gateway with 15,000 viewers sends a twentieth in a storm. */
+  private static final int MAX_CHORES = 1 << 20;
+
   private static final long SILENT_NANOS = SECONDS.toNanos(10);
 
   /** Its number in the watch tables. */
@@ -38,6 +42,8 @@ final class Downstream {
   private final Map<LaneId, Slicer> slicers;
   private final Inbox inbox;
   private final Topics.Reader reader;
+
+  private final ArrayDeque<Request.Chore> chores = new ArrayDeque<>();
 
   /** The reader bounds these. */
   private final ArrayDeque<Reply.Paged> pages = new ArrayDeque<>();
@@ -74,14 +80,33 @@ final class Downstream {
         // A gateway with a newer config file may know of more lanes.
         if (slicers.get(follow.lane()) instanceof Slicer lane) lane.follow(this, follow, nowNanos);
       }
-      case Request.Filter filter -> filter(filter, nowNanos);
+      case Request.Filter filter when filter.verb() == Request.Verb.RESUME -> filter(filter, nowNanos);
+      case Request.Chore chore -> {
+        if (chores.size() == MAX_CHORES) throw new WireReader.Malformed("too many requests wait");
+        chores.add(chore);
+      }
       case Request.Credit(long sliceBytes, long pageBytes) -> {
         sliceCreditBytes += sliceBytes;
         pageCreditBytes += pageBytes;
       }
-      case Request.Read(long id, var read) ->
-          reader.read(read, page -> inbox.add(_ -> pages.add(new Reply.Paged(id, page))));
     }
+  }
+
+  /** Takes up watches and reads for about that many topics. Returns whether more wait. */
+  boolean work(int topics, long nowNanos) {
+    for (int done = 0; done < topics && !chores.isEmpty(); ) {
+      switch (chores.removeFirst()) {
+        case Request.Filter filter -> {
+          filter(filter, nowNanos);
+          done += filter.topics().size();
+        }
+        case Request.Read request -> {
+          read(request);
+          done++;
+        }
+      }
+    }
+    return !chores.isEmpty();
   }
 
   /** Whether it may be sent its slices of another entry. */
@@ -134,7 +159,14 @@ final class Downstream {
     if (!hasLeft) reader.close();
     hasLeft = true;
     census = null;
+    chores.clear();
     pages.clear();
+  }
+
+  private void read(Request.Read request) {
+    Consumer<Topics.Answer> answer =
+        page -> inbox.add(_ -> pages.add(new Reply.Paged(request.id(), page)));
+    request.parse().ifPresentOrElse(read -> reader.read(read, answer), link::close);
   }
 
   private void filter(Request.Filter request, long nowNanos) {

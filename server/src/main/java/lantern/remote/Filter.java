@@ -26,7 +26,8 @@ import lantern.topic.Topic;
  * That is all that another replica needs to go on where this one stopped.
  */
 final class Filter {
-  private static final int TOPICS_PER_MESSAGE = 4096;
+  /** A replica takes up a message at a time, between passes. */
+  private static final int TOPICS_PER_MESSAGE = 64;
 
   private enum State {
     /** Its watch has yet to be sent, for the first time or again. */

@@ -33,6 +33,9 @@ public final class GatewayService implements Endpoint {
   /** While entries keep coming, each gateway gets one write this often. */
   private static final long BATCH_NANOS = MILLISECONDS.toNanos(4);
 
+  /** Watches and reads: some milliseconds of them, so that a storm delays no slice by more. */
+  private static final int CHORES_PER_TURN = 2048;
+
   private static final long CLEAR_LINK_NANOS = MILLISECONDS.toNanos(1);
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(60_000);
 
@@ -109,6 +112,7 @@ public final class GatewayService implements Endpoint {
     for (var slicer : rotation) if (slicer.turn(nowNanos)) waitNanos = 0;
     if (reports) report(nowNanos);
     for (var gateway : gateways.values()) {
+      if (gateway.work(Math.ceilDiv(CHORES_PER_TURN, gateways.size()), nowNanos)) waitNanos = 0;
       if (gateway.flush(nowNanos)) waitNanos = Math.min(waitNanos, CLEAR_LINK_NANOS);
     }
     return nowNanos + Math.min(waitNanos, reportAtNanos - nowNanos);

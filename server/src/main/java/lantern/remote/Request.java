@@ -1,6 +1,7 @@
 package lantern.remote;
 
 import java.util.List;
+import java.util.Optional;
 import lantern.batch.TopicDigest;
 import lantern.cluster.LaneId;
 import lantern.log.LogId;
@@ -8,6 +9,7 @@ import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
 import lantern.publish.Codec;
 import lantern.publish.Draft;
+import lantern.topic.Cursor;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,11 @@ sealed interface Request extends Message {
   /** This replica is a spare, or has been left and can drop the gateway's filter. Also repeated. */
   record StandBy() implements Request {}
 
+  /** A storm brings these by the thousand, so they wait their turn behind the slices. */
+  sealed interface Chore extends Request {}
+
   /** Changes the gateway's filter. */
-  record Filter(Verb verb, LaneId lane, List<TopicDigest> topics) implements Request {}
+  record Filter(Verb verb, LaneId lane, List<TopicDigest> topics) implements Chore {}
 
   enum Verb {
     /** Adds topics that the gateway had on its last replica, before the lane's {@link Follow}. */
@@ -44,7 +49,20 @@ sealed interface Request extends Message {
    */
   record Credit(long sliceBytes, long pageBytes) implements Request {}
 
-  record Read(long id, Topics.Read read) implements Request {}
+  /** A {@link Topics.Read}, whose topic is checked and hashed only when its turn comes. */
+  record Read(
+      long id, String topic, Cursor after, int maxEvents, int maxBytes, boolean underWay, int user, int connection)
+      implements Chore {
+    Read(long id, Topics.Read read) {
+      this(id, read.topic().name(), read.after(), read.maxEvents(), read.maxBytes(), read.underWay(),
+          read.asker().user().hashCode(), read.asker().connection().hashCode());
+    }
+
+    Optional<Topics.Read> parse() {
+      var asker = new Topics.Asker(user, connection);
+      return Topic.parse(topic).map(it -> new Topics.Read(it, after, maxEvents, maxBytes, underWay, asker));
+    }
+  }
 
   /**
    * @param askedAtNanos on the replica's clock, so that its time limits run from the client's call
@@ -69,10 +87,10 @@ sealed interface Request extends Message {
       }
       case Credit(long sliceBytes, long pageBytes) ->
           out.number(4).number(sliceBytes).number(pageBytes);
-      case Read(long id, Topics.Read read) -> {
-        Message.write(read.after(), out.number(5).number(id).text(read.topic().name()));
-        out.number(read.maxEvents()).number(read.maxBytes()).flag(read.underWay());
-        out.int32(read.asker().user().hashCode()).int32(read.asker().connection().hashCode());
+      case Read read -> {
+        Message.write(read.after, out.number(5).number(read.id).text(read.topic));
+        out.number(read.maxEvents).number(read.maxBytes).flag(read.underWay);
+        out.int32(read.user).int32(read.connection);
       }
       case Publish(long id, long askedAtNanos, List<Draft> drafts) ->
           out.number(6).number(id).int64(askedAtNanos).list(drafts, one -> Codec.write(one, out));
@@ -90,7 +108,7 @@ sealed interface Request extends Message {
               in.packed(() -> Message.readDigest(in)));
       case 3 -> new Follow(Message.readLane(in), in.flag() ? in.logId() : null, in.count());
       case 4 -> new Credit(in.count(), in.count());
-      case 5 -> new Read(in.count(), readRead(in));
+      case 5 -> readRead(in);
       default -> new Publish(in.count(), in.int64(), in.list(() -> Codec.readDraft(in)));
     };
   }
@@ -115,17 +133,15 @@ sealed interface Request extends Message {
         in.count());
   }
 
-  private static Topics.Read readRead(WireReader in) {
-    return new Topics.Read(
-        readTopic(in),
+  private static Read readRead(WireReader in) {
+    return new Read(
+        in.count(),
+        in.text(),
         Message.readCursor(in),
         Math.clamp(in.count(), 1, PAGE_MAX_EVENTS),
         Math.clamp(in.count(), 1, PAGE_MAX_BYTES),
         in.flag(),
-        new Topics.Asker(in.int32(), in.int32()));
-  }
-
-  private static Topic readTopic(WireReader in) {
-    return Topic.parse(in.text()).orElseThrow(() -> new WireReader.Malformed("a topic is invalid"));
+        in.int32(),
+        in.int32());
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * an entry as the pass reaches it. So a slow gateway holds a position here, and no backlog.
  */
 final class Slicer {
-  private static final int PASS_BYTES = 256 << 10;
+  private static final int PASS_BYTES = 512 << 10;
   private static final int LOAD_BYTES = 1 << 20;
 
   private final LaneId id;
@@ -58,8 +58,8 @@ final class Slicer {
 
   void filter(Downstream gateway, Request.Filter request, long nowNanos) {
     var follower = followerOf(gateway);
-    if (follower.isFollowing() == (request.verb() == Request.Verb.RESUME)) {
-      throw new WireReader.Malformed("topics are resumed before a lane is followed, and only then");
+    if (follower.isFollowing() && request.verb() == Request.Verb.RESUME) {
+      throw new WireReader.Malformed("topics are resumed after their lane's position may have advanced");
     }
     tip().ifPresent(tip -> follower.restartIfLost(id, tip, marks, nowNanos));
     for (var topic : request.topics()) {

@@ -418,6 +418,22 @@ class UpstreamTest {
   }
 
   @Test
+  void liveEventsOvertakeAStormOfWatches() {
+    first.watches.count(-100_000);
+    int[] answered = {0};
+    for (int i = 0; i < 50_000; i++) {
+      rig.gateway.fetch(Topic.parse("lisbon/" + i).orElseThrow(), () -> answered[0]++);
+    }
+    rig.run(2);
+    first.topics.publish(BOARD, 1);
+    rig.run(3);
+    assertEquals(List.of(1L), liveNumbers());
+    assertTrue(answered[0] < 25_000);
+    rig.run(100);
+    assertEquals(50_000, answered[0]);
+  }
+
+  @Test
   void aReadIsAskedAgainOfTheNextReplica() {
     first.topics.publish(BOARD, 2);
     second.topics.publish(BOARD, 2);
