@@ -53,12 +53,13 @@ class PureCoresTest {
           "java\\.security\\.MessageDigest",
           "java\\.time\\.Duration",
           "java\\.util\\.\\w*(List|Set|Map|Map\\$Entry|Queue|Deque|Collection|Iterator)",
-          "java\\.util\\.(Arrays|Collections|Comparator|Objects|Optional\\w*|zip\\.CRC32C)",
+          "java\\.util\\.(Arrays|BitSet|Collections|Comparator|Objects|Optional\\w*|zip\\.CRC32C)",
           "java\\.util\\.(function\\..*|stream\\..*|random\\.RandomGenerator)",
           "java\\.util\\.concurrent\\.(CompletableFuture|ConcurrentLinkedQueue|Executor|TimeUnit)",
           "java\\.util\\.concurrent\\.atomic\\..*",
+          "java\\.util\\.concurrent\\.CopyOnWriteArrayList",
           "com\\.github\\.luben\\.zstd\\.Zstd(\\w+Ctx|Dict\\w+)?",
-          "it\\.unimi\\.dsi\\.fastutil\\.objects\\.Object2ObjectOpenHashMap",
+          "it\\.unimi\\.dsi\\.fastutil\\.(objects\\.Object2ObjectOpenHashMap|ints\\.Int(Array)?List)",
           "org\\.jspecify\\..*");
 
   /** The ways in which harmless classes still read the machine, wait, or start threads. */

@@ -80,7 +80,8 @@ final class Downstream {
         // A gateway with a newer config file may know of more lanes.
         if (slicers.get(follow.lane()) instanceof Slicer lane) lane.follow(this, follow, nowNanos);
       }
-      case Request.Filter filter when filter.verb() == Request.Verb.RESUME -> filter(filter, nowNanos);
+      case Request.Filter filter when filter.verb() == Request.Verb.RESUME ->
+          filter(filter, nowNanos);
       case Request.Chore chore -> {
         if (chores.size() == MAX_CHORES) throw new WireReader.Malformed("too many requests wait");
         chores.add(chore);

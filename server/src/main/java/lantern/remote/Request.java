@@ -51,16 +51,31 @@ sealed interface Request extends Message {
 
   /** A {@link Topics.Read}, whose topic is checked and hashed only when its turn comes. */
   record Read(
-      long id, String topic, Cursor after, int maxEvents, int maxBytes, boolean underWay, int user, int connection)
+      long id,
+      String topic,
+      Cursor after,
+      int maxEvents,
+      int maxBytes,
+      boolean underWay,
+      int user,
+      int connection)
       implements Chore {
     Read(long id, Topics.Read read) {
-      this(id, read.topic().name(), read.after(), read.maxEvents(), read.maxBytes(), read.underWay(),
-          read.asker().user().hashCode(), read.asker().connection().hashCode());
+      this(
+          id,
+          read.topic().name(),
+          read.after(),
+          read.maxEvents(),
+          read.maxBytes(),
+          read.underWay(),
+          read.asker().user().hashCode(),
+          read.asker().connection().hashCode());
     }
 
     Optional<Topics.Read> parse() {
       var asker = new Topics.Asker(user, connection);
-      return Topic.parse(topic).map(it -> new Topics.Read(it, after, maxEvents, maxBytes, underWay, asker));
+      return Topic.parse(topic)
+          .map(it -> new Topics.Read(it, after, maxEvents, maxBytes, underWay, asker));
     }
   }
 

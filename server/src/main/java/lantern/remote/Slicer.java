@@ -59,7 +59,8 @@ final class Slicer {
   void filter(Downstream gateway, Request.Filter request, long nowNanos) {
     var follower = followerOf(gateway);
     if (follower.isFollowing() && request.verb() == Request.Verb.RESUME) {
-      throw new WireReader.Malformed("topics are resumed after their lane's position may have advanced");
+      throw new WireReader.Malformed(
+          "topics are resumed after their lane's position may have advanced");
     }
     tip().ifPresent(tip -> follower.restartIfLost(id, tip, marks, nowNanos));
     for (var topic : request.topics()) {

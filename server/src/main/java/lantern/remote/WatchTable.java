@@ -63,7 +63,8 @@ final class WatchTable {
   /** Says what is about to be looked up, so that the CPU's cache misses overlap. */
   void prefetch(List<Batch.Group> groups) {
     long sum = 0;
-    for (int i = 0; i < groups.size(); i++) sum += words[home(groups.get(i).topic().high()) + DIGEST_WORDS];
+    for (int i = 0; i < groups.size(); i++)
+      sum += words[home(groups.get(i).topic().high()) + DIGEST_WORDS];
     prefetched = sum;
   }
 
