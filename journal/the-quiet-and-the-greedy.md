@@ -12,7 +12,7 @@
 | Room for history pages | Everyone, once a page overshot the total | Taken back from whoever holds most |
 | Room for half-sent bodies | The longest silent, so a slow upload beside a flood | The same |
 | Room for requests' text, held until the reply was read | Everyone | That limit is gone. Unread replies count with half-sent bodies |
-| A thread's time for new sockets | Every new connection waited 4 s behind 4,000 sockets with 128 cheap reads each. The audit's record showed it, but its limit of 5 s let it pass | Pipelined reads take turns |
+| A thread's time for new sockets | Every new connection waited 4 s behind 4,000 sockets with 128 cheap reads each. The audit's record showed it, but its limit of 5 s let it pass | Pipelined reads take turns. That alone left 3 s: Netty was also accepting one socket for each poll, and not the 256 that it was set to |
 | A lane with a backlog | Any topic past 256 KiB in 250 ms | Only those of the project with the backlog |
 | Disk space | Any topic past 4 KiB in 250 ms, and never a flood spread over many | The projects that store most |
 

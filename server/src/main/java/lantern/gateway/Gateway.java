@@ -129,7 +129,11 @@ public final class Gateway implements AutoCloseable {
 
   private void listen(InetSocketAddress address) throws IOException {
     listener.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
-    var accepts = new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_A_TIME);
+    // Left to guess whether more wait, Netty's epoll transport accepts one socket for each poll.
+    var accepts =
+        new ServerChannelRecvByteBufAllocator()
+            .respectMaybeMoreData(false)
+            .maxMessagesPerRead(ACCEPTS_AT_A_TIME);
     listener.config().setRecvByteBufAllocator(accepts);
     var forAnyone = shards.subList(0, limits.shards());
     var forPublishers = shards.subList(limits.shards(), shards.size());

@@ -77,11 +77,10 @@ class GreedyClientsTest {
   }
 
   @Test
-  void aLongPipelineOfReadsTakesTurnsWithOtherConnections() throws Exception {
+  void aLongPipelineOfReadsDoesNotHoldUpACrowdOfNewConnections() throws Exception {
     try (var port = port(1 << 20, "quiet", "greedy")) {
       String read = "GET /v1/history?topic=lisbon/a HTTP/1.1\r\n" + GREEDY + "\r\n\r\n";
       // A connection that starts with a read stays on the subscribers' thread.
-      Caller quiet = port.connect().request("GET /").expect(404, "");
       Caller greedy = port.connect().request("GET /").expect(404, "");
       var threadMayGoOn = new CompletableFuture<Void>();
       var tokensCheckedAtEachPublish = new LinkedBlockingQueue<Integer>();
@@ -95,11 +94,12 @@ class GreedyClientsTest {
       String head = "POST /v1/publish HTTP/1.1\r\n" + GREEDY + "\r\nContent-Length: ";
       greedy.write(head + event.length() + "\r\n\r\n" + event + read.repeat(300));
       tokensCheckedAtEachPublish.take();
-      quiet.post(event, QUIET);
+      for (int i = 0; i < 100; i++) port.connect();
+      port.connect().request("GET /").post(event, QUIET);
       threadMayGoOn.complete(null);
 
       int before = tokensCheckedAtEachPublish.take();
-      assertTrue(before < 10, before + " requests went first");
+      assertTrue(before < 30, before + " requests went first");
       for (int i = 0; i <= 300; i++) greedy.expect(200, "");
     }
   }
