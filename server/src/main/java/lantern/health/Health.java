@@ -63,6 +63,7 @@ public final class Health implements Endpoint {
   private final Channel consensus;
   private final Channel publishes;
   private final Channel copies;
+  private final Channel routing;
   private final Vitals vitals;
   private final Map<ReplicaId, Neighbour> neighbours = new LinkedHashMap<>();
   private Heartbeat told = Heartbeat.WELL;
@@ -82,6 +83,7 @@ public final class Health implements Endpoint {
     heartbeats = control.openChannel();
     heartbeats.deliverTo(this);
     consensus = control.openChannel();
+    routing = control.openChannel();
     bulk = new Mesh(self, ids, network, Service.BULK, this::graceNanos, nowNanos);
     publishes = bulk.openChannel();
     copies = bulk.openChannel();
@@ -111,6 +113,10 @@ public final class Health implements Endpoint {
 
   public Channel copies() {
     return copies;
+  }
+
+  public Channel routing() {
+    return routing;
   }
 
   /** Until now the replica was starting, and its stalls were no sign of sickness. */

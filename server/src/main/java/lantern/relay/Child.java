@@ -114,7 +114,7 @@ final class Child {
         if (order.stop() != WanMessage.Stop.NO) beatAtNanos = nowNanos;
       }
       case Request request -> {
-        requests.add(request);
+        requests.add(request, nowNanos);
         requestedAtNanos = nowNanos;
       }
     }
@@ -167,6 +167,7 @@ final class Child {
   long finishTurn(boolean linkIsReady, long nowNanos) {
     boolean isLoading = !requests.isEmpty() || (outflow != null && outflow.isLoading());
     long nextNanos = isLoading && linkIsReady ? nowNanos + LOAD_NANOS : Long.MAX_VALUE;
+    if (!linkIsReady) requests.giveBackIfOverdue(nowNanos);
     var served = requests.news();
     if (served != null) codec.send(link, served, nowNanos);
     if (outflow == null || !outflow.isWatched(nowNanos)) return nextNanos;

@@ -41,6 +41,11 @@ final class Children {
     return children.isEmpty();
   }
 
+  LaneRate rate() {
+    rate.update();
+    return rate;
+  }
+
   boolean isAnyActive(long nowNanos) {
     for (var child : children.values()) if (child.isActive(nowNanos)) return true;
     return false;

@@ -6,6 +6,7 @@ import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.peer.Encoder;
 import lantern.peer.Network;
+import lantern.plan.Routing;
 import lantern.wan.Wan;
 
 /** What all the lanes of one replica share. */
@@ -18,6 +19,7 @@ record Context(
     RandomGenerator random,
     Neighbourhood neighbourhood,
     Wan wan,
+    Routing routing,
     Scheduler scheduler,
     DiskThrottle throttle,
     Encoder<Message> encoder) {}

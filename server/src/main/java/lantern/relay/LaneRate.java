@@ -19,6 +19,9 @@ final class LaneRate {
   private long clockMillis;
   private double bytesPerSecond;
   private double entriesPerSecond;
+  private long quarterBytes;
+  private long lastQuarterBytes;
+  private long earlierQuarterBytes;
 
   LaneRate(Supply supply) {
     this.supply = supply;
@@ -26,6 +29,11 @@ final class LaneRate {
 
   long bytesPerSecond() {
     return (long) bytesPerSecond;
+  }
+
+  /** The lower of the last two quarters of a second, so that one large entry does not count. */
+  long heldBytesPerSecond() {
+    return 4 * Math.min(lastQuarterBytes, earlierQuarterBytes);
   }
 
   long entriesPerSecond() {
@@ -44,6 +52,12 @@ final class LaneRate {
 
   private void add(Entry entry) {
     double kept = Math.exp(-Math.abs(entry.clockMillis() - clockMillis) / 1000.0 / MEMORY_SECONDS);
+    if (entry.clockMillis() / 250 != clockMillis / 250) {
+      earlierQuarterBytes = lastQuarterBytes;
+      lastQuarterBytes = quarterBytes;
+      quarterBytes = 0;
+    }
+    quarterBytes += entry.sizeBytes();
     clockMillis = entry.clockMillis();
     bytesPerSecond = bytesPerSecond * kept + entry.sizeBytes() / MEMORY_SECONDS;
     entriesPerSecond = entriesPerSecond * kept + 1 / MEMORY_SECONDS;

@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Objects;
+import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.health.Stall;
 import lantern.log.Lane;
 import lantern.log.Room;
 import lantern.peer.Link;
+import lantern.plan.Feed;
 import lantern.relay.Duty.Role;
 import lantern.relay.LaneStatus.Claim;
 import lantern.relay.LaneStatus.Fitness;
@@ -60,6 +62,7 @@ final class LaneRelay implements Children.Host {
   private @Nullable ReplicaId pullerId;
   private @Nullable ReplicaId fitPullerId;
   private @Nullable ReplicaId lastPullerId;
+  private @Nullable Region parentRegion;
   private boolean hasSource;
   private boolean hasEverHadSource;
   private Fitness fitness = Fitness.BEHIND;
@@ -109,6 +112,26 @@ final class LaneRelay implements Children.Host {
   /** The replica of another region that feeds this one, once it has accepted. */
   @Nullable ReplicaId parent() {
     return puller == null ? null : puller.parent();
+  }
+
+  /** The replica of this region that has the duty, as far as this one knows. */
+  @Nullable ReplicaId puller() {
+    return pullerId;
+  }
+
+  @Nullable ReplicaId fitPuller() {
+    return fitPullerId;
+  }
+
+  /** What the planner needs to know, if this replica has the duty. */
+  @Nullable Feed feed(long nowNanos) {
+    if (duty.claim() != Claim.PULLER) return null;
+    if (supply.isHome()) {
+ var rate = children.rate();
+ return new Feed(context.region(), rate.bytesPerSecond(), rate.heldBytesPerSecond(), 0);
+}
+    long lagNanos = nowNanos - supply.lane().asOfNanos().orElse(nowNanos);
+    return parentRegion == null ? null : new Feed(parentRegion, 0, 0, Math.max(0, lagNanos) / 1_000_000);
   }
 
   boolean isCaughtUp() {
@@ -190,8 +213,12 @@ final class LaneRelay implements Children.Host {
       boolean wanted = context.home().wantsCatchUp(supply.id());
       copier.follow(wanted ? copier.aheadOrPresent(peers) : null, nowNanos);
     } else {
-      feed(nowNanos);
+      pull(nowNanos);
     }
+    // A region that is to take this one as its parent waits to see the new path.
+    var next = puller == null ? null : puller.nextParentRegion();
+    if (!Objects.equals(next, parentRegion)) children.announce();
+    parentRegion = next;
     outlets.tend();
     children.tend(nowNanos);
     repair.tend(nowNanos);
@@ -291,7 +318,7 @@ final class LaneRelay implements Children.Host {
    * A puller collects what its neighbours have before it asks across a link. When a split heals
    * there are two for a moment, and the one that is not pulling leaves that to the other.
    */
-  private void feed(long nowNanos) {
+  private void pull(long nowNanos) {
     boolean isPulling = puller != null && puller.isPulling(nowNanos);
     boolean hasRival = peers.puller() != null || peers.bridge() != null;
     boolean inCharge = duty.claim() == Claim.PULLER && (isPulling || !hasRival);
@@ -356,7 +383,7 @@ final class LaneRelay implements Children.Host {
         head,
         rate,
         supply.unfedNanos(nowNanos),
-        puller == null ? Path.NONE : puller.path(nowNanos),
+        puller == null ? Path.NONE : puller.path(),
         bulletins.contested(nowNanos));
   }
 }

@@ -124,8 +124,11 @@ final class Outflow {
 
   /** Whether it has only just been committed here, as opposed to being part of a backlog. */
   boolean isFresh(Entry entry) {
-    long ageMillis = supply.lane().committed().clockMillis() - entry.clockMillis();
-    return MILLISECONDS.toNanos(ageMillis) < Beats.SLOW_NANOS;
+    return ageNanos(entry) < Beats.SLOW_NANOS;
+  }
+
+  private long ageNanos(Entry entry) {
+    return MILLISECONDS.toNanos(supply.lane().committed().clockMillis() - entry.clockMillis());
   }
 
   void pass(Entry entry, int bytes) {
@@ -136,7 +139,7 @@ final class Outflow {
 
   /** Leaves part of a backlog for other regions to send, and returns when it may leave more. */
   long skip(long nowNanos) {
-    while (skipRate > 0 && due(nowNanos) instanceof Entry entry && !isFresh(entry)) {
+    while (skipRate > 0 && due(nowNanos) instanceof Entry entry && ageNanos(entry) > Beats.FAST_NANOS) {
       if (nowNanos < skipAtNanos) return skipAtNanos;
       int bytes = Math.min(SKIP_BYTES, entry.sizeBytes() - Offsets.inEntry(next));
       skipAtNanos =

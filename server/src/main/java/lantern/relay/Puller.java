@@ -66,7 +66,7 @@ final class Puller {
     this.codec = new WanCodec(supply.id());
     this.sources = new Sources(context, supply.id(), codec);
     this.policy = new RoutePolicy(context, supply, sources);
-    this.repairs = new Repairs(supply, sources, nowNanos);
+    this.repairs = new Repairs(context.routing(), supply, sources, nowNanos);
     var topology = context.topology();
     long lanes = (topology.regions().size() - 1L) * topology.lanesPerHome();
     long share = BUDGET_BYTES * topology.replicas(context.region()).size() / lanes;
@@ -97,8 +97,14 @@ final class Puller {
     return sources.homeEpoch(nowNanos);
   }
 
-  Path path(long nowNanos) {
-    return policy.path(nextParent(), nowNanos);
+  Path path() {
+    return policy.path(nextParent());
+  }
+
+  /** The region that it pulls from, or is moving to. */
+  @Nullable Region nextParentRegion() {
+    var next = nextParent();
+    return next == null ? null : next.region();
   }
 
   void receive(Link link, Message.Flow flow, long nowNanos) {
@@ -111,6 +117,7 @@ final class Puller {
     var subscription = source == null || late ? null : source.subscription();
     switch (message) {
       case Piece piece -> {
+        context.routing().received(link.region(), piece.length());
         if (mayPull || isPulling(nowNanos)) reassembly.add(piece);
         if (subscription != null) subscription.receive(piece, reassembly, nowNanos);
       }
@@ -187,10 +194,7 @@ final class Puller {
   /** Calm turns are many, and leave the routes to {@link #tend}. */
   private boolean needsSteering(long nowNanos) {
     if (!mayPull || snapshot != null) return false;
-    return parent == null
-        || reassembly.wantsTail()
-        || !sources.isHeard(parent, nowNanos)
-        || (move == null && parent.isFull());
+    return parent == null || reassembly.wantsTail() || !sources.isHeard(parent, nowNanos);
   }
 
   private void steer(long nowNanos) {
@@ -238,8 +242,9 @@ final class Puller {
       startOver(nowNanos);
       if (mayPull) snapshot = new SnapshotPull(context, source, supply, tally, nowNanos);
     } else if (!isOpen || move != null) {
-      boolean isCalm = mayPull && sources.behindNanos(source, nowNanos) == 0 && !source.isFull();
-      subscription.stop(isCalm && reason == Reason.QUICKER ? Stop.SOON : Stop.NOW);
+      boolean isCalm =
+          mayPull && sources.behindNanos(source, nowNanos) == 0 && !source.link().inbound().limited();
+      subscription.stop(isCalm && reason == Reason.PLANNED ? Stop.SOON : Stop.NOW);
     }
   }
 

@@ -28,8 +28,11 @@ import lantern.peer.Endpoint;
 import lantern.peer.Link;
 import lantern.peer.Network;
 import lantern.peer.WireReader;
+import lantern.plan.Feed;
+import lantern.plan.Routing;
 import lantern.wan.Wan;
 import lantern.wan.WanLink;
+import org.jspecify.annotations.Nullable;
 
 /** Moves committed entries between the replicas of a region, and between regions. */
 public final class Relay implements Endpoint, Wan.Listener {
@@ -85,6 +88,7 @@ public final class Relay implements Endpoint, Wan.Listener {
             random,
             new Neighbourhood(self, topology.neighbours(self), health, room, nowNanos),
             wan,
+            new Routing(self, topology, wan, health.routing(), nowNanos),
             new Scheduler(),
             new DiskThrottle(nowNanos),
             new Encoder<>(MessageCodec::write));
@@ -189,7 +193,11 @@ public final class Relay implements Endpoint, Wan.Listener {
         });
     var totals = new LinkedHashMap<Region, RelayReport.Totals>();
     tallies.forEach((home, tally) -> totals.put(home, tally.totals()));
-    return new RelayReport(feeds, totals, context.neighbourhood().silent());
+    return new RelayReport(feeds, totals, context.neighbourhood().silent(), context.routing().bottlenecks());
+  }
+
+  Routing routing() {
+    return context.routing();
   }
 
   LaneRelay lane(LaneId id) {
@@ -229,6 +237,23 @@ public final class Relay implements Endpoint, Wan.Listener {
     stirred.add(lane);
   }
 
+  /** The first puller that is well and hears other regions speaks for this one in routing. */
+  private @Nullable ReplicaId designated() {
+    for (var lane : lanes) {
+      if (!lane.supply().isHome() && lane.fitPuller() != null) return lane.fitPuller();
+    }
+    return homeLanes.getFirst().puller();
+  }
+
+  private Map<LaneId, Feed> feeds(long nowNanos) {
+    var feeds = new LinkedHashMap<LaneId, Feed>();
+    for (var lane : lanes) {
+      var feed = lane.feed(nowNanos);
+      if (feed != null) feeds.put(lane.supply().id(), feed);
+    }
+    return feeds;
+  }
+
   private void tend(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     if (nowNanos - tendAtNanos > PAUSE_NANOS) {
@@ -238,6 +263,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     neighbourhood.tend(nowNanos);
     for (var lane : lanes) lane.tend(nowNanos);
     stirred.addAll(lanes);
+    if (!news.isEmpty()) context.routing().tend(designated(), () -> feeds(nowNanos), nowNanos);
     for (var region : news) region.tend(nowNanos);
     neighbourhood.sendStatusIfDue(
         () -> lanes.stream().map(lane -> lane.status(nowNanos)).toList(), nowNanos);

@@ -5,15 +5,17 @@ import java.util.Map;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
+import lantern.plan.Plan.Bottleneck;
 
 /**
  * What the relay is doing on this replica.
  *
  * @param feeds the lanes that it pulls into its region, once the parent has accepted
  * @param totals for each other home, since the process started
+ * @param bottlenecks the links and egresses that the planner has seen full
  */
 public record RelayReport(
-    List<Feed> feeds, Map<Region, Totals> totals, List<ReplicaId> silentNeighbours) {
+    List<Feed> feeds, Map<Region, Totals> totals, List<ReplicaId> silentNeighbours, List<Bottleneck> bottlenecks) {
   public record Feed(LaneId lane, Region parent) {}
 
   public record Totals(

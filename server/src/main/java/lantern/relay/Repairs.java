@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import lantern.cluster.Region;
+import lantern.plan.Routing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +21,15 @@ final class Repairs {
 
   private static final double MIN_SHARE = 1.0 / 8;
 
+  private final Routing routing;
   private final Supply supply;
   private final Sources sources;
   private long askAtNanos;
   private long waitingHole = Offsets.END;
   private long waitingSinceNanos;
 
-  Repairs(Supply supply, Sources sources, long nowNanos) {
+  Repairs(Routing routing, Supply supply, Sources sources, long nowNanos) {
+ this.routing = routing;
     this.supply = supply;
     this.sources = sources;
     this.askAtNanos = nowNanos;
@@ -45,7 +48,7 @@ final class Repairs {
     boolean hasOtherWay = helpers.size() > 1;
     boolean willServe = parent != null && willServe(parent, nowNanos);
     // A link that is full is better left to the regions that have no other.
-    if (willServe) helpers.removeIf(Source::isFull);
+    if (willServe) helpers.removeIf(it -> it.isFull() && !routing.hasRoom(it.region(), 0));
     helpers.sort(Comparator.comparingLong(source -> costNanos(source, parent, nowNanos)));
     long waitedNanos = nowNanos - waitingSinceNanos;
     long bestNanos = Long.MAX_VALUE;
@@ -70,7 +73,10 @@ final class Repairs {
     return helpers(parent, nowNanos).stream().anyMatch(it -> it.position() > supply.position());
   }
 
-  /** The room that other regions' links have for what the parent's has none for. */
+  /**
+   * The room that other regions' links have for what the parent's has none for. A backlog that is
+   * shrinking anyway is spread only over those that the plan leaves free.
+   */
   long skipRate(Source parent, long nowNanos) {
     if (!parent.link().inbound().limited()) return 0;
     long rate = 0;
@@ -80,14 +86,15 @@ final class Repairs {
       boolean keepsUp =
           sources.behindNanos(source, nowNanos) == 0
               && !advert.path().upstream().contains(supply.region());
-      if (keepsUp) rate += laneShare(source);
+      boolean isWanted = parent.isFull() || routing.hasRoom(source.region(), advert.rate());
+      if (keepsUp && isWanted) rate += laneShare(source);
     }
     return rate;
   }
 
   /**
-   * A request cannot be taken back. So a link with a limit is asked only for what it can send at
-   * once, and the rest waits here for whichever link has room first.
+   * A request that is given back has lost a round trip. So a link with a limit is asked only for
+   * what it can send at once, and the rest waits here for whichever link has room first.
    */
   private static void request(
       Source source, Reassembly reassembly, long before, boolean hasOtherWay, long nowNanos) {
@@ -105,7 +112,7 @@ final class Repairs {
     var advert = sources.offer(parent, nowNanos);
     return advert != null
         && Supply.isFed(advert.unfedNanos())
-        && !parent.link().inbound().limited();
+        && !parent.isFull();
   }
 
   /** A little over this lane's part of the link's rate, so that the rate is pressed to rise. */

@@ -12,7 +12,7 @@ final class Requests {
   /** A request past this counts as served, and is made again. */
   private static final int MAX_RANGES = 16_384;
 
-  private record Wanted(long number, long from, long until) {}
+  private record Wanted(long number, long from, long until, long atNanos) {}
 
   private final EntryCursor entries;
   private final Deque<Wanted> queue = new ArrayDeque<>();
@@ -37,7 +37,7 @@ final class Requests {
     return queue.getFirst().until;
   }
 
-  void add(Request request) {
+  void add(Request request, long nowNanos) {
     if (request.series() != series) {
       clear();
       series = request.series();
@@ -49,7 +49,12 @@ final class Requests {
     if (queue.size() > MAX_RANGES) return;
     if (queue.isEmpty()) next = 0;
     for (var range : request.ranges())
-      queue.add(new Wanted(lastNumber, range.from(), range.until()));
+      queue.add(new Wanted(lastNumber, range.from(), range.until(), nowNanos));
+  }
+
+  /** The link has no room for them, so the puller is told that it may ask another region. */
+  void giveBackIfOverdue(long nowNanos) {
+    if (!queue.isEmpty() && nowNanos - queue.getFirst().atNanos > Beats.POLL_NANOS) clear();
   }
 
   void clear() {

@@ -115,7 +115,7 @@ final class WanCodec {
               head(in),
               rate(in),
               span(in),
-              new Path(in.list(() -> new Region(in.text())), span(in), span(in)),
+              new Path(in.list(() -> new Region(in.text())), span(in)),
               MessageCodec.bulletins(in));
       case PIECE -> piece(in);
       case PROGRESS ->
@@ -138,7 +138,7 @@ final class WanCodec {
     write(out.int64(m.epoch().value()), m.head()).number(m.rate()).number(m.unfedNanos());
     var path = m.path();
     out.list(path.upstream(), region -> out.text(region.name()));
-    out.number(path.delayNanos()).number(path.homeDelayNanos());
+    out.number(path.delayNanos());
     return MessageCodec.write(out, m.bulletins());
   }
 

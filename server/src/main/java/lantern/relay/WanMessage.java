@@ -89,10 +89,9 @@ sealed interface WanMessage {
    *
    * @param upstream its parent, asked or accepted, that one's parent, and so on to the home
    * @param delayNanos the way's length when nothing queues
-   * @param homeDelayNanos the length of its own link to the home, used or not
    */
-  record Path(List<Region> upstream, long delayNanos, long homeDelayNanos) {
-    static final Path NONE = new Path(List.of(), 0, 0);
+  record Path(List<Region> upstream, long delayNanos) {
+    static final Path NONE = new Path(List.of(), 0);
   }
 
   /**

@@ -111,10 +111,11 @@ public final class WanLink {
     return receiver == null ? Grant.INITIAL : receiver.grant;
   }
 
-  /** Of what the peer sends, or null if too little has lately arrived to tell. */
-  public @Nullable Congestion congestion(long nowNanos) {
-    if (receiver == null) return null;
-    return nowNanos - receiver.reviewedAtNanos < Wan.RETRY_NANOS ? receiver.congestion : null;
+  /** Of what the peer has lately sent. */
+  public Congestion congestion() {
+    if (receiver == null) return new Congestion(false, 0, 0);
+    long queueNanos = receiver.queue.delayNanos() - receiver.gauge.lastingDelayNanos();
+    return new Congestion(receiver.rates.isFull(), Math.max(0, queueNanos), receiver.loss);
   }
 
   /** With the queues as they are now. */
@@ -219,8 +220,8 @@ public final class WanLink {
     Grant grant = Grant.INITIAL;
     long peerDemand;
     long peerSlackNanos;
-    @Nullable Congestion congestion;
-    long reviewedAtNanos;
+    final StandingQueue queue = new StandingQueue();
+    double loss;
 
     Receiver(Header first, long nowNanos) {
       this.session = first.session();
@@ -245,6 +246,7 @@ public final class WanLink {
       peerSlackNanos = header.slackNanos();
       long number = resequencer.widen(header.number());
       var window = gauge.add(header, number, datagram.length, clock.queueDelayNanos(), nowNanos);
+      queue.add(clock.queueDelayNanos(), nowNanos);
       if (window != null) review(window, nowNanos);
       resequencer.add(
           header, Arrays.copyOfRange(datagram, Header.BYTES, datagram.length), nowNanos);
@@ -253,9 +255,7 @@ public final class WanLink {
 
     private void review(Gauge.Window window, long nowNanos) {
       rates.review(window, roundTripNanos() + Gauge.WINDOW_NANOS, nowNanos);
-      double loss = (double) window.lost() / window.sent();
-      congestion = new Congestion(rates.isFull(), window.queueNanos(), loss);
-      reviewedAtNanos = nowNanos;
+      loss = (double) window.lost() / window.sent();
       var before = grant;
       grant = rates.grant(gauge.extraDelayNanos());
       boolean changed = grant.rate() != before.rate() || grant.lossy() != before.lossy();

@@ -21,6 +21,10 @@ public final class Inspection {
     return relay.lane(lane).children().accepted();
   }
 
+  public static boolean isPlanner(Relay relay) {
+    return relay.routing().isPlanner();
+  }
+
   public static boolean isPuller(Relay relay, LaneId lane, long nowNanos) {
     return relay.lane(lane).status(nowNanos).claim() == LaneStatus.Claim.PULLER;
   }

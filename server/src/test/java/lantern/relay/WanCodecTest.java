@@ -39,7 +39,7 @@ class WanCodecTest {
               new WanMessage.Head(1, 8, 9),
               2,
               3,
-              new WanMessage.Path(List.of(REGION), 4, 5),
+              new WanMessage.Path(List.of(REGION), 4),
               List.of()),
           new WanMessage.Head(1, 2, 3),
           new Piece(3, Offsets.startOf(9) + 5, 100, new byte[] {1, 2, 3}, 1, 2),

@@ -31,6 +31,14 @@ final class Bottleneck {
     return new Bottleneck(world, from, to, bytesPerSecond, USUAL_QUEUE)::lift;
   }
 
+  /** Caps all the datagrams that a region sends to others, ahead of any cap on their links. */
+  static void capEgress(World world, List<Machine> region, long bytesPerSecond) {
+    var egress = new Bottleneck(world, List.of(), List.of(), bytesPerSecond, USUAL_QUEUE);
+    for (var to : world.machines) {
+      if (!region.contains(to)) region.forEach(from -> world.wires.path(from, to).egress = egress);
+    }
+  }
+
   void resize(long bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
   }

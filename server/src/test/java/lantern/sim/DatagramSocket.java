@@ -50,6 +50,15 @@ final class DatagramSocket implements Datagrams {
     var peer = remote.process;
     var path = world.wires.path(process.machine, remote);
     if (path.cuts > 0 || peer == null || !hasKeys(peer, path)) return;
+    int bytes = datagram.length + PACKET_OVERHEAD_BYTES;
+    if (path.egress == null) cross(path, peer, datagram);
+    else if (path.egress.admits(bytes)) {
+      world.time.after(path.egress.enqueue(bytes), () -> cross(path, peer, datagram));
+    }
+  }
+
+  private void cross(Wires.Path path, Instance peer, byte[] datagram) {
+    var remote = peer.machine;
     long delayNanos = path.delayNanos + path.extraNanos;
     if (path.isTcpOnly) delayNanos += Math.max(0, path.heldUntilNanos - world.time.nowNanos());
     if (path.bottleneck != null) {

@@ -3,6 +3,7 @@ package lantern.sim;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lantern.cluster.Region;
 import lantern.publish.Draft;
+import lantern.relay.Inspection;
 import lantern.relay.RelayReport;
 import lantern.topic.Topic;
 
@@ -41,13 +43,26 @@ final class Feeds {
    * @param places where each region lies, in rising order
    */
   Feeds(Settings settings, int... places) {
-    world = new World(settings, 1);
+    this(1L, settings, places);
+    world.settle().runFor(Duration.ofSeconds(8));
+  }
+
+  /** Five regions, as soon as every replica is ready. */
+  static Feeds justStarted(Settings settings, long seed) {
+    var feeds = new Feeds(seed, settings, LISBON, VIRGINIA, OREGON, MUMBAI, SYDNEY);
+    var world = feeds.world;
+    world.machines.forEach(Machine::start);
+    world.runUntil("all are ready", () -> world.machines.stream().allMatch(world::isWell));
+    return feeds;
+  }
+
+  private Feeds(long seed, Settings settings, int... places) {
+    world = new World(settings, seed);
     home = world.topology.regions().getFirst();
     for (int a = 0; a < settings.replicas().size(); a++) {
       for (int b = 0; b < a; b++)
         lay(a, b, MILLISECONDS.toNanos(ONE_WAY_MILLIS[places[a]][places[b]]));
     }
-    world.settle().runFor(Duration.ofSeconds(8));
   }
 
   /** From now on, spreads this many bytes a second over the home's lanes. */
@@ -64,6 +79,20 @@ final class Feeds {
     var topics = world.topology.lanes(home).stream().map(lane -> world.topicsOf(lane).getFirst());
     publishAtRandom(topics.toList(), 1e9 * EVENT_BYTES / bytesPerSecond);
     return run(3);
+  }
+
+  /** From now on, any home's lanes get events at random moments, in these proportions. */
+  void loadLanes(int home, double bytesPerSecond, double... weights) {
+    var lanes = world.topology.lanes(world.topology.regions().get(home));
+    double sum = Arrays.stream(weights).sum();
+    for (var lane : lanes) {
+      double rate = bytesPerSecond * weights[lane.number()] / sum;
+      publishAtRandom(world.topicsOf(lane).subList(0, 1), 1e9 * EVENT_BYTES / rate);
+    }
+  }
+
+  static boolean isPlanner(Machine machine) {
+    return Inspection.isPlanner(RelayJudge.relay(machine));
   }
 
   Feeds run(int seconds) {
@@ -103,6 +132,10 @@ final class Feeds {
 
   /** The lag that a replica would report, which the judge holds to be no less than the truth. */
   long lagMillis(Machine machine) {
+    return lagMillis(machine, home);
+  }
+
+  long lagMillis(Machine machine, Region home) {
     long asOfNanos = machine.process.standing(home).asOfNanos().orElseThrow();
     return (machine.nowNanos() - asOfNanos) / 1_000_000;
   }
@@ -131,7 +164,8 @@ final class Feeds {
     byte[] data = new byte[bytes];
     noise.nextBytes(data);
     var draft = new Draft(topic, data, null, OptionalLong.empty());
-    world.author.publish(world.in(LISBON).getLast(), List.of(draft), _ -> {});
+    var running = world.in(topic.lane(world.topology).home()).stream().filter(Machine::isUp).toList();
+    if (!running.isEmpty()) world.author.publish(running.getLast(), List.of(draft), _ -> {});
   }
 
   private void repeat(Runnable step) {

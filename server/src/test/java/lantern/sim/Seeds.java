@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
@@ -18,7 +19,7 @@ import lantern.index.IndexLimits;
 /** Runs worlds with random faults. {@code scripts/simulate} starts it. */
 public final class Seeds {
   private static final Duration FAULTS_FOR = Duration.ofSeconds(60);
-  private static final Logger PRODUCT_LOG = Logger.getLogger("lantern");
+  static final Logger PRODUCT_LOG = Logger.getLogger("lantern");
 
   private Seeds() {}
 
@@ -65,7 +66,7 @@ public final class Seeds {
     }
   }
 
-  private static void showProductLog(World world) {
+  static void showProductLog(World world) {
     PRODUCT_LOG.setLevel(World.TRACING ? Level.INFO : Level.OFF);
     if (!World.TRACING) return;
     PRODUCT_LOG.setUseParentHandlers(false);
@@ -78,11 +79,18 @@ public final class Seeds {
         });
   }
 
-  /** Takes the first seed, how many to run, and {@code large} for a region of 40. */
+  /** Takes the first seed, how many to run, and the kind of world. */
   public static void main(String[] args) {
     long first = Long.parseLong(args[0]);
     int count = Integer.parseInt(args[1]);
-    boolean large = args.length > 2 && args[2].equals("large");
+    LongFunction<Map<String, Long>> world =
+        switch (args.length > 2 ? args[2] : "faults") {
+          case "faults" -> seed -> run(seed, false);
+          case "large" -> seed -> run(seed, true);
+          case "recovery" -> seed -> Recovery.run(seed, false);
+          case "tight" -> seed -> Recovery.run(seed, true);
+          default -> throw new IllegalArgumentException("no such kind of world: " + args[2]);
+        };
     int enough = Integer.getInteger("failures", 20);
     var totals = new ConcurrentSkipListMap<String, Long>();
     var passed = new AtomicInteger();
@@ -94,7 +102,7 @@ public final class Seeds {
             () -> {
               if (failed.get() >= enough) return;
               try {
-                run(seed, large).forEach((what, times) -> totals.merge(what, times, Long::sum));
+                world.apply(seed).forEach((what, times) -> totals.merge(what, times, Long::sum));
                 if (passed.incrementAndGet() % 500 == 0)
                   System.out.println(passed + " passed so far");
               } catch (AssertionError e) {

@@ -37,6 +37,9 @@ final class Wires {
 
     long heldUntilNanos;
 
+    /** The cap on all that leaves the sender's region, which a datagram passes first. */
+    Bottleneck egress;
+
     /** How many faults block it now. */
     int cuts;
 

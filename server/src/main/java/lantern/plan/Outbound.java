@@ -1,0 +1,121 @@
+package lantern.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One region's egress and outgoing links, and which of them is to blame for a queue.
+ *
+ * <p>A full egress delays all that leaves the region, even control messages on links that carry no
+ * lane. So the queue that all its links share is the egress's, and the rest is a link's own.
+ */
+final class Outbound {
+  /** The egress is to blame if its part of a full link's queue is at least this. */
+  private static final double SHARED = 0.4;
+
+  /** Anything shorter may be a busy host. */
+  private static final double MIN_QUEUE_MILLIS = 5;
+
+  /** While the egress is tight, its links' queues differ by up to this much anyway. */
+  private static final double NOISE_MILLIS = 35;
+
+  /** Two regions at one distance may report the same moment this far apart. */
+  private static final double SKEW_MILLIS = 200;
+
+  /** The link to one other region. */
+  static final class Link {
+    final Capacity capacity;
+    final FlapDamping flaps;
+    final Average queueMillis;
+    double delayMillis;
+    private long suspectSinceNanos;
+    private long suspectAtNanos;
+
+    Link(long nowNanos) {
+      capacity = new Capacity(nowNanos);
+      flaps = new FlapDamping(nowNanos);
+      queueMillis = new Average(Capacity.MEMORY_NANOS / 2, 0, nowNanos);
+      suspectAtNanos = nowNanos - Capacity.MEMORY_NANOS;
+    }
+
+    /** Returns for how long it has been, allowing for short breaks. */
+    private double suspect(long nowNanos) {
+      if (nowNanos - suspectAtNanos >= Capacity.MEMORY_NANOS) suspectSinceNanos = nowNanos;
+      suspectAtNanos = nowNanos;
+      return (nowNanos - suspectSinceNanos) / 1e6;
+    }
+  }
+
+  private record Reading(Link link, Inflow inflow) {}
+
+  private final Capacity egress;
+  private final List<Link> links = new ArrayList<>();
+
+  Outbound(int regions, long nowNanos) {
+    this.egress = new Capacity(nowNanos);
+    for (int to = 0; to < regions; to++) links.add(new Link(nowNanos));
+  }
+
+  Capacity egress() {
+    return egress;
+  }
+
+  Link link(int to) {
+    return links.get(to);
+  }
+
+  /**
+   * @param inflows what each region receives from this one, if that is known
+   * @param isShort no plan fits the findings
+   */
+  void learn(@Nullable Inflow[] inflows, boolean isShort, long nowNanos) {
+    var readings = new ArrayList<Reading>();
+    double total = 0;
+    for (int to = 0; to < inflows.length; to++) {
+      var inflow = inflows[to];
+      var link = link(to);
+      link.capacity.read(inflow == null ? 0 : (double) inflow.rate(), isShort, nowNanos);
+      if (inflow == null) continue;
+      link.delayMillis = (double) inflow.delayMillis();
+      link.queueMillis.add((double) inflow.queueMillis(), nowNanos);
+      readings.add(new Reading(link, inflow));
+      total += (double) inflow.rate();
+    }
+    egress.read(total, isShort, nowNanos);
+    blame(readings, total, nowNanos);
+  }
+
+  private void blame(List<Reading> readings, double total, long nowNanos) {
+    double sharedMillis = readings.size() < 2 ? 0 : Double.MAX_VALUE;
+    double sharedNowMillis = sharedMillis;
+    for (var it : readings) {
+      sharedMillis = Math.min(sharedMillis, it.link.queueMillis.value());
+      sharedNowMillis = Math.min(sharedNowMillis, (double) it.inflow.queueMillis());
+    }
+    boolean isTight = egress.isTight(nowNanos);
+    boolean isEgressFull = false;
+    for (var it : readings) {
+      if (!it.inflow.full()) continue;
+      double queueMillis = it.link.queueMillis.value();
+      double ownMillis = queueMillis - sharedMillis;
+      if (sharedMillis > Math.max(MIN_QUEUE_MILLIS, SHARED * queueMillis)) {
+        isEgressFull = true;
+      } else if (ownMillis > (isTight ? NOISE_MILLIS : MIN_QUEUE_MILLIS)
+          && it.link.suspect(nowNanos) >= (isTight ? 2 * SKEW_MILLIS : skewMillis(it, readings))) {
+        double nowMillis = Math.min(ownMillis, (double) it.inflow.queueMillis());
+        it.link.capacity.foundFull((double) it.inflow.rate(), nowMillis, nowNanos);
+      }
+    }
+    if (isEgressFull) egress.foundFull(total, Math.min(sharedMillis, sharedNowMillis), nowNanos);
+  }
+
+  /** A link with no queue clears the egress only once its region has reported the same moment. */
+  private static double skewMillis(Reading full, List<Reading> readings) {
+    return readings.stream()
+        .filter(it -> it.link.queueMillis.value() <= SHARED * full.link.queueMillis.value())
+        .mapToDouble(it -> 2 * (it.link.delayMillis - full.link.delayMillis) + SKEW_MILLIS)
+        .min()
+        .orElse(0);
+  }
+}

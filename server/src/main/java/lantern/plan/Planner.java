@@ -1,0 +1,147 @@
+package lantern.plan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import lantern.cluster.Region;
+import lantern.cluster.Topology;
+import lantern.plan.Plan.Bottleneck;
+import lantern.plan.Plan.Route;
+import lantern.plan.TreeSearch.Limit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the regions' surveys into a plan for all homes. It starts from the parents that the pullers
+ * report and from the last plan's bottlenecks, so any replica can take over.
+ */
+final class Planner {
+  /** What passing through a region adds to a lane's delay. */
+  private static final double HOP_MILLIS = 20;
+
+  /** No plan fits if the best leaves a resource fuller than this. */
+  private static final double SHORT_SHARE = 0.9;
+
+  /** A home's rate must exceed its average by this much to be more than chance. */
+  private static final double BURST = 1.25;
+
+  private static final double ALIKE = 2;
+  private static final double GUESS = 1;
+
+  private final List<Region> regions;
+  private final int lanesPerHome;
+  private final List<Outbound> outbound = new ArrayList<>();
+  private final List<LaneTree> trees = new ArrayList<>();
+  private long fittedAtNanos;
+
+  Planner(Topology topology, Plan last, long nowNanos) {
+    this.regions = topology.regions();
+    this.lanesPerHome = topology.lanesPerHome();
+    this.fittedAtNanos = nowNanos;
+    regions.forEach(_ -> outbound.add(new Outbound(regions.size(), nowNanos)));
+    topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, regions, outbound, nowNanos)));
+    for (var known : last.bottlenecks()) {
+      var to = known.to() == null ? known.from() : known.to();
+      capacity(regions.indexOf(known.from()), regions.indexOf(to)).assume((double) known.capacity());
+    }
+  }
+
+  /**
+   * @param heard the surveys of the regions that are heard
+   */
+  Plan plan(Map<Region, Survey> heard, long nowNanos) {
+    var surveys = regions.stream().map(heard::get).toArray(Survey[]::new);
+    for (int from = 0; from < regions.size(); from++) readLinks(from, surveys, nowNanos);
+    trees.forEach(tree -> tree.read(surveys, nowNanos));
+    for (int first = 0; first < trees.size(); first += lanesPerHome) {
+ followBurst(trees.subList(first, first + lanesPerHome));
+ }
+
+    var search = newSearch(nowNanos);
+    int[][] better = search.improve(trees.stream().map(it -> it.toSearch(nowNanos)).toList());
+    var routes = new ArrayList<Route>();
+    for (int i = 0; i < better.length; i++) routes.addAll(trees.get(i).advise(better[i], nowNanos));
+    var bottlenecks = bottlenecks(search, nowNanos);
+    if (bottlenecks.stream().noneMatch(it -> it.full() && it.load() > SHORT_SHARE * it.capacity())) {
+      fittedAtNanos = nowNanos;
+    }
+    return new Plan(routes, bottlenecks);
+  }
+
+  private static void followBurst(List<LaneTree> ofOneHome) {
+    double usual = ofOneHome.stream().mapToDouble(LaneTree::rate).sum();
+    double latest = ofOneHome.stream().mapToDouble(LaneTree::burstRate).sum();
+    if (latest > BURST * usual) ofOneHome.forEach(LaneTree::followBurst);
+  }
+
+  private void readLinks(int from, @Nullable Survey[] surveys, long nowNanos) {
+    var inflows = new @Nullable Inflow[regions.size()];
+    for (int to = 0; to < regions.size(); to++) {
+      inflows[to] = inflow(surveys[to], from);
+      // Orders and requests go the other way.
+      boolean isUp = inflows[to] != null && inflow(surveys[from], to) != null;
+      boolean endsAreHeard = surveys[from] != null && surveys[to] != null;
+      outbound.get(from).link(to).flaps.observe(isUp, endsAreHeard, nowNanos);
+    }
+    // While findings are still coming in, a plan often does not fit for a moment.
+    boolean isShort = nowNanos - fittedAtNanos > 4 * Capacity.MEMORY_NANOS;
+    outbound.get(from).learn(inflows, isShort, nowNanos);
+  }
+
+  private @Nullable Inflow inflow(@Nullable Survey survey, int from) {
+    return survey == null ? null : survey.inflows().get(regions.get(from));
+  }
+
+  private TreeSearch newSearch(long nowNanos) {
+    double[][] delayMillis = new double[regions.size()][regions.size()];
+    var limits = new Limit[regions.size()][regions.size()];
+    for (int from = 0; from < regions.size(); from++) {
+      for (int to = 0; to < regions.size(); to++) {
+        var link = outbound.get(from).link(to);
+        delayMillis[from][to] = link.delayMillis + HOP_MILLIS;
+        limits[from][to] = limit(capacity(from, to), nowNanos);
+      }
+    }
+    // Regions tend to be alike. Without this, each round would fill the next egress in line.
+    double[] known = outbound.stream().mapToDouble(it -> it.egress().rate()).filter(Double::isFinite).toArray();
+    if (known.length >= ALIKE && outbound.stream().anyMatch(it -> it.egress().isFull(nowNanos))) {
+      double largest = Arrays.stream(known).max().orElseThrow();
+      for (int from = 0; from < regions.size(); from++) {
+        if (Double.isFinite(limits[from][from].capacity())) continue;
+        double guess = Math.max(GUESS * largest, 2 * outbound.get(from).egress().peak());
+        limits[from][from] = new Limit(guess, Double.POSITIVE_INFINITY);
+      }
+    }
+    return new TreeSearch(delayMillis, limits);
+  }
+
+  /** A resource with room may be full for a moment, as for one large event. That moves nothing. */
+  private static Limit limit(Capacity capacity, long nowNanos) {
+    if (!capacity.isFull(nowNanos)) return new Limit(capacity.rate(), Double.POSITIVE_INFINITY);
+    return new Limit(capacity.rate(), capacity.hasLongBeenFull() ? 0 : SHORT_SHARE);
+  }
+
+  private List<Bottleneck> bottlenecks(TreeSearch search, long nowNanos) {
+    var bottlenecks = new ArrayList<Bottleneck>();
+    for (int from = 0; from < regions.size(); from++) {
+      for (int to = 0; to < regions.size(); to++) {
+        var capacity = capacity(from, to);
+        capacity.carry(search.load(from, to));
+        if (Double.isInfinite(capacity.rate())) continue;
+        bottlenecks.add(
+            new Bottleneck(
+                regions.get(from),
+                from == to ? null : regions.get(to),
+                (long) capacity.rate(),
+                (long) search.load(from, to),
+                capacity.isFull(nowNanos)));
+      }
+    }
+    return bottlenecks;
+  }
+
+  /** Of a link, or of the egress if both regions are the same. */
+  private Capacity capacity(int from, int to) {
+    return from == to ? outbound.get(from).egress() : outbound.get(from).link(to).capacity;
+  }
+}

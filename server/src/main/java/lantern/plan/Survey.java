@@ -1,0 +1,38 @@
+package lantern.plan;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.cluster.LaneId;
+import lantern.cluster.Region;
+
+/** What one replica, or a whole region, receives and pulls. */
+record Survey(Map<Region, Inflow> inflows, Map<LaneId, Feed> feeds) {
+  private static final long QUEUED_MILLIS = 8;
+  private static final long LOSSY_MILLIS = 150;
+
+  static Survey sum(Collection<Survey> surveys) {
+    var flows = new LinkedHashMap<Region, List<Inflow>>();
+    var feeds = new LinkedHashMap<LaneId, Feed>();
+    for (var survey : surveys) {
+      survey.inflows.forEach(
+          (from, flow) -> flows.computeIfAbsent(from, _ -> new ArrayList<>()).add(flow));
+      feeds.putAll(survey.feeds);
+    }
+    var inflows = new LinkedHashMap<Region, Inflow>();
+    flows.forEach((from, each) -> inflows.put(from, Inflow.sum(each)));
+    return new Survey(inflows, feeds);
+  }
+
+  boolean isCongested() {
+    return inflows.values().stream().anyMatch(it -> it.full() || it.queueMillis() > QUEUED_MILLIS);
+  }
+
+  /** Whether what this region sends straight here is likely to arrive. */
+  boolean hearsWell(Region from) {
+    var inflow = inflows.get(from);
+    return inflow != null && inflow.queueMillis() < LOSSY_MILLIS;
+  }
+}

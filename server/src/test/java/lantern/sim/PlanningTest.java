@@ -1,0 +1,95 @@
+package lantern.sim;
+
+import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.OREGON;
+import static lantern.sim.Feeds.SYDNEY;
+import static lantern.sim.Feeds.VIRGINIA;
+import static lantern.sim.RoutingTest.assertBelow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The planner finds the room, and then leaves the lanes alone. {@link Recovery} has random cases. */
+class PlanningTest {
+  private static final int FEED = 600_000;
+  private static final int LANES = 8;
+  private static final double[] EVEN = {1, 1, 1, 1, 1, 1, 1, 1};
+
+  private final Feeds feeds = Feeds.justStarted(Settings.of(1, 1, 1, 1, 1).withLanes(LANES), 1);
+  private final World world = feeds.world;
+  private final List<Machine> away = world.machines.subList(1, 5);
+
+  @Test
+  void aHomeWithAFullEgressRecoversFromAShortOutage() {
+    feeds.loadLanes(LISBON, FEED, EVEN);
+    Bottleneck.capEgress(world, world.in(LISBON), 5L * FEED / 2);
+    long moves = feeds.run(12).routeChanges(SYDNEY);
+    var heal = world.isolate(world.in(LISBON));
+    feeds.run(3);
+    heal.run();
+
+    assertBelow(1000, feeds.run(8).worstLagMillis(away, 5));
+    assertBelow(LANES + 1, feeds.routeChanges(SYDNEY) - moves);
+  }
+
+  @Test
+  void everyReplicaCanSayWhatIsFull() {
+    feeds.loadLanes(LISBON, FEED, EVEN);
+    Bottleneck.capEgress(world, world.in(LISBON), 2L * FEED);
+    Bottleneck.cap(world, world.in(VIRGINIA), world.in(SYDNEY), FEED / 4);
+    feeds.run(12);
+
+    for (var machine : world.machines) {
+      var found = RelayJudge.relay(machine).report().bottlenecks();
+      var egress = found.stream().filter(it -> it.from().equals(feeds.home)).findFirst().get();
+      assertNull(egress.to());
+      assertEquals(1.6 * FEED, (double) egress.capacity(), 0.4 * FEED);
+    }
+  }
+
+  @Test
+  void theOthersPlanOnWhenThePlannersRegionIsCutOff() {
+    feeds.loadLanes(OREGON, FEED, EVEN);
+    assertTrue(Feeds.isPlanner(feeds.run(3).world.in(LISBON).getFirst()));
+    world.isolate(world.in(LISBON));
+    Bottleneck.capEgress(world, world.in(OREGON), 2L * FEED);
+    feeds.run(12);
+
+    var oregon = world.topology.regions().get(OREGON);
+    for (var machine : away) assertBelow(1000, feeds.lagMillis(machine, oregon));
+  }
+
+  @Test
+  void aRegionThatCannotHearThePlannerGetsThePlanThroughAnother() {
+    feeds.cut(LISBON, SYDNEY);
+    feeds.loadLanes(OREGON, FEED, EVEN);
+    Bottleneck.cap(world, world.in(OREGON), world.in(SYDNEY), FEED / 10);
+    feeds.run(10);
+
+    var sydney = world.in(SYDNEY).getFirst();
+    var oregon = world.topology.regions().get(OREGON);
+    var direct = RelayJudge.relay(sydney).report().feeds().stream().filter(it -> it.lane().home().equals(oregon) && it.parent().equals(oregon));
+    assertEquals(0, direct.count());
+    assertEquals(1, world.machines.stream().filter(Feeds::isPlanner).count());
+  }
+
+  @Test
+  void withNoTreeThatFitsALaneMovesAtMostTwiceAMinute() {
+    feeds.loadLanes(LISBON, FEED / 2, EVEN);
+    for (int from = LISBON; from <= SYDNEY; from++) {
+      Bottleneck.capEgress(world, world.in(from), FEED / 2);
+    }
+    long[] before = moves(feeds.run(30));
+    long[] after = moves(feeds.run(120));
+
+    for (int i = 0; i < after.length; i++) assertBelow(2 * 2 * LANES + 1, after[i] - before[i]);
+  }
+
+  private static long[] moves(Feeds feeds) {
+    return IntStream.rangeClosed(VIRGINIA, SYDNEY).mapToLong(feeds::routeChanges).toArray();
+  }
+}
