@@ -8,8 +8,10 @@ import static java.util.stream.Collectors.toSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -51,6 +53,7 @@ final class Diagnosis {
     Set<String> deadHomes =
         regions.stream().filter(Diagnosis::isMostlyDown).map(RegionView::region).collect(toSet());
     everyone.forEach(state -> diagnosis.checkHomes(state, stalledHomes, deadHomes));
+    diagnosis.checkBottlenecks(everyone);
     everyone.forEach(diagnosis::checkDetours);
     regions.forEach(diagnosis::checkNeighbours);
     regions.forEach(diagnosis::checkVoters);
@@ -135,6 +138,26 @@ final class Diagnosis {
                 "over 1 s behind %s; if that lasts, look for a full link or a busy processor"
                     .formatted(home.home()));
         default -> {}
+      }
+    }
+  }
+
+  /** All replicas have the same plan, but of different moments, so the first speaks for them. */
+  private void checkBottlenecks(List<ReplicaState> everyone) {
+    var named = new HashSet<String>();
+    for (ReplicaState state : everyone) {
+      for (var it : state.bottlenecks()) {
+        if (!it.full() || !named.add(it.name())) continue;
+        note(
+            it.from(),
+            state.replica(),
+            String.format(
+                Locale.ROOT,
+                "%s is full: it carries %.1f Mbit/s, and the feeds routed through it need %.1f%s",
+                it.name(),
+                it.capacity() * 8e-6,
+                it.load() * 8e-6,
+                it.load() < it.capacity() ? "; the rest is catching up" : "; give it more room"));
       }
     }
   }

@@ -85,6 +85,15 @@ final class Metrics {
       feeds.merge(labels, 1, Integer::sum);
     }
     out.gauge("relay_feeds", "Lanes that it pulls into its region.", feeds);
+    var capacities = new HashMap<Labels, Long>();
+    var loads = new HashMap<Labels, Long>();
+    for (var it : now.bottlenecks()) {
+      var labels = Labels.of("from", it.from(), "to", it.to() == null ? "*" : it.to());
+      capacities.put(labels, it.capacity());
+      loads.put(labels, it.load());
+    }
+    out.gauge("relay_capacity_bytes_per_second", "Of links and egresses seen full.", capacities);
+    out.gauge("relay_load_bytes_per_second", "What the trees send through those.", loads);
   }
 
   private void storage() {

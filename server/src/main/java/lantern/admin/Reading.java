@@ -114,7 +114,21 @@ record Reading(
         replica.sickness() == Stall.NONE ? null : replica.sickness().advice(),
         meters.limits(),
         meters.refused(),
-        gateways.stream().map(Reading::gateway).toList());
+        gateways.stream().map(Reading::gateway).toList(),
+        bottlenecks());
+  }
+
+  List<ReplicaState.Bottleneck> bottlenecks() {
+    return replica.relay().bottlenecks().stream()
+        .map(
+            it ->
+                new ReplicaState.Bottleneck(
+                    it.from().name(),
+                    it.to() == null ? null : it.to().name(),
+                    it.capacity(),
+                    it.load(),
+                    it.full()))
+        .toList();
   }
 
   private ReplicaState.Peers peers() {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param sick why it leaves its duties to its neighbours; null when it is well
  * @param refused the projects refused most in the last minute
  * @param gateways those that use this replica
+ * @param bottlenecks the links and egresses that have been seen full, in any region
  */
 public record ReplicaState(
     String replica,
@@ -43,13 +44,15 @@ public record ReplicaState(
     @Nullable String sick,
     List<Usage> limits,
     List<Refusals.Refused> refused,
-    List<Gateway> gateways) {
+    List<Gateway> gateways,
+    List<Bottleneck> bottlenecks) {
 
   /** Older releases report none of these lists. */
   public ReplicaState {
     detouredHomes = Objects.requireNonNullElse(detouredHomes, List.of());
     limits = Objects.requireNonNullElse(limits, List.of());
     gateways = Objects.requireNonNullElse(gateways, List.of());
+    bottlenecks = Objects.requireNonNullElse(bottlenecks, List.of());
     refused = Objects.requireNonNullElse(refused, List.of());
   }
 
@@ -68,6 +71,20 @@ public record ReplicaState(
       Clients clients) {}
 
   public record Feed(String home, int lane, String parent) {}
+
+  /**
+   * Rates count the lanes' own bytes, each second.
+   *
+   * @param to null for the egress, which all of a region's outgoing links share
+   * @param load what the trees send through it, not counting backlogs
+   * @param full it is holding bytes back now
+   */
+  public record Bottleneck(
+      String from, @Nullable String to, long capacity, long load, boolean full) {
+    public String name() {
+      return to == null ? "the egress of " + from : "the link from " + from + " to " + to;
+    }
+  }
 
   /** One of its own region's lanes; see {@link lantern.consensus.GroupReport}. */
   public record Lane(

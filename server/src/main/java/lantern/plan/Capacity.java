@@ -6,8 +6,8 @@ import static lantern.cluster.Invariants.check;
 
 /**
  * What is known of one link or egress. It has room until it is seen full, and its capacity is then
- * what it delivered. Traffic that exceeds such a finding refutes it. One that has not been confirmed
- * for long is doubted: it grows, so that lanes try the resource again one at a time.
+ * what it delivered. Traffic that exceeds such a finding refutes it. One that has not been
+ * confirmed for long is doubted: it grows, so that lanes try the resource again one at a time.
  */
 final class Capacity {
   /** Rates are averaged over this long, and a resource counts as full for as long again. */
@@ -70,8 +70,8 @@ final class Capacity {
   }
 
   double peak() {
- return peak.value();
- }
+    return peak.value();
+  }
 
   /** What the plan sends through it. */
   void carry(double load) {
@@ -112,9 +112,11 @@ final class Capacity {
       assume(Math.max(delivered, peak.value() + (delivered - peak.value()) * certainty));
     }
     // A slight dip is mostly chance, and a deep one is news.
-    double weight = delivered > capacity ? 1 : certainty * Math.min(1, DIP * (1 - delivered / capacity));
+    double weight =
+        delivered > capacity ? 1 : certainty * Math.min(1, DIP * (1 - delivered / capacity));
     // What is left once the lanes have gone tells nothing.
-    if (delivered > capacity || load > capacity / 10) assume(capacity + (delivered - capacity) * GAIN * weight);
+    if (delivered > capacity || load > capacity / 10)
+      assume(capacity + (delivered - capacity) * GAIN * weight);
     trust();
     if (!isFull(nowNanos)) fullSinceNanos = nowNanos;
     fullAtNanos = nowNanos;

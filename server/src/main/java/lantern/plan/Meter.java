@@ -68,7 +68,8 @@ final class Meter {
             if (!link.isUp() || link.silenceNanos(nowNanos) > SILENT_NANOS) continue;
             var congestion = link.congestion();
             double queueMillis =
-                congestion.queueNanos() / 1e6 + Math.min(MAX_LOSS, congestion.loss()) * MILLIS_PER_LOSS;
+                congestion.queueNanos() / 1e6
+                    + Math.min(MAX_LOSS, congestion.loss()) * MILLIS_PER_LOSS;
             flows.add(
                 new Inflow(
                     link.steadyDelayNanos() / 1_000_000,

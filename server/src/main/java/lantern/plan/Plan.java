@@ -26,5 +26,6 @@ public record Plan(List<Route> routes, List<Bottleneck> bottlenecks) {
    * @param load what the plan sends through it, not counting backlogs
    * @param full it is holding bytes back now
    */
-  public record Bottleneck(Region from, @Nullable Region to, long capacity, long load, boolean full) {}
+  public record Bottleneck(
+      Region from, @Nullable Region to, long capacity, long load, boolean full) {}
 }

@@ -81,7 +81,8 @@ final class PlanCodec {
   private WireWriter write(WireWriter out, Survey survey) {
     return out.nested(
         () -> {
-          out.list(survey.inflows().entrySet(), it -> write(write(out, it.getKey()), it.getValue()));
+          out.list(
+              survey.inflows().entrySet(), it -> write(write(out, it.getKey()), it.getValue()));
           out.list(survey.feeds().entrySet(), it -> write(write(out, it.getKey()), it.getValue()));
         });
   }
@@ -123,7 +124,8 @@ final class PlanCodec {
       var survey = in.nested(this::survey);
       var known = new ArrayList<>(in.packed(this::region));
       known.retainAll(topology.regions());
-      return new LinkState(region, atNanos, survey, known, in.flag() ? in.nested(this::plan) : null);
+      return new LinkState(
+          region, atNanos, survey, known, in.flag() ? in.nested(this::plan) : null);
     }
 
     Survey survey() {
@@ -136,14 +138,16 @@ final class PlanCodec {
     }
 
     Plan plan() {
-      var routes = new ArrayList<>(in.packed(() -> new Route(lane(), region(), region(), region())));
+      var routes =
+          new ArrayList<>(in.packed(() -> new Route(lane(), region(), region(), region())));
       routes.removeIf(it -> !knows(it.lane().home(), it.region(), it.present(), it.advised()));
       var bottlenecks = new ArrayList<Bottleneck>();
       in.list(
           () -> {
             var from = region();
             var to = region();
-            var bottleneck = new Bottleneck(from, to.equals(from) ? null : to, size(), size(), in.flag());
+            var bottleneck =
+                new Bottleneck(from, to.equals(from) ? null : to, size(), size(), in.flag());
             return knows(from, to) && bottlenecks.add(bottleneck);
           });
       return new Plan(routes, bottlenecks);

@@ -42,7 +42,8 @@ final class Planner {
     topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, regions, outbound, nowNanos)));
     for (var known : last.bottlenecks()) {
       var to = known.to() == null ? known.from() : known.to();
-      capacity(regions.indexOf(known.from()), regions.indexOf(to)).assume((double) known.capacity());
+      capacity(regions.indexOf(known.from()), regions.indexOf(to))
+          .assume((double) known.capacity());
     }
   }
 
@@ -54,15 +55,16 @@ final class Planner {
     for (int from = 0; from < regions.size(); from++) readLinks(from, surveys, nowNanos);
     trees.forEach(tree -> tree.read(surveys, nowNanos));
     for (int first = 0; first < trees.size(); first += lanesPerHome) {
- followBurst(trees.subList(first, first + lanesPerHome));
- }
+      followBurst(trees.subList(first, first + lanesPerHome));
+    }
 
     var search = newSearch(nowNanos);
     int[][] better = search.improve(trees.stream().map(it -> it.toSearch(nowNanos)).toList());
     var routes = new ArrayList<Route>();
     for (int i = 0; i < better.length; i++) routes.addAll(trees.get(i).advise(better[i], nowNanos));
     var bottlenecks = bottlenecks(search, nowNanos);
-    if (bottlenecks.stream().noneMatch(it -> it.full() && it.load() > SHORT_SHARE * it.capacity())) {
+    if (bottlenecks.stream()
+        .noneMatch(it -> it.full() && it.load() > SHORT_SHARE * it.capacity())) {
       fittedAtNanos = nowNanos;
     }
     return new Plan(routes, bottlenecks);
@@ -103,7 +105,8 @@ final class Planner {
       }
     }
     // Regions tend to be alike. Without this, each round would fill the next egress in line.
-    double[] known = outbound.stream().mapToDouble(it -> it.egress().rate()).filter(Double::isFinite).toArray();
+    double[] known =
+        outbound.stream().mapToDouble(it -> it.egress().rate()).filter(Double::isFinite).toArray();
     if (known.length >= ALIKE && outbound.stream().anyMatch(it -> it.egress().isFull(nowNanos))) {
       double largest = Arrays.stream(known).max().orElseThrow();
       for (int from = 0; from < regions.size(); from++) {

@@ -70,7 +70,8 @@ public final class Routing implements Endpoint, Wan.Listener {
     this.neighbours = neighbours;
     this.meter = new Meter(region, topology, wan, nowNanos);
     this.codec = new PlanCodec(topology);
-    this.planAtNanos = surveyedAtNanos = floodedAtNanos = floodedAllAtNanos = toldAtNanos = nowNanos;
+    this.planAtNanos =
+        surveyedAtNanos = floodedAtNanos = floodedAllAtNanos = toldAtNanos = nowNanos;
     wan.listen(Wan.User.PLAN, this);
     neighbours.deliverTo(this);
   }
@@ -86,7 +87,9 @@ public final class Routing implements Endpoint, Wan.Listener {
     return route != null ? route : new Route(lane, region, lane.home(), lane.home());
   }
 
-  /** Whether the way here from a region would have room to spare with so many more bytes a second. */
+  /**
+   * Whether the way here from a region would have room to spare with so many more bytes a second.
+   */
   public boolean hasRoom(Region from, long rate) {
     for (var it : plan.bottlenecks()) {
       var to = it.to();
@@ -123,7 +126,8 @@ public final class Routing implements Endpoint, Wan.Listener {
   public void receive(Link link, WireReader in, long nowNanos) {
     switch (codec.read(in)) {
       case PlanCodec.OfReplica(var survey) -> surveys.put(link.peer(), new Dated(survey, nowNanos));
-      case PlanCodec.OfRegion(var state) -> take(state.at(link.toLocalNanos(state.atNanos())), nowNanos);
+      case PlanCodec.OfRegion(var state) ->
+          take(state.at(link.toLocalNanos(state.atNanos())), nowNanos);
       case PlanCodec.Advice(var advice) -> adopt(advice, nowNanos);
     }
   }
@@ -134,7 +138,8 @@ public final class Routing implements Endpoint, Wan.Listener {
     if (!(codec.read(in) instanceof PlanCodec.OfRegion(var sent))) return;
     var state = sent.at(link.toLocalNanos(sent.atNanos()));
     if (self.equals(designated)) take(state, nowNanos);
-    else if (designated != null) neighbours.send(designated, codec.write(new PlanCodec.OfRegion(state)), nowNanos);
+    else if (designated != null)
+      neighbours.send(designated, codec.write(new PlanCodec.OfRegion(state)), nowNanos);
   }
 
   @Override
@@ -148,7 +153,8 @@ public final class Routing implements Endpoint, Wan.Listener {
     surveyedAtNanos = nowNanos;
     meter.restart(nowNanos);
     if (self.equals(designated)) surveys.put(self, new Dated(survey, nowNanos));
-    else if (designated != null) neighbours.send(designated, codec.write(new PlanCodec.OfReplica(survey)), nowNanos);
+    else if (designated != null)
+      neighbours.send(designated, codec.write(new PlanCodec.OfReplica(survey)), nowNanos);
   }
 
   private static boolean isDue(boolean isCongested, long lastNanos, long nowNanos) {
@@ -162,8 +168,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     var planners = plannersState();
     boolean plans = planners == null;
     boolean isCongested =
-        own.isCongested()
-            || states.values().stream().anyMatch(it -> it.survey().isCongested());
+        own.isCongested() || states.values().stream().anyMatch(it -> it.survey().isCongested());
     if (!isDue(isCongested, floodedAtNanos, nowNanos)) return;
     floodedAtNanos = nowNanos;
 
@@ -176,7 +181,10 @@ public final class Routing implements Endpoint, Wan.Listener {
       planner = null;
     }
     var known = List.copyOf(states.keySet());
-    flood(new LinkState(region, nowNanos, own, known, plans ? plan : null), planners == null ? region : planners.region(), nowNanos);
+    flood(
+        new LinkState(region, nowNanos, own, known, plans ? plan : null),
+        planners == null ? region : planners.region(),
+        nowNanos);
   }
 
   /** That of the first region by name which hears this one, unless this one comes first. */
@@ -228,7 +236,8 @@ public final class Routing implements Endpoint, Wan.Listener {
     adopt(next, nowNanos);
     if (routes.equals(before) && nowNanos - toldAtNanos < STALE_NANOS / 2) return;
     toldAtNanos = nowNanos;
-    var part = new Plan(next.routes().stream().filter(routes::containsValue).toList(), next.bottlenecks());
+    var part =
+        new Plan(next.routes().stream().filter(routes::containsValue).toList(), next.bottlenecks());
     byte[] message = codec.write(new PlanCodec.Advice(part));
     for (var id : topology.neighbours(self)) neighbours.send(id, message, nowNanos);
   }
@@ -237,6 +246,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     plan = next;
     planAtNanos = nowNanos;
     routes.clear();
-    for (var route : next.routes()) if (route.region().equals(region)) routes.put(route.lane(), route);
+    for (var route : next.routes())
+      if (route.region().equals(region)) routes.put(route.lane(), route);
   }
 }

@@ -163,12 +163,14 @@ final class TreeSearch {
 
   /** What it costs to add so many copies of this lane to the others. */
   private double price(Lane lane, int from, int to, int copies) {
- double rate = copies * lane.rate;
+    double rate = copies * lane.rate;
     if (copies == 0 || Double.isInfinite(limits[from][to].capacity)) return 0;
-    boolean isPressed = presentLoads[from][to] > limits[from][to].fullAbove * limits[from][to].capacity;
+    boolean isPressed =
+        presentLoads[from][to] > limits[from][to].fullAbove * limits[from][to].capacity;
     double refund = isPressed && lane.rate > idleRate ? REFUND : 0;
     double others = loads[from][to];
-    return (penalty(from, to, others + rate, refund) - penalty(from, to, others, refund)) / lane.rate;
+    return (penalty(from, to, others + rate, refund) - penalty(from, to, others, refund))
+        / lane.rate;
   }
 
   private double penalty(int from, int to, double load, double refund) {

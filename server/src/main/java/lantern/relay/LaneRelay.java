@@ -127,11 +127,13 @@ final class LaneRelay implements Children.Host {
   @Nullable Feed feed(long nowNanos) {
     if (duty.claim() != Claim.PULLER) return null;
     if (supply.isHome()) {
- var rate = children.rate();
- return new Feed(context.region(), rate.bytesPerSecond(), rate.heldBytesPerSecond(), 0);
-}
+      var rate = children.rate();
+      return new Feed(context.region(), rate.bytesPerSecond(), rate.heldBytesPerSecond(), 0);
+    }
     long lagNanos = nowNanos - supply.lane().asOfNanos().orElse(nowNanos);
-    return parentRegion == null ? null : new Feed(parentRegion, 0, 0, Math.max(0, lagNanos) / 1_000_000);
+    return parentRegion == null
+        ? null
+        : new Feed(parentRegion, 0, 0, Math.max(0, lagNanos) / 1_000_000);
   }
 
   boolean isCaughtUp() {

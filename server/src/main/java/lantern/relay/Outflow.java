@@ -139,7 +139,9 @@ final class Outflow {
 
   /** Leaves part of a backlog for other regions to send, and returns when it may leave more. */
   long skip(long nowNanos) {
-    while (skipRate > 0 && due(nowNanos) instanceof Entry entry && ageNanos(entry) > Beats.FAST_NANOS) {
+    while (skipRate > 0
+        && due(nowNanos) instanceof Entry entry
+        && ageNanos(entry) > Beats.FAST_NANOS) {
       if (nowNanos < skipAtNanos) return skipAtNanos;
       int bytes = Math.min(SKIP_BYTES, entry.sizeBytes() - Offsets.inEntry(next));
       skipAtNanos =

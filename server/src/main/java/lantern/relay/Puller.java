@@ -243,7 +243,9 @@ final class Puller {
       if (mayPull) snapshot = new SnapshotPull(context, source, supply, tally, nowNanos);
     } else if (!isOpen || move != null) {
       boolean isCalm =
-          mayPull && sources.behindNanos(source, nowNanos) == 0 && !source.link().inbound().limited();
+          mayPull
+              && sources.behindNanos(source, nowNanos) == 0
+              && !source.link().inbound().limited();
       subscription.stop(isCalm && reason == Reason.PLANNED ? Stop.SOON : Stop.NOW);
     }
   }

@@ -193,7 +193,8 @@ public final class Relay implements Endpoint, Wan.Listener {
         });
     var totals = new LinkedHashMap<Region, RelayReport.Totals>();
     tallies.forEach((home, tally) -> totals.put(home, tally.totals()));
-    return new RelayReport(feeds, totals, context.neighbourhood().silent(), context.routing().bottlenecks());
+    return new RelayReport(
+        feeds, totals, context.neighbourhood().silent(), context.routing().bottlenecks());
   }
 
   Routing routing() {

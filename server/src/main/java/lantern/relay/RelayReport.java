@@ -15,7 +15,10 @@ import lantern.plan.Plan.Bottleneck;
  * @param bottlenecks the links and egresses that the planner has seen full
  */
 public record RelayReport(
-    List<Feed> feeds, Map<Region, Totals> totals, List<ReplicaId> silentNeighbours, List<Bottleneck> bottlenecks) {
+    List<Feed> feeds,
+    Map<Region, Totals> totals,
+    List<ReplicaId> silentNeighbours,
+    List<Bottleneck> bottlenecks) {
   public record Feed(LaneId lane, Region parent) {}
 
   public record Totals(

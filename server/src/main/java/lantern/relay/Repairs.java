@@ -29,7 +29,7 @@ final class Repairs {
   private long waitingSinceNanos;
 
   Repairs(Routing routing, Supply supply, Sources sources, long nowNanos) {
- this.routing = routing;
+    this.routing = routing;
     this.supply = supply;
     this.sources = sources;
     this.askAtNanos = nowNanos;
@@ -110,9 +110,7 @@ final class Repairs {
 
   private boolean willServe(Source parent, long nowNanos) {
     var advert = sources.offer(parent, nowNanos);
-    return advert != null
-        && Supply.isFed(advert.unfedNanos())
-        && !parent.isFull();
+    return advert != null && Supply.isFed(advert.unfedNanos()) && !parent.isFull();
   }
 
   /** A little over this lane's part of the link's rate, so that the rate is pressed to rise. */

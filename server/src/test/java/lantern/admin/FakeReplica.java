@@ -88,7 +88,8 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
         new RelayReport(
             List.of(new RelayReport.Feed(new LaneId(SYDNEY, 3), SYDNEY)),
             Map.of(SYDNEY, new RelayReport.Totals(11, 10, 900, 0, 2)),
-            List.of(), List.of());
+            List.of(),
+            List.of());
     return CompletableFuture.completedFuture(
         new ReplicaReport(ID, notReady, sickness, Room.PLENTY, groups, List.of(), relay, Map.of()));
   }

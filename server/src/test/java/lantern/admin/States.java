@@ -19,6 +19,7 @@ public final class States {
   public List<Usage> limits = List.of();
   public List<Refusals.Refused> refused = List.of();
   public List<ReplicaState.Gateway> gateways = List.of();
+  public List<ReplicaState.Bottleneck> bottlenecks = List.of();
   public List<String> detouredHomes = List.of();
   public String configId = "same";
   public List<Home> homes = List.of();
@@ -63,7 +64,8 @@ public final class States {
         number == 2 ? secondIsSick : null,
         limits,
         refused,
-        number == 1 ? gateways : List.of());
+        number == 1 ? gateways : List.of(),
+        bottlenecks);
   }
 
   /** The last {@code down} replicas do not answer. */

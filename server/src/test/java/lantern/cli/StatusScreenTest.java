@@ -109,6 +109,24 @@ class StatusScreenTest {
   }
 
   @Test
+  void saysWhichLinkOrEgressIsFullAndWhatItCarries() {
+    var lisbon = new States("lisbon", 3);
+    lisbon.bottlenecks =
+        List.of(
+            new ReplicaState.Bottleneck("lisbon", null, 3_500_000, 1_500_000, true),
+            new ReplicaState.Bottleneck("virginia", "sydney", 500_000, 750_000, true),
+            new ReplicaState.Bottleneck("lisbon", "sydney", 250_000, 0, false));
+
+    String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
+
+    assertEquals(
+        List.of(
+            "! lisbon-1: the egress of lisbon is full: it carries 28.0 Mbit/s, and the feeds routed through it need 12.0; the rest is catching up",
+            "! lisbon-1: the link from virginia to sydney is full: it carries 4.0 Mbit/s, and the feeds routed through it need 6.0; give it more room"),
+        screen.lines().filter(line -> line.startsWith("!")).toList());
+  }
+
+  @Test
   void saysWhereUdpIsBlockedAndWhoIsOnAnotherFormatOrCluster() {
     var lisbon = new States("lisbon", 1);
     lisbon.peers =

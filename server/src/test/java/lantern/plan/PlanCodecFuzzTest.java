@@ -35,7 +35,9 @@ class PlanCodecFuzzTest {
 
   static Stream<byte[]> samples() {
     return Stream.<PlanCodec.Message>of(
-            new PlanCodec.OfReplica(SURVEY), new PlanCodec.OfRegion(STATE), new PlanCodec.Advice(PLAN))
+            new PlanCodec.OfReplica(SURVEY),
+            new PlanCodec.OfRegion(STATE),
+            new PlanCodec.Advice(PLAN))
         .map(new PlanCodec(THREE)::write);
   }
 
@@ -65,7 +67,9 @@ class PlanCodecFuzzTest {
     if (!(message instanceof PlanCodec.OfRegion(var state))) return;
     var planner = new Planner(THREE, state.plan() == null ? Plan.NONE : state.plan(), 0);
     var advice = new PlanCodec.Advice(planner.plan(Map.of(SYDNEY, state.survey()), 1));
-    assertEquals(advice.plan().routes(), ((PlanCodec.Advice) codec.read(new WireReader(codec.write(advice)))).plan().routes());
+    assertEquals(
+        advice.plan().routes(),
+        ((PlanCodec.Advice) codec.read(new WireReader(codec.write(advice)))).plan().routes());
   }
 
   private static Topology topology(Region... regions) {

@@ -65,7 +65,8 @@ class TreeSearchTest {
     var random = new SplittableRandom(1);
     limits = new Limit[12][12];
     for (var row : limits) {
-      Arrays.setAll(row, _ -> new Limit(random.nextInt(1, 3000), random.nextBoolean() ? 0 : NOT_FULL));
+      Arrays.setAll(
+          row, _ -> new Limit(random.nextInt(1, 3000), random.nextBoolean() ? 0 : NOT_FULL));
     }
 
     for (int[] tree : improve(8, new int[12])) {

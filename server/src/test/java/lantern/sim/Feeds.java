@@ -164,7 +164,8 @@ final class Feeds {
     byte[] data = new byte[bytes];
     noise.nextBytes(data);
     var draft = new Draft(topic, data, null, OptionalLong.empty());
-    var running = world.in(topic.lane(world.topology).home()).stream().filter(Machine::isUp).toList();
+    var running =
+        world.in(topic.lane(world.topology).home()).stream().filter(Machine::isUp).toList();
     if (!running.isEmpty()) world.author.publish(running.getLast(), List.of(draft), _ -> {});
   }
 

@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The planner finds the room, and then leaves the lanes alone. {@link Recovery} has random cases. */
+/**
+ * The planner finds the room, and then leaves the lanes alone. {@link Recovery} has random cases.
+ */
 class PlanningTest {
   private static final int FEED = 600_000;
   private static final int LANES = 8;
@@ -72,7 +74,9 @@ class PlanningTest {
 
     var sydney = world.in(SYDNEY).getFirst();
     var oregon = world.topology.regions().get(OREGON);
-    var direct = RelayJudge.relay(sydney).report().feeds().stream().filter(it -> it.lane().home().equals(oregon) && it.parent().equals(oregon));
+    var direct =
+        RelayJudge.relay(sydney).report().feeds().stream()
+            .filter(it -> it.lane().home().equals(oregon) && it.parent().equals(oregon));
     assertEquals(0, direct.count());
     assertEquals(1, world.machines.stream().filter(Feeds::isPlanner).count());
   }

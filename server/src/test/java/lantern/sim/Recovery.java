@@ -18,7 +18,8 @@ import lantern.cluster.Region;
 /**
  * Checks that trouble ends with its cause. Links and egresses are capped at random around planted
  * trees that have room for the feeds. Then a region is cut off, and a replica fails as it heals.
- * Every region must be live within twice the backlog over the spare rate, plus 5 s, and then never 2 s behind.
+ * Every region must be live within twice the backlog over the spare rate, plus 5 s, and then never
+ * 2 s behind.
  */
 final class Recovery {
   /**
@@ -152,7 +153,8 @@ final class Recovery {
       for (int to = 0; to < REGIONS; to++) {
         if (to == from || random.nextBoolean()) continue;
         double thin = (scene.homes == 1 ? feed : feed / 2) * random.nextDouble(0.2, 0.7);
-        long rate = (long) (need[from][to] > 0 ? scene.room * need[from][to] : thin) + scene.controlRate();
+        long rate =
+            (long) (need[from][to] > 0 ? scene.room * need[from][to] : thin) + scene.controlRate();
         Bottleneck.cap(world, world.in(from), world.in(to), rate);
         world.trace(
             "link %s to %s: %d of %d"
@@ -174,7 +176,11 @@ final class Recovery {
   }
 
   private long worstLagMillis() {
-    return world.machines.stream().filter(Machine::isUp).mapToLong(this::lagMillis).max().orElseThrow();
+    return world.machines.stream()
+        .filter(Machine::isUp)
+        .mapToLong(this::lagMillis)
+        .max()
+        .orElseThrow();
   }
 
   /** The true lag, by the lanes' clocks. What a replica reports also counts the way back. */

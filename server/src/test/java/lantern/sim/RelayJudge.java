@@ -169,7 +169,9 @@ final class RelayJudge implements Watcher {
         // A full link has failed only if it leaves one machine hearing nothing of another.
         boolean isChoked =
             nowNanos - arrivedAtNanos[from.number][to.number] > SILENCE_NANOS
-                && java.util.stream.Stream.of(path.bottleneck, path.egress).anyMatch(it -> it != null && it.wasFullWithin(path.delayNanos + SILENCE_NANOS));
+                && java.util.stream.Stream.of(path.bottleneck, path.egress)
+                    .anyMatch(
+                        it -> it != null && it.wasFullWithin(path.delayNanos + SILENCE_NANOS));
         if (path.cuts > 0 || path.loss > 0 || path.extraNanos > 0 || isChoked) {
           failedAtNanos[region][regionOf[to.number]] = nowNanos;
         }

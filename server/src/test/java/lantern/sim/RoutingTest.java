@@ -259,7 +259,9 @@ class RoutingTest {
   }
 
   static void assertBelow(long limitMillis, long millis) {
-    if (Boolean.getBoolean("figures")) System.out.println(new Throwable().getStackTrace()[1].getMethodName() + " " + millis + " / " + limitMillis);
+    if (Boolean.getBoolean("figures"))
+      System.out.println(
+          new Throwable().getStackTrace()[1].getMethodName() + " " + millis + " / " + limitMillis);
     assertTrue(millis < limitMillis, millis + " ms is not below " + limitMillis);
   }
 }
