@@ -50,6 +50,7 @@ final class Machine extends Host {
 
   private final List<Runnable> waitingForDisk = new ArrayList<>();
   private int diskHangs;
+  private long restoredToken;
 
   Machine(World world, int number, ReplicaId id) {
     super(world, number, id, world.topology.regionOf(id));
@@ -106,22 +107,26 @@ final class Machine extends Host {
     return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.marker.token);
   }
 
-  /** The device goes back to a snapshot. Nothing on it shows that. */
+  /**
+   * The device goes back to a snapshot. Nothing on it shows that. Beside a marker that was put back
+   * too it would pass for a restart, which the promises exclude, so such a marker is removed.
+   */
   Machine restoreBlocks(Snapshot snapshot) {
+    if (disk.marker.token == restoredToken) disk.marker.token = 0;
     return replaceDisk(() -> disk.volume.revert(snapshot.files, snapshot.births));
   }
 
   /** The files are copied back from a backup, and so is the marker. */
   Machine restore(Snapshot snapshot) {
     replaceDisk(() -> disk.volume.restore(snapshot.files));
-    disk.marker.token = snapshot.markedToken;
+    disk.marker.token = restoredToken = snapshot.markedToken;
     return this;
   }
 
   /** The whole machine goes back to a snapshot, memory and all, and only its clock shows that. */
   Machine revert(Snapshot snapshot) {
     restoreBlocks(snapshot);
-    disk.marker.token = snapshot.markedToken;
+    disk.marker.token = restoredToken = snapshot.markedToken;
     disk.marker.hasClockLeapt = true;
     return this;
   }
