@@ -43,6 +43,7 @@ While `pg_dump` runs, deleted rows stay in the table and its index. Hopping from
 
 - Probes shared a publisher with rows. A probe is meant to be refused, and it aborted the rows behind it.
 - Deleting a round's rows by a join took over 30 s for 4,000 rows of a 200,000-row backlog. The likely cause is a plan made while the table was empty. The delete now has only one possible plan.
+- Reading from a board's last number on made the planner expect few rows, so it fetched and sorted the whole backlog for each round: 190 ms for 4,000 rows of 200,000. Bitmap scans are now off too.
 - A relay that ran during `pg_restore` could have acted before the rows were in. It waits for the primary keys, which a dump restores last.
 - A relay that came back to a backlog said in its first heartbeat that nothing was late, since it had only just seen the rows. Pages were `live` before their edits came. Rows of unknown age now count as late.
 - Homes were to be found from the boards. A restored database may have none in some home, whose pages would then never hear of it, so the relay asks the cluster.

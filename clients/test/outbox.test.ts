@@ -27,6 +27,31 @@ async function begin(t: TestContext, how = '') {
   return client;
 }
 
+/** How many entries of the outbox's indexes have been read. A session reports them as it ends. */
+async function entriesRead() {
+  await until("the relays' sessions have ended", async () => {
+    const sql = `select from pg_stat_activity where application_name = 'lantern outbox'`;
+    return (await db.query(sql)).rowCount === 0;
+  });
+  const sql = `select sum(idx_tup_read) from pg_stat_user_indexes where relname = 'outbox'`;
+  return Number((await db.query(sql)).rows[0].sum);
+}
+
+test("reads each row of one board's backlog only a few times", async (t) => {
+  const ROWS = 120_000;
+  await db.query(`insert into outbox
+    select 'lisbon/long/board', n, to_json(repeat('x', 400)) from generate_series(1, ${ROWS}) n`);
+  const before = await entriesRead();
+  const relay = rig.startRelay(t);
+  await until(
+    'it is drained',
+    async () => !(await db.query('select from outbox limit 1')).rowCount,
+  );
+  await end(relay, 'SIGKILL');
+  const read = (await entriesRead()) - before;
+  ok(read > ROWS && read < 6 * ROWS, `it read ${read} index entries`);
+});
+
 test('a stalled relay shows on its pages and its admin port, until its token is renewed', async (t) => {
   const topic = 'lisbon/stalled/board';
   const renew = (seconds: number) =>
@@ -92,14 +117,6 @@ test('does not walk through the deleted rows that an old snapshot keeps', async 
     insert into boards values ('${topic}', 0, '{}');
     insert into outbox select '${topic}', -n, 'null' from generate_series(1, ${DEAD_ROWS}) n;
     delete from outbox where topic = '${topic}'`);
-  const entriesRead = async () => {
-    await until('its sessions have ended, and reported', async () => {
-      const sql = `select from pg_stat_activity where application_name = 'lantern outbox'`;
-      return (await db.query(sql)).rowCount === 0;
-    });
-    const sql = `select sum(idx_tup_read) from pg_stat_user_indexes where relname = 'outbox'`;
-    return Number((await db.query(sql)).rows[0].sum);
-  };
   const before = await entriesRead();
   const relay = rig.startRelay(t);
   const pages = await rig.open(t, 'sydney', [topic]);

@@ -18,13 +18,14 @@ public final class Database {
   /**
    * The relay gives up a lock before PostgreSQL would pick a deadlock's victim, which might be the
    * application, and a frozen relay soon loses the locks that it holds. An outbox is mostly empty,
-   * so its statistics would have the planner scan a backlog once for each row.
+   * so its statistics would have the planner read a whole backlog for each round, or each row.
    */
   private static final String SETTINGS =
       """
       set transaction isolation level read committed;
       set local lock_timeout = '500ms'; set local idle_in_transaction_session_timeout = '5s';
-      set local statement_timeout = '20s'; set local enable_seqscan = off; set local jit = off""";
+      set local statement_timeout = '20s'; set local jit = off;
+      set local enable_seqscan = off; set local enable_bitmapscan = off""";
 
   interface Work<T> {
     T in(Sql sql) throws SQLException;

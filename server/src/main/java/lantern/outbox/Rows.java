@@ -38,7 +38,7 @@ final class Rows {
     sql.execute(
         """
         set local enable_seqscan = on; set local enable_indexscan = off;
-        set local enable_bitmapscan = off; set local max_parallel_workers_per_gather = 0""");
+        set local max_parallel_workers_per_gather = 0""");
     try (var statement = sql.prepare("select left(topic, 256), min(seq) from outbox group by 1")) {
       statement.setFetchSize(SCAN_FETCH_ROWS);
       for (var row = statement.executeQuery(); row.next(); ) {
