@@ -1,13 +1,13 @@
 import type { Census, ProbedPromise } from '../record.ts';
-import { type AnswerCheck, type Check, SILENCE_MS, seconds } from './check.ts';
+import { type AnswerCheck, type Check, seconds } from './check.ts';
 
 /** What each census added to the one before it, of the same region and home. */
-export function increases(censuses: Census[]): (Census & { since: number })[] {
+export function increases(censuses: Census[]): Census[] {
   return censuses.map((census, index) => {
     const before = censuses
       .slice(0, index)
       .findLast(({ region, home }) => region === census.region && home === census.home);
-    const increase = { ...census, since: before?.at ?? 0 };
+    const increase = { ...census };
     for (const count of [
       'stored',
       'received',
@@ -60,15 +60,12 @@ export const CLUSTER_CHECKS: Check[] = [
     },
   },
   {
-    // A promise about time, since a link that the machine silences has failed.
     name: 'no-second-copy',
     promise:
       'while no path falls silent, no piece enters a region twice, despite loss and reroutes',
-    times({ run }, expect) {
+    answers({ run }, expect) {
       for (const census of increases(run.censuses).filter((c) => !c.hasFallenSilent)) {
-        const at = census.since || (run.publishes[0]?.at ?? 0);
-        const overMs = census.received === census.stored && !census.repeatedBytes ? 0 : SILENCE_MS;
-        expect(overMs, { at, until: census.at }, () => describe(census));
+        expect(census.received === census.stored && !census.repeatedBytes, () => describe(census));
       }
     },
   },

@@ -27,7 +27,7 @@ final class StallMeter {
   void note(long nanos, long nowNanos) {
     double kept = Math.max(0, 1 - (nowNanos - notedAtNanos) / FADE_NANOS);
     lostNanos = Math.min(FADE_NANOS, nanos + lostNanos * kept);
-    worstNanos = Math.min(FADE_NANOS, Math.max(nanos, worstNanos * kept));
+    worstNanos = Math.min(FADE_NANOS, Math.max((double) nanos, worstNanos * kept));
     notedAtNanos = nowNanos;
     if (nanos > 0 && lostNanos > STALL_NANOS) stalledUntilNanos = nowNanos + REMEMBER_NANOS;
   }
