@@ -7,10 +7,10 @@ import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
 import { Lantern } from 'lantern-client';
-import type { Locator, Page } from 'playwright-core';
+import type { Page } from 'playwright-core';
 import WebSocket from 'ws';
 import { Cluster, end, freePort, LAUNCHER, until } from './cluster.ts';
-import { launchChromium } from './web.ts';
+import { boxes, newPage, PHONE, type Viewport } from './console.ts';
 
 const MARKUP = '<img id=planted src=x onerror=alert(1)><b>bold';
 
@@ -39,21 +39,8 @@ before(async () => {
 });
 after(() => cluster.stop());
 
-/** Opens the console, and fails the test on any script error or request to another host. */
-async function open(t: TestContext, url: string, viewport = { width: 1280, height: 680 }) {
-  const page = await (await launchChromium(t)).newPage({ viewport });
-  const faults: string[] = [];
-  page.setDefaultTimeout(60_000);
-  page.on('pageerror', (error) => faults.push(error.message));
-  page.on(
-    'console',
-    (line) => /Content Security Policy/.test(line.text()) && faults.push(line.text()),
-  );
-  page.on(
-    'request',
-    (sent) => new URL(sent.url()).hostname === '127.0.0.1' || faults.push(sent.url()),
-  );
-  t.after(() => deepEqual(faults, []));
+async function open(t: TestContext, url: string, viewport?: Viewport) {
+  const page = await newPage(t, viewport);
   await page.goto(url);
   const logIn = async (token = adminToken) => {
     await page.getByLabel('Admin token').fill(token);
@@ -74,11 +61,7 @@ const stateOf = async (id: string) =>
   ).state;
 
 /** The dev console on a healthy cluster, with a demo board that no other test has used. */
-async function openDemo(
-  t: TestContext,
-  board: string,
-  viewport?: { width: number; height: number },
-) {
+async function openDemo(t: TestContext, board: string, viewport?: Viewport) {
   const { page, logIn } = await open(t, devUrl, viewport);
   await logIn();
   await page.getByText(ALL_WELL).waitFor();
@@ -113,11 +96,11 @@ test('a gateway shows in its region, and its clients count', async (t) => {
   });
   t.after(() => {
     lantern.close();
-    return end(gateway, 'SIGKILL');
+    return end(gateway);
   });
   const { page, logIn } = await open(t, cluster.replicas[0]?.admin ?? '');
   await logIn();
-  await page.getByRole('row', { name: 'mumbai-1' }).getByText('+ 1 gateway').waitFor();
+  await page.getByRole('row', { name: 'mumbai-1' }).getByRole('button', { name: admin }).waitFor();
   await page
     .locator('dl div')
     .filter({ hasText: /^1connections$/ })
@@ -171,6 +154,50 @@ test('cutting a link shows the reroute, and a moved card still reaches Sydney', 
   await page.getByRole('button', { name: 'start lisbon-1' }).click();
   await page.getByRole('button', { name: 'heal all' }).click();
   await page.getByText('Every feed is live · 3 of 3 replicas ready').waitFor();
+});
+
+test('loss and egress can be set and seen, and slips of the hand do no harm', async (t) => {
+  t.after(() => cluster.control('heal'));
+  const page = await openDemo(t, 'links');
+  const set = async (field: string, value: string) => {
+    await page.getByLabel(field).fill(value);
+    await page.getByLabel(field).press('Enter');
+  };
+  await set('loss mumbai sydney', '0.5');
+  await set('egress lisbon', '80');
+  await page.locator('.tree').getByText('0.5% lost').waitFor();
+  await page.locator('.tree').getByText('egress 80 Mbit/s').waitFor();
+
+  await set('delay lisbon sydney', '-5');
+  equal(await page.getByRole('alert').innerText(), 'a delay is 0 to 60000 ms, not -5');
+
+  const orders: string[] = [];
+  page.on('request', (sent) => sent.method() === 'POST' && orders.push(sent.url()));
+  await page.getByLabel('cut lisbon sydney').click();
+  await page.getByLabel('heal lisbon sydney').waitFor();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await page.getByRole('button', { name: 'heal all' }).click();
+  await page.getByLabel('cut lisbon sydney').waitFor();
+  deepEqual(orders, [`${devUrl}/dev/cut/lisbon/sydney`, `${devUrl}/dev/heal`]);
+  equal(await page.getByLabel('egress lisbon').inputValue(), '');
+});
+
+test('a token that cannot read the boards can be changed', async (t) => {
+  const config = join(cluster.folder, 'dev', 'lisbon.yaml');
+  const adminOnly = execFileSync(LAUNCHER, ['token', '--config', config, '--admin']);
+  const { page, logIn } = await open(t, devUrl);
+  await page.getByText('Paste the LANTERN_TOKEN that "lantern dev" printed').waitFor();
+  await logIn(`${adminOnly}`);
+  await side(page, 'lisbon').getByText('refused').waitFor();
+
+  await page.getByRole('button', { name: 'change token' }).click();
+  await page.getByLabel('Admin token').fill('half.typed');
+  await page.getByRole('button', { name: 'Keep the present token' }).click();
+  await page.getByRole('button', { name: 'change token' }).click();
+  equal(await page.evaluate("sessionStorage['lantern-admin-token']"), `${adminOnly}`.trim());
+  await logIn();
+  await side(page, 'lisbon').getByText('live').waitFor();
 });
 
 test('under a path prefix, it claims no health before or after its replica answers', async (t) => {
@@ -274,11 +301,9 @@ test('a dead region is named in view, draws no arrows, and its refusals clear', 
 });
 
 test('at 360 px the drawing can be read, and every button pressed', async (t) => {
-  const page = await openDemo(t, 'phone', { width: 360, height: 740 });
+  const page = await openDemo(t, 'phone', PHONE);
   await page.locator('#regions').getByRole('button', { name: 'mumbai-1' }).click();
   await page.getByRole('button', { name: 'wipe' }).waitFor();
-  const boxes = (locator: Locator) =>
-    locator.evaluateAll((all) => all.map((one) => one.getBoundingClientRect().toJSON()));
   for (const { height } of await boxes(page.locator('.tree .name'))) ok(height >= 12, `${height}`);
   for (const { height, width, left, right } of await boxes(page.getByRole('button'))) {
     ok(height >= 40 && width >= 40 && left >= 0 && right <= 360, `${[height, width, left, right]}`);

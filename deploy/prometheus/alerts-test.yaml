@@ -132,3 +132,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, database: twin, home: lisbon}
             exp_annotations: {summary: "Pages of twin keep reloading; does another database use its --name?"}
+
+  - name: a bottleneck alerts only while it is full and its feeds do not fit
+    interval: 1m
+    input_series:
+      - {series: 'lantern_relay_full{from="lisbon",to="*"}', values: 1x10}
+      - {series: 'lantern_relay_load_bytes_per_second{from="lisbon",to="*"}', values: 120x10}
+      - {series: 'lantern_relay_capacity_bytes_per_second{from="lisbon",to="*"}', values: 100x10}
+      - {series: 'lantern_relay_full{from="oregon",to="sydney"}', values: 1x10}
+      - {series: 'lantern_relay_load_bytes_per_second{from="oregon",to="sydney"}', values: 120x10}
+      - {series: 'lantern_relay_capacity_bytes_per_second{from="oregon",to="sydney"}', values: 100x10}
+      - {series: 'lantern_relay_full{from="mumbai",to="*"}', values: 1x10}
+      - {series: 'lantern_relay_load_bytes_per_second{from="mumbai",to="*"}', values: 60x10}
+      - {series: 'lantern_relay_capacity_bytes_per_second{from="mumbai",to="*"}', values: 100x10}
+      - {series: 'lantern_relay_full{from="sydney",to="*"}', values: 0x10}
+      - {series: 'lantern_relay_load_bytes_per_second{from="sydney",to="*"}', values: 120x10}
+      - {series: 'lantern_relay_capacity_bytes_per_second{from="sydney",to="*"}', values: 100x10}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: LanternBottleneck, exp_alerts: []}
+      - eval_time: 8m
+        alertname: LanternBottleneck
+        exp_alerts:
+          - exp_labels: {severity: ticket, from: lisbon, to: "*"}
+            exp_annotations: {summary: "The egress of lisbon is full, and its feeds need more than it carries"}
+          - exp_labels: {severity: ticket, from: oregon, to: sydney}
+            exp_annotations: {summary: "The link from oregon to sydney is full, and its feeds need more than it carries"}

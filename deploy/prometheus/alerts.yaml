@@ -71,6 +71,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is sick ({{ $labels.cause }}), and its neighbours do its work"
 
+      # One that is full only of a backlog clears by itself. Every replica reports every region's.
+      - alert: LanternBottleneck
+        expr: >
+          avg by (from, to) (avg_over_time(lantern_relay_full[2m])) > 0.5
+          and avg by (from, to) (lantern_relay_load_bytes_per_second / lantern_relay_capacity_bytes_per_second) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            The {{ if eq $labels.to "*" }}egress of {{ $labels.from }}{{ else }}link from {{ $labels.from }} to {{ $labels.to }}{{ end }}
+            is full, and its feeds need more than it carries
+
       - alert: LanternNearlyFull
         expr: count by (region, limit) (lantern_limit_used / lantern_limit_max >= 0.8)
         for: 10m

@@ -2,7 +2,7 @@ import { reconnectMs } from './backoff.ts';
 import type { Connection } from './connection.ts';
 import { LanternError, notify } from './error.ts';
 import type { EventFrame, HomeState, TopicFrame } from './frames.ts';
-import { eventOf, type Subscriber } from './subscription.ts';
+import { eventOf, type Subscriber, type TopicState } from './subscription.ts';
 
 /** `unauthorized` concerns the connection, which mends it with a new token. */
 const PASSING_ERRORS = new Set(['overloaded', 'not_ready', 'unauthorized']);
@@ -32,6 +32,8 @@ export class Channel {
   #stream = { epoch: '', seq: 0, head: 0 };
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   #failures = 0;
+  /** The latest answer was `not_ready`. */
+  #isUnserved = false;
 
   constructor(topic: string, host: Host) {
     this.#topic = topic;
@@ -105,14 +107,21 @@ export class Channel {
       const caughtUp = this.#phase === 'streaming' && seq >= head && subscriber.isAhead(epoch, seq);
       const justNow = caughtUp && !subscriber.caughtUp;
       subscriber.caughtUp = caughtUp;
-      const { state } = this.#host.connection;
-      const home = caughtUp ? this.#host.homeState(this.#topic) : undefined;
-      subscriber.enter(state === 'connected' ? (home ?? 'catching_up') : state);
+      subscriber.enter(this.#state(caughtUp));
       if (justNow && this.#subscribers.has(subscriber) && this.#phase === 'streaming') {
         const cursor = subscriber.cursor as string;
         notify(subscriber.options.onCaughtUp, { topic: this.#topic, seq: subscriber.seq, cursor });
       }
     }
+  }
+
+  /** A gateway that has lost its region keeps its connections, but nobody catches up on it. */
+  #state(caughtUp: boolean): TopicState {
+    const { state } = this.#host.connection;
+    if (state !== 'connected') return state;
+    const home = this.#host.homeState(this.#topic);
+    if (home && (caughtUp || home === 'cut_off')) return home;
+    return this.#isUnserved ? 'connecting' : 'catching_up';
   }
 
   #deliver(frame: EventFrame, text: string): void {
@@ -144,6 +153,7 @@ export class Channel {
   #begin(epoch: string, seq: number, head: number): string {
     this.#phase = 'streaming';
     this.#failures = 0;
+    this.#isUnserved = false;
     this.#stream = { epoch, seq, head };
     this.#cursor = `${epoch}-${seq}`;
     for (const subscriber of this.#subscribers) {
@@ -169,6 +179,7 @@ export class Channel {
   /** The refusal may be of the cursor, so the others ask for themselves. */
   #refused(error: LanternError): void {
     clearTimeout(this.#retryTimer);
+    this.#isUnserved = error.code === 'not_ready';
     if (PASSING_ERRORS.has(error.code)) {
       this.#phase = 'backing_off';
       this.#retryTimer = setTimeout(() => this.restart(), reconnectMs(this.#failures++));

@@ -53,6 +53,17 @@ test('a subscription is live only while connected, caught up and told so', async
   equal(seen.join(' '), 'catching_up 2 live lagging live connecting catching_up closed forbidden');
 });
 
+test('nobody is said to catch up on a gateway that has lost its region', async (t) => {
+  const { lantern, accepted, pass, seen, handlers } = scene(t);
+  lantern.subscribe(TOPIC, { ...handlers, cursor: 'e-1', onState: (state) => seen.push(state) });
+  const gateway = await accepted();
+  gateway.say(refusal('not_ready'));
+  await pass(2_000);
+  equal(seen.splice(0).at(-1), 'connecting');
+  gateway.say(subscribed(1, 2), { ...LIVE, state: 'cut_off' }, LIVE, event(2));
+  equal(seen.join(' '), 'catching_up cut_off catching_up 2 live');
+});
+
 for (const seed of range(20)) {
   test(`each subscriber gets all after its own cursor, or a reset if that expired, seed ${seed}`, async (t) => {
     const { lantern, accepted, pass } = scene(t);

@@ -17,6 +17,7 @@ import lantern.gateway.GatewayReport;
 import lantern.index.IndexReport;
 import lantern.meter.Meters;
 import lantern.net.NetworkReport;
+import lantern.remote.Departures;
 import lantern.remote.GatewayService;
 import lantern.replica.Controls;
 import lantern.topic.Freshness;
@@ -44,6 +45,7 @@ public final class Admin implements AutoCloseable {
       Supplier<IndexReport> index,
       Supplier<NetworkReport> network,
       Supplier<List<GatewayService.Attached>> gateways,
+      Supplier<List<Departures.Departed>> departedGateways,
       Meters meters) {}
 
   private final HttpServer server;

@@ -9,10 +9,26 @@ import org.jspecify.annotations.Nullable;
  * Every replica's state at about one moment: the answer to {@code GET /v1/cluster} and to {@code
  * lantern status --json}. Regions and replicas are in the config file's order.
  */
-public record ClusterView(long atEpochMs, List<RegionView> regions, List<Problem> problems) {
-  public record RegionView(String region, List<Answer> replicas) {
+public record ClusterView(
+    long atEpochMs,
+    List<RegionView> regions,
+    List<BottleneckView> bottlenecks,
+    List<Problem> problems) {
+  public record RegionView(String region, List<Answer> replicas, List<GatewayView> gateways) {
+    public RegionView(String region, List<Answer> replicas) {
+      this(region, replicas, GatewayView.of(statesOf(replicas)));
+    }
+
     /** Of the replicas that answered. */
     public List<ReplicaState> states() {
+      return statesOf(replicas);
+    }
+
+    public long count(GatewayView.Standing standing) {
+      return gateways.stream().filter(gateway -> gateway.standing() == standing).count();
+    }
+
+    private static List<ReplicaState> statesOf(List<Answer> replicas) {
       return replicas.stream().map(Answer::state).filter(Objects::nonNull).toList();
     }
   }
@@ -21,12 +37,15 @@ public record ClusterView(long atEpochMs, List<RegionView> regions, List<Problem
   public record Answer(String id, @Nullable ReplicaState state, @Nullable String error) {}
 
   /**
-   * @param replicas those that it concerns or that report it
+   * @param replicas the replicas, gateways or region that it concerns, or the replicas that report
+   *     it
    * @param what what is wrong, and what to do
    */
   public record Problem(String region, List<String> replicas, String what) {}
 
   public static ClusterView of(Instant at, List<RegionView> regions) {
-    return new ClusterView(at.toEpochMilli(), regions, Diagnosis.of(regions, at));
+    var bottlenecks = BottleneckView.of(regions);
+    return new ClusterView(
+        at.toEpochMilli(), regions, bottlenecks, Diagnosis.of(regions, bottlenecks, at));
   }
 }

@@ -8,10 +8,8 @@ import static java.util.stream.Collectors.toSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,6 +21,7 @@ import java.util.stream.Stream;
 import lantern.admin.ClusterView.Answer;
 import lantern.admin.ClusterView.Problem;
 import lantern.admin.ClusterView.RegionView;
+import lantern.admin.GatewayView.Standing;
 import lantern.admin.ReplicaState.Lane;
 import lantern.net.NetworkReport;
 
@@ -32,6 +31,9 @@ final class Diagnosis {
 
   private static final int REFUSED_NAMED_MAX = 3;
 
+  static final Comparator<String> NUMBERS_IN_ORDER =
+      Comparator.comparingInt(String::length).thenComparing(Function.identity());
+
   private record Finding(String region, String what) {}
 
   private final Map<Finding, Set<String>> replicasByFinding = new LinkedHashMap<>();
@@ -39,21 +41,22 @@ final class Diagnosis {
   private Diagnosis() {}
 
   /** What stops events comes first, and what can wait comes last. */
-  static List<Problem> of(List<RegionView> regions, Instant now) {
+  static List<Problem> of(List<RegionView> regions, List<BottleneckView> bottlenecks, Instant now) {
     var everyone = regions.stream().flatMap(region -> region.states().stream()).toList();
     var diagnosis = new Diagnosis();
     everyone.forEach(diagnosis::checkLanes);
     regions.forEach(diagnosis::checkAnswers);
+    regions.forEach(diagnosis::checkLostGateways);
     everyone.forEach(diagnosis::checkHealth);
     everyone.forEach(diagnosis::checkRefusedPeers);
     everyone.forEach(diagnosis::checkDisk);
     everyone.forEach(diagnosis::checkLimits);
+    bottlenecks.forEach(diagnosis::checkBottleneck);
     Set<String> stalledHomes =
         regions.stream().filter(Diagnosis::isStalled).map(RegionView::region).collect(toSet());
     Set<String> deadHomes =
         regions.stream().filter(Diagnosis::isMostlyDown).map(RegionView::region).collect(toSet());
     everyone.forEach(state -> diagnosis.checkHomes(state, stalledHomes, deadHomes));
-    diagnosis.checkBottlenecks(everyone);
     everyone.forEach(diagnosis::checkDetours);
     regions.forEach(diagnosis::checkNeighbours);
     regions.forEach(diagnosis::checkVoters);
@@ -90,6 +93,32 @@ final class Diagnosis {
       else if (state.notReady() != null && troubles(state).noneMatch(state.notReady()::equals))
         note(state, "not ready: " + state.notReady());
     }
+  }
+
+  private void checkLostGateways(RegionView region) {
+    String what =
+        region.count(Standing.READY) == 0
+            ? "is a lost gateway, and %s has no other; start it, or check its way to the peer ports"
+            : "is a lost gateway of %s; start it or another, or check its way to the peer ports";
+    for (GatewayView gateway : region.gateways()) {
+      if (gateway.standing() != Standing.LOST) continue;
+      note(region.region(), gateway.state().gateway(), what.formatted(region.region()));
+    }
+  }
+
+  private void checkBottleneck(BottleneckView it) {
+    if (!it.full()) return;
+    note(
+        it.from(),
+        it.from(),
+        "has a full %s, at %s; the feeds need %s, %s"
+            .formatted(
+                it.to() == null ? "egress" : "link to " + it.to(),
+                BottleneckView.describeRate(it.capacity()),
+                BottleneckView.describeRate(it.load()),
+                it.load() < it.capacity()
+                    ? "and a backlog takes the rest"
+                    : "so if that lasts, give it more room"));
   }
 
   private static boolean isStalled(RegionView region) {
@@ -138,26 +167,6 @@ final class Diagnosis {
                 "over 1 s behind %s; if that lasts, look for a full link or a busy processor"
                     .formatted(home.home()));
         default -> {}
-      }
-    }
-  }
-
-  /** All replicas have the same plan, but of different moments, so the first speaks for them. */
-  private void checkBottlenecks(List<ReplicaState> everyone) {
-    var named = new HashSet<String>();
-    for (ReplicaState state : everyone) {
-      for (var it : state.bottlenecks()) {
-        if (!it.full() || !named.add(it.name())) continue;
-        note(
-            it.from(),
-            state.replica(),
-            String.format(
-                Locale.ROOT,
-                "%s is full: it carries %.1f Mbit/s, and the feeds routed through it need %.1f%s",
-                it.name(),
-                it.capacity() * 8e-6,
-                it.load() * 8e-6,
-                it.load() < it.capacity() ? "; the rest is catching up" : "; give it more room"));
       }
     }
   }
@@ -301,9 +310,8 @@ final class Diagnosis {
   }
 
   private void note(String region, String replica, String what) {
-    var numbersInOrder = Comparator.comparingInt(String::length).thenComparing(Function.identity());
     replicasByFinding
-        .computeIfAbsent(new Finding(region, what), _ -> new TreeSet<>(numbersInOrder))
+        .computeIfAbsent(new Finding(region, what), _ -> new TreeSet<>(NUMBERS_IN_ORDER))
         .add(replica);
   }
 }

@@ -52,17 +52,23 @@ public final class GatewayAdmin {
   }
 
   /** Safe on any thread. */
-  public Census census() {
+  public Census census(boolean stopping) {
     var clients = Reading.clients(parts.port.get());
     return new Census(
         Reading.VERSION,
         configId,
-        Duration.ofNanos(System.nanoTime() - startedNanos).toMillis(),
+        uptimeMillis(),
         clients.connections(),
         clients.subscriptions(),
         clients.publishes(),
         clients.deliveries(),
-        clients.resets());
+        clients.resets(),
+        System.currentTimeMillis(),
+        stopping);
+  }
+
+  private long uptimeMillis() {
+    return Duration.ofNanos(System.nanoTime() - startedNanos).toMillis();
   }
 
   private Optional<Reply> route(String method, String path, HttpExchange exchange)
@@ -94,7 +100,7 @@ public final class GatewayAdmin {
         parts.region.name(),
         Reading.VERSION,
         configId,
-        census().uptimeMillis(),
+        uptimeMillis(),
         parts.notReady.get().orElse(null),
         upstream.replica().map(ReplicaId::name).orElse(null),
         upstream.spares().stream().map(ReplicaId::name).toList(),

@@ -87,13 +87,16 @@ final class Metrics {
     out.gauge("relay_feeds", "Lanes that it pulls into its region.", feeds);
     var capacities = new HashMap<Labels, Long>();
     var loads = new HashMap<Labels, Long>();
+    var full = new HashMap<Labels, Integer>();
     for (var it : now.bottlenecks()) {
       var labels = Labels.of("from", it.from(), "to", it.to() == null ? "*" : it.to());
       capacities.put(labels, it.capacity());
       loads.put(labels, it.load());
+      full.put(labels, it.full() ? 1 : 0);
     }
     out.gauge("relay_capacity_bytes_per_second", "Of links and egresses seen full.", capacities);
     out.gauge("relay_load_bytes_per_second", "What the trees send through those.", loads);
+    out.gauge("relay_full", "1 while one of those holds bytes back.", full);
   }
 
   private void storage() {

@@ -63,6 +63,9 @@ final class Probe {
         Reading.Lag.all(config, parts.freshness()),
         parts.gateway().get(),
         parts.gateways().get(),
+        parts.departedGateways().get().stream()
+            .map(one -> Reading.departed(one, nowNanos))
+            .toList(),
         parts.disk().get(),
         parts.index().get(),
         parts.meters().snapshot(nowNanos),

@@ -19,6 +19,8 @@ import lantern.index.IndexReport;
 import lantern.meter.Meters;
 import lantern.net.NetworkReport;
 import lantern.relay.RelayReport;
+import lantern.remote.Census;
+import lantern.remote.Departures;
 import lantern.remote.GatewayService;
 import lantern.replica.ReplicaReport;
 import lantern.topic.Freshness;
@@ -35,6 +37,7 @@ record Reading(
     List<Lag> lags,
     GatewayReport gateway,
     List<GatewayService.Attached> gateways,
+    List<ReplicaState.Gateway> departedGateways,
     DiskReport disk,
     IndexReport index,
     Meters.Snapshot meters,
@@ -114,7 +117,10 @@ record Reading(
         replica.sickness() == Stall.NONE ? null : replica.sickness().advice(),
         meters.limits(),
         meters.refused(),
-        gateways.stream().map(Reading::gateway).toList(),
+        gateways.stream()
+            .map(one -> gateway(one.name(), one.census(), one.topics(), null))
+            .toList(),
+        departedGateways,
         bottlenecks());
   }
 
@@ -145,20 +151,28 @@ record Reading(
     return config.replica(id).region().name();
   }
 
-  private static ReplicaState.Gateway gateway(GatewayService.Attached gateway) {
-    var its = gateway.census();
+  static ReplicaState.Gateway departed(Departures.Departed gateway, long nowNanos) {
+    long goneMs = Duration.ofNanos(nowNanos - gateway.atNanos()).toMillis();
+    return gateway(gateway.name(), gateway.census(), 0, Math.max(0, goneMs));
+  }
+
+  private static ReplicaState.Gateway gateway(
+      String name, Census its, int topics, @Nullable Long goneMs) {
     return new ReplicaState.Gateway(
-        gateway.name(),
+        name,
         its.version(),
         its.configId(),
         its.uptimeMillis(),
-        gateway.topics(),
+        topics,
         new ReplicaState.Clients(
             its.connections(),
             its.subscriptions(),
             its.publishes(),
             its.deliveries(),
-            its.resets()));
+            its.resets()),
+        its.atEpochMillis(),
+        its.stopping(),
+        goneMs);
   }
 
   static ReplicaState.Clients clients(GatewayReport gateway) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param sick why it leaves its duties to its neighbours; null when it is well
  * @param refused the projects refused most in the last minute
  * @param gateways those that use this replica
+ * @param departedGateways those whose links ended while they used it, in the last day
  * @param bottlenecks the links and egresses that have been seen full, in any region
  */
 public record ReplicaState(
@@ -45,6 +46,7 @@ public record ReplicaState(
     List<Usage> limits,
     List<Refusals.Refused> refused,
     List<Gateway> gateways,
+    List<Gateway> departedGateways,
     List<Bottleneck> bottlenecks) {
 
   /** Older releases report none of these lists. */
@@ -52,15 +54,19 @@ public record ReplicaState(
     detouredHomes = Objects.requireNonNullElse(detouredHomes, List.of());
     limits = Objects.requireNonNullElse(limits, List.of());
     gateways = Objects.requireNonNullElse(gateways, List.of());
+    departedGateways = Objects.requireNonNullElse(departedGateways, List.of());
     bottlenecks = Objects.requireNonNullElse(bottlenecks, List.of());
     refused = Objects.requireNonNullElse(refused, List.of());
   }
 
   /**
-   * A gateway, by its own account of half a second ago.
+   * A gateway, by its own latest account, which it gives twice a second.
    *
    * @param gateway its admin address
    * @param topics those that it follows
+   * @param atEpochMs when it gave that account, by its own clock
+   * @param stopping it was told to stop
+   * @param goneMs since its link ended; null while it uses this replica
    */
   public record Gateway(
       String gateway,
@@ -68,7 +74,10 @@ public record ReplicaState(
       String configId,
       long uptimeMs,
       long topics,
-      Clients clients) {}
+      Clients clients,
+      long atEpochMs,
+      boolean stopping,
+      @Nullable Long goneMs) {}
 
   public record Feed(String home, int lane, String parent) {}
 

@@ -2,28 +2,33 @@ package lantern.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import lantern.admin.BottleneckView;
 import lantern.admin.ClusterView;
 import lantern.admin.ClusterView.Problem;
 import lantern.admin.ClusterView.RegionView;
+import lantern.admin.GatewayView.Standing;
 import lantern.admin.ReplicaState;
 import lantern.cluster.Topology;
 
 /** A cluster as text whose size follows the number of regions, not of replicas. */
 final class StatusScreen {
   private static final int PROBLEMS_MAX = 10;
+  private static final int BOTTLENECKS_MAX = 5;
   private static final int NAMES_MAX = 3;
 
   private StatusScreen() {}
 
   static String of(ClusterView view) {
-    return String.join("\n\n", regions(view), lags(view), problems(view.problems()));
+    return Stream.of(
+            regions(view), lags(view), bottlenecks(view.bottlenecks()), problems(view.problems()))
+        .filter(part -> !part.isEmpty())
+        .collect(joining("\n\n"));
   }
 
   private static String regions(ClusterView view) {
@@ -41,9 +46,14 @@ final class StatusScreen {
         region.region(),
         ready + "/" + region.replicas().size(),
         led + "/" + Topology.LANES_PER_HOME,
-        String.valueOf(sum(states, state -> state.gateways().size())),
+        gateways(region),
         String.format(Locale.ROOT, "%,d", sum(states, StatusScreen::connections)),
         free.isEmpty() ? "-" : String.format(Locale.ROOT, "%.1f GB", free.getAsLong() / 1e9));
+  }
+
+  private static String gateways(RegionView region) {
+    long lost = region.count(Standing.LOST);
+    return region.count(Standing.READY) + (lost == 0 ? "" : ", " + lost + " lost");
   }
 
   /** With those of its gateways. */
@@ -87,16 +97,35 @@ final class StatusScreen {
     return parents.isEmpty() ? "" : " via " + parents;
   }
 
+  private static String bottlenecks(List<BottleneckView> all) {
+    if (all.isEmpty()) return "";
+    var rows =
+        all.stream()
+            .limit(BOTTLENECKS_MAX)
+            .map(
+                it ->
+                    List.of(
+                        it.name(),
+                        it.full() ? "full" : "has room",
+                        BottleneckView.describeRate(it.capacity()),
+                        BottleneckView.describeRate(it.load()),
+                        it.describeLanes()));
+    return table(List.of("BOTTLENECK", "NOW", "CAPACITY", "FEEDS NEED", "CARRIES"), rows)
+        + rest(all, BOTTLENECKS_MAX);
+  }
+
+  private static String rest(List<?> all, int shown) {
+    return all.size() > shown
+        ? "\nand " + (all.size() - shown) + " more; --json lists them all"
+        : "";
+  }
+
   private static String problems(List<Problem> problems) {
     if (problems.isEmpty()) return "No problems.";
-    var lines = new ArrayList<String>();
-    for (Problem problem : problems.subList(0, Math.min(problems.size(), PROBLEMS_MAX))) {
-      lines.add(Terminal.oneLine("! " + names(problem.replicas()) + ": " + problem.what()));
-    }
-    if (problems.size() > PROBLEMS_MAX) {
-      lines.add("and " + (problems.size() - PROBLEMS_MAX) + " more; --json lists them all");
-    }
-    return String.join("\n", lines);
+    return problems.stream()
+        .limit(PROBLEMS_MAX)
+        .map(problem -> Terminal.oneLine("! " + names(problem.replicas()) + ": " + problem.what()))
+        .collect(joining("\n", "", rest(problems, PROBLEMS_MAX)));
   }
 
   private static String names(List<String> replicas) {

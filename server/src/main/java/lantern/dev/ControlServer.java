@@ -79,15 +79,14 @@ final class ControlServer implements AutoCloseable {
     if (method.equals("POST") && path.startsWith(ORDERS))
       return obey(List.of(path.substring(ORDERS.length()).split("/", -1)));
     if (!method.equals("GET")) return Reply.text(405, "POST to /dev/ORDER/..., and GET the rest");
-    var authorization = exchange.getRequestHeaders().getFirst("Authorization");
     return switch (path) {
       case "/dev/board" ->
           boards
-              .snapshot(String.valueOf(exchange.getRequestURI().getQuery()), authorization)
+              .snapshot(String.valueOf(exchange.getRequestURI().getQuery()))
               .map(board -> Reply.json(200, board))
               .orElse(Reply.text(503, "the board's home does not answer"));
       case "/dev/state" -> Reply.json(200, DevState.of(cluster));
-      case VIEW -> view(authorization);
+      case VIEW -> view(exchange.getRequestHeaders().getFirst("Authorization"));
       default -> ConsoleFiles.find(path).orElse(Reply.text(404, "no such page"));
     };
   }

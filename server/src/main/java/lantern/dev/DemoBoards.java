@@ -21,11 +21,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import lantern.admin.Json;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for the database behind the console's demo board. It follows the topics that were asked
- * for, and keeps a snapshot of each, which outlives their events.
+ * for, and keeps a snapshot of each, which outlives their events. It has a token of its own, since
+ * it must read while no page is open.
  */
 final class DemoBoards implements AutoCloseable {
   private static final int MAX_BOARDS = 8;
@@ -48,9 +48,6 @@ final class DemoBoards implements AutoCloseable {
   private final ScheduledExecutorService reader =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
-  /** That of the last page to load a board. */
-  private @Nullable String authorization;
-
   DemoBoards(DevCluster cluster, HttpClient http) throws IOException {
     this.cluster = cluster;
     this.http = http;
@@ -63,8 +60,7 @@ final class DemoBoards implements AutoCloseable {
   }
 
   /** Empty if the topic has never been read, and cannot be now. */
-  synchronized Optional<Board> snapshot(String topic, @Nullable String authorization) {
-    this.authorization = authorization;
+  synchronized Optional<Board> snapshot(String topic) {
     read(topic);
     return Optional.ofNullable(boards.get(topic));
   }
@@ -81,13 +77,14 @@ final class DemoBoards implements AutoCloseable {
   /** Only the home is asked, since another region may still hold a history that it has lost. */
   private void read(String topic) {
     var board = boards.getOrDefault(topic, FIRST);
+    var token = cluster.token();
     for (var replica : cluster.replicas()) {
       if (replica.state() != ReplicaProcess.State.RUNNING) continue;
       if (!topic.startsWith(replica.region().name() + "/")) continue;
       try {
-        var reply = history(replica, topic, "&limit=1000&cursor=" + board.cursor());
+        var reply = history(replica, token, topic, "&limit=1000&cursor=" + board.cursor());
         // Like a database, it keeps the board when events are gone, and goes on from the latest.
-        if (reply.statusCode() == 410) reply = history(replica, topic, "");
+        if (reply.statusCode() == 410) reply = history(replica, token, topic, "");
         if (reply.statusCode() != 200) continue;
         var next = after(board, Json.read(reply.body(), History.class));
         if (!next.equals(board)) save(topic, next);
@@ -101,11 +98,12 @@ final class DemoBoards implements AutoCloseable {
     }
   }
 
-  private HttpResponse<byte[]> history(ReplicaProcess replica, String topic, String options)
+  private HttpResponse<byte[]> history(
+      ReplicaProcess replica, Optional<String> token, String topic, String options)
       throws IOException, InterruptedException {
     var path = "/v1/history?topic=" + URLEncoder.encode(topic, UTF_8) + options;
     var request = HttpRequest.newBuilder(replica.clientUrl().resolve(path)).timeout(READ_TIMEOUT);
-    if (authorization != null) request.header("Authorization", authorization);
+    token.ifPresent(jwt -> request.header("Authorization", "Bearer " + jwt));
     return http.send(request.build(), BodyHandlers.ofByteArray());
   }
 

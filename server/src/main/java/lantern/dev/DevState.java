@@ -6,7 +6,9 @@ import lantern.cluster.Region;
 import lantern.dev.wan.Wan;
 
 /** The answer to {@code GET /dev/state}, and to every order. */
-record DevState(List<Replica> replicas, List<Link> links) {
+record DevState(List<Replica> replicas, List<Link> links, List<Egress> egresses) {
+  record Egress(String region, double capMbit) {}
+
   record Replica(
       String id, String region, boolean gateway, String state, String client, String admin) {
     static Replica of(ReplicaProcess process) {
@@ -48,6 +50,9 @@ record DevState(List<Replica> replicas, List<Link> links) {
         cluster.processes().stream().map(Replica::of).toList(),
         cluster.links().stream()
             .map(ends -> Link.of(cluster.wan(), ends.getFirst(), ends.getLast()))
+            .toList(),
+        cluster.regions().stream()
+            .map(region -> new Egress(region.name(), cluster.wan().egressMbit(region)))
             .toList());
   }
 }

@@ -47,12 +47,12 @@ final class Faults {
       case "reorder" -> set(words, Conditions::withReordering);
       case "jitter" -> set(words, (now, ms) -> now.withJitter((int) Math.round(ms)));
       case "egress" -> {
-        if (words.size() != 2) throw misuse("name one region, and a rate");
+        if (words.size() != 2) throw new DevException("name one region, and a rate");
         wan.capEgress(cluster.region(words.getFirst()), amount(words));
       }
       case "rival" -> {
         if (words.size() != 2 || words.getFirst().equals(words.getLast()))
-          throw misuse("name two different regions");
+          throw new DevException("name two different regions");
         wan.addRival(cluster.region(words.getFirst()), cluster.region(words.getLast()));
       }
       case "kill" -> eachReplica(words, ReplicaProcess::kill);
@@ -61,7 +61,9 @@ final class Faults {
       case "resume" -> eachReplica(words, ReplicaProcess::resume);
       case "wipe" -> eachReplica(words, ReplicaProcess::wipe);
       case "start" -> eachReplica(words, ReplicaProcess::start);
-      default -> throw misuse("there is no order '" + verb + "'");
+      default ->
+          throw new DevException(
+              "there is no order '" + verb + "'. The orders are:\n" + HELP.stripTrailing());
     }
   }
 
@@ -85,7 +87,7 @@ final class Faults {
     if (names.size() < atLeast
         || names.size() > 2
         || names.stream().distinct().count() < names.size())
-      throw misuse("name one region, or two different ones");
+      throw new DevException("name one region, or two different ones");
     var ends = names.stream().map(cluster::region).toList();
     for (var link : cluster.links()) {
       if (link.containsAll(ends)) action.accept(link.getFirst(), link.getLast());
@@ -93,22 +95,18 @@ final class Faults {
   }
 
   private void eachReplica(List<String> names, Consumer<ReplicaProcess> action) {
-    if (names.size() != 1) throw misuse("name one replica, or one region");
+    if (names.size() != 1) throw new DevException("name one replica, or one region");
     var ofRegion = cluster.replicas(new Region(names.getFirst()));
     (ofRegion.isEmpty() ? List.of(cluster.replica(names.getFirst())) : ofRegion).forEach(action);
   }
 
   private static double amount(List<String> words) {
-    if (words.isEmpty() || !words.getLast().matches("\\d{1,9}(\\.\\d+)?"))
-      throw misuse("end with a plain number");
+    if (words.isEmpty() || !words.getLast().matches("-?\\d{0,9}\\.?\\d{1,9}"))
+      throw new DevException("end with a plain number, such as 20 or 0.5");
     return Double.parseDouble(words.getLast());
   }
 
   private static List<String> allButLast(List<String> words) {
     return words.subList(0, words.size() - 1);
-  }
-
-  private static DevException misuse(String what) {
-    return new DevException(what + ". The orders are:\n" + HELP.stripTrailing());
   }
 }

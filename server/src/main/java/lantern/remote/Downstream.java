@@ -133,12 +133,14 @@ final class Downstream {
   }
 
   /** Closes a link that is of no more use, and returns whether it is closed. */
-  boolean closeIfGone(long nowNanos) {
+  boolean closeIfGone(Departures departures, long nowNanos) {
     if (link.silenceNanos(nowNanos) > SILENT_NANOS || link.queuedBytes() > HOPELESS_BYTES) {
       link.close();
     }
-    if (link.isClosed()) leave();
-    return link.isClosed();
+    if (!link.isClosed()) return false;
+    if (census != null) departures.add(new Departures.Departed(name, census, nowNanos));
+    leave();
+    return true;
   }
 
   /** Its filter is to be dropped. */

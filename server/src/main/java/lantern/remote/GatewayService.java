@@ -73,6 +73,7 @@ public final class GatewayService implements Endpoint {
 
   private final Map<Link, Downstream> gateways = new LinkedHashMap<>();
   private final BitSet seats = new BitSet();
+  private final Departures departures = new Departures();
   private long reportAtNanos;
   private volatile List<Attached> attached = List.of();
 
@@ -90,6 +91,10 @@ public final class GatewayService implements Endpoint {
   /** Safe on any thread. */
   public List<Attached> attached() {
     return attached;
+  }
+
+  public Departures departures() {
+    return departures;
   }
 
   /** Says, from any thread, that some lane has applied entries. */
@@ -143,7 +148,7 @@ public final class GatewayService implements Endpoint {
     boolean mayDropFilter = true;
     for (var all = gateways.values().iterator(); all.hasNext(); ) {
       var gateway = all.next();
-      boolean isClosed = gateway.closeIfGone(nowNanos);
+      boolean isClosed = gateway.closeIfGone(departures, nowNanos);
       if (!gateway.hasLeft()) continue;
       if (rotation.stream().anyMatch(lane -> lane.topicsOf(gateway) > 0)) {
         if (!mayDropFilter) continue;

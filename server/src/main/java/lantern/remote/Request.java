@@ -90,6 +90,7 @@ sealed interface Request extends Message {
         out.number(0).text(c.version()).text(c.configId()).number(c.uptimeMillis());
         out.number(c.connections()).number(c.subscriptions());
         out.number(c.publishes()).number(c.deliveries()).number(c.resets());
+        out.int64(c.atEpochMillis()).flag(c.stopping());
       }
       case StandBy() -> out.number(1);
       case Filter(Verb verb, LaneId lane, List<TopicDigest> topics) ->
@@ -145,7 +146,9 @@ sealed interface Request extends Message {
         in.count(),
         in.count(),
         in.count(),
-        in.count());
+        in.count(),
+        in.int64(),
+        in.flag());
   }
 
   private static Read readRead(WireReader in) {

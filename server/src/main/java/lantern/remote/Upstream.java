@@ -172,6 +172,16 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     return nowNanos + Math.min(waitNanos, tickAtNanos - nowNanos);
   }
 
+  /** Tells the replica how the gateway stands, without waiting for the next time that is due. */
+  public void sendCensus() {
+    inbox.add(
+        nowNanos -> {
+          if (failover.active() instanceof Contact active && active.link.isUp()) {
+            active.outbox.add(new Request.Attach(census.get()), nowNanos);
+          }
+        });
+  }
+
   public UpstreamReport report(long nowNanos) {
     return new UpstreamReport(
         Optional.ofNullable(failover.active()).filter(_ -> ready).map(one -> one.link.peer()),

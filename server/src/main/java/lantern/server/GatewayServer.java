@@ -93,8 +93,7 @@ public final class GatewayServer {
   /** Starts only a gateway's links to its replicas, to put those under load. */
   public static Upstream withoutClients(Config config, Region region, String name)
       throws IOException {
-    var census = new Census("", "", 0, 0, 0, 0, 0, 0);
-    var links = linksOf(config, region, name, Security.open(config), () -> census);
+    var links = linksOf(config, region, name, Security.open(config), () -> Census.NONE);
     links.start();
     return links.core;
   }
@@ -121,7 +120,7 @@ public final class GatewayServer {
   }
 
   private Census census() {
-    return admin.census();
+    return admin.census(stopping);
   }
 
   private Optional<String> notReady() {
@@ -140,6 +139,7 @@ public final class GatewayServer {
 
   private void stop() {
     stopping = true;
+    links.core.sendCensus();
     port.drain(config.drain());
     LOG.log(System.Logger.Level.INFO, "stopped");
     // A signal would otherwise set the exit code.

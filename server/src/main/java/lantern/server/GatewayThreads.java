@@ -10,6 +10,7 @@ import lantern.index.Indexes;
 import lantern.net.PeerNetwork;
 import lantern.publish.Door;
 import lantern.publish.InFlight;
+import lantern.remote.Departures;
 import lantern.remote.GatewayService;
 import lantern.remote.WatchLimit;
 
@@ -65,6 +66,13 @@ final class GatewayThreads {
   /** Safe on any thread. */
   List<GatewayService.Attached> attached() {
     return threads.stream().flatMap(thread -> thread.core.attached().stream()).toList();
+  }
+
+  /** Safe on any thread. */
+  List<Departures.Departed> departed() {
+    return threads.stream()
+        .flatMap(thread -> thread.core.departures().recent(System.nanoTime()).stream())
+        .toList();
   }
 
   /** Sends the answers that are owed, and closes the links. */

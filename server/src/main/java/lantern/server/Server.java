@@ -86,6 +86,7 @@ public final class Server {
             indexes::report,
             replica::network,
             gateways::attached,
+            gateways::departed,
             meters));
   }
 

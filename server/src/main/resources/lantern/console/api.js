@@ -13,16 +13,20 @@ import { byId } from './dom.js';
  * @property {string | null} not_ready
  * @property {{home: string, state: HomeState, lag_ms: number | null, events_applied: number}[]} homes
  * @property {Clients} clients
- * @property {{gateway: string, uptime_ms: number, clients: Clients}[]} [gateways] those that use it
+ * @property {string | null} sick
  * @property {{used_bytes: number, free_bytes: number}} disk
  *
  * @typedef {{id: string, state: ReplicaState | null, error: string | null}} Replica Neither, if nobody could be asked.
  * @typedef {{region: string, replicas: string[], what: string}} Problem
- * @typedef {{regions: {region: string, replicas: Replica[]}[], problems: Problem[]}} ClusterView
+ * @typedef {{gateway: string, version: string, uptime_ms: number, gone_ms: number | null, topics: number, clients: Clients}} GatewayState
+ * @typedef {{standing: 'ready' | 'stopping' | 'lost', replica: string, state: GatewayState}} GatewayView
+ * @typedef {{name: string, from: string, to: string | null, capacity: number, load: number, full: boolean, lanes: Record<string, number>}} Bottleneck An egress has no `to`.
+ * @typedef {{region: string, replicas: Replica[], gateways: GatewayView[]}} RegionView
+ * @typedef {{regions: RegionView[], bottlenecks: Bottleneck[], problems: Problem[]}} ClusterView
  *
  * @typedef {{a: string, b: string, cut: boolean, delay_ms: number, usual_delay_ms: number, cap_mbit: number, loss_percent: number}} Link
- * @typedef {{id: string, region: string, state: string, client: string, gateway?: boolean}} Process
- * @typedef {{replicas: Process[], links: Link[]}} DevState
+ * @typedef {{id: string, region: string, state: string, client: string, admin: string, gateway: boolean}} Process
+ * @typedef {{replicas: Process[], links: Link[], egresses: {region: string, cap_mbit: number}[]}} DevState
  */
 
 const TOKEN_KEY = 'lantern-admin-token';
@@ -31,18 +35,24 @@ const TIMEOUT_MS = 15_000;
 /** It is kept for this tab only. */
 export const token = () => sessionStorage.getItem(TOKEN_KEY) ?? undefined;
 
-/** Asks for a token for as long as one is refused. @returns {Promise<ClusterView>} */
-export async function clusterView() {
+/** Asks for a token for as long as one is refused. @type {(isDev: boolean) => Promise<ClusterView>} */
+export async function clusterView(isDev) {
   for (;;) {
     const response = await request('v1/cluster', withToken());
     if (response.status !== 401 && response.status !== 403) return parse(response);
-    await askForToken(
-      token()
-        ? 'That token is wrong, has expired, or lacks "admin". Paste another.'
-        : 'Paste one with the "admin" claim, such as "lantern token --admin" prints.',
-    );
+    const refusal = token() ? 'That token is wrong, has expired, or lacks "admin". ' : '';
+    await askForToken(refusal + tokenAdvice(isDev), false);
   }
 }
+
+/** @param {boolean} isDev */
+export const changeToken = (isDev) => askForToken(tokenAdvice(isDev), true);
+
+/** @param {boolean} isDev */
+const tokenAdvice = (isDev) =>
+  isDev
+    ? 'Paste the LANTERN_TOKEN that "lantern dev" printed. The demo board needs its right to subscribe and publish.'
+    : 'Paste one with the "admin" claim, such as "lantern token --admin" prints.';
 
 /** Null unless this page came from `lantern dev`. @returns {Promise<DevState | null>} */
 export async function devState() {
@@ -56,7 +66,7 @@ export const order = async (words) =>
 
 /** @type {(topic: string) => Promise<{cursor: string, columns: number[]}>} */
 export const demoBoard = async (topic) =>
-  parse(await request(`dev/board?${encodeURIComponent(topic)}`, withToken()));
+  parse(await request(`dev/board?${encodeURIComponent(topic)}`, {}));
 
 const withToken = () => (token() ? { headers: { Authorization: `Bearer ${token()}` } } : {});
 
@@ -70,13 +80,15 @@ async function parse(response) {
   throw new Error(isText ? await response.text() : `the server answers ${response.status}`);
 }
 
-/** @param {string} reason */
-async function askForToken(reason) {
+/** @type {(reason: string, mayKeep: boolean) => Promise<void>} */
+async function askForToken(reason, mayKeep) {
   const dialog = /** @type {HTMLDialogElement} */ (byId('login'));
   const field = /** @type {HTMLInputElement} */ (byId('token'));
   byId('login-reason').textContent = reason;
+  Object.assign(byId('keep-token'), { hidden: !mayKeep, onclick: () => dialog.close() });
+  dialog.returnValue = '';
   dialog.showModal();
   await new Promise((closed) => dialog.addEventListener('close', closed, { once: true }));
-  if (field.checkValidity()) sessionStorage.setItem(TOKEN_KEY, field.value.trim());
+  if (dialog.returnValue && field.value) sessionStorage.setItem(TOKEN_KEY, field.value.trim());
   field.value = '';
 }

@@ -70,9 +70,9 @@ export class Demo {
     this.#topic = topic;
     this.#token = token();
     this.#viewers = [replicas[0], replicas.at(-1)].map((end) => {
-      const addresses = replicas
-        .filter(({ region }) => region === end?.region)
-        .map(({ client }) => client);
+      const all = replicas.filter(({ region }) => region === end?.region);
+      const gateways = all.filter(({ gateway }) => gateway);
+      const addresses = (gateways.length ? gateways : all).map(({ client }) => client);
       return new Viewer(end?.region ?? '', addresses, topic, this.#changed);
     });
   }

@@ -14,21 +14,21 @@ const VERBS = {
 };
 
 /** @param {DevState} dev @param {Order} order @param {string} refusal of the last order */
-export function linksPanel({ links, replicas }, order, refusal) {
+export function linksPanel({ links, egresses, replicas }, order, refusal) {
   const stopped = replicas.filter(({ state }) => VERBS[state]?.includes('start'));
   const startAll = () => {
     for (const { id } of stopped) order('start', id);
   };
-  /** @type {(link: Link, verb: string, value: number | string, placeholder?: string) => Element} */
-  const field = ({ a, b }, verb, value, placeholder) =>
+  /** @type {(words: string[], value: number | string, placeholder?: string) => Element} */
+  const field = (words, value, placeholder) =>
     h('input', {
       type: 'number',
       min: 0,
       step: 'any',
       value,
       placeholder,
-      'aria-label': `${verb} ${a} ${b}`,
-      onchange: (event) => order(verb, a, b, entered(event) || '0'),
+      'aria-label': words.join(' '),
+      onchange: (event) => order(...words, entered(event) || '0'),
     });
   const row = (/** @type {Link} */ link) => {
     const { a, b, cut } = link;
@@ -37,8 +37,9 @@ export function linksPanel({ links, replicas }, order, refusal) {
       'tr',
       { class: cut ? 'cut' : '' },
       h('th', { scope: 'row' }, `${a} – ${b}`),
-      h('td', {}, field(link, 'delay', link.delay_ms)),
-      h('td', {}, field(link, 'cap', link.cap_mbit || '', 'none')),
+      h('td', {}, field(['delay', a, b], link.delay_ms)),
+      h('td', {}, field(['cap', a, b], link.cap_mbit || '', 'none')),
+      h('td', {}, field(['loss', a, b], link.loss_percent || '', 'none')),
       h(
         'td',
         {},
@@ -46,7 +47,14 @@ export function linksPanel({ links, replicas }, order, refusal) {
       ),
     );
   };
-  const heads = ['', 'one way, ms', 'cap, Mbit/s', ''].map((name) => h('th', {}, name));
+  const egressRow = (/** @type {DevState['egresses'][0]} */ { region, cap_mbit }) =>
+    h(
+      'tr',
+      { class: 'egress' },
+      h('th', { scope: 'row', colspan: 2 }, `egress of ${region}`),
+      h('td', { colspan: 3 }, field(['egress', region], cap_mbit || '', 'none')),
+    );
+  const heads = ['', 'one way, ms', 'cap, Mbit/s', 'loss, %', ''].map((name) => h('th', {}, name));
   const longestFirst = links.toSorted((a, b) => b.usual_delay_ms - a.usual_delay_ms);
   return [
     h(
@@ -57,28 +65,35 @@ export function linksPanel({ links, replicas }, order, refusal) {
       stopped.length > 0 && h('button', { key: 'start all', onclick: startAll }, 'start all'),
       h('button', { key: 'heal all', onclick: () => order('heal') }, 'heal all'),
     ),
-    h('table', {}, h('thead', {}, h('tr', {}, heads)), h('tbody', {}, longestFirst.map(row))),
+    h(
+      'table',
+      {},
+      h('thead', {}, h('tr', {}, heads)),
+      h('tbody', {}, longestFirst.map(row), links.length > 0 && egresses.map(egressRow)),
+    ),
     refusal && h('p', { class: 'refusal', role: 'alert' }, refusal),
   ];
 }
 
 /** @param {DevState} dev @param {string} id @param {Order} order */
 export function replicaControls({ replicas }, id, order) {
-  const state = replicas.find((replica) => replica.id === id)?.state ?? '';
+  const { state = '', gateway } = replicas.find((replica) => replica.id === id) ?? {};
+  const verbs = (VERBS[state] ?? []).filter((verb) => verb !== 'wipe' || !gateway);
   const give = (/** @type {string} */ verb) => {
     if (verb !== 'wipe' || confirm(`Kill ${id}, and delete all that is on its disk?`))
       order(verb, id);
   };
-  return (VERBS[state] ?? []).map((verb) =>
+  return verbs.map((verb) =>
     h('button', { key: `${verb} ${id}`, onclick: () => give(verb) }, verb),
   );
 }
 
-/** One switch for each of a region's replicas. @param {DevState} dev @param {string} region @param {Order} order */
+/** Switches for a region's first replicas and gateways. @param {DevState} dev @param {string} region @param {Order} order */
 export const killSwitches = ({ replicas }, region, order) =>
-  replicas
-    .filter((replica) => replica.region === region)
-    .slice(0, 3)
+  [false, true]
+    .flatMap((gateway) =>
+      replicas.filter((one) => one.region === region && one.gateway === gateway).slice(0, 3),
+    )
     .map(({ id, state }) => {
       const verb = VERBS[state]?.[0] ?? 'start';
       return h(

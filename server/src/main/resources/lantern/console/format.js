@@ -15,11 +15,14 @@ export function duration(ms) {
 export const bytes = (count) =>
   count < 1e9 ? `${amount(count / 1e6)} MB` : `${amount(count / 1e9)} GB`;
 
+/** @param {number} bytesPerS */
+export const mbit = (bytesPerS) => (bytesPerS * 8e-6).toFixed(1);
+
 /** @param {number} epochMs */
 export const clock = (epochMs) => new Date(epochMs).toLocaleTimeString('en-GB');
 
 /** @type {(count: number, noun: string) => string} */
-export const plural = (count, noun) => `${count} ${noun}${count === 1 ? '' : 's'}`;
+export const plural = (count, noun) => `${amount(count)} ${noun}${count === 1 ? '' : 's'}`;
 
 /** The class that gives a region its colour. @param {number} index */
 export const hue = (index) => `hue-${index % 8}`;

@@ -1,8 +1,9 @@
 // Polls the server, and redraws the page when anything changes.
 
-import { clusterView, devState, order } from './api.js';
+import { changeToken, clusterView, devState, order, token } from './api.js';
+import { bottlenecksPanel } from './bottlenecks.js';
 import { Demo } from './demo.js';
-import { show } from './dom.js';
+import { h, show } from './dom.js';
 import { killSwitches, linksPanel, replicaControls } from './faults.js';
 import { lagPanel, problemsPanel, ratesPanel, summary } from './panels.js';
 import { regionsPanel } from './regions.js';
@@ -19,7 +20,8 @@ const LATE_MS = 4000;
 const timeline = new Timeline();
 const page = {
   home: '',
-  replicaId: '',
+  chosenId: '',
+  allProblems: false,
   trouble: '',
   refusal: '',
   /** @type {import('./api.js').DevState | null | undefined} Undefined until the server has said. */
@@ -42,18 +44,21 @@ function draw() {
   const regions = timeline.regions;
   const home = page.home || (regions[0]?.name ?? '');
   const controls = (/** @type {string} */ id) => (dev ? replicaControls(dev, id, send) : []);
-  show('summary', summary(regions, page.trouble));
+  const { problems, bottlenecks } = timeline;
+  show('summary', summary(regions, problems, page.trouble));
+  show('access', [token() && h('button', { onclick: () => changeToken(!!dev) }, 'change token')]);
   if (regions.length === 0) return;
   show(
     'feeds',
-    feedsPanel(regions, home, dev?.links ?? [], (home) => update({ home })),
+    feedsPanel(regions, home, dev, bottlenecks, (home) => update({ home })),
   );
   show('lag', lagPanel(timeline, home));
-  show('problems', problemsPanel(timeline.problems));
   show(
-    'regions',
-    regionsPanel(regions, page.replicaId, (replicaId) => update({ replicaId }), controls),
+    'problems',
+    problemsPanel(problems, page.allProblems, (allProblems) => update({ allProblems })),
   );
+  show('bottlenecks', bottlenecksPanel(bottlenecks));
+  show('regions', regionsPanel(regions, page.chosenId, choose, controls));
   show('rates', ratesPanel(timeline));
   if (!dev || !demo) return;
   show(
@@ -61,6 +66,20 @@ function draw() {
     demo.panel((region) => killSwitches(dev, region, send)),
   );
   show('links', linksPanel(dev, send, page.refusal));
+}
+
+/** @param {string} chosenId */
+function choose(chosenId) {
+  update({ chosenId });
+  requestAnimationFrame(() =>
+    document.querySelector('.details')?.scrollIntoView({ block: 'nearest' }),
+  );
+}
+
+/** A button often turns into its opposite, so a double click would undo itself. Cards may be hurried. @param {MouseEvent} click */
+function ignoreSecondClick(click) {
+  const isCard = click.target instanceof Element && click.target.closest('.board');
+  if (click.detail > 1 && !isCard) click.stopPropagation();
 }
 
 /** @param {string[]} words */
@@ -76,10 +95,7 @@ function send(...words) {
 
 /** What was true a while ago must not pass for the present. @param {string} cause */
 function loseView(cause) {
-  timeline.addGap(
-    Date.now(),
-    page.dev?.replicas.filter(({ gateway }) => !gateway),
-  );
+  timeline.addGap(Date.now(), page.dev?.replicas);
   update({ trouble: `Health is unknown: ${cause}` });
 }
 
@@ -87,7 +103,7 @@ async function poll() {
   const late = setTimeout(loseView, LATE_MS, 'no answer yet');
   try {
     if (page.dev !== null) update({ dev: await devState() });
-    timeline.add(await clusterView(), Date.now());
+    timeline.add(await clusterView(!!page.dev), Date.now(), page.dev?.replicas ?? []);
     update({ trouble: '' });
   } catch (error) {
     loseView(error instanceof Error && error.name === 'Error' ? error.message : 'no answer');
@@ -100,6 +116,7 @@ async function poll() {
   setTimeout(poll, Math.max(POLL_MS, POLL_MS_PER_REPLICA * replicas.length));
 }
 
+addEventListener('click', ignoreSecondClick, { capture: true });
 NARROW.addEventListener('change', () => update());
 update();
 await poll();

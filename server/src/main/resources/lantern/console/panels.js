@@ -5,13 +5,15 @@ import { amount, clock, duration, plural } from './format.js';
 import { plot } from './plot.js';
 import { health, sum } from './timeline.js';
 
-/** @import { Problem } from './api.js' */
+/** @import { Problem, Replica } from './api.js' */
+/** @import { Gateway } from './gateways.js' */
 /** @import { Region, Timeline } from './timeline.js' */
 
 const NAMES_SHOWN = 3;
+const PROBLEMS_SHOWN = 3;
 
-/** @param {Region[]} regions @param {string} trouble why there is no view */
-export function summary(regions, trouble) {
+/** @param {Region[]} regions @param {Problem[]} problems @param {string} trouble why there is no view */
+export function summary(regions, problems, trouble) {
   const figure = (/** @type {string} */ name, /** @type {string} */ value) =>
     h('div', {}, h('dd', {}, value), h('dt', {}, name));
   const total = (/** @type {(region: Region) => number | null} */ measure) => {
@@ -21,7 +23,7 @@ export function summary(regions, trouble) {
   const lags = regions.flatMap(({ feeds }) =>
     [...feeds.values()].flatMap(({ lagMs }) => lagMs ?? []),
   );
-  const [tone, text] = trouble ? ['bad', trouble] : verdict(regions);
+  const [tone, text] = trouble ? ['bad', trouble] : verdict(regions, problems);
   return [
     h('p', { class: `pill ${tone}`, role: 'status' }, text),
     h(
@@ -44,20 +46,38 @@ export function summary(regions, trouble) {
   ];
 }
 
-/** @type {(regions: Region[]) => [string, string]} */
-function verdict(regions) {
+/** @type {(regions: Region[], problems: Problem[]) => [string, string]} */
+function verdict(regions, problems) {
   if (regions.length === 0) return ['unknown', 'Asking the cluster…'];
   const replicas = regions.flatMap((region) => region.replicas);
-  const ready = replicas.filter((replica) => health(replica) === 'ready').length;
+  const ready = replicas.filter(isReady).length;
+  const sick = replicas.filter((replica) => health(replica) === 'sick').length;
+  const lost = regions.flatMap(({ gateways }) => gateways.filter(isLost)).length;
   const states = regions.flatMap(({ feeds }) => [...feeds.values()].map(({ state }) => state));
-  const count = `${ready} of ${plural(replicas.length, 'replica')} ready`;
-  const dark = regions.find(({ replicas }) => replicas.every((one) => health(one) !== 'ready'));
+  const count = [
+    `${ready} of ${plural(replicas.length, 'replica')} ready`,
+    sick > 0 && `${sick} sick`,
+    lost > 0 && `${plural(lost, 'gateway')} lost`,
+  ]
+    .filter(Boolean)
+    .join(' · ');
+  const dark = regions.find(({ replicas }) => !replicas.some(isReady));
   if (dark) return ['bad', `${dark.name} has no ready replica · ${count}`];
+  const shut = regions.find(
+    ({ gateways }) => gateways.some(isLost) && !gateways.some((one) => one.health === 'ready'),
+  );
+  if (shut) return ['bad', `${shut.name} has no gateway left · ${count}`];
   if (states.includes('cut_off')) return ['bad', `Some feeds are cut off · ${count}`];
   if (states.includes('lagging')) return ['warn', `Some feeds lag · ${count}`];
   if (states.includes('unknown')) return ['warn', `Some feeds are unknown · ${count}`];
-  return [ready === replicas.length ? 'good' : 'warn', `Every feed is live · ${count}`];
+  return [problems.length === 0 ? 'good' : 'warn', `Every feed is live · ${count}`];
 }
+
+/** A sick replica still takes clients. @param {Replica} replica */
+const isReady = (replica) => ['ready', 'sick'].includes(health(replica));
+
+/** @param {Gateway} gateway */
+const isLost = (gateway) => gateway.health === 'lost';
 
 /** @param {Timeline} timeline @param {string} home */
 export const lagPanel = ({ moments, changes }, home) => [
@@ -85,8 +105,8 @@ export function ratesPanel({ moments }) {
   ];
 }
 
-/** @param {Problem[]} problems */
-export function problemsPanel(problems) {
+/** @param {Problem[]} problems @param {boolean} all are shown @param {(all: boolean) => void} showAll */
+export function problemsPanel(problems, all, showAll) {
   if (problems.length === 0) return [];
   const row = (/** @type {Problem} */ { replicas, what }) => {
     const more = replicas.length > NAMES_SHOWN ? ` and ${replicas.length - NAMES_SHOWN} more` : '';
@@ -97,5 +117,20 @@ export function problemsPanel(problems) {
       ` ${what}`,
     );
   };
-  return [h('h2', {}, 'Needs attention'), h('ul', {}, problems.map(row))];
+  const hidden = problems.length - PROBLEMS_SHOWN;
+  return [
+    h(
+      'h2',
+      {},
+      'Needs attention',
+      h('small', {}, plural(problems.length, 'problem')),
+      hidden > 0 &&
+        h(
+          'button',
+          { key: 'all problems', 'aria-expanded': String(all), onclick: () => showAll(!all) },
+          all ? 'show fewer' : `show ${hidden} more`,
+        ),
+    ),
+    h('ul', {}, (all ? problems : problems.slice(0, PROBLEMS_SHOWN)).map(row)),
+  ];
 }

@@ -1,104 +1,132 @@
-// A row for each region: its replicas, and its lag behind each home.
+// A row for each region: its replicas and gateways, and its lag behind each home.
 
 import { h } from './dom.js';
-import { amount, bytes, duration, hue, plural } from './format.js';
+import { bytes, duration, hue, plural } from './format.js';
+import { gatewayDuties, gatewayFacts } from './gateways.js';
 import { health } from './timeline.js';
 
 /** @import { Replica } from './api.js' */
 /** @import { Region } from './timeline.js' */
+/** @typedef {{id: string, look: string, duties: string, facts: string[]}} Tile */
 
-/** Past this many in a region, a replica is a numbered square. */
-const ROOMY_REPLICAS = 5;
+/** Past this many of a kind in a region, a tile is a numbered square. */
+const ROOMY_TILES = 5;
 
 /**
  * @param {Region[]} regions
- * @param {string} chosenId the replica whose details are shown
+ * @param {string} chosenId the replica or gateway whose details are shown
  * @param {(id: string) => void} choose
  * @param {(id: string) => Element[]} controls
  */
 export function regionsPanel(regions, chosenId, choose, controls) {
-  const roomy = regions.every(({ replicas }) => replicas.length <= ROOMY_REPLICAS);
-  const chosen = regions.flatMap(({ replicas }) => replicas).find(({ id }) => id === chosenId);
-  const tile = (/** @type {Replica} */ replica, /** @type {number} */ index) =>
+  const roomyReplicas = regions.every(({ replicas }) => replicas.length <= ROOMY_TILES);
+  const roomyGateways = regions.every(({ gateways }) => gateways.length <= ROOMY_TILES);
+  /** @type {(kind: string, tiles: Tile[], roomy: boolean) => Element | false} */
+  const group = (kind, tiles, roomy) =>
+    tiles.length > 0 &&
     h(
-      'button',
-      {
-        class: `${health(replica)} ${replica.state?.leads.length ? 'leads' : ''}`,
-        title: `${replica.id}: ${duties(replica)}`,
-        'aria-pressed': String(replica === chosen),
-        onclick: () => choose(replica === chosen ? '' : replica.id),
-      },
-      roomy ? [h('b', {}, replica.id), h('span', {}, duties(replica))] : String(index + 1),
-    );
-  const row = (
-    /** @type {Region} */ { name, replicas, feeds, gateways },
-    /** @type {number} */ index,
-  ) =>
-    h(
-      'tr',
-      {},
-      h('th', { class: hue(index), scope: 'row' }, h('i', { class: 'dot' }), name),
-      h(
-        'td',
-        {},
+      'div',
+      { class: `tiles ${kind} ${roomy ? 'roomy' : 'dense'}` },
+      tiles.map(({ id, look, duties }, index) =>
         h(
-          'div',
-          { class: `tiles ${roomy ? 'roomy' : 'dense'}` },
-          replicas.map(tile),
-          gateways > 0 && h('small', {}, `+ ${plural(gateways, 'gateway')}`),
+          'button',
+          {
+            key: id,
+            class: look,
+            title: `${id}: ${duties}`,
+            'aria-pressed': String(id === chosenId),
+            onclick: () => choose(id === chosenId ? '' : id),
+          },
+          roomy ? [h('b', {}, id), h('span', {}, duties)] : String(index + 1),
         ),
       ),
-      [...feeds.values()].map(({ state, lagMs }) =>
-        h('td', { class: `lag ${state}` }, state === 'cut_off' ? 'cut off' : duration(lagMs)),
+    );
+  const rows = (/** @type {Region} */ region, /** @type {number} */ index) => {
+    const replicas = region.replicas.map((replica) => replicaTile(replica, region));
+    const gateways = region.gateways.map((gateway) => ({
+      id: gateway.id,
+      look: gateway.health,
+      duties: gatewayDuties(gateway),
+      facts: gatewayFacts(gateway),
+    }));
+    const chosen = [...replicas, ...gateways].find(({ id }) => id === chosenId);
+    return h(
+      'tr',
+      {},
+      h('th', { class: hue(index), scope: 'row' }, h('i', { class: 'dot' }), region.name),
+      h(
+        'td',
+        { class: 'members' },
+        group('replicas', replicas, roomyReplicas),
+        group('gateways', gateways, roomyGateways),
+        chosen && details(chosen, controls(chosen.id)),
+      ),
+      [...region.feeds].map(([home, { state, lagMs }]) =>
+        h(
+          'td',
+          { class: `lag ${state}`, 'data-home': home },
+          state === 'cut_off' ? 'cut off' : duration(lagMs),
+        ),
       ),
     );
+  };
+  const hasGateways = regions.some(({ gateways }) => gateways.length > 0);
+  const hints = [
+    'choose a tile for more',
+    hasGateways && 'a round one is a gateway',
+    !roomyReplicas && 'an underlined one leads a lane',
+  ];
   const heads = regions.map(({ name }) => h('th', { class: 'lag' }, `behind ${name}`));
   return [
-    h(
-      'h2',
-      {},
-      'Regions',
-      h('small', {}, `choose a replica for more${roomy ? '' : '; an underlined one leads a lane'}`),
-    ),
+    h('h2', {}, 'Regions', h('small', {}, hints.filter(Boolean).join('; '))),
     h(
       'table',
       {},
-      h('thead', {}, h('tr', {}, h('td'), h('th', {}, 'replicas'), heads)),
-      h('tbody', {}, regions.map(row)),
+      h(
+        'thead',
+        {},
+        h('tr', {}, h('td'), h('th', {}, `replicas${hasGateways ? ' and gateways' : ''}`), heads),
+      ),
+      h('tbody', {}, regions.map(rows)),
     ),
-    chosen &&
-      h('div', { class: 'details' }, h('b', {}, chosen.id), facts(chosen), controls(chosen.id)),
   ];
 }
 
-/** @param {Replica} replica */
-function duties(replica) {
-  const { state } = replica;
-  if (!state || state.not_ready) return health(replica);
-  return `leads ${state.leads.length} · pulls ${state.feeds.length}`;
-}
-
-/** @param {Replica} replica */
-function facts({ state, error }) {
-  const lines = state
-    ? [
-        state.not_ready ?? 'ready',
-        state.leads.length
-          ? `leads ${state.leads.length > 1 ? 'lanes' : 'lane'} ${state.leads.join(', ')}`
-          : 'leads no lane',
-        `pulls ${plural(state.feeds.length, 'lane')}`,
-        `${amount(state.clients.connections)} connections, ${amount(state.clients.subscriptions)} subscriptions`,
-        ...(state.gateways ?? []).map(
-          ({ gateway, clients }) =>
-            `gateway ${gateway}: ${amount(clients.connections)} connections`,
-        ),
-        `${bytes(state.disk.used_bytes)} on disk, ${bytes(state.disk.free_bytes)} free`,
-        `up ${duration(state.uptime_ms)}, version ${state.version}`,
-      ]
-    : [error ?? 'no word of it'];
-  return h(
-    'ul',
-    {},
-    lines.map((line) => h('li', {}, line)),
+/** @type {(tile: Tile, controls: Element[]) => Element} */
+const details = ({ id, facts }, controls) =>
+  h(
+    'div',
+    { key: `details ${id}`, class: 'details' },
+    h('b', {}, id),
+    controls,
+    h(
+      'ul',
+      {},
+      facts.map((line) => h('li', {}, line)),
+    ),
   );
+
+/** @type {(replica: Replica, region: Region) => Tile} */
+function replicaTile(replica, { gateways }) {
+  const { id, state, error } = replica;
+  const look = health(replica);
+  if (!state) return { id, look, duties: look, facts: [error ?? 'no word of it'] };
+  const { leads, feeds, clients, disk } = state;
+  const served = gateways.filter((one) => one.replica === id && one.health !== 'lost').length;
+  return {
+    id,
+    look: `${look} ${leads.length ? 'leads' : ''}`,
+    duties: look === 'ready' ? `leads ${leads.length} · pulls ${feeds.length}` : look,
+    facts: [
+      state.not_ready ?? (state.sick ? `sick: ${state.sick}` : 'ready'),
+      leads.length
+        ? `leads ${leads.length > 1 ? 'lanes' : 'lane'} ${leads.join(', ')}`
+        : 'leads no lane',
+      `pulls ${plural(feeds.length, 'lane')}`,
+      `${plural(clients.connections, 'connection')}, ${plural(clients.subscriptions, 'subscription')}`,
+      ...(served ? [`serves ${plural(served, 'gateway')}`] : []),
+      `${bytes(disk.used_bytes)} on disk, ${bytes(disk.free_bytes)} free`,
+      `up ${duration(state.uptime_ms)}, version ${state.version}`,
+    ],
+  };
 }

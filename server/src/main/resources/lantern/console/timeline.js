@@ -1,6 +1,9 @@
 // Turns the server's views into what the panels show. It touches neither the page nor a clock.
 
-/** @import { Clients, ClusterView, HomeState, Problem, Replica, ReplicaState } from './api.js' */
+import { gatewaysOf, nameOf } from './gateways.js';
+
+/** @import { Bottleneck, Clients, ClusterView, HomeState, Problem, Process, RegionView, Replica, ReplicaState } from './api.js' */
+/** @import { Gateway } from './gateways.js' */
 
 /**
  * @typedef {object} Feed One home's events, as one region gets them.
@@ -13,18 +16,28 @@
  * @property {string} name
  * @property {Replica[]} replicas
  * @property {Map<string, Feed>} feeds by home
- * @property {number} gateways
+ * @property {Gateway[]} gateways
  * @property {number | null} connections null if no replica answers
  * @property {number | null} eventsPerS published to it; null until there are two views
  * @property {number | null} deliveriesPerS
  *
  * @typedef {{atMs: number, regions: Region[]}} Moment
- * @typedef {{atMs: number, region: string, text: string, tone: 'good' | 'warn' | 'bad'}} Change
+ * @typedef {{atMs: number, text: string, tone: 'good' | 'warn' | 'bad'}} Change
  */
 
 export const WINDOW_MS = 300_000;
 const CHANGES_KEPT = 100;
 const WORST_FIRST = /** @type {const} */ (['cut_off', 'lagging', 'live']);
+const TONES = /** @type {const} */ ({
+  ready: 'good',
+  sick: 'warn',
+  unready: 'warn',
+  unknown: 'warn',
+  stopping: 'warn',
+  stopped: 'warn',
+  down: 'bad',
+  lost: 'bad',
+});
 
 /** @param {number[]} numbers */
 export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
@@ -32,17 +45,20 @@ export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 /** @param {Replica} replica */
 export function health({ state, error }) {
   if (!state) return error ? 'down' : 'unknown';
-  return state.not_ready ? 'unready' : 'ready';
+  if (state.not_ready) return 'unready';
+  return state.sick ? 'sick' : 'ready';
 }
 
 /** The last few minutes, as this page saw them. */
 export class Timeline {
-  /** Oldest first. Only the newest keeps its replicas. @type {Moment[]} */
+  /** Oldest first. Only the newest keeps its replicas and gateways. @type {Moment[]} */
   moments = [];
   /** Newest first. @type {Change[]} */
   changes = [];
   /** @type {Problem[]} */
   problems = [];
+  /** @type {Bottleneck[]} */
+  bottlenecks = [];
   /** From the last view that came. @type {Region[]} */
   #known = [];
 
@@ -50,60 +66,77 @@ export class Timeline {
     return this.moments.at(-1)?.regions ?? [];
   }
 
-  /** @param {ClusterView} view @param {number} atMs */
-  add(view, atMs) {
-    const regions = summariseAll(view.regions, this.#known);
-    for (const region of regions) {
+  /** @param {ClusterView} view @param {number} atMs @param {Process[]} processes of `lantern dev` */
+  add(view, atMs, processes) {
+    const regions = summariseAll(view.regions, this.#known, processes);
+    const found = regions.flatMap((region) => {
       const before = this.#known.find(({ name }) => name === region.name);
-      const found = before ? differences(before, region) : [];
-      this.changes.unshift(...found.map((change) => ({ ...change, atMs, region: region.name })));
+      return before ? differences(before, region) : [];
+    });
+    for (const { name, full } of view.bottlenecks) {
+      if (!full || this.bottlenecks.some((old) => old.name === name && old.full)) continue;
+      found.push({ text: `${name} is full`, tone: 'warn' });
     }
+    this.changes.unshift(...found.map((change) => ({ ...change, atMs })));
     this.changes.splice(CHANGES_KEPT);
     this.#known = regions;
-    this.#record(regions, view.problems, atMs);
+    this.#record(regions, atMs);
+    this.bottlenecks = view.bottlenecks;
+    this.problems = view.problems.map((problem) => ({
+      ...problem,
+      replicas: problem.replicas.map((address) => nameOf(address, processes)),
+    }));
   }
 
   /**
    * No view came, so only names are known: these, or else the last view's.
-   * @param {number} atMs @param {{id: string, region: string}[]} [replicas]
+   * @param {number} atMs @param {Process[]} [processes]
    */
-  addGap(atMs, replicas) {
+  addGap(atMs, processes) {
     const names =
-      replicas ??
+      processes?.filter(({ gateway }) => !gateway) ??
       this.#known.flatMap(({ name, replicas }) => replicas.map(({ id }) => ({ id, region: name })));
     const blanks = [...new Set(names.map(({ region }) => region))].map((region) => ({
       region,
       replicas: names
         .filter((one) => one.region === region)
         .map(({ id }) => ({ id, state: null, error: null })),
+      gateways: [],
     }));
-    this.#record(summariseAll(blanks, []), [], atMs);
+    this.#record(summariseAll(blanks, [], processes ?? []), atMs);
+    this.bottlenecks = [];
+    this.problems = [];
   }
 
-  /** @param {Region[]} regions @param {Problem[]} problems @param {number} atMs */
-  #record(regions, problems, atMs) {
+  /** @param {Region[]} regions @param {number} atMs */
+  #record(regions, atMs) {
     const last = this.moments.at(-1);
-    if (last) last.regions = last.regions.map((region) => ({ ...region, replicas: [] }));
+    if (last)
+      last.regions = last.regions.map((region) => ({ ...region, replicas: [], gateways: [] }));
     this.moments = [
       ...this.moments.filter((old) => atMs - old.atMs < WINDOW_MS),
       { atMs, regions },
     ];
-    this.problems = problems;
   }
 }
 
-/** @type {(regions: ClusterView['regions'], before: Region[]) => Region[]} */
-function summariseAll(regions, before) {
-  const homes = regions.map(({ region }) => region);
-  return regions.map(({ region, replicas }) =>
-    summarise(region, replicas, homes, before.find(({ name }) => name === region)?.replicas ?? []),
-  );
+/** @type {(views: RegionView[], before: Region[], processes: Process[]) => Region[]} */
+function summariseAll(views, before, processes) {
+  const homes = views.map(({ region }) => region);
+  return views.map(({ region: name, replicas, gateways }) => {
+    const own = processes.filter(({ region }) => region === name);
+    const members = { replicas, gateways: gatewaysOf(gateways, own) };
+    const old = before.find((region) => region.name === name);
+    return summarise(name, members, homes, old ?? { replicas: [], gateways: [] });
+  });
 }
 
-/** @type {(name: string, replicas: Replica[], homes: string[], before: Replica[]) => Region} */
-function summarise(name, replicas, homes, before) {
-  const states = replicas.flatMap(({ state }) => state ?? []);
-  const [old, now] = [processes(before), processes(replicas)];
+/** @typedef {Pick<Region, 'replicas' | 'gateways'>} Members */
+
+/** @type {(name: string, members: Members, homes: string[], before: Members) => Region} */
+function summarise(name, members, homes, before) {
+  const states = members.replicas.flatMap(({ state }) => state ?? []);
+  const [old, now] = [counters(before), counters(members)];
   const events = rates(
     old,
     now,
@@ -112,9 +145,8 @@ function summarise(name, replicas, homes, before) {
   const deliveries = rates(old, now, ({ clients }) => clients.deliveries);
   return {
     name,
-    replicas,
+    ...members,
     feeds: new Map(homes.map((home) => [home, feed(states, home)])),
-    gateways: now.size - states.length,
     connections: now.size ? sum([...now.values()].map(({ clients }) => clients.connections)) : null,
     // Each replica applies every event, but one that is catching up does so faster.
     eventsPerS: events.toSorted((a, b) => a - b)[(events.length - 1) >> 1] ?? null,
@@ -124,13 +156,12 @@ function summarise(name, replicas, homes, before) {
 
 /** @typedef {{uptime_ms: number, clients: Clients, homes?: ReplicaState['homes']}} Counters */
 
-/** The replicas that answered and their gateways, by name. @param {Replica[]} replicas */
-function processes(replicas) {
+/** Of the replicas and gateways that run, by name. @param {Members} members */
+function counters({ replicas, gateways }) {
   /** @type {Map<string, Counters>} */
   const found = new Map();
-  for (const { id, state } of replicas) {
+  for (const { id, state } of [...replicas, ...gateways.filter((one) => one.health !== 'lost')]) {
     if (state) found.set(id, state);
-    for (const gateway of state?.gateways ?? []) found.set(gateway.gateway, gateway);
   }
   return found;
 }
@@ -170,16 +201,9 @@ function feed(states, home) {
 function differences(before, after) {
   /** @type {Pick<Change, 'text' | 'tone'>[]} */
   const found = [];
-  for (const replica of after.replicas) {
-    const old = before.replicas.find(({ id }) => id === replica.id);
-    const now = health(replica);
-    const tone = /** @type {const} */ ({
-      ready: 'good',
-      unready: 'warn',
-      down: 'bad',
-      unknown: 'warn',
-    })[now];
-    if (!old || health(old) !== now) found.push({ text: `${replica.id} is ${now}`, tone });
+  const healthBefore = healths(before);
+  for (const [id, now] of healths(after)) {
+    if (healthBefore.get(id) !== now) found.push({ text: `${id} is ${now}`, tone: TONES[now] });
   }
   for (const [home, now] of after.feeds) {
     const old = before.feeds.get(home);
@@ -201,3 +225,11 @@ function differences(before, after) {
   }
   return found;
 }
+
+/** @type {(members: Members) => Map<string, keyof typeof TONES>} */
+const healths = ({ replicas, gateways }) =>
+  new Map(
+    [...replicas.map((one) => ({ id: one.id, health: health(one) })), ...gateways].map(
+      ({ id, health }) => [id, /** @type {keyof typeof TONES} */ (health)],
+    ),
+  );

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -16,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -25,6 +27,7 @@ import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.config.Config;
 import lantern.health.Stall;
+import lantern.outbox.Report;
 import lantern.replica.Controls.Change;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,6 +134,7 @@ class AdminTest {
             "lantern_sick{cause=\"processor\"} 0.0",
             "lantern_limit_used{limit=\"keys\"} 85.0",
             "lantern_project_refusals_total{limit=\"keys\",project=\"lisbon/\\\"acme\"} 3.0",
+            "lantern_relay_full{from=\"sydney\",to=\"*\"} 1.0",
             "lantern_ack_seconds_bucket{le=\"0.005\"} 0",
             "lantern_ack_seconds_bucket{le=\"0.01\"} 2")) {
       assertTrue(lines.contains(line), line);
@@ -143,12 +147,24 @@ class AdminTest {
     String alerts = Files.readString(Path.of("../deploy/prometheus/alerts.yaml"));
 
     List<String> served = metricNames(send(request("/metrics")).body());
+    List<String> ofRelays = outboxMetricNames();
 
     assertEquals(List.of(), served.stream().filter(name -> !manual.contains(name)).toList());
     assertEquals(
         // With no TLS there is no certificate.
         List.of("lantern_certificate_expiry_timestamp_seconds"),
-        metricNames(alerts).stream().filter(name -> !served.contains(name)).toList());
+        metricNames(alerts).stream()
+            .filter(name -> !served.contains(name) && !ofRelays.contains(name))
+            .toList());
+  }
+
+  private List<String> outboxMetricNames() throws Exception {
+    var home = new Report.Home("lisbon", 0, Duration.ZERO, 0, 0, List.of());
+    var relay = new OutboxAdmin(() -> new Report(List.of(home), 0, List.of()));
+    try (var admin = relay.listen(new InetSocketAddress("127.0.0.1", 0))) {
+      var url = URI.create("http://127.0.0.1:" + admin.address().getPort() + "/metrics");
+      return metricNames(send(HttpRequest.newBuilder(url)).body());
+    }
   }
 
   @Test

@@ -25,6 +25,7 @@ import lantern.meter.Histogram;
 import lantern.meter.Meters;
 import lantern.meter.Usage;
 import lantern.net.NetworkReport;
+import lantern.plan.Plan;
 import lantern.relay.RelayReport;
 import lantern.replica.Controls;
 import lantern.replica.ReplicaReport;
@@ -68,6 +69,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 () -> new IndexReport(1, 2, 3, 4, 5),
                 () -> new NetworkReport(Map.of(), Map.of(), List.of()),
                 List::of,
+                List::of,
                 meters));
   }
 
@@ -89,7 +91,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             List.of(new RelayReport.Feed(new LaneId(SYDNEY, 3), SYDNEY)),
             Map.of(SYDNEY, new RelayReport.Totals(11, 10, 900, 0, 2)),
             List.of(),
-            List.of());
+            List.of(new Plan.Bottleneck(SYDNEY, null, 500, 600, true)));
     return CompletableFuture.completedFuture(
         new ReplicaReport(ID, notReady, sickness, Room.PLENTY, groups, List.of(), relay, Map.of()));
   }

@@ -19,6 +19,7 @@ public final class States {
   public List<Usage> limits = List.of();
   public List<Refusals.Refused> refused = List.of();
   public List<ReplicaState.Gateway> gateways = List.of();
+  public List<ReplicaState.Gateway> departedFromSecond = List.of();
   public List<ReplicaState.Bottleneck> bottlenecks = List.of();
   public List<String> detouredHomes = List.of();
   public String configId = "same";
@@ -65,6 +66,7 @@ public final class States {
         limits,
         refused,
         number == 1 ? gateways : List.of(),
+        number == 2 ? departedFromSecond : List.of(),
         bottlenecks);
   }
 

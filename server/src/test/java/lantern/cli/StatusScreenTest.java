@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import lantern.admin.ClusterView;
 import lantern.admin.ReplicaState;
+import lantern.admin.ReplicaState.Bottleneck;
 import lantern.admin.ReplicaState.Feed;
 import lantern.admin.ReplicaState.Home;
 import lantern.admin.States;
@@ -121,8 +122,8 @@ class StatusScreenTest {
 
     assertEquals(
         List.of(
-            "! lisbon-1: the egress of lisbon is full: it carries 28.0 Mbit/s, and the feeds routed through it need 12.0; the rest is catching up",
-            "! lisbon-1: the link from virginia to sydney is full: it carries 4.0 Mbit/s, and the feeds routed through it need 6.0; give it more room"),
+            "! lisbon: has a full egress, at 28.0 Mbit/s; the feeds need 12.0 Mbit/s, and a backlog takes the rest",
+            "! virginia: has a full link to sydney, at 4.0 Mbit/s; the feeds need 6.0 Mbit/s, so if that lasts, give it more room"),
         screen.lines().filter(line -> line.startsWith("!")).toList());
   }
 
@@ -146,6 +147,38 @@ class StatusScreenTest {
     assertTrue(
         screen.contains("refuses lisbon-1 at 10.0.0.7, which is of another cluster (\"staging\")"),
         screen);
+  }
+
+  @Test
+  void listsEachBottleneckOnceWithTheLanesThatItCarries() {
+    var egress = new Bottleneck("lisbon", null, 500_000, 650_000, true);
+    var link = new Bottleneck("lisbon", "mumbai", 250_000, 100_000, false);
+    var lisbon = new States("lisbon", 2);
+    lisbon.bottlenecks = List.of(link, new Bottleneck("lisbon", null, 500_000, 400_000, false));
+    var mumbai = new States("mumbai", 2);
+    mumbai.bottlenecks = List.of(link, egress);
+    mumbai.feeds = List.of(new Feed("lisbon", 0, "lisbon"), new Feed("lisbon", 1, "sydney"));
+    var sydney = new States("sydney", 2);
+    sydney.feeds =
+        List.of(
+            new Feed("lisbon", 0, "lisbon"),
+            new Feed("lisbon", 1, "lisbon"),
+            new Feed("mumbai", 0, "lisbon"));
+
+    var view =
+        ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0), mumbai.view(0), sydney.view(0)));
+
+    String screen = StatusScreen.of(view);
+    assertEquals(
+        """
+        BOTTLENECK                       NOW        CAPACITY     FEEDS NEED   CARRIES
+        the egress of lisbon             full       4.0 Mbit/s   5.2 Mbit/s   3 lanes of lisbon, 1 lane of mumbai
+        the link from lisbon to mumbai   has room   2.0 Mbit/s   0.8 Mbit/s   1 lane of lisbon
+
+        ! lisbon: has a full egress, at 4.0 Mbit/s; the feeds need 5.2 Mbit/s, \
+        so if that lasts, give it more room\
+        """,
+        screen.substring(screen.indexOf("BOTTLENECK")));
   }
 
   private static Home home(String name, String state, long lagMillis) {

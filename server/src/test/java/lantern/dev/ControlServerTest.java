@@ -53,7 +53,11 @@ class ControlServerTest {
     assertTrue(link("mumbai", "sydney").cut());
     assertFalse(link("lisbon", "mumbai").cut());
 
+    assertEquals(200, status("POST /dev/egress/lisbon/4", ownHost));
+    assertEquals(new DevState.Egress("lisbon", 4), DevState.of(cluster).egresses().getFirst());
+
     assertEquals(200, status("POST /dev/heal", ownHost));
+    assertEquals(new DevState.Egress("lisbon", 0), DevState.of(cluster).egresses().getFirst());
     assertEquals(Conditions.healthy(200), link("lisbon", "sydney"));
   }
 
@@ -80,6 +84,7 @@ class ControlServerTest {
         "delay/lisbon/sydney/60001",
         "cap/lisbon/sydney/NaN",
         "loss/lisbon/101",
+        "egress/lisbon/-1",
         "egress/lisbon/sydney/1",
         "rival/lisbon",
         "kill",

@@ -33,7 +33,7 @@ class MessageFuzzTest {
     var position = new LogId(cursor.epoch(), 9, -2);
     var part = new Part(new byte[5], 1, new byte[9]);
     return Stream.<Message>of(
-            new Request.Attach(new Census("1.0", "c0ffee", 1, 2, 3, 4, 5, 6)),
+            new Request.Attach(new Census("1.0", "c0ffee", 1, 2, 3, 4, 5, 6, 7, true)),
             new Request.Filter(Request.Verb.WATCH, lane, List.of(digest)),
             new Request.Follow(lane, position, 4),
             new Request.Read(1, new Topics.Read(topic, cursor, 10, 100, true)),

@@ -39,6 +39,7 @@ final class Rig {
   final List<Topics.Change> changes = new ArrayList<>();
 
   long nowNanos;
+  Census census = Census.NONE;
 
   /** While set, the tap takes nothing. */
   boolean isPortStuck;
@@ -61,7 +62,7 @@ final class Rig {
             topology,
             HOME,
             (id, _) -> dial(replicas.get(ids.indexOf(id))),
-            () -> new Census("", "", 0, 0, 0, 0, 0, 0),
+            () -> census,
             100_000,
             2 << 20,
             () -> {},
@@ -161,6 +162,10 @@ final class Rig {
 
     void kill() {
       isDead = true;
+      closeLinks();
+    }
+
+    void closeLinks() {
       ends.stream().filter(end -> end.replica.equals(this)).forEach(End::close);
     }
 

@@ -68,7 +68,7 @@ final class GatewayHost extends Host {
               world.topology,
               host.region,
               (peer, service) -> world.wires.dial(this, peer, service),
-              () -> new Census("", "", 0, 0, 0, 0, 0, 0),
+              () -> Census.NONE,
               1000,
               world.any(List.of(1, 1000, 2 << 20)),
               this::wake,

@@ -7,6 +7,7 @@ final class Bottleneck {
   private static final long POLICER_BURST_NANOS = MILLISECONDS.toNanos(10);
   private static final int ROOM_MIN_BYTES = 4 * EmulatedLink.PACKET_BYTES;
 
+  private double capMbit;
   private double bytesPerNano;
   private long queueNanos;
   private long busyUntilNanos;
@@ -16,8 +17,14 @@ final class Bottleneck {
   }
 
   void set(double capMbit, int queueMs) {
+    this.capMbit = capMbit;
     bytesPerNano = capMbit / 8_000;
     queueNanos = MILLISECONDS.toNanos(queueMs);
+  }
+
+  /** 0 for no cap. */
+  double capMbit() {
+    return capMbit;
   }
 
   /** What it passes in a millisecond. */

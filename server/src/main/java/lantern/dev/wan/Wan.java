@@ -77,6 +77,10 @@ public final class Wan implements AutoCloseable {
     loop.submit(() -> egress(region).set(capMbit, Conditions.USUAL_QUEUE_MS)).syncUninterruptibly();
   }
 
+  public double egressMbit(Region region) {
+    return onLoop(() -> egress(region).capMbit());
+  }
+
   /** Starts a flow that takes what it can of one direction, as TCP would. */
   public void addRival(Region from, Region to) {
     onLoop(
