@@ -1,6 +1,6 @@
-# For 20 gateways on one replica: half their viewers leave for 20 s, and later the replica freezes.
+# For light gateways, which bring their own viewers. Half leave for 20 s, and later the replica freezes.
 topics: 700000
-viewers: {count: 300000, topics_each: 6, skew: 0.6}
+viewers: {count: 0, topics_each: 6, skew: 0.6}
 publish: {rate: 150000, skew: 0.6, array: 500, linger_ms: 2, connections: 64}
 payloads:   # 400 bytes on average
   - {kind: edit, bytes: 360, weight: 979}

@@ -69,7 +69,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--light-gateways",
       paramLabel = "N",
-      description = "Hold all viewers on so many gateways in this process, with no sockets.")
+      description = "Add so many gateways in this process, each with 15,000 socketless viewers.")
   private int lightGateways;
 
   @Option(names = "--out", paramLabel = "FILE", description = "Save the result as JSON.")
@@ -131,8 +131,6 @@ public final class BenchCommand implements Callable<Integer> {
 
   private int lead() throws IOException, InterruptedException {
     String yaml = workloadFile == null ? "" : Files.readString(workloadFile);
-    Workload whole = WorkloadFile.parse(yaml, changes);
-    if (lightGateways > 0) changes.add("viewers.count=0");
     Workload workload = WorkloadFile.parse(yaml, changes);
     int viewers = workload.viewers().count() + workload.slow().viewers();
     int enough =
@@ -150,7 +148,7 @@ public final class BenchCommand implements Callable<Integer> {
       // The workers end by themselves when the leader's connections close.
       fork(local, new InetSocketAddress(bind.getAddress(), leader.port()));
       leader.gather();
-      LightGateways light = lightGateways > 0 ? startLightGateways(whole, plan) : null;
+      LightGateways light = lightGateways > 0 ? startLightGateways(yaml, plan) : null;
       Result result = leader.run(startAt);
       if (out != null) new JsonMapper().writeValue(out.toFile(), result);
       new Summary(terminal).print(result);
@@ -160,7 +158,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   /** Also fixes the start, so that they and the publishers go through the phases together. */
-  private LightGateways startLightGateways(Workload workload, Plan plan) throws IOException {
+  private LightGateways startLightGateways(String yaml, Plan plan) throws IOException {
+    changes.add("viewers.count=" + lightGateways * VIEWERS_A_PROCESS);
+    Workload workload = WorkloadFile.parse(yaml, changes);
     var clock = new SharedClock();
     var catalog = new Plan(plan.run(), plan.dialect(), workload, plan.sites()).catalog();
     var light = new LightGateways(lightGateways, target.config(), workload, catalog, clock);

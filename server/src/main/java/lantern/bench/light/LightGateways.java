@@ -21,7 +21,7 @@ import lantern.topic.Freshness;
 import lantern.topic.Topic;
 import org.HdrHistogram.Recorder;
 
-/** Holds all of a workload's viewers on light gateways of the config's first region. */
+/** Holds a workload's viewers on light gateways of the config's first region. */
 public final class LightGateways {
   private static final Duration STEP = Duration.ofMillis(20);
 
