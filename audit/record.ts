@@ -75,7 +75,11 @@ export interface Connection extends Period {
   transport: 'ws' | 'sse';
   /** It stops reading at times, so its frames' times say nothing of the replica. */
   slow: boolean;
+  /** It hangs up once its replay has ended, and does not come back. */
+  isBrief?: true;
   asks: { topic: string; cursor?: string }[];
+  /** When its asks were written to the socket. */
+  askedAt?: number;
   frames: Frame[];
   /** Set if the other end closed it: the WebSocket close code, or 0. */
   closedWith?: number;
@@ -133,6 +137,8 @@ export const PROBED = [
   'voters',
   'rotation',
   'new-epoch',
+  'cluster-name',
+  'small-packets',
   'staging',
 ] as const;
 export type ProbedPromise = (typeof PROBED)[number];
@@ -154,7 +160,7 @@ export interface Fault {
 
 export type Span = Period &
   (
-    | { what: 'away'; replicas: string[] } // Stopping, dead, paused, starting or out of room.
+    | { what: 'away'; replicas: string[] } // Stopping, dead, paused or starting.
     | { what: 'served'; replicas: string[]; homes: string[] } // A majority, and a path to it.
     | { what: 'unreachable'; replicas: string[]; homes: string[] } // No majority, or no path.
     | { what: 'unfed'; replicas: string[]; homes: string[] } // The small side of a split region.
@@ -165,6 +171,8 @@ export type Span = Period &
     | { what: 'released'; region: string } // It has been cut off for max_hold, and all else is well.
     | { what: 'storm'; cohort: string } // These subscribers all came back as it began.
     | { what: 'pressed'; by: string; bystanders: string[] } // Topics whose clients do no wrong.
+    | { what: 'settled'; after: string } // The links have long had room for every backlog.
+    | { what: 'catching-up'; who: string; bystanders: string[]; homes: string[] } // Nodes that are level.
     | { what: 'flood'; topic: string }
     | { what: 'drain'; replica: string } // From SIGTERM to its exit.
     | { what: 'deadline'; task: string; limitMs: number } // How long something took.

@@ -1,3 +1,4 @@
+import { writeFileSync } from 'node:fs';
 import type { Load } from './clients/load.ts';
 import type { Crowd } from './crowd/crowd.ts';
 import type { Random } from './random.ts';
@@ -43,6 +44,11 @@ export class Stage {
     await this.scene(name, () => Promise.all([play(), jumped]));
   }
 
+  /** For this network namespace only. A stalled reader's kernel would otherwise take whole events. */
+  shrinkReadBuffers(): void {
+    writeFileSync('/proc/sys/net/ipv4/tcp_rmem', '4096 32768 131072');
+  }
+
   region(): string {
     return this.random.pick(this.cluster.regions);
   }
@@ -78,6 +84,18 @@ export class Stage {
   async survive(lost: Node[], homes = this.cluster.regions): Promise<void> {
     await sleep(FAILOVER_MS);
     await this.served(this.without(lost), () => sleep(4000), homes);
+  }
+
+  /** Someone catches up meanwhile, and the other nodes' subscribers must stay live. */
+  async catchingUp(
+    who: string,
+    behind: Node[],
+    meanwhile: () => Promise<unknown>,
+    homes = this.cluster.regions,
+  ): Promise<void> {
+    const [at, bystanders] = [now(), ids(this.without(behind))];
+    await meanwhile();
+    this.run.spans.push({ what: 'catching-up', who, bystanders, homes, at, until: now() });
   }
 
   async healthy(ms: number): Promise<void> {
@@ -127,6 +145,14 @@ export class Stage {
     const lost = this.cluster.regions.flatMap((region) => this.sides(region)[0]);
     await lose(lost);
     await this.survive(lost);
+  }
+
+  async pauseGateways(gateways: Node[], ms: number): Promise<void> {
+    this.faults.pause(gateways);
+    await sleep(ms);
+    await this.catchingUp('paused gateways', gateways, () =>
+      Promise.all([each(gateways, (gateway) => gateway.rejoin()), sleep(4000)]),
+    );
   }
 
   async starveMinorities(): Promise<void> {
@@ -225,6 +251,7 @@ export class Stage {
         () => faults.cut('region split', few, many, awhile),
         () => faults.cut('cut between neighbours', [one], [other], awhile),
         () => faults.cutOneWay([one, other], awhile),
+        () => faults.confine([random.pick(this.all)], awhile),
       ];
     });
     const machines = each(this.cluster.regions, (region) =>

@@ -4,6 +4,7 @@ import { each, eventually, sleep } from '../wait.ts';
 import type { Cluster } from '../world/cluster.ts';
 import { type Node, PATIENCE_MS } from '../world/node.ts';
 import { readHistory } from './history.ts';
+import { resumeAtLastMoment } from './last-moment.ts';
 import { Publisher, type Wish } from './publisher.ts';
 import { type Habit, Subscriber } from './subscriber.ts';
 
@@ -98,6 +99,11 @@ export class Load {
     this.#every(1500, 'resets', (random) => this.#track(this.#requestReset(random)));
     this.#every(100, 'old keys', (random) => this.#repeatOldKey(random));
     this.#every(40, 'history', (random) => this.#browse(random));
+    this.#every(100, 'last moment', (random) => {
+      const { gateways, nodes } = this.cluster;
+      const node = random.pick(gateways.length && random.percent(70) ? gateways : nodes);
+      return this.#track(resumeAtLastMoment(this.run, node, this.#boards, random));
+    });
     for (const topic of this.#outboxes) {
       for (const rival of ['a', 'b']) this.#lives.push(this.#drainOutbox(topic, rival));
     }

@@ -19,8 +19,8 @@ export class Publisher {
   ) {}
 
   /** Each attempt has data of its own, so the record shows which of them was stored. */
-  async once(wishes: Wish[], random: Random): Promise<Publish> {
-    const replica = random.pick(this.replicas);
+  async once(wishes: Wish[], random: Random, through?: string): Promise<Publish> {
+    const replica = random.pick(this.replicas.filter((r) => !through || r.region === through));
     const attempts: Attempt[] = [];
     const events = wishes.map(({ bytes, filler = 0, ...fields }) => {
       const padding = random.bytes(bytes).toString('base64') + 'x'.repeat(filler);
@@ -40,11 +40,11 @@ export class Publisher {
   }
 
   /** Retries what failed if it has keys, and at times repeats what succeeded, or races itself. */
-  async insist(wishes: Wish[], random: Random): Promise<void> {
+  async insist(wishes: Wish[], random: Random, through?: string): Promise<void> {
     const hasKeys = wishes.every(({ key }) => key);
-    const rival = hasKeys && random.percent(5) && this.once(wishes, random.fork('rival'));
+    const rival = hasKeys && random.percent(5) && this.once(wishes, random.fork('rival'), through);
     for (let tries = 1; ; tries++) {
-      const { status } = await this.once(wishes, random);
+      const { status } = await this.once(wishes, random, through);
       if (!hasKeys || tries === MOST_TRIES || (status === 200 && random.percent(90))) break;
       await sleep(random.between(0, 2000));
     }

@@ -7,6 +7,8 @@ import { transportTo } from './transport.ts';
 export interface Stream {
   /** Resolves with the close code, or 0 if there was none. */
   closed: Promise<number>;
+  /** Resolves with the time at which its first requests were written, if they ever are. */
+  asked: Promise<number>;
   setReading(isReading: boolean): void;
   close(): void;
 }
@@ -35,6 +37,7 @@ export function openSocket(
   socket.on('error', () => socket.terminate());
   return {
     closed: new Promise((resolve) => socket.on('close', resolve)),
+    asked: new Promise((resolve) => socket.on('open', () => resolve(now()))),
     setReading: (isReading) => (isReading ? socket.resume() : socket.pause()),
     close: () => socket.terminate(),
     send,
@@ -79,6 +82,7 @@ export function openEvents(port: number, asks: Asks, token: string, listener: Li
   });
   return {
     closed,
+    asked: new Promise((resolve) => call.on('finish', () => resolve(now()))),
     setReading: (isReading) => (isReading ? body?.resume() : body?.pause()),
     close: () => call.destroy(),
   };

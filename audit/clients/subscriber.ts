@@ -92,6 +92,7 @@ export class Subscriber {
       if (this.#pausesAfter(frame, connection)) stream.setReading(false);
     });
     this.#stream = stream;
+    void stream.asked.then((askedAt) => Object.assign(connection, { askedAt }));
     this.#leave = () => {
       connection.until ||= now();
       stream.close();

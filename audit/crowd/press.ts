@@ -11,6 +11,8 @@ export interface Flow {
   requestsPerSecond: number;
   eventsPerRequest: number;
   mostBytes: number;
+  /** The only region that takes its publishes, if they are to stay off the links. */
+  through?: string;
 }
 
 /** Far above the serials of the part's other publisher, so that no two attempts share data. */
@@ -80,7 +82,7 @@ export class Press {
       bytes: random.between(1, flow.mostBytes),
     }));
     const work = this.#publisher
-      .insist(wishes, random)
+      .insist(wishes, random, flow.through)
       .finally(() => this.#publishing.delete(work));
     this.#publishing.add(work);
   }

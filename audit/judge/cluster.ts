@@ -88,5 +88,7 @@ export const CLUSTER_CHECKS: Check[] = [
   probed('voters', 'voters are removed and added, and an operator vouches, as documented'),
   probed('rotation', 'new keys and certificates are in use within 10 s'),
   probed('new-epoch', 'a home that loses its history changes epoch, and every region resets'),
+  probed('cluster-name', 'a process refuses a peer of another cluster, and both say so'),
+  probed('small-packets', 'feeds stay on UDP where packets are of 1,280 bytes at most'),
   probed('staging', 'the audit put on the load and the faults that it meant to'),
 ];

@@ -57,7 +57,7 @@ export const EVENT_CHECKS: AnswerCheck[] = [
     name: 'delivered',
     promise: 'every subscriber ends at the last event of each of its topics',
     answers(ledger, expect) {
-      const byTime = [...ledger.run.connections].sort((a, b) => a.at - b.at);
+      const byTime = ledger.run.connections.filter((c) => !c.isBrief).sort((a, b) => a.at - b.at);
       for (const connection of new Map(byTime.map((c) => [c.client, c])).values()) {
         const places = walk(connection);
         for (const { topic } of connection.asks) {

@@ -1,4 +1,5 @@
 import { homeOf, type Period, type Run } from '../record.ts';
+import { BACKLOG_CHECKS } from './backlogs.ts';
 import { type Check, seconds } from './check.ts';
 import { CLUSTER_CHECKS } from './cluster.ts';
 import { CROWD_CHECKS } from './crowd.ts';
@@ -17,6 +18,7 @@ export const CHECKS: Check[] = [
   ...RESET_CHECKS,
   ...RESTORE_CHECKS,
   ...LAG_CHECKS,
+  ...BACKLOG_CHECKS,
   ...CROWD_CHECKS,
   ...CLUSTER_CHECKS,
 ];

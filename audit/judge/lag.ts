@@ -8,9 +8,9 @@ type Status = Extract<Frame, { type: 'status' }>;
 export const LIVE_MS = 1000;
 const REPEAT_MS = 2000;
 /** No promise names a time for delivery, so this only tells "flows" from "waits for the repair". */
-const FLOWING_MS = 3000;
+export const FLOWING_MS = 3000;
 
-const promptReaders = ({ run }: Ledger) => run.connections.filter(({ slow }) => !slow);
+export const promptReaders = ({ run }: Ledger) => run.connections.filter(({ slow }) => !slow);
 const statuses = ({ frames }: Connection, home: string) =>
   frames.filter((frame): frame is Status => frame.type === 'status' && frame.home === home);
 const homesOf = ({ asks }: Connection) => new Set(asks.map(({ topic }) => homeOf(topic)));

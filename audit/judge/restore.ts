@@ -52,7 +52,9 @@ export const RESTORE_CHECKS: AnswerCheck[] = [
     answers(ledger, expect) {
       const all = claims(ledger.restored);
       const restores = ledger.spans('restored');
-      for (const { replicas, at, until } of restores) {
+      const { regions, restoredHome = '' } = ledger.run.settings;
+      const replicas = regions[restoredHome] ?? [];
+      for (const { at, until } of restores) {
         const old = new Set(all.filter((claim) => claim.at < at).map(({ epoch }) => epoch));
         const later = all.filter(
           (claim) => claim.askedAt > until && (claim.isAck || replicas.includes(claim.replica)),

@@ -1,5 +1,5 @@
 import { homeOf, nodesOf, type Period, seqOf } from '../record.ts';
-import { type Check, seconds, type TimeCheck } from './check.ts';
+import { type Check, seconds, type TimeCheck, TRANSIT_MS } from './check.ts';
 import { type Ledger, within } from './ledger.ts';
 import { wasRequested } from './resets.ts';
 import { asked, nameOf, walk } from './walk.ts';
@@ -13,11 +13,14 @@ interface Resume extends Period {
   reset?: string;
   /** The number that a reset moved it to, if it said. */
   to?: number;
+  /** When it was sent, if this is its first answer. */
+  askedAt?: number;
 }
 
-/** A region's last word may be this much older than its cut, and max_hold may count from then. */
-const LAST_HEARD_MS = 1000;
+/** The least that a slow reader's accepted replay is given. */
 const REPLAY_MS = 15_000;
+/** A cursor that is accepted with more time left than this shows nothing, and is not counted. */
+const NEAR_MS = 2000;
 
 function resumes({ run }: Ledger): Resume[] {
   const found: Resume[] = [];
@@ -36,6 +39,7 @@ function resumes({ run }: Ledger): Resume[] {
         seq: seq ?? Infinity,
         reset,
         to: frame.seq,
+        askedAt: places.has(topic) ? undefined : connection.askedAt,
         at: connection.at,
         until: frame.at,
       });
@@ -49,6 +53,7 @@ function resumes({ run }: Ledger): Resume[] {
       topic,
       seq: seqOf(cursor),
       reset: error,
+      askedAt: at,
       at,
       until,
     });
@@ -64,7 +69,7 @@ function earliestExpiry(ledger: Ledger, topic: string, seq: number): number {
   while (known > 1 && !ledger.origin(topic, known)) known--;
   const sentAt = ledger.origin(topic, known)?.publish.at ?? 0;
   const cut = ledger.spans('isolated').find((span) => span.at < sentAt && sentAt < span.until);
-  const heldUntil = cut ? Math.min(cut.until + retentionMs, cut.at - LAST_HEARD_MS + maxHoldMs) : 0;
+  const heldUntil = cut ? Math.min(cut.until + retentionMs, cut.at + maxHoldMs) : 0;
   return Math.max(sentAt + retentionMs, heldUntil);
 }
 
@@ -134,22 +139,41 @@ export const RETENTION_CHECKS: Check[] = [
   },
   {
     name: 'replay-ends',
-    promise: 'a replay that was accepted has at least 15 s to finish',
-    answers({ run }, expect) {
-      for (const connection of run.connections) {
+    promise:
+      "a replay that was accepted is allowed to finish, and a slow reader's has at least 15 s",
+    answers(ledger, expect) {
+      for (const connection of ledger.run.connections) {
+        const mayRunOut = connection.slow || ledger.isAway(connection.replica, connection);
         walk(connection, (frame, places) => {
           const place = 'seq' in frame && places.get(frame.topic);
           if (!place || place.seq >= place.head) return;
           const holds =
             frame.type !== 'reset' ||
             frame.reason === 'requested' ||
-            frame.at >= connection.at + REPLAY_MS;
+            (mayRunOut && frame.at >= connection.at + REPLAY_MS);
           expect(
             holds,
             () =>
               `${nameOf(connection)} came at ${seconds(connection.at)}, and at #${place.seq} of ${place.head} got ${JSON.stringify(frame)}`,
           );
         });
+      }
+    },
+  },
+  {
+    name: 'on-arrival',
+    promise: 'a cursor is judged as it arrives, however long its answer takes, on a gateway too',
+    times(ledger, expect) {
+      for (const { who, replica, topic, seq, reset, askedAt, until } of resumes(ledger)) {
+        if (!askedAt || ledger.isAway(replica, { at: askedAt, until })) continue;
+        const leftMs = earliestExpiry(ledger, topic, seq + 1) - askedAt;
+        if (leftMs < 0 || (leftMs > NEAR_MS && reset !== 'expired')) continue;
+        expect(
+          reset === 'expired' ? leftMs - TRANSIT_MS : 0,
+          { at: askedAt, until: Math.min(until, askedAt + leftMs) },
+          () =>
+            `${who} sent ${topic} #${seq} at ${seconds(askedAt)} with ${seconds(leftMs)} left, and got expired after ${seconds(until - askedAt)}`,
+        );
       }
     },
   },

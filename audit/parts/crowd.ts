@@ -21,6 +21,7 @@ export async function playCrowd(stage: Stage): Promise<void> {
   await stage.scene('the crowd arrives', () => gather(stage));
   await stage.scene('storms in calm', () => stormInCalm(stage));
   await census(stage, 'storms in calm', false);
+  await stage.scene('paused gateways', () => stage.pauseGateways(stage.cluster.gateways, 10_000));
   await stage.crowd.depart('expired');
   await Promise.all([breakThings(stage), storm(stage, 'old', OLD_MS)]);
 }
@@ -83,15 +84,16 @@ async function stormInCalm(stage: Stage): Promise<void> {
       [20_000, stage.cluster.nodesOf(one.region)],
       [1000, stage.cluster.gateways],
     ];
+    await sleep(8000);
     for (const [awayMs, to] of storms) {
-      await sleep(8000);
       await storm(stage, 'young', awayMs, to);
+      await stage.catchingUp('a storm', [], () => sleep(8000));
     }
   };
   await Promise.all([
     stage.healthy(expiredMs + 4000),
     young(),
-    storm(stage, 'old', OLD_MS),
+    storm(stage, 'old', OLD_MS, stage.cluster.gateways),
     storm(stage, 'expired', expiredMs),
   ]);
 }

@@ -2,12 +2,17 @@ import { now } from '../record.ts';
 import type { Stage } from '../stage.ts';
 import { each, sleep } from '../wait.ts';
 
+const LARGE_TOPICS = 40;
+const STALLED_READERS = 400;
+
 /** Retention is a few seconds in this part, and most faults outlast it. */
 export async function playExpiry(stage: Stage): Promise<void> {
   const { all, faults } = stage;
   stage.load.letResetsLeap();
+  stage.shrinkReadBuffers();
   const { retentionMs } = stage.run.settings;
   await stage.shaken('calm', () => stage.healthy(retentionMs + 12_000));
+  await stage.scene('a gateway kept busy', () => busyGateway(stage));
   await stage.shaken('a region cut off past retention', () => stage.isolate(retentionMs * 2));
   await stage.shaken('the same, while a minority of disks is full', () =>
     faults.fullDisks(faults.frail, () =>
@@ -21,6 +26,21 @@ export async function playExpiry(stage: Stage): Promise<void> {
   });
   await stage.shaken('a loss of power everywhere', () => faults.reboot(all));
   await stage.shaken('calm again', () => stage.healthy(retentionMs + 8000));
+}
+
+/** Readers replay large events, and stall in them, while others bring cursors at the last moment. */
+async function busyGateway(stage: Stage): Promise<void> {
+  const { cluster, crowd, load } = stage;
+  const topics = Array.from({ length: LARGE_TOPICS }, (_, n) => `sydney/large/${n}`);
+  load.adopt(topics);
+  await stage.served(stage.nodes, async () => {
+    await crowd.press.publishLargest([...topics, ...topics, ...topics]);
+    const cohort = { name: 'replaying', habit: 'stalled' as const, count: STALLED_READERS };
+    await crowd.admit({ ...cohort, topics: [topics], first: cluster.gateways });
+    await sleep(8000);
+  });
+  await crowd.wake('replaying');
+  await sleep(3000);
 }
 
 /** Another home restarts late in the hold. If that renewed it, old cursors would still be taken. */

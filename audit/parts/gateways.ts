@@ -28,6 +28,7 @@ export async function playGateways(stage: Stage): Promise<void> {
   await upstream('cut off from their neighbours', (used) =>
     faults.cut('region split', ids(used), ids(all), () => stage.survive(used)),
   );
+  await upstream('without a way out', (used) => faults.confine(used, () => stage.survive([])));
   await sleep(FAILOVER_MS);
   await upstream('restarted', (used) =>
     stage.served(stage.without(used), () =>
@@ -40,10 +41,7 @@ export async function playGateways(stage: Stage): Promise<void> {
     stage.served(stage.without(some), () => faults.kill(some).then(() => sleep(4000))),
   );
   await stage.shaken('paused gateways', () =>
-    stage.served(stage.without(some), () => {
-      faults.pause(some);
-      return sleep(7000);
-    }),
+    stage.served(stage.without(some), () => stage.pauseGateways(some, 7000)),
   );
   await stage.shaken('SIGTERM for gateways', () => each(some, (one) => faults.terminate(one)));
   await stage.shaken('gateways that reach no replica', () => strand(stage, some));

@@ -1,5 +1,5 @@
 import { note } from '../record.ts';
-import type { Stage } from '../stage.ts';
+import { FAILOVER_MS, type Stage } from '../stage.ts';
 import { sleep } from '../wait.ts';
 
 /** Only links fail in this part, so the relay's counters can be read after every scene. */
@@ -10,9 +10,9 @@ export async function playLinks(stage: Stage): Promise<void> {
   const serve = () => stage.served(nodes, () => sleep(7000));
   const survive = () => stage.survive([]);
   const hitting = (fate: 'carried' | 'dropped', play: () => Promise<unknown>) => async () => {
-    const before = await stage.cluster.network.datagrams();
+    const before = await stage.cluster.network.traffic();
     await play();
-    const after = await stage.cluster.network.datagrams();
+    const after = await stage.cluster.network.traffic();
     note(stage.run, 'staging', `datagrams were ${fate}`, true, after[fate] > before[fate]);
   };
 
@@ -24,7 +24,10 @@ export async function playLinks(stage: Stage): Promise<void> {
   );
   await working('2% of packets lost', () => faults.packetLoss('between regions', 2, serve));
   await working('datagrams out of order', () => faults.disorder(stage.link(), serve));
-  await failing('15% of packets lost', () =>
+  await working('packets of 1,280 bytes', () =>
+    faults.shrinkPackets(() => stayOnUdp(stage, serve)),
+  );
+  await working('15% of packets lost', () =>
     faults.packetLoss('between regions', 15, () => sleep(6000)),
   );
   await failing(
@@ -32,6 +35,7 @@ export async function playLinks(stage: Stage): Promise<void> {
     hitting('dropped', () => stage.cutLink(survive)),
   );
   await failing('a link cut one way', () => faults.cutOneWay(stage.link(), survive));
+  await failing('replicas without a way out', () => faults.confine(faults.frail, survive));
   await failing('a flapping link', () => faults.flap(stage.link(), 5));
   await failing('a region cut off', () => stage.isolate(7000));
   await failing(
@@ -43,8 +47,23 @@ export async function playLinks(stage: Stage): Promise<void> {
       }),
     ),
   );
-  await failing('UDP again', hitting('carried', survive));
+  await working('UDP again', hitting('carried', survive));
   await working('calm again', serve);
+}
+
+async function stayOnUdp({ cluster, run }: Stage, serve: () => Promise<void>): Promise<void> {
+  await sleep(FAILOVER_MS);
+  const before = await cluster.network.traffic();
+  await serve();
+  const after = await cluster.network.traffic();
+  const [udp, tcp] = [after.udpBytes - before.udpBytes, after.tcpBytes - before.tcpBytes];
+  note(
+    run,
+    'small-packets',
+    `${tcp} bytes by TCP are under 2% of ${udp} by UDP`,
+    true,
+    tcp < udp / 50,
+  );
 }
 
 async function counted(

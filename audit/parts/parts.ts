@@ -10,6 +10,7 @@ import { playLinks } from './links.ts';
 import { playPressure } from './pressure.ts';
 import { playRepair } from './repair.ts';
 import { playRestore, RESTORED_HOME } from './restore.ts';
+import { playTrees } from './trees.ts';
 import { playUpkeep } from './upkeep.ts';
 
 interface Part {
@@ -49,6 +50,11 @@ export const PARTS = {
     settings: settings({ lisbon: 3, mumbai: 3, sydney: 3 }),
     blueprint: USUAL,
     play: playLinks,
+  },
+  trees: {
+    settings: settings({ lisbon: 3, mumbai: 1, oregon: 1, sydney: 2, virginia: 2 }),
+    blueprint: USUAL,
+    play: playTrees,
   },
   gateways: {
     settings: {
@@ -120,5 +126,5 @@ export const SCHEDULE: PartName[][][] = [
     ['links', 'gateways', 'idle'],
     ['pressure', 'pressure-tls', 'repair'],
   ],
-  [['crowd']],
+  [['crowd'], ['trees']],
 ];

@@ -1,4 +1,3 @@
-import { writeFileSync } from 'node:fs';
 import { request } from '../clients/http.ts';
 import { HALVES, TLS_HALVES, UNREAD } from '../crowd/halves.ts';
 import { note, now } from '../record.ts';
@@ -13,8 +12,7 @@ const LOITERERS = 4000;
 
 /** Some clients weigh on a replica with a small heap, and the usual ones must not notice. */
 export async function playPressure(stage: Stage): Promise<void> {
-  // For this network namespace only. The readers' kernel would otherwise take whole events.
-  writeFileSync('/proc/sys/net/ipv4/tcp_rmem', '4096 32768 131072');
+  stage.shrinkReadBuffers();
   const victim = stage.random.pick(stage.all);
   await stage.scene('calm', () => stage.served(stage.all, () => sleep(5000)));
   await press(stage, 'a flood of one topic', () => flood(stage));

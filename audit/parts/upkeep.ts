@@ -3,6 +3,7 @@ import { Edges } from '../clients/edges.ts';
 import { now } from '../record.ts';
 import { bindEverywhere, moveMachines } from '../scenes/addresses.ts';
 import { checkOrigins, checkPublicKeys } from '../scenes/auth-modes.ts';
+import { mixClusters } from '../scenes/cluster-names.ts';
 import { loseHome } from '../scenes/lost-home.ts';
 import { rotateCertificates } from '../scenes/rotation.ts';
 import { refuseBadSettings } from '../scenes/settings.ts';
@@ -39,6 +40,7 @@ async function operate(stage: Stage): Promise<void> {
   await stage.scene('origins, with auth off', () => checkOrigins(run, annex));
   await stage.scene('public keys', () => checkPublicKeys(run, annex));
   await stage.scene('a home that loses its history', () => loseHome(run, annex));
+  await stage.scene('a peer of another cluster', () => mixClusters(run, annex));
   await stage.scene('a full replica', () => fillReplica(run, annex));
   await stage.scene('a home that was never heard', () => askForUnheardHome(run, annex));
   await sleep(lastMinuteAt - now());

@@ -82,6 +82,7 @@ export function crowded() {
   run.spans.push(
     { what: 'flood', topic: FLOODED, at: 1000, until: 9000 },
     { what: 'pressed', by: 'a flood', bystanders: [TOPIC], at: 1000, until: 9000 },
+    { what: 'catching-up', who: 'g', bystanders: ['h'], homes: ['home'], at: 3500, until: 9000 },
     { what: 'storm', cohort: 'young', at: 10_000, until: 10_000 },
     { what: 'drain', replica: 'h', at: 30_000, until: 33_000 },
     { what: 'away', replicas: ['h'], at: 30_000, until: 35_000 },
@@ -94,6 +95,7 @@ export function crowded() {
     neighbour: publish(4000, TOPIC, 'd1', 200, ack(TOPIC)),
     lateRepeat: publish(290_000, TOPIC, 'repeat', 200, ack(TOPIC, true)),
     bystander: connect('bystander', 2000, 0, 4020),
+    regular: connect('regular', 100, 0, 4020),
     returner: connect('young/0', 10_100, 1, 10_200),
     drained: Array.from({ length: DRAINED }, (_, n) =>
       Object.assign(connect(`staying/${n}`, 20_000, 1, 20_010), {

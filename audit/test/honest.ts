@@ -136,6 +136,7 @@ export function honest() {
       { ...event(26_500, 5), id: 'e-5' },
     ]),
     fresh: read('h', 4000, 0, [1, 2, 3, 4], 4, 20),
+    lastMoment: read('h', 6500, 0, [1, 2, 3, 4], 4, 20),
     stale: expire(read('h', 16_000, 0, [], 4, 20)),
     cutOff: read('f', 25_000, 4, [], 4, 5020),
     finals: [finalRead('h'), finalRead('f')] as const,
@@ -164,6 +165,7 @@ export function honest() {
   run.spans.push(
     parts.deadline,
     { what: 'healthy', at: 0, until: 19_000 },
+    { what: 'settled', after: 'a cut', at: 2500, until: 9000 },
     { what: 'served', replicas: ['h', 'f'], homes: ['home'], at: 0, until: 19_000 },
     { what: 'released', region: 'far', at: 0, until: 19_000 },
     { what: 'isolated', at: 20_000, until: 26_000 },

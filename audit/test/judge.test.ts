@@ -125,6 +125,10 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   resumable: {
     'a young cursor reset': (r) => r.expire(r.read('h', 6900, 0, [], 4, 20)),
     'a quiet topic reset': (r) => r.expire(r.read('h', 90_000, 5, [], 5, 20)),
+    'a hold that ends just before max_hold': (r) => {
+      r.run.settings.maxHoldMs = 10_000;
+      r.expire(r.read('f', 29_500, 4, [], 5, 20));
+    },
     'a cursor that aged while a region was cut off': (r) =>
       r.expire(r.read('f', 31_000, 4, [], 5, 20)),
     'a reset that nobody requested': (r) => r.watcher.frames.push(reset(26_200, 5, 'requested')),
@@ -136,6 +140,13 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   },
   'replay-ends': {
     'a replay cut short': (r) => r.browser.frames.splice(2, 1, reset(26_600, 5, 'expired')),
+    "a prompt reader's replay cut short, however late": (r) =>
+      r.browser.frames.splice(2, 1, reset(50_000, 5, 'expired')),
+  },
+  'on-arrival': {
+    'a page that expired while it waited': (r) => set(r.expire(r.lastMoment), { until: 9000 }),
+    'a subscription that expired while it waited': (r) =>
+      set(r.browser, { askedAt: 26_500, frames: [reset(40_000, 5, 'expired')] }),
   },
   expires: { 'an old cursor accepted': (r) => r.read('h', 15_500, 0, [1], 4, 20) },
   'hold-ends': { 'a hold that goes on': (r) => r.read('h', 15_500, 0, [1], 4, 20) },
@@ -183,6 +194,11 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
     'a refused read': (r) => set(r.cutOff, { status: 503 }),
   },
   reached: { 'a feed that waits': (r) => set(r.watcher.frames[5], { at: 8000 }) },
+  'backlog-ends': {
+    'a late event': (r) => set(r.watcher.frames[5], { at: 6100 }),
+    'a region that is stuck from before': (r) => r.watcher.frames.splice(2),
+  },
+  'not-held-back': { 'a bystander that lags': (_, c) => set(c.regular.frames[2], { at: 5300 }) },
   'storm-ends': {
     'a slow replay': (_, c) => set(c.returner.frames[2], { at: 25_001 }),
     'a replay that never ends': (_, c) => c.returner.frames.pop(),
@@ -232,6 +248,8 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   voters: wrongProbe('voters'),
   rotation: wrongProbe('rotation'),
   'new-epoch': wrongProbe('new-epoch'),
+  'cluster-name': wrongProbe('cluster-name'),
+  'small-packets': wrongProbe('small-packets'),
   staging: wrongProbe('staging'),
 };
 

@@ -28,6 +28,14 @@ export class Annex {
   }
 
   async with(settings: string[], meanwhile: () => Promise<unknown>): Promise<void> {
+    this.configure(settings);
+    await each(REGIONS, (region) => this.start(region));
+    await meanwhile();
+    await each(REGIONS, (region) => this.destroy(region));
+  }
+
+  /** For replicas that start from now on. */
+  configure(settings: string[]): void {
     const line = (region: Region) => {
       const addresses = (['client', 'peer', 'admin'] as const).map(
         (use) => `${use}: "127.0.0.1:${this.port(region, use)}"`,
@@ -42,9 +50,6 @@ export class Annex {
       ...REGIONS.map(line),
     ];
     writeFileSync(this.file('config.yaml'), `${lines.join('\n')}\n`);
-    await each(REGIONS, (region) => this.start(region));
-    await meanwhile();
-    await each(REGIONS, (region) => this.destroy(region));
   }
 
   async start(region: Region, openFiles = 4096): Promise<void> {

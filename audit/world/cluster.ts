@@ -104,6 +104,7 @@ export class Cluster {
       return `    - {id: ${other.id}, client: "${client}", peer: "${peer}", admin: "${admin}"}`;
     };
     return [
+      'cluster: audit',
       `retention: ${retentionMs}ms`,
       `max_hold: ${maxHoldMs}ms`,
       `drain: ${drainMs}ms`,

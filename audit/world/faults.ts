@@ -6,8 +6,9 @@ import { each, eventually, sleep } from '../wait.ts';
 import type { Cluster } from './cluster.ts';
 import { ANY_FILE } from './disk.ts';
 import { losePackets } from './loss.ts';
-import { proxyPort, usualDelayMs } from './network.ts';
+import { FAR, proxyPort, usualDelayMs } from './network.ts';
 import type { Node } from './node.ts';
+import type { Condition } from './proxy.ts';
 import type { Replica } from './replica.ts';
 
 export const DAMAGES = ['empty disk', 'old disk', 'flipped bits', 'truncated files'] as const;
@@ -131,12 +132,9 @@ export class Faults {
     await replica.disk.flipBits(this.random.fork(`rot ${replica.id}`));
   }
 
+  /** They do not count as away either. */
   async fullDisks(replicas: Replica[], meanwhile: () => Promise<unknown>): Promise<void> {
-    await each(replicas, (replica) => {
-      this.#note('full disk', replica.id);
-      replica.leave();
-      return replica.disk.fill();
-    });
+    await each(replicas, (replica) => this.#note('full disk', replica.id) && replica.disk.fill());
     await meanwhile();
     await each(replicas, (replica) => replica.disk.makeRoom());
   }
@@ -217,6 +215,20 @@ export class Faults {
     await this.cluster.network.set([a], [b], { capKbit: 0 });
   }
 
+  /** Caps some wires, each one way. A region's wire to `FAR` is its whole egress. */
+  async capEach(caps: [...Link, kbit: number][], meanwhile: () => Promise<unknown>): Promise<void> {
+    const { network } = this.cluster;
+    this.#note('caps', caps.map(([from, to, kbit]) => `${from} > ${to} ${kbit}`).join());
+    await each(caps, ([from, to, capKbit]) => network.setOneWay(from, to, { capKbit }));
+    await meanwhile();
+    await each(caps, ([from, to]) => network.setOneWay(from, to, { capKbit: 0 }));
+  }
+
+  /** They still reach their neighbours, which reach the other regions. */
+  confine(nodes: Node[], meanwhile: () => Promise<unknown>): Promise<void> {
+    return this.cut('replica without a way out', ids(nodes), [FAR], meanwhile);
+  }
+
   async disorder([a, b]: Link, meanwhile: () => Promise<unknown>): Promise<void> {
     this.#note('datagrams reordered and repeated', `${a} | ${b}`);
     await this.cluster.network.set([a], [b], { disorderPercent: 5 });
@@ -224,12 +236,26 @@ export class Faults {
     await this.cluster.network.set([a], [b], { disorderPercent: 0 });
   }
 
-  async blockUdp(meanwhile: () => Promise<unknown>): Promise<void> {
-    this.#note('UDP blocked', 'everywhere');
-    const { network, regions } = this.cluster;
-    await network.set(regions, regions, { isUdpBlocked: true });
-    await meanwhile();
-    await network.set(regions, regions, { isUdpBlocked: false });
+  blockUdp(meanwhile: () => Promise<unknown>): Promise<void> {
+    return this.#everyLink(
+      'UDP blocked',
+      { isUdpBlocked: true },
+      { isUdpBlocked: false },
+      meanwhile,
+    );
+  }
+
+  policeUdp(policedKbit: number, meanwhile: () => Promise<unknown>): Promise<void> {
+    return this.#everyLink('UDP policed', { policedKbit }, { policedKbit: 0 }, meanwhile);
+  }
+
+  shrinkPackets(meanwhile: () => Promise<unknown>): Promise<void> {
+    return this.#everyLink(
+      'small packets',
+      { packetBytes: 1280 },
+      { packetBytes: 1500 },
+      meanwhile,
+    );
   }
 
   async packetLoss(
@@ -246,6 +272,19 @@ export class Faults {
     );
     const hit = await losePackets(ports, percent, meanwhile);
     note(this.run, 'staging', 'the protocols that lost packets', 'tcp,udp', hit);
+  }
+
+  async #everyLink(
+    kind: string,
+    change: Partial<Condition>,
+    repair: Partial<Condition>,
+    meanwhile: () => Promise<unknown>,
+  ): Promise<void> {
+    this.#note(kind, 'everywhere');
+    const { network, regions } = this.cluster;
+    await network.set(regions, regions, change);
+    await meanwhile();
+    await network.set(regions, regions, repair);
   }
 
   #note(kind: string, target: string): true {

@@ -2,13 +2,20 @@ import { type ChildProcess, fork } from 'node:child_process';
 import type { Run, Stall } from '../record.ts';
 import { each } from '../wait.ts';
 import type { Node } from './node.ts';
-import type { Condition, Datagrams, Order, Route } from './proxy.ts';
+import type { Condition, Order, Route, Traffic } from './proxy.ts';
 import type { Replica } from './replica.ts';
 
 const DELAYS_MS: Record<string, number> = {
   'lisbon mumbai': 60,
+  'lisbon oregon': 70,
   'lisbon sydney': 150,
+  'lisbon virginia': 40,
+  'mumbai oregon': 120,
   'mumbai sydney': 110,
+  'mumbai virginia': 95,
+  'oregon sydney': 70,
+  'oregon virginia': 35,
+  'sydney virginia': 100,
 };
 
 export const usualDelayMs = (a: string, b: string) => DELAYS_MS[[a, b].sort().join(' ')] ?? 0;
@@ -16,21 +23,26 @@ export const usualDelayMs = (a: string, b: string) => DELAYS_MS[[a, b].sort().jo
 /** The port that `from` is told to dial for `to`. */
 export const proxyPort = (from: Node, to: Replica) => 10_000 + from.index * 100 + to.index;
 
+/** Stands for all other regions: from a region it is that one's egress, and from a node its own way out. */
+export const FAR = 'far';
+
 /** Regions share one wire each way. Inside a region, each pair of nodes has its own. */
-function wireName(from: Node, to: Node): string {
-  return from.region === to.region ? `${from.id}>${to.id}` : `${from.region}>${to.region}`;
+function wireNames(from: Node, to: Node): string[] {
+  if (from.region === to.region) return [`${from.id}>${to.id}`];
+  const [egress, link] = [FAR, to.region].map((end) => `${from.region}>${end}`) as [string, string];
+  return [`${from.id}>${FAR}`, egress, link, `${FAR}>${to.id}`];
 }
 
 /** Every link between two nodes, with a process for those inside regions and one for the rest. */
 export class Network {
   readonly #proxies: ChildProcess[];
-  readonly #waiting = new Map<ChildProcess, ((datagrams: Datagrams) => void)[]>();
+  readonly #waiting = new Map<ChildProcess, ((traffic: Traffic) => void)[]>();
 
   constructor(run: Run) {
     this.#proxies = [0, 1].map(() => fork(new URL('proxy.ts', import.meta.url)));
     for (const proxy of this.#proxies) {
       this.#waiting.set(proxy, []);
-      proxy.on('message', (message: Stall | Datagrams) => {
+      proxy.on('message', (message: Stall | Traffic) => {
         if ('carried' in message) this.#waiting.get(proxy)?.shift()?.(message);
         else run.stalls.push(message);
       });
@@ -46,8 +58,8 @@ export class Network {
           ({ from, to }): Route => ({
             port: proxyPort(from, to),
             targetPort: to.peerPort,
-            out: wireName(from, to),
-            back: wireName(to, from),
+            out: wireNames(from, to),
+            back: wireNames(to, from),
           }),
         );
       return this.#order(proxy, { routes });
@@ -68,20 +80,16 @@ export class Network {
     await each(this.#proxies, (proxy) => this.#order(proxy, { wires: [`${from}>${to}`], change }));
   }
 
-  /** How many datagrams have crossed so far, and how many a cut or a cap has dropped. */
-  async datagrams(): Promise<Datagrams> {
-    const all = await each(this.#proxies, (proxy) => this.#order(proxy, { routes: [] }));
-    return all.reduce((a, b) => ({
-      carried: a.carried + b.carried,
-      dropped: a.dropped + b.dropped,
-    }));
+  /** What has crossed between regions so far. */
+  traffic(): Promise<Traffic> {
+    return this.#order(this.#proxies[1] as ChildProcess, { routes: [] });
   }
 
   close(): void {
     for (const proxy of this.#proxies) proxy.kill('SIGKILL');
   }
 
-  #order(proxy: ChildProcess, order: Order): Promise<Datagrams> {
+  #order(proxy: ChildProcess, order: Order): Promise<Traffic> {
     return new Promise((done) => {
       this.#waiting.get(proxy)?.push(done);
       proxy.send(order);

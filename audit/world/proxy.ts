@@ -8,9 +8,9 @@ import { watchOwnStalls } from './stalls.ts';
 export interface Route {
   port: number;
   targetPort: number;
-  /** The names of the wires that carry each direction. Routes may share them. */
-  out: string;
-  back: string;
+  /** The names of the wires that each direction crosses, in order. Routes may share them. */
+  out: string[];
+  back: string[];
 }
 
 export interface Condition {
@@ -19,13 +19,20 @@ export interface Condition {
   /** 0 for no cap. */
   capKbit: number;
   isUdpBlocked: boolean;
+  /** Datagrams over this rate are dropped with no queue. 0 for no limit. */
+  policedKbit: number;
+  /** Larger IP packets are dropped, with no ICMP. */
+  packetBytes: number;
   /** This share of the datagrams is overtaken by later ones, and as many arrive twice. */
   disorderPercent: number;
 }
 
-export interface Datagrams {
+/** What has crossed so far. `carried` and `dropped` count datagrams. */
+export interface Traffic {
   carried: number;
   dropped: number;
+  udpBytes: number;
+  tcpBytes: number;
 }
 
 export type Order = { routes: Route[] } | { wires: string[]; change: Partial<Condition> };
@@ -36,8 +43,9 @@ const WINDOW_BYTES = 2 << 20;
 /** A capped wire drops a datagram that would wait longer. */
 const QUEUE_MS = 100;
 const OVERTAKEN_MS = 10;
+const BURST_MS = 50;
 
-const datagrams: Datagrams = { carried: 0, dropped: 0 };
+const traffic: Traffic = { carried: 0, dropped: 0, udpBytes: 0, tcpBytes: 0 };
 
 class Wire {
   condition: Condition = {
@@ -45,9 +53,12 @@ class Wire {
     delayMs: 0,
     capKbit: 0,
     isUdpBlocked: false,
+    policedKbit: 0,
+    packetBytes: PACKET_BYTES,
     disorderPercent: 0,
   };
   #freeAt = 0;
+  #policedUntil = 0;
   #inOrder = Promise.resolve();
 
   /** Waits for the packet's turn, so that connections share a cap evenly. */
@@ -59,17 +70,16 @@ class Wire {
 
   /** Datagrams share the cap with connections. A cut loses them, even those already on the wire. */
   send(bytes: number, deliver: () => void): void {
-    if (bytes > PACKET_BYTES) return;
-    const { capKbit, delayMs, disorderPercent } = this.condition;
-    if (capKbit && this.#freeAt > now() + QUEUE_MS) {
-      datagrams.dropped++;
+    const { capKbit, delayMs, disorderPercent, packetBytes } = this.condition;
+    if (bytes > packetBytes) return;
+    if (this.#isPoliced(bytes) || (capKbit && this.#freeAt > now() + QUEUE_MS)) {
+      traffic.dropped++;
       return;
     }
     const due = now() + delayMs + (capKbit && this.#enqueue(bytes));
     const arrive = () => {
-      const isLost = this.condition.isCut || this.condition.isUdpBlocked;
-      datagrams[isLost ? 'dropped' : 'carried']++;
-      if (!isLost) deliver();
+      if (this.condition.isCut || this.condition.isUdpBlocked) traffic.dropped++;
+      else deliver();
     };
     const isDisordered = () => Math.random() * 100 < disorderPercent;
     const arriveLate = () => setTimeout(arrive, OVERTAKEN_MS);
@@ -81,6 +91,14 @@ class Wire {
     });
   }
 
+  #isPoliced(bytes: number): boolean {
+    const { policedKbit } = this.condition;
+    if (!policedKbit) return false;
+    if (this.#policedUntil > now() + BURST_MS) return true;
+    this.#policedUntil = Math.max(this.#policedUntil, now()) + (bytes * 8) / policedKbit;
+    return false;
+  }
+
   /** Returns how long the packet takes to leave a capped wire. */
   #enqueue(bytes: number): number {
     this.#freeAt = Math.max(this.#freeAt, now()) + (bytes * 8) / this.condition.capKbit;
@@ -88,8 +106,7 @@ class Wire {
   }
 
   /** A cut holds bytes, even those of a sender that gave up, and lets them through on healing. */
-  async arrive(due: number): Promise<void> {
-    if (due > now()) await sleep(due - now());
+  async pass(): Promise<void> {
     while (this.condition.isCut) await sleep(20);
   }
 }
@@ -102,23 +119,28 @@ function wire(name: string): Wire {
   return found;
 }
 
-async function carry(source: Socket, sink: Socket, via: Wire): Promise<void> {
+async function carry(source: Socket, sink: Socket, path: Wire[]): Promise<void> {
   let delivered: Promise<unknown> = Promise.resolve();
   let heldBytes = 0;
   const later = (act: () => unknown) => {
-    const due = now() + via.condition.delayMs;
-    delivered = delivered.then(() => via.arrive(due)).then(act);
+    const due = path.reduce((at, via) => at + via.condition.delayMs, now());
+    delivered = delivered.then(async () => {
+      if (due > now()) await sleep(due - now());
+      for (const via of path) await via.pass();
+      await act();
+    });
   };
   try {
     for await (const chunk of source as AsyncIterable<Buffer>) {
-      const step = via.condition.capKbit ? PACKET_BYTES : chunk.length;
+      const step = path.some((via) => via.condition.capKbit) ? PACKET_BYTES : chunk.length;
       for (let offset = 0; offset < chunk.length; offset += step) {
         const packet = chunk.subarray(offset, offset + step);
-        await via.admit(packet.length);
+        for (const via of path) await via.admit(packet.length);
         heldBytes += packet.length;
         later(async () => {
           await new Promise((written) => sink.write(packet, written));
           heldBytes -= packet.length;
+          traffic.tcpBytes += packet.length;
         });
       }
       if (heldBytes > WINDOW_BYTES) await delivered;
@@ -130,24 +152,31 @@ async function carry(source: Socket, sink: Socket, via: Wire): Promise<void> {
 }
 
 function listen(route: Route): void {
+  const [out, back] = [route.out.map(wire), route.back.map(wire)];
   createServer({ noDelay: true }, (dialler) => {
     const target = connect({ host: '127.0.0.1', port: route.targetPort, noDelay: true });
     for (const socket of [dialler, target]) socket.on('error', () => socket.destroy());
-    void carry(dialler, target, wire(route.out));
-    void carry(target, dialler, wire(route.back));
+    void carry(dialler, target, out);
+    void carry(target, dialler, back);
   }).listen(route.port, '127.0.0.1');
 
   // No datagram is answered: each direction goes to the address in its sender's config.
   const socket = createSocket({ type: 'udp4', recvBufferSize: WINDOW_BYTES });
   socket.bind(route.port, '127.0.0.1').on('message', (datagram) => {
-    const deliver = () => socket.send(datagram, route.targetPort, '127.0.0.1');
-    wire(route.out).send(datagram.length + UDP_HEADER_BYTES, deliver);
+    const cross = (hop: number) => {
+      const via = out[hop];
+      if (via) return via.send(datagram.length + UDP_HEADER_BYTES, () => cross(hop + 1));
+      traffic.carried++;
+      traffic.udpBytes += datagram.length;
+      socket.send(datagram, route.targetPort, '127.0.0.1');
+    };
+    cross(0);
   });
 }
 
 process.on('message', (order: Order) => {
   if ('routes' in order) order.routes.forEach(listen);
   else for (const name of order.wires) Object.assign(wire(name).condition, order.change);
-  process.send?.(datagrams);
+  process.send?.(traffic);
 });
 watchOwnStalls(`links ${process.pid}`, (stall) => process.send?.(stall));
