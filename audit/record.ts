@@ -113,6 +113,7 @@ export interface Census {
   stored: number;
   received: number;
   admitted: number;
+  receivedBytes: number;
   repeatedBytes: number;
   routeChanges: number;
   /** The scene since the census before, and whether a path fell silent in it. */

@@ -129,6 +129,7 @@ export class Load {
           received: total('events_received'),
           admitted: total('events_admitted'),
           routeChanges: total('route_changes'),
+          receivedBytes: total('received_bytes'),
           repeatedBytes: total('repeated_bytes'),
           after,
           hasFallenSilent,

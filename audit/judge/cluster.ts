@@ -2,16 +2,17 @@ import type { Census, ProbedPromise } from '../record.ts';
 import { type AnswerCheck, type Check, seconds } from './check.ts';
 
 /** What each census added to the one before it, of the same region and home. */
-export function increases(censuses: Census[]): Census[] {
+export function increases(censuses: Census[]): (Census & { since: number })[] {
   return censuses.map((census, index) => {
     const before = censuses
       .slice(0, index)
       .findLast(({ region, home }) => region === census.region && home === census.home);
-    const increase = { ...census };
+    const increase = { ...census, since: before?.at ?? 0 };
     for (const count of [
       'stored',
       'received',
       'admitted',
+      'receivedBytes',
       'repeatedBytes',
       'routeChanges',
     ] as const)
@@ -34,6 +35,9 @@ function excused({ stored, loss }: Census): number {
   const lanePerMs = stored / loss.publishedMs / LANES_PER_HOME;
   return Math.floor(loss.takeovers.length * lanePerMs * TAKEOVER_MS);
 }
+
+/** A sender stops a second after it last heard its puller, and the slowest trip takes 150 ms each way. */
+const IN_FLIGHT_MS = 1300;
 
 function probed(name: ProbedPromise, promise: string): AnswerCheck {
   return {
@@ -66,6 +70,20 @@ export const CLUSTER_CHECKS: Check[] = [
     answers({ run }, expect) {
       for (const census of increases(run.censuses).filter((c) => !c.hasFallenSilent)) {
         expect(census.received === census.stored && !census.repeatedBytes, () => describe(census));
+      }
+    },
+  },
+  {
+    name: 'only-in-flight',
+    promise: 'after a path fell silent, no more arrives twice than can have been in flight on it',
+    answers({ run }, expect) {
+      for (const census of increases(run.censuses).filter((c) => c.hasFallenSilent && !c.loss)) {
+        const { since, at, receivedBytes, repeatedBytes } = census;
+        const silences = run.faults.filter(
+          (fault) => since < fault.at && fault.at < at && fault.kind !== 'clock jump',
+        );
+        const most = Math.floor((silences.length * IN_FLIGHT_MS * receivedBytes) / (at - since));
+        expect(repeatedBytes <= most, () => `${describe(census)}; ${most} were in flight`);
       }
     },
   },

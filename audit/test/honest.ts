@@ -148,6 +148,7 @@ export function honest() {
       received: 4,
       admitted: 4,
       routeChanges: 0,
+      receivedBytes: 400,
       repeatedBytes: 0,
       after: 'calm',
       hasFallenSilent: false,
@@ -161,7 +162,9 @@ export function honest() {
     },
   };
   parts.browser.transport = 'sse';
-  run.censuses.push(parts.census);
+  const afterCut = { ...parts.census, at: 27_000, receivedBytes: 18_400, hasFallenSilent: true };
+  run.censuses.push(parts.census, afterCut);
+  run.faults.push({ at: 20_000, kind: 'region cut off', target: 'far' });
   run.spans.push(
     parts.deadline,
     { what: 'healthy', at: 0, until: 19_000 },
@@ -174,5 +177,5 @@ export function honest() {
   for (const promise of PROBED) {
     note(run, promise, 'a question', 'yes', 'yes');
   }
-  return { run, read, expire, ...parts };
+  return { run, read, expire, afterCut, ...parts };
 }

@@ -238,6 +238,9 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
     'a second copy': (r) => set(r.census, { received: 5 }),
     'a piece that arrived twice': (r) => set(r.census, { repeatedBytes: 1 }),
   },
+  'only-in-flight': {
+    'more than the path held': (r) => set(r.afterCut, { repeatedBytes: 1301 }),
+  },
   deadlines: { 'a late end': (r) => set(r.deadline, { until: 1001 }) },
   input: wrongProbe('input'),
   protocol: wrongProbe('protocol'),
@@ -314,7 +317,7 @@ test('no stall excuses a wrong answer', () => {
 test('a check with no case fails a whole audit', () => {
   assert.equal(
     exitCode(
-      verdictsAfter((r) => r.run.censuses.pop()),
+      verdictsAfter((r) => r.run.censuses.splice(0)),
       true,
     ),
     2,
