@@ -45,6 +45,9 @@ public final class Delivery {
 
   final List<Ahead> ahead = new ArrayList<>();
 
+  /** How long the last event that was sent from a tail had waited there. */
+  long liveWaitNanos;
+
   /** One round is reviewed each tick. A session stays in its round, so its reviews keep time. */
   private final List<Bag<Session>> rounds =
       Stream.generate(Bag<Session>::new).limit(TICKS_PER_REVIEW).toList();
@@ -100,6 +103,7 @@ public final class Delivery {
     giveTurns(live, LIVE_TURNS);
     int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
     giveTurns(catchingUp, others);
+    feeds.setBusy(!live.isEmpty() && tails.isStrained(liveWaitNanos));
     tails.fitBudget(nowNanos);
     narrowReplays.start(others);
     broadReplays.start(others);

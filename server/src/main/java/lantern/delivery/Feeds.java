@@ -77,6 +77,11 @@ final class Feeds {
     return badNews;
   }
 
+  /** See {@link Topics.Tap#setBusy}. */
+  void setBusy(boolean isBusy) {
+    tap.setBusy(isBusy);
+  }
+
   /** Tells subscriptions that their feed has moved: once, however many events moved it. */
   void announce() {
     for (Feed feed : moved) {

@@ -173,7 +173,8 @@ public final class Session extends Bag.Member {
   }
 
   void timeLiveEvents(Frame.Published first, long events) {
-    outlet.timeLiveEvents(delivery.nowNanos() - first.arrivedNanos, events);
+    delivery.liveWaitNanos = delivery.nowNanos() - first.arrivedNanos;
+    outlet.timeLiveEvents(delivery.liveWaitNanos, events);
   }
 
   void deliver(Frame.Published frame) {

@@ -34,6 +34,11 @@ final class Tails {
     forgetThrough(nowNanos - (idle ? AGE_WHEN_IDLE_NANOS : AGE_WHEN_BUSY_NANOS));
   }
 
+  /** Whether frames are near to being dropped, for room or because they have waited this long. */
+  boolean isStrained(long waitedNanos) {
+    return bytes > maxBytes / 3 || waitedNanos > AGE_WHEN_BUSY_NANOS / 3;
+  }
+
   /** Drops the oldest frames, and enough of them that it need not do so again at once. */
   void fitBudget(long nowNanos) {
     if (bytes <= maxBytes) return;

@@ -1,5 +1,6 @@
 package lantern.remote;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -30,8 +31,11 @@ public final class GatewayService implements Endpoint {
 
   private static final long REPORT_EVERY_NANOS = MILLISECONDS.toNanos(50);
 
-  /** While entries keep coming, each gateway gets one write this often. */
-  private static final long BATCH_NANOS = MILLISECONDS.toNanos(4);
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(2);
+
+  // A pass costs a write to each gateway, so the more there are, the more entries wait to share one.
+  private static final long PASS_NANOS_PER_GATEWAY = MICROSECONDS.toNanos(500);
+  private static final long MAX_PASS_NANOS = MILLISECONDS.toNanos(10);
 
   /** Watches and reads: some milliseconds of them, so that a storm delays no slice by more. */
   private static final int CHORES_PER_TURN = 2048;
@@ -75,6 +79,7 @@ public final class GatewayService implements Endpoint {
   private final BitSet seats = new BitSet();
   private final Departures departures = new Departures();
   private long reportAtNanos;
+  private long passAtNanos;
   private volatile List<Attached> attached = List.of();
 
   /**
@@ -82,8 +87,9 @@ public final class GatewayService implements Endpoint {
    */
   public GatewayService(Source source, Runnable wake, long nowNanos) {
     this.source = source;
-    this.inbox = new Inbox(wake, BATCH_NANOS);
+    this.inbox = new Inbox(wake, POLL_NANOS);
     this.reportAtNanos = nowNanos;
+    this.passAtNanos = nowNanos;
     source.topology.lanes().forEach(lane -> slicers.put(lane, new Slicer(lane, source, inbox)));
     rotation.addAll(slicers.values());
   }
@@ -113,14 +119,24 @@ public final class GatewayService implements Endpoint {
     boolean reports = nowNanos - reportAtNanos >= 0;
     if (reports) rotation.forEach(Slicer::mark);
     long waitNanos = inbox.drain(nowNanos);
-    rotation.add(rotation.removeFirst());
-    for (var slicer : rotation) if (slicer.turn(nowNanos)) waitNanos = 0;
+    if (!reports && nowNanos - passAtNanos < 0) waitNanos = Math.min(waitNanos, passAtNanos - nowNanos);
+    else if (pass(nowNanos)) waitNanos = 0;
     if (reports) report(nowNanos);
     for (var gateway : gateways.values()) {
       if (gateway.work(Math.ceilDiv(CHORES_PER_TURN, gateways.size()), nowNanos)) waitNanos = 0;
       if (gateway.flush(nowNanos)) waitNanos = Math.min(waitNanos, CLEAR_LINK_NANOS);
     }
     return nowNanos + Math.min(waitNanos, reportAtNanos - nowNanos);
+  }
+
+  /** Returns whether gateways that lag can be sent more at once. */
+  private boolean pass(long nowNanos) {
+    boolean hasMore = false;
+    rotation.add(rotation.removeFirst());
+    for (var slicer : rotation) hasMore |= slicer.turn(nowNanos);
+    long restNanos = Math.min(MAX_PASS_NANOS, attached.size() * PASS_NANOS_PER_GATEWAY);
+    passAtNanos = nowNanos + (hasMore ? 0 : restNanos);
+    return hasMore;
   }
 
   private Downstream admit(Link link, long nowNanos) {

@@ -33,6 +33,9 @@ final class Mirror {
 
   private static final int TAP_MAX_BYTES = 8 << 20;
 
+  /** A tap can say that it is busy only once it has looked, so it is given little before then. */
+  private static final int UNTAKEN_BYTES = 256 << 10;
+
   /** The thread that owns the links alone sets its head, so that one may read it with no lock. */
   static final class Item {
     final Topic topic;
@@ -151,9 +154,9 @@ final class Mirror {
     item.waiting = null;
   }
 
-  /** Whether every tap can take a burst of events, and so be spared a jump and a read. */
+  /** Whether every tap can use more events now. Any that it dropped would each cost a read. */
   boolean hasRoom() {
-    for (var tap : taps) if (!tap.changes.isUnderHalfFull()) return false;
+    for (var tap : taps) if (tap.isBusy || tap.changes.untakenBytes() > UNTAKEN_BYTES) return false;
     return true;
   }
 
@@ -183,6 +186,7 @@ final class Mirror {
 
   private final class Tap implements Topics.Tap {
     final TapQueue changes;
+    volatile boolean isBusy;
 
     Tap(Consumer<List<Change>> sink) {
       this.changes = new TapQueue(sink, TAP_MAX_BYTES);
@@ -191,6 +195,11 @@ final class Mirror {
     @Override
     public void taken(List<Change> list) {
       changes.taken(list);
+    }
+
+    @Override
+    public void setBusy(boolean busy) {
+      isBusy = busy;
     }
 
     @Override

@@ -30,8 +30,8 @@ public final class TapQueue {
     return untakenBytes < maxBytes;
   }
 
-  public synchronized boolean isUnderHalfFull() {
-    return untakenBytes < maxBytes / 2;
+  public synchronized long untakenBytes() {
+    return untakenBytes;
   }
 
   public synchronized void add(Change change) {

@@ -132,6 +132,12 @@ public interface Topics {
      * tap gets jumps in place of events, and those may reach the sink during this call.
      */
     default void taken(List<Change> changes) {}
+
+    /**
+     * Says whether events that were taken still wait to be sent, so many that more would have to be
+     * dropped and read again. A source that can lag does so meanwhile.
+     */
+    default void setBusy(boolean isBusy) {}
   }
 
   /** What happened to a watched topic. */

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -384,6 +385,21 @@ class DeliveryTest {
     assertTrue(storm.stream().filter(reader -> reader.frames.isEmpty()).count() > 1500);
     scene.settle();
     assertEquals(1 + 2000 * 50, scene.delivery.tally().deliveries());
+  }
+
+  @Test
+  void aSourceThatWaitsWhileTheTapIsBusyCatchesUpWithNoRead() {
+    var small = new Scene(20_000);
+    var boards = IntStream.range(0, 1000).mapToObj(i -> Scene.topic("t" + i)).toList();
+    var crowd = new ArrayList<Scene.Reader>();
+    for (int i = 0; i < 20_000; i++) crowd.add(small.following(boards.get(i % 1000)));
+    for (int from = 0; from < 1000; small.step()) {
+      if (small.topics.isTapBusy) continue;
+      boards.subList(from, from += 20).forEach(board -> small.topics.publish(board, 1));
+    }
+    crowd.forEach(reader -> assertEquals(List.of("1"), reader.take()));
+    assertEquals(0, small.topics.reads());
+    assertFalse(small.topics.isTapBusy);
   }
 
   @Test

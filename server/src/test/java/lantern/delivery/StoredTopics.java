@@ -36,6 +36,7 @@ public final class StoredTopics implements Topics {
   boolean headsAreIdle;
 
   long backlogBytes;
+  boolean isTapBusy;
   private final List<Read> reads = new ArrayList<>();
 
   public synchronized Cursor publish(Topic topic, byte[] data) {
@@ -149,6 +150,11 @@ public final class StoredTopics implements Topics {
           if (available) watcher.topics.add(topic);
           return head(topic);
         }
+      }
+
+      @Override
+      public void setBusy(boolean isBusy) {
+        isTapBusy = isBusy;
       }
 
       @Override

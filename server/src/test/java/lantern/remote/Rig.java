@@ -84,6 +84,10 @@ final class Rig {
     return tap.watch(topic).orElseThrow();
   }
 
+  void setPortBusy(boolean isBusy) {
+    tap.setBusy(isBusy);
+  }
+
   void unwatch(Topic topic) {
     tap.unwatch(topic);
   }

@@ -303,6 +303,17 @@ class UpstreamTest {
   }
 
   @Test
+  void aPortThatIsBusyIsGivenNothingUntilItIsNot() {
+    rig.setPortBusy(true);
+    first.topics.publish(BOARD, 2);
+    rig.run(100);
+    assertEquals(List.of(), liveNumbers());
+    rig.setPortBusy(false);
+    rig.run(5);
+    assertEquals(List.of(1L, 2L), liveNumbers());
+  }
+
+  @Test
   void aPortThatIsStuckLagsAndThenGetsEveryEventWithNoRead() {
     rig.isPortStuck = true;
     long stuckAtNanos = rig.nowNanos;
