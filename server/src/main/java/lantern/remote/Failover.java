@@ -35,6 +35,9 @@ final class Failover {
   /** Each move for being behind doubles that, and each spell this long with none halves it. */
   private static final long FORGET_NANOS = MILLISECONDS.toNanos(10_000);
 
+  /** However patient, it leaves a silent replica in time to stay ready. */
+  private static final long SILENT_NANOS = GIVE_UP_NANOS * 2 / 3;
+
   /** Replicas learn of a home's loss or return at different moments, but within this. */
   private static final long REACH_SETTLES_NANOS = MILLISECONDS.toNanos(1000);
 
@@ -138,7 +141,8 @@ final class Failover {
       Contact spare, long leadNanos, boolean mayShop, long nowNanos) {
     if (active == null || active.link.isClosed()) return Optional.of(Reason.LOST);
     if (!active.isReady()) return Optional.of(Reason.NOT_READY);
-    if (leadNanos > patienceNanos) return Optional.of(Reason.BEHIND);
+    boolean isSilent = active.link.silenceNanos(nowNanos) > SILENT_NANOS;
+    if (isSilent || leadNanos > patienceNanos) return Optional.of(Reason.BEHIND);
     if (leadNanos < -BEHIND_NANOS / 2) return Optional.empty();
     if (nowNanos - reachedAsManyAtNanos > REACH_SETTLES_NANOS)
       return Optional.of(Reason.CANNOT_PUBLISH);

@@ -33,7 +33,8 @@ public final class GatewayService implements Endpoint {
 
   private static final long POLL_NANOS = MILLISECONDS.toNanos(2);
 
-  // A pass costs a write to each gateway, so the more there are, the more entries wait to share one.
+  // A pass costs a write to each gateway, so the more there are, the more entries wait to share
+  // one.
   private static final long PASS_NANOS_PER_GATEWAY = MICROSECONDS.toNanos(500);
   private static final long MAX_PASS_NANOS = MILLISECONDS.toNanos(10);
 
@@ -119,7 +120,8 @@ public final class GatewayService implements Endpoint {
     boolean reports = nowNanos - reportAtNanos >= 0;
     if (reports) rotation.forEach(Slicer::mark);
     long waitNanos = inbox.drain(nowNanos);
-    if (!reports && nowNanos - passAtNanos < 0) waitNanos = Math.min(waitNanos, passAtNanos - nowNanos);
+    if (!reports && nowNanos - passAtNanos < 0)
+      waitNanos = Math.min(waitNanos, passAtNanos - nowNanos);
     else if (pass(nowNanos)) waitNanos = 0;
     if (reports) report(nowNanos);
     for (var gateway : gateways.values()) {

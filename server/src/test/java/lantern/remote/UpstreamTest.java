@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -256,6 +257,29 @@ class UpstreamTest {
       rig.run(1000);
     }
     assertEquals(List.of(1L, 2L, 4L), waits);
+
+    var frozen = rig.used();
+    frozen.isFrozen = true;
+    for (int millis = 0; millis < 1200; millis++) {
+      rig.run(1);
+      assertTrue(rig.gateway.isReady());
+    }
+    assertNotSame(frozen, rig.used(), "however patient, it leaves a silent replica");
+  }
+
+  @Test
+  void aSickReplicaIsNotLeftWhileItHasAStormsReads() {
+    first.topics.publish(BOARD, 40_000);
+    rig.gateway.backlog(9 << 20);
+    rig.run(100);
+    for (int seq = 0; seq < 40_000; seq += 64) rig.read(BOARD, at(seq), false);
+    rig.run(10);
+    first.fitness = Fitness.SICK;
+    rig.run(8000);
+    assertSame(first, rig.used());
+    rig.gateway.backlog(-9 << 20);
+    rig.run(4000);
+    assertSame(second, rig.used());
   }
 
   @Test
