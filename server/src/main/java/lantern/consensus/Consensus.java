@@ -125,6 +125,11 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   @Override
+  public boolean leads(LaneId lane) {
+    return groups.get(lane.number()).asLeader().isPresent();
+  }
+
+  @Override
   public void dispute(LaneId lane, LogId theirs, long nowNanos) {
     var group = groups.get(lane.number());
     group.asLeader().ifPresent(leader -> leader.dispute(theirs));

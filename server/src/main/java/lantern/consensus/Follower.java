@@ -154,6 +154,8 @@ final class Follower implements Role {
         && hasCommittedOther(append.previousPosition(), append.previousChain())) {
       return true;
     }
+    // A leader holds all that committed in earlier terms, even what is trimmed here.
+    if (ours.term() < append.term() && append.lastPosition() < ours.committedThrough()) return true;
     if (append.committedThrough() < ours.position()) {
       return append.asOfNanos().isPresent() && ours.term() < append.term();
     }

@@ -121,7 +121,8 @@ final class FollowerStream {
             toldCommitted,
             asOfNanos,
             inMemory.isEmpty(),
-            others),
+            others,
+            log.last().position()),
         nowNanos);
     // A follower doubts a leader that has yet to commit, unless their committed entries differ.
     boolean isDoubted = asOfNanos.isEmpty() && nextPosition - 1 > log.committedThrough();

@@ -17,6 +17,7 @@ sealed interface Message {
    *     one of its own has committed.
    * @param catchUp what the follower lacks has left the leader's memory, so it must ask a neighbour
    * @param others how many working voters the lane has besides this follower
+   * @param lastPosition where the leader's log ends
    */
   record Append(
       long term,
@@ -26,7 +27,8 @@ sealed interface Message {
       long committedThrough,
       OptionalLong asOfNanos,
       boolean catchUp,
-      int others)
+      int others,
+      long lastPosition)
       implements Message {}
 
   /**
@@ -85,7 +87,7 @@ sealed interface Message {
         out.number(0).number(m.term).number(m.previousPosition).int64(m.previousChain);
         out.packed(m.entries, out::entry).number(m.committedThrough).flag(m.asOfNanos.isPresent());
         m.asOfNanos.ifPresent(out::int64);
-        out.flag(m.catchUp).number(m.others);
+        out.flag(m.catchUp).number(m.others).number(m.lastPosition);
       }
       case Ack m -> {
         m.incarnation.write(out.number(1).number(m.term));
@@ -119,7 +121,8 @@ sealed interface Message {
               in.count(),
               in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
               in.flag(),
-              in.below(Integer.MAX_VALUE));
+              in.below(Integer.MAX_VALUE),
+              in.count());
       case 1 ->
           new Ack(
               in.count(),

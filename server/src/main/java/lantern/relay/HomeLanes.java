@@ -10,6 +10,9 @@ public interface HomeLanes {
   /** No leader feeds this home lane here, so its committed entries should come from a neighbour. */
   boolean wantsCatchUp(LaneId lane);
 
+  /** This replica is the lane's leader. */
+  boolean leads(LaneId lane);
+
   /** Another region holds a mark that is not in this lane. If that is so, the epoch changes. */
   void dispute(LaneId lane, LogId theirs, long nowNanos);
 

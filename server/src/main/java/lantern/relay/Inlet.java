@@ -44,7 +44,8 @@ final class Inlet {
     this.creditThroughBytes = windowBytes;
     this.movedAtNanos = nowNanos;
     this.senderUnfedNanos = supply.unfedNanos(nowNanos);
-    new Message.Pull(supply.id(), id, supply.mark(), windowBytes).sendOn(link, nowNanos);
+    new Message.Pull(supply.id(), id, supply.mark(), windowBytes, lane.log().last().term())
+        .sendOn(link, nowNanos);
   }
 
   Link link() {

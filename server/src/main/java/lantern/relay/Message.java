@@ -24,8 +24,13 @@ sealed interface Message {
     LaneId lane();
   }
 
-  /** Starts a subscription: send me what follows this mark. */
-  record Pull(LaneId lane, long id, LogId from, long windowBytes) implements OfLane {}
+  /**
+   * Starts a subscription: send me what follows this mark.
+   *
+   * @param lastTerm of the subscriber's newest entry, committed or not
+   */
+  record Pull(LaneId lane, long id, LogId from, long windowBytes, long lastTerm)
+      implements OfLane {}
 
   /**
    * The subscriber has taken this many bytes since it began, and the sender may be a window ahead.

@@ -58,7 +58,11 @@ final class MessageCodec {
                   .choice(m.room())
                   .list(m.lanes(), lane -> write(out, lane));
           case Pull m ->
-              start(out, Tag.PULL, m).number(m.id()).logId(m.from()).number(m.windowBytes());
+              start(out, Tag.PULL, m)
+                  .number(m.id())
+                  .logId(m.from())
+                  .number(m.windowBytes())
+                  .number(m.lastTerm());
           case Credit m ->
               start(out, Tag.CREDIT, m)
                   .number(m.id())
@@ -84,7 +88,7 @@ final class MessageCodec {
   static Message read(WireReader in) {
     return switch (in.choice(TAGS)) {
       case STATUS -> new Status(in.flag(), in.choice(ROOMS), in.list(() -> laneStatus(in)));
-      case PULL -> new Pull(lane(in), in.number(), in.logId(), in.count());
+      case PULL -> new Pull(lane(in), in.number(), in.logId(), in.count(), in.count());
       case CREDIT -> new Credit(lane(in), in.number(), in.count(), in.count());
       case STOP -> new Stop(lane(in), in.number());
       case ACCEPT -> new Accept(lane(in), in.number());

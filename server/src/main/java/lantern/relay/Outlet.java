@@ -39,10 +39,12 @@ final class Outlet {
   private final long id;
   private final Supply supply;
   private final LaneLog log;
+  private final HomeLanes home;
   private final DiskThrottle throttle;
   private final Encoder<Message> encoder;
   private final boolean crossesRegions;
   private final long pulledAtNanos;
+  private final long theirLastTerm;
 
   private Phase phase = new Parked();
   private LogId sent;
@@ -57,10 +59,12 @@ final class Outlet {
     this.id = pull.id();
     this.supply = supply;
     this.log = supply.lane().log();
+    this.home = context.home();
     this.throttle = context.throttle();
     this.encoder = context.encoder();
     this.crossesRegions = crossesRegions;
     this.pulledAtNanos = nowNanos;
+    this.theirLastTerm = pull.lastTerm();
     this.sent = pull.from();
     this.heartbeatAtNanos = nowNanos;
     credit(0, pull.windowBytes());
@@ -115,16 +119,34 @@ final class Outlet {
   }
 
   private void admit(long nowNanos) {
+    // This log may be from before a loss, and would replace a voter's newer entries.
+    if (isBetweenVoters() && log.last().term() < theirLastTerm) return;
     switch (supply.continues(sent, pulledAtNanos)) {
       case YES -> phase = new Streaming();
       case TRIMMED -> copyHeads();
       case REPLACED -> replaceHistory(nowNanos);
-      case NOT_KNOWN -> {}
+      case NOT_KNOWN -> {
+        if (isTrimmedFollower()) copyHeads();
+      }
     }
   }
 
+  /**
+   * A leader needs no proof that its epoch is the newer. It may have none to give, since it cannot
+   * commit without this follower.
+   */
+  private boolean isTrimmedFollower() {
+    return isBetweenVoters()
+        && home.leads(supply.id())
+        && sent.position() + 1 < log.firstPosition();
+  }
+
+  private boolean isBetweenVoters() {
+    return supply.isHome() && !crossesRegions;
+  }
+
   private void replaceHistory(long nowNanos) {
-    if (supply.isHome() && !crossesRegions) return; // Between voters, consensus decides.
+    if (isBetweenVoters()) return; // Consensus decides.
     if (sent.epoch().equals(supply.mark().epoch())) {
       // Numbers would be reused within one epoch. The home must change it first.
       end(true, nowNanos);

@@ -18,7 +18,7 @@ class MessageFuzzTest {
         Entry.NONE.next(
             Entry.Kind.BATCH, new Entry.Stamp(new Epoch(5), 1, 2, 0, 0, 0), 1, new byte[9]);
     return Stream.<Message>of(
-            new Message.Append(1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2),
+            new Message.Append(1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2, 1),
             new Message.Ack(1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true),
             new Message.Committed(2, entry.logId()),
             new Message.RequestVote(2, true, -9, 1, 300, 2),

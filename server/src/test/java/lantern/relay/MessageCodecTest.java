@@ -37,7 +37,7 @@ class MessageCodecTest {
               List.of(
                   new LaneStatus(
                       LANE, ENTRY.logId(), Fitness.BEHIND, true, 4, Claim.READY, ID, false, SEEN))),
-          new Message.Pull(LANE, 1, ENTRY.logId(), 2),
+          new Message.Pull(LANE, 1, ENTRY.logId(), 2, 1),
           new Message.Credit(LANE, 1, 2, 3),
           new Message.Stop(LANE, 1),
           new Message.Accept(LANE, 1),

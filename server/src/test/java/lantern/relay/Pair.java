@@ -160,6 +160,11 @@ final class Pair {
     }
 
     @Override
+    public boolean leads(LaneId lane) {
+      return false;
+    }
+
+    @Override
     public void dispute(LaneId lane, LogId theirs, long nowNanos) {}
 
     @Override

@@ -14,6 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** After a home has lost history, every replica of every region must leave the lost branch. */
 class NewEpochTest {
+  private static final Settings TWO_THAT_TRIM =
+      Settings.of(2).withLanes(1).withRetention(ofSeconds(2), ofMinutes(30));
+
   @Test
   void thoughBothBranchesHaveTheSameStart() {
     loseHome(ofMinutes(10), Machine::restore, false);
@@ -193,6 +196,36 @@ class NewEpochTest {
     world.runFor(ofSeconds(1)).judge.excuseLoss(home.region);
     home.restore(backup).start();
     world.runFor(ofSeconds(10));
+  }
+
+  @Test
+  void thoughTheLostBranchIsTrimmedPastTheEndOfTheNewOne() {
+    try (var world = World.running(TWO_THAT_TRIM, 1)) {
+      var holder = world.machines.getLast();
+      var trimmed = world.runFor(ofSeconds(60)).machines.getLast().snapshot();
+      world.judge.excuseLoss(holder.region);
+      world.machines.forEach(Machine::wipe);
+      world.settle().machines.forEach(Machine::cutPower);
+
+      holder.restore(trimmed);
+
+      Auditor.readEverything(world.settle());
+    }
+  }
+
+  @Test
+  void orTheNewOnePastTheEndOfTheLostBranch() {
+    try (var world = World.running(TWO_THAT_TRIM, 1)) {
+      var holder = world.machines.getLast();
+      var early = world.runFor(ofSeconds(1)).machines.getLast().snapshot();
+      world.judge.excuseLoss(holder.region);
+      world.machines.forEach(Machine::wipe);
+      world.settle().runFor(ofSeconds(60)).machines.forEach(Machine::cutPower);
+
+      holder.restore(early);
+
+      Auditor.readEverything(world.settle());
+    }
   }
 
   private static void loseHome(

@@ -235,6 +235,31 @@ class RestoreTest {
     assertEquals(1, home.stream().map(it -> it.logs.get(lane).last().epoch()).distinct().count());
   }
 
+  /** After a power cut nobody knows that the new epoch's first entry had committed. */
+  @Test
+  void norAreItsEntriesCopiedOverTheStartOfTheNewHistory() {
+    begin(3);
+    var lane = world.topology.lanes().getFirst();
+    var beforeTheLoss = home.getLast().snapshot();
+    world.judge.excuseLoss(lane.home());
+    home.forEach(machine -> machine.wipe().start());
+    assertTrue(
+        world.time.run(
+            ofSeconds(5).toNanos(),
+            () -> home.stream().allMatch(it -> it.logs.get(lane).committedThrough() == 1)));
+    var epoch = home.getFirst().logs.get(lane).last().epoch();
+    home.forEach(Machine::cutPower);
+
+    home.getLast().restore(beforeTheLoss).start();
+    for (var other : home.subList(0, 2)) {
+      other.start();
+      world.runFor(ofSeconds(3));
+      other.kill();
+    }
+
+    assertEquals(epoch, firstAcknowledged().epoch());
+  }
+
   @Test
   void norDoesItsHigherTermWinARecoveryFromTheNewHistory() {
     begin(3);
