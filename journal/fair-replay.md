@@ -41,3 +41,5 @@ topics. For 15 s, a resume of 6 topics began 200 ms after the last had ended.
 
 The goal was 100 ms. The flood got 9.3 GB in those 15 s before, and 7.6 and 8.1 GB after. The later
 runs also had the client port's own page budget for connections with many topics.
+
+The two orders have since given way to [lone reads and shared passes](sharing-a-pass.md).

@@ -3,7 +3,6 @@ package lantern.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static lantern.cluster.Invariants.check;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -35,7 +34,6 @@ import lantern.disk.Disk;
 import lantern.log.Entry;
 import lantern.log.Lane;
 import lantern.log.LaneIndex.Numbered;
-import lantern.log.LaneLog;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
 import lantern.topic.KeyDigest;
@@ -52,7 +50,6 @@ import org.jspecify.annotations.Nullable;
  * IndexBench FOLDER WORKLOAD fill SECONDS            that much of the feed, as fast as it goes
  * IndexBench FOLDER WORKLOAD storm CLIENTS SECONDS…  clients return after each of these absences
  * IndexBench FOLDER WORKLOAD packed CLIENTS SECONDS… the same through a gateway, unchecked
- * IndexBench FOLDER WORKLOAD scan CLIENTS SECONDS…   the least that a scan of the log would cost
  * </pre>
  */
 public final class IndexBench {
@@ -97,9 +94,6 @@ public final class IndexBench {
         }
       }
 
-      case "scan" -> {
-        for (int i = 1; i < numbers.length; i++) bench.scan(numbers[0], numbers[i]);
-      }
       default -> throw new IllegalArgumentException(args[2]);
     }
     bench.indexes.close();
@@ -187,38 +181,6 @@ public final class IndexBench {
     System.out.printf(
         "%d clients, %d s away: %d events in %d pages, in %.2f s, with %.2f s of replay CPU%n",
         clients, awaySeconds, events, pages, since(startNanos), replayCpuSeconds() - cpuBefore);
-  }
-
-  /** One forward pass over each lane, with no budget, no page and no search for where to start. */
-  private void scan(int clients, int awaySeconds) {
-    var random = new SplittableRandom();
-    var wanted = new LongOpenHashSet();
-    for (int client = 0; client < clients; client++) {
-      for (int number : catalog.topicsOf(client, random)) wanted.add(topic(number).digestHigh());
-    }
-    var cpu = ManagementFactory.getThreadMXBean();
-    long before = cpu.getCurrentThreadCpuTime();
-    long events = 0;
-    byte[] out = new byte[Batch.MAX_GROUP_BYTES];
-    for (var lane : topology.lanes()) {
-      var log = disk.reader(lane);
-      long next = log.committedThrough() + 1 - awaySeconds * 1000L / BATCH_MILLIS;
-      while (log.read(next, 1 << 20) instanceof LaneLog.Read.Entries(var entries)
-          && !entries.isEmpty()) {
-        for (var entry : entries) {
-          var batch = Batch.ofCommitted(entry);
-          for (var group : batch.groups()) {
-            if (!wanted.contains(group.topic().high())) continue;
-            batch.bytesOf(group).get(out, 0, group.length());
-            events += group.count();
-          }
-        }
-        next += entries.size();
-      }
-    }
-    System.out.printf(
-        "%d clients, %d s away: %d events, with %.2f s of CPU%n",
-        clients, awaySeconds, events, (cpu.getCurrentThreadCpuTime() - before) / 1e9);
   }
 
   private static long lastSeqOf(Answer answer) {
