@@ -28,6 +28,7 @@ class UpgradeTest {
   private static final byte[] NEW_FIELD = new WireWriter().text("a new field").toBytes();
   private static final byte[] NEW_KIND = new WireWriter().number(99).text("news").toBytes();
   private static final int HEARTBEAT_CHANNEL = 1;
+  private static final int CONSENSUS_CHANNEL = 2;
 
   /** The links that stay open while nothing fails. */
   private static final Set<Service> LASTING =
@@ -96,8 +97,8 @@ class UpgradeTest {
     if (headBytes > CLOCK_BYTES
         && from.service == Service.CONTROL
         && frame[CLOCK_BYTES] != HEARTBEAT_CHANNEL) {
-      byte[] throughLane = Arrays.copyOf(frame, headBytes + 1);
-      frames.add(join(throughLane, NEW_KIND));
+      int laneBytes = frame[CLOCK_BYTES] == CONSENSUS_CHANNEL ? 1 : 0;
+      frames.add(join(Arrays.copyOf(frame, headBytes + laneBytes), NEW_KIND));
     }
     return frames;
   }
