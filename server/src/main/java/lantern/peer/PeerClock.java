@@ -48,8 +48,9 @@ public final class PeerClock {
     receivedAtNanos = nowNanos;
   }
 
+  /** Zero until the peer has answered. */
   public long roundTripNanos() {
-    return Math.max(0, aheadAtMostNanos - aheadAtLeastNanos);
+    return isKnown() ? Math.max(0, aheadAtMostNanos - aheadAtLeastNanos) : 0;
   }
 
   public long queueDelayNanos() {

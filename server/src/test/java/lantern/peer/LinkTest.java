@@ -34,6 +34,15 @@ class LinkTest {
   }
 
   @Test
+  void aPeerThatHasNotAnsweredHasNoRoundTripWhicheverClockIsAhead() {
+    for (long ahead : new long[] {THEIRS_AHEAD, -THEIRS_AHEAD}) {
+      var clock = new PeerClock();
+      clock.learn(ahead, PeerClock.UNKNOWN, 0);
+      assertEquals(0, clock.roundTripNanos());
+    }
+  }
+
+  @Test
   void aDistantTimeAllowsForDrift() {
     assertEquals(-20_010 * MILLI, ours.link.toLocalNanos(THEIRS_AHEAD - 19_970 * MILLI));
   }
