@@ -36,12 +36,13 @@ export async function resumeAtLastMoment(
     at: now(),
     until: 0,
   };
-  let [head, isOver] = [Infinity, false];
+  let head = Infinity;
   const listen = (frame: Connection['frames'][number]) => {
     if (connection.until) return;
     connection.frames.push(frame);
     if (frame.type === 'subscribed') head = frame.head;
-    isOver ||= ['reset', 'error'].includes(frame.type) || ('seq' in frame && frame.seq >= head);
+    if (['reset', 'error'].includes(frame.type) || ('seq' in frame && frame.seq >= head))
+      connection.until = now();
   };
   const stream =
     connection.transport === 'sse'
@@ -53,7 +54,7 @@ export async function resumeAtLastMoment(
   void stream.closed.then((closedWith) => {
     if (!connection.until) Object.assign(connection, { until: now(), closedWith });
   });
-  await eventually(GIVE_UP_MS, () => isOver || !!connection.until);
+  await eventually(GIVE_UP_MS, () => !!connection.until);
   connection.until ||= now();
   stream.close();
   run.connections.push(connection);
