@@ -7,8 +7,8 @@ that as losing its disk: it drew a new incarnation and was suspect. So with one 
 two healthy ones refused every publish, and with one real disk lost, two of three were suspect and
 every viewer was reset.
 
-Four simulator seeds showed the needless epoch, in tens of thousands. Two were this. The other two were a
-restored folder whose stamp could not be replaced, because its syncs were failing. It joined all the
+Four simulator seeds showed the needless epoch, in tens of thousands. Two were this. The other two
+were a restored folder whose stamp could not be replaced, because its syncs were failing. It joined all the
 same, and its next start took it for a copy again.
 
 ## Options

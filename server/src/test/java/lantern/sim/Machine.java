@@ -39,7 +39,7 @@ final class Machine extends Host {
   /** What the disk says of its free space. Writes fail only if the volume is really full. */
   Room room = Room.PLENTY;
 
-  /** Something has changed its files behind its back, or power has failed, in this world. */
+  /** Its files were changed behind its back, power failed, or it died in installing a snapshot. */
   boolean wasHarmed;
 
   /** Its own home's files were damaged. That may lie unseen for good. */
@@ -82,6 +82,9 @@ final class Machine extends Host {
   /** Peers see their connections close. The disk can prove that it is current. */
   Machine kill() {
     if (process == null) return this;
+    for (var lane : process.lanes) {
+      wasHarmed |= logs.get(lane.id()).wasInstalled && !lane.survivesRestart();
+    }
     List.copyOf(process.ends).forEach(Wires.End::close);
     process.end();
     process = null;

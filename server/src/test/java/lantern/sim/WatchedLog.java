@@ -20,6 +20,9 @@ final class WatchedLog implements LaneLog {
   /** It held entries, and has been emptied with nothing to take their place. */
   boolean wasDropped;
 
+  /** This process has replaced it with a snapshot. */
+  boolean wasInstalled;
+
   WatchedLog(Machine machine, LaneId lane, LaneLog log) {
     this.machine = machine;
     this.judge = machine.world.judge;
@@ -68,6 +71,7 @@ final class WatchedLog implements LaneLog {
     machine.world.trace(machine + " installs a snapshot of " + lane + " at " + first.position());
     machine.world.count("lanes copied whole, past trimmed entries");
     wasDropped = false;
+    wasInstalled = true;
     shownSyncedThrough = first.position();
     judge.committed(machine, lane, first);
     log.startAt(first, configuration);
