@@ -18,6 +18,9 @@ public final class Topology {
   /** Part of the disk and peer formats: it decides which lane holds a topic. */
   public static final int LANES_PER_HOME = 8;
 
+  /** A plan for every lane in every region must fit one message. */
+  public static final int MAX_REGIONS = 32;
+
   private final Map<Region, List<ReplicaId>> replicas = new LinkedHashMap<>();
   private final Map<ReplicaId, Region> regionOf = new HashMap<>();
   private final List<Region> regions;

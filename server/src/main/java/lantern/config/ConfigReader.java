@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
+import lantern.cluster.Topology;
 import lantern.config.Config.Auth;
 import lantern.config.Config.Identity;
 import lantern.config.Config.KeyFile;
@@ -131,6 +132,9 @@ final class ConfigReader {
               list.items().forEach(item -> replicas.add(replica(region, item, taken)));
             });
     if (replicas.isEmpty()) throw regions.mistake("needs at least one region");
+    if (regions.entries().size() > Topology.MAX_REGIONS) {
+      throw regions.mistake("may have at most " + Topology.MAX_REGIONS + " regions");
+    }
     return List.copyOf(replicas);
   }
 

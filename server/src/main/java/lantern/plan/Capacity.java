@@ -28,9 +28,10 @@ final class Capacity {
   /** How much one report counts for. */
   private static final double GAIN = 0.3;
 
-  private static final double DIP = 2;
-  private static final double LONG = 1.5;
+  /** Traffic that exceeds a finding by this much refutes it. */
   private static final double REFUTED = 1.25;
+
+  /** A finding that has grown by this much is dropped. */
   private static final double MAX_DOUBT = 64;
 
   private final Average recent;
@@ -61,7 +62,7 @@ final class Capacity {
   }
 
   boolean hasLongBeenFull() {
-    return fullAtNanos - fullSinceNanos > LONG * MEMORY_NANOS;
+    return fullAtNanos - fullSinceNanos > 3 * MEMORY_NANOS / 2;
   }
 
   /** It is full, or carries nearly what it did when it was. */
@@ -69,6 +70,7 @@ final class Capacity {
     return isFull(nowNanos) || recent.value() * REFUTED > rate();
   }
 
+  /** The most that it has lately carried. */
   double peak() {
     return peak.value();
   }
@@ -78,7 +80,6 @@ final class Capacity {
     this.load = load;
   }
 
-  /** Takes over another planner's finding. */
   void assume(double capacity) {
     check(Double.isFinite(capacity), "a finding is a number");
     this.capacity = Math.max(MIN_RATE, capacity);
@@ -107,19 +108,21 @@ final class Capacity {
   /** The shorter the queue, the less a low rate proves. */
   void foundFull(double delivered, double queueMillis, long nowNanos) {
     double certainty = Math.pow(Math.clamp(queueMillis / DEEP_MILLIS, 0, 1), 2);
-    if (doubt > 2) relapses = Math.min(MAX_RELAPSES, relapses + 1);
+    if (nowNanos - fullAtNanos > 2 * TRUST_NANOS << relapses) relapses = 0;
+    else if (doubt > 2) relapses = Math.min(MAX_RELAPSES, relapses + 1);
     if (isRefuted || doubt > 2 || Double.isInfinite(capacity)) {
-      assume(Math.max(delivered, peak.value() + (delivered - peak.value()) * certainty));
+      assume(Math.max(delivered, peak() + (delivered - peak()) * certainty));
     }
-    // A slight dip is mostly chance, and a deep one is news.
-    double weight =
-        delivered > capacity ? 1 : certainty * Math.min(1, DIP * (1 - delivered / capacity));
-    // What is left once the lanes have gone tells nothing.
-    if (delivered > capacity || load > capacity / 10)
-      assume(capacity + (delivered - capacity) * GAIN * weight);
+    assume(capacity + (delivered - capacity) * GAIN * weight(delivered, certainty));
     trust();
     if (!isFull(nowNanos)) fullSinceNanos = nowNanos;
     fullAtNanos = nowNanos;
+  }
+
+  /** A slight dip is mostly chance, and what is left once the lanes have gone tells nothing. */
+  private double weight(double delivered, double certainty) {
+    if (delivered > capacity) return 1;
+    return load < capacity / 10 ? 0 : certainty * Math.min(1, 2 * (1 - delivered / capacity));
   }
 
   private void trust() {

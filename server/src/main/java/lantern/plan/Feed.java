@@ -9,4 +9,7 @@ import lantern.cluster.Region;
  * @param rate the lane's bytes a second, in the home
  * @param burstRate what it has held for the last half second, in the home
  */
-public record Feed(Region parent, long rate, long burstRate, long lagMillis) {}
+public record Feed(Region parent, long rate, long burstRate, long lagMillis) {
+  /** The lag that a live region may report. */
+  static final double LIVE_MILLIS = 1000;
+}

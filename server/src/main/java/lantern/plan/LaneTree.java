@@ -1,6 +1,7 @@
 package lantern.plan;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.plan.Feed.LIVE_MILLIS;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,13 +20,10 @@ final class LaneTree {
   private static final double MOVE_DAMPING = 3;
 
   /** Moves are forgiven at this pace, so no trouble moves a lane more often for long. */
-  private static final long FORGIVE_NANOS = SECONDS.toNanos(40);
+  private static final long FORGIVE_NANOS = SECONDS.toNanos(60);
 
   /** A move that reports have not shown by then has failed. */
   private static final long MOVE_NANOS = SECONDS.toNanos(3);
-
-  /** The lag that a live region may report. */
-  private static final double LIVE_MILLIS = 1000;
 
   /** A parent that is behind is usually catching up, so only this part of its lag counts. */
   private static final double LAG_WEIGHT = 0.1;
@@ -36,7 +34,6 @@ final class LaneTree {
     boolean isKnown;
     int reported;
     int advised;
-    long advisedAtNanos;
     double lagMillis;
 
     Node(int home, long nowNanos) {
@@ -51,8 +48,8 @@ final class LaneTree {
   private final List<Outbound> outbound;
   private final int home;
   private final Node[] nodes;
-  private final Average rate;
-  private double burstRate;
+  private final Demand demand;
+  private long movedAtNanos;
 
   LaneTree(LaneId lane, List<Region> regions, List<Outbound> outbound, long nowNanos) {
     this.lane = lane;
@@ -61,43 +58,55 @@ final class LaneTree {
     this.home = regions.indexOf(lane.home());
     this.nodes = new Node[regions.size()];
     Arrays.setAll(nodes, _ -> new Node(home, nowNanos));
-    this.rate = new Average(MOVE_NANOS, 0, nowNanos - FORGIVE_NANOS);
+    this.demand = new Demand(nowNanos);
+    this.movedAtNanos = nowNanos - FORGIVE_NANOS;
+  }
+
+  Demand demand() {
+    return demand;
+  }
+
+  boolean hasMovedLately(long nowNanos) {
+    return nowNanos - movedAtNanos < FORGIVE_NANOS / 2;
+  }
+
+  /** Until a region reports, it is taken to have followed the last planner's advice. */
+  void assume(Route route) {
+    if (!route.lane().equals(lane) || route.region().equals(lane.home())) return;
+    var node = nodes[regions.indexOf(route.region())];
+    node.reported = regions.indexOf(route.advised());
+    node.advised = node.reported;
   }
 
   /** A region that reports nothing is taken to pull as it last did, and is not moved. */
   void read(@Nullable Survey[] surveys, long nowNanos) {
+    Feed atHome = null;
+    double lagMillis = 0;
     for (int region = 0; region < nodes.length; region++) {
       var survey = surveys[region];
       var feed = survey == null ? null : survey.feeds().get(lane);
-      if (feed != null && region == home) readRates(feed, nowNanos);
+      if (region == home) atHome = feed;
       else if (feed != null) read(feed, region, nowNanos);
       nodes[region].isKnown = feed != null;
+      if (feed != null) lagMillis = Math.max(lagMillis, nodes[region].lagMillis);
     }
+    if (atHome != null) demand.read(atHome, lagMillis, nowNanos);
   }
 
-  /** Averaged over seconds, since a lane's rate is noisy. */
-  double rate() {
-    return rate.value();
-  }
-
-  double burstRate() {
-    return burstRate;
-  }
-
-  /** Its home is bursting, so the average is out of date. */
-  void followBurst() {
-    rate.raise(Math.max(0, burstRate - rate.value()));
-  }
-
-  private void readRates(Feed feed, long nowNanos) {
-    rate.add((double) feed.rate(), nowNanos);
-    burstRate = (double) feed.burstRate();
+  /** Adds what this tree sends through each link [from][to] and egress [from][from]. */
+  void addLoads(double[][] loads) {
+    for (int region = 0; region < nodes.length; region++) {
+      if (region == home) continue;
+      int parent = nodes[region].advised;
+      loads[parent][region] += demand.rate();
+      loads[parent][parent] += demand.rate();
+    }
   }
 
   private void read(Feed feed, int region, long nowNanos) {
     var node = nodes[region];
     int parent = regions.indexOf(feed.parent());
-    boolean isUnderWay = parent == node.reported && nowNanos - node.advisedAtNanos < MOVE_NANOS;
+    boolean isUnderWay = parent == node.reported && nowNanos - movedAtNanos < MOVE_NANOS;
     if (parent != node.advised && !isUnderWay) {
       // The puller has failed over, or cannot follow the advice.
       if (node.isKnown) outbound.get(node.advised).link(region).flaps.failed(nowNanos);
@@ -108,8 +117,8 @@ final class LaneTree {
   }
 
   /** The tree as it will be, and what each edge would cost. Moves under way are waited for. */
-  TreeSearch.Lane toSearch(long nowNanos) {
-    boolean mayMove = nodes[home].isKnown;
+  TreeSearch.Lane toSearch(double meanUrgency, boolean hasTurn, long nowNanos) {
+    boolean mayMove = hasTurn && nodes[home].isKnown;
     for (var node : nodes) mayMove &= node.advised == node.reported || !node.isKnown;
     double[][] edgeMillis = new double[nodes.length][nodes.length];
     double[][] moveMillis = new double[nodes.length][nodes.length];
@@ -126,13 +135,14 @@ final class LaneTree {
         // A parent that is further behind than its child has nothing to send it yet.
         double waitMillis = Math.max(0, parent.lagMillis - child.lagMillis - LIVE_MILLIS / 2);
         moveMillis[from][to] =
-            mayMove && parent.isKnown && child.isKnown
+            parent.isKnown && child.isKnown
                 ? ownMillis + waitMillis + flaps.priceMillis()
                 : Double.POSITIVE_INFINITY;
       }
     }
     int[] tree = Arrays.stream(nodes).mapToInt(node -> node.advised).toArray();
-    return new TreeSearch.Lane(home, Math.max(1, rate.value()), tree, edgeMillis, moveMillis);
+    return new TreeSearch.Lane(
+        home, demand.weight(meanUrgency), tree, mayMove, edgeMillis, moveMillis);
   }
 
   /** Makes this the tree to move to, and gives the routes that say so. */
@@ -142,7 +152,7 @@ final class LaneTree {
       var node = nodes[region];
       if (tree[region] != node.advised) {
         node.advised = tree[region];
-        node.advisedAtNanos = nowNanos;
+        movedAtNanos = nowNanos;
         node.forgivenAtNanos = Math.max(node.forgivenAtNanos, nowNanos) + FORGIVE_NANOS;
       }
       if (node.reported == home && node.advised == home) continue;

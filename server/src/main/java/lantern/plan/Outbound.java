@@ -88,10 +88,10 @@ final class Outbound {
 
   private void blame(List<Reading> readings, double total, long nowNanos) {
     double sharedMillis = readings.size() < 2 ? 0 : Double.MAX_VALUE;
-    double sharedNowMillis = sharedMillis;
+    double meanNowMillis = 0;
     for (var it : readings) {
       sharedMillis = Math.min(sharedMillis, it.link.queueMillis.value());
-      sharedNowMillis = Math.min(sharedNowMillis, (double) it.inflow.queueMillis());
+      meanNowMillis += (double) it.inflow.queueMillis() / readings.size();
     }
     boolean isTight = egress.isTight(nowNanos);
     boolean isEgressFull = false;
@@ -107,7 +107,7 @@ final class Outbound {
         it.link.capacity.foundFull((double) it.inflow.rate(), nowMillis, nowNanos);
       }
     }
-    if (isEgressFull) egress.foundFull(total, Math.min(sharedMillis, sharedNowMillis), nowNanos);
+    if (isEgressFull) egress.foundFull(total, meanNowMillis, nowNanos);
   }
 
   /** A link with no queue clears the egress only once its region has reported the same moment. */

@@ -1,5 +1,7 @@
 package lantern.plan;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,24 +24,28 @@ final class Planner {
   /** No plan fits if the best leaves a resource fuller than this. */
   private static final double SHORT_SHARE = 0.9;
 
-  /** A home's rate must exceed its average by this much to be more than chance. */
-  private static final double BURST = 1.25;
+  /** After this long over capacity, with no link come back, more moves would only chase noise. */
+  private static final long HOPE_NANOS = SECONDS.toNanos(20);
 
-  private static final double ALIKE = 2;
-  private static final double GUESS = 1;
+  /** Searching one lane takes about the cube of the regions. This is all 40 lanes of five. */
+  private static final int SEARCH_BUDGET = 5000;
 
   private final List<Region> regions;
   private final int lanesPerHome;
   private final List<Outbound> outbound = new ArrayList<>();
   private final List<LaneTree> trees = new ArrayList<>();
   private long fittedAtNanos;
+  private long hopefulAtNanos;
+  private int nextTurn;
 
   Planner(Topology topology, Plan last, long nowNanos) {
     this.regions = topology.regions();
     this.lanesPerHome = topology.lanesPerHome();
     this.fittedAtNanos = nowNanos;
+    this.hopefulAtNanos = nowNanos;
     regions.forEach(_ -> outbound.add(new Outbound(regions.size(), nowNanos)));
     topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, regions, outbound, nowNanos)));
+    last.routes().forEach(route -> trees.forEach(tree -> tree.assume(route)));
     for (var known : last.bottlenecks()) {
       var to = known.to() == null ? known.from() : known.to();
       capacity(regions.indexOf(known.from()), regions.indexOf(to))
@@ -54,26 +60,35 @@ final class Planner {
     var surveys = regions.stream().map(heard::get).toArray(Survey[]::new);
     for (int from = 0; from < regions.size(); from++) readLinks(from, surveys, nowNanos);
     trees.forEach(tree -> tree.read(surveys, nowNanos));
+    var demands = trees.stream().map(LaneTree::demand).toList();
     for (int first = 0; first < trees.size(); first += lanesPerHome) {
-      followBurst(trees.subList(first, first + lanesPerHome));
+      Demand.followBurst(demands.subList(first, first + lanesPerHome));
     }
 
-    var search = newSearch(nowNanos);
-    int[][] better = search.improve(trees.stream().map(it -> it.toSearch(nowNanos)).toList());
+    int[][] better = newSearch(nowNanos).improve(lanes(Demand.meanUrgency(demands), nowNanos));
     var routes = new ArrayList<Route>();
     for (int i = 0; i < better.length; i++) routes.addAll(trees.get(i).advise(better[i], nowNanos));
-    var bottlenecks = bottlenecks(search, nowNanos);
+    var bottlenecks = bottlenecks(nowNanos);
     if (bottlenecks.stream()
         .noneMatch(it -> it.full() && it.load() > SHORT_SHARE * it.capacity())) {
       fittedAtNanos = nowNanos;
     }
+    if (bottlenecks.stream().noneMatch(it -> it.load() > it.capacity())) hopefulAtNanos = nowNanos;
     return new Plan(routes, bottlenecks);
   }
 
-  private static void followBurst(List<LaneTree> ofOneHome) {
-    double usual = ofOneHome.stream().mapToDouble(LaneTree::rate).sum();
-    double latest = ofOneHome.stream().mapToDouble(LaneTree::burstRate).sum();
-    if (latest > BURST * usual) ofOneHome.forEach(LaneTree::followBurst);
+  /** Among many regions the lanes take turns, so that a round stays short. */
+  private List<TreeSearch.Lane> lanes(double meanUrgency, long nowNanos) {
+    int turns = Math.max(lanesPerHome, (int) (SEARCH_BUDGET / Math.pow(regions.size(), 3)));
+    boolean isHopeless = nowNanos - hopefulAtNanos > HOPE_NANOS;
+    var lanes = new ArrayList<TreeSearch.Lane>();
+    for (int i = 0; i < trees.size(); i++) {
+      boolean hasTurn = Math.floorMod(i - nextTurn, trees.size()) < turns;
+      if (isHopeless && trees.get(i).hasMovedLately(nowNanos)) hasTurn = false;
+      lanes.add(trees.get(i).toSearch(meanUrgency, hasTurn, nowNanos));
+    }
+    nextTurn = (nextTurn + turns) % trees.size();
+    return lanes;
   }
 
   private void readLinks(int from, @Nullable Survey[] surveys, long nowNanos) {
@@ -83,7 +98,9 @@ final class Planner {
       // Orders and requests go the other way.
       boolean isUp = inflows[to] != null && inflow(surveys[from], to) != null;
       boolean endsAreHeard = surveys[from] != null && surveys[to] != null;
-      outbound.get(from).link(to).flaps.observe(isUp, endsAreHeard, nowNanos);
+      var flaps = outbound.get(from).link(to).flaps;
+      if (isUp && !flaps.isUp()) hopefulAtNanos = nowNanos;
+      flaps.observe(isUp, endsAreHeard, nowNanos);
     }
     // While findings are still coming in, a plan often does not fit for a moment.
     boolean isShort = nowNanos - fittedAtNanos > 4 * Capacity.MEMORY_NANOS;
@@ -104,18 +121,25 @@ final class Planner {
         limits[from][to] = limit(capacity(from, to), nowNanos);
       }
     }
-    // Regions tend to be alike. Without this, each round would fill the next egress in line.
-    double[] known =
-        outbound.stream().mapToDouble(it -> it.egress().rate()).filter(Double::isFinite).toArray();
-    if (known.length >= ALIKE && outbound.stream().anyMatch(it -> it.egress().isFull(nowNanos))) {
-      double largest = Arrays.stream(known).max().orElseThrow();
-      for (int from = 0; from < regions.size(); from++) {
-        if (Double.isFinite(limits[from][from].capacity())) continue;
-        double guess = Math.max(GUESS * largest, 2 * outbound.get(from).egress().peak());
-        limits[from][from] = new Limit(guess, Double.POSITIVE_INFINITY);
-      }
-    }
+    guessEgresses(limits);
     return new TreeSearch(delayMillis, limits);
+  }
+
+  /**
+   * Once two egresses are known, the others are guessed to be alike. Otherwise each round would
+   * fill the next one in line.
+   */
+  private void guessEgresses(Limit[][] limits) {
+    var egresses = outbound.stream().map(Outbound::egress).toList();
+    double[] known =
+        egresses.stream().mapToDouble(Capacity::rate).filter(Double::isFinite).toArray();
+    if (known.length < 2) return;
+    double largest = Arrays.stream(known).max().orElseThrow();
+    for (int from = 0; from < regions.size(); from++) {
+      if (Double.isFinite(limits[from][from].capacity())) continue;
+      double guess = Math.max(largest, 2 * egresses.get(from).peak());
+      limits[from][from] = new Limit(guess, Double.POSITIVE_INFINITY);
+    }
   }
 
   /** A resource with room may be full for a moment, as for one large event. That moves nothing. */
@@ -124,19 +148,21 @@ final class Planner {
     return new Limit(capacity.rate(), capacity.hasLongBeenFull() ? 0 : SHORT_SHARE);
   }
 
-  private List<Bottleneck> bottlenecks(TreeSearch search, long nowNanos) {
+  private List<Bottleneck> bottlenecks(long nowNanos) {
+    double[][] loads = new double[regions.size()][regions.size()];
+    trees.forEach(tree -> tree.addLoads(loads));
     var bottlenecks = new ArrayList<Bottleneck>();
     for (int from = 0; from < regions.size(); from++) {
       for (int to = 0; to < regions.size(); to++) {
         var capacity = capacity(from, to);
-        capacity.carry(search.load(from, to));
+        capacity.carry(loads[from][to]);
         if (Double.isInfinite(capacity.rate())) continue;
         bottlenecks.add(
             new Bottleneck(
                 regions.get(from),
                 from == to ? null : regions.get(to),
                 (long) capacity.rate(),
-                (long) search.load(from, to),
+                (long) loads[from][to],
                 capacity.isFull(nowNanos)));
       }
     }

@@ -27,7 +27,13 @@ final class TreeSearch {
    * @param edgeMillis [parent][child]: what having that parent costs, beside the delay
    * @param moveMillis [parent][child]: what moving to it costs; infinite where that is barred
    */
-  record Lane(int home, double rate, int[] tree, double[][] edgeMillis, double[][] moveMillis) {}
+  record Lane(
+      int home,
+      double rate,
+      int[] tree,
+      boolean mayMove,
+      double[][] edgeMillis,
+      double[][] moveMillis) {}
 
   /** Up to this share of its capacity a resource is free. What is left clears backlogs. */
   static final double FREE_SHARE = 0.5;
@@ -36,7 +42,7 @@ final class TreeSearch {
   private static final double FULL_MILLIS = 6000;
 
   /** Taking load off earns only this much of what adding it costs, so that noise moves nothing. */
-  private static final double REFUND = 0.7;
+  private static final double REFUND = 0.85;
 
   /**
    * Recovery takes as long as the fullest resource does, however few bytes that carries. So a thin
@@ -85,6 +91,7 @@ final class TreeSearch {
       changed = false;
       for (int i : order) {
         var lane = lanes.get(i);
+        if (!lane.mayMove) continue;
         load(lane, trees[i], -1);
         int[] tree = descend(lane, trees[i]);
         load(lane, tree, 1);
@@ -95,16 +102,12 @@ final class TreeSearch {
     return trees;
   }
 
-  /** What the trees last found send through a link, or through the egress if both are the same. */
-  double load(int from, int to) {
-    return Math.max(0, loads[from][to]);
-  }
-
   private int[] descend(Lane lane, int[] start) {
     int[] best = start;
     double bestCost = cost(lane, best);
-    for (int[] tree = null; best != tree && Double.isFinite(bestCost); ) {
-      tree = best;
+    for (double before = Double.POSITIVE_INFINITY; bestCost < before; ) {
+      before = bestCost;
+      int[] tree = best;
       for (int child = 0; child < regions; child++) {
         for (int parent = 0; parent < regions; parent++) {
           // The new edge closes a loop with the way up from the child. Any edge of that may go.
@@ -141,9 +144,11 @@ final class TreeSearch {
     for (int child = 0; child < regions; child++) {
       if (child == lane.home) continue;
       int parent = tree[child];
-      children[parent]++;
       millis += delayFromHome(lane, tree, child) + lane.edgeMillis[parent][child];
-      if (parent != lane.tree[child]) millis += lane.moveMillis[parent][child];
+      boolean isMoved = parent != lane.tree[child];
+      if (isMoved) millis += lane.moveMillis[parent][child];
+      if (!isMoved && lane.rate < idleRate) continue;
+      children[parent]++;
       millis += price(lane, parent, child, 1);
     }
     for (int parent = 0; parent < regions; parent++) {
@@ -167,7 +172,7 @@ final class TreeSearch {
     if (copies == 0 || Double.isInfinite(limits[from][to].capacity)) return 0;
     boolean isPressed =
         presentLoads[from][to] > limits[from][to].fullAbove * limits[from][to].capacity;
-    double refund = isPressed && lane.rate > idleRate ? REFUND : 0;
+    double refund = isPressed ? REFUND : 0;
     double others = loads[from][to];
     return (penalty(from, to, others + rate, refund) - penalty(from, to, others, refund))
         / lane.rate;

@@ -51,6 +51,19 @@ class ConfigTest {
   }
 
   @Test
+  void refusesMoreRegionsThanCanBePlanned() {
+    var text = new StringBuilder(GOOD);
+    for (int i = 0; i < 31; i++) {
+      text.append(
+          "  r#:\n    - {id: r#, client: 'r#:1', peer: 'r#:2', admin: 'r#:3'}\n"
+              .replace("#", "" + i));
+    }
+
+    var refusal = assertThrows(ConfigException.class, () -> load(text.toString().getBytes(UTF_8)));
+    assertTrue(refusal.getMessage().contains("at most 32 regions"), refusal.getMessage());
+  }
+
+  @Test
   void aDayIsAUnit() {
     assertEquals(Duration.ofDays(7), Notation.duration("7d"));
   }

@@ -79,7 +79,7 @@ class TreeSearchTest {
   }
 
   private int[][] improve(int lanes, int... tree) {
-    var lane = new Lane(0, 100, tree, filled(0), filled(20));
+    var lane = new Lane(0, 100, tree, true, filled(0), filled(20));
     List<Lane> all = Collections.nCopies(lanes, lane);
     return new TreeSearch(filled(50), limits).improve(all);
   }

@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.MUMBAI;
 import static lantern.sim.Feeds.OREGON;
 import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
@@ -54,6 +55,22 @@ class PlanningTest {
   }
 
   @Test
+  void twoHomesBurstWhileEveryEgressIsCapped() {
+    for (int home = LISBON; home <= SYDNEY; home++) {
+      feeds.loadLanes(home, FEED / 2, EVEN);
+      Bottleneck.capEgress(world, world.in(home), 9L * FEED);
+    }
+    assertEquals(0, feeds.run(8).routeChanges(SYDNEY));
+    var delays = new Delays(world, feeds.home);
+    long fromNanos = world.time.nowNanos();
+    feeds.loadLanes(LISBON, 2 * FEED, EVEN);
+    feeds.loadLanes(MUMBAI, 2 * FEED, EVEN);
+
+    assertBelow(1000, feeds.run(6).worstLagMillis(away, 4));
+    assertBelow(2000, delays.worstP99Millis(away, fromNanos, fromNanos + 8_000_000_000L));
+  }
+
+  @Test
   void theOthersPlanOnWhenThePlannersRegionIsCutOff() {
     feeds.loadLanes(OREGON, FEED, EVEN);
     assertTrue(Feeds.isPlanner(feeds.run(3).world.in(LISBON).getFirst()));
@@ -91,6 +108,18 @@ class PlanningTest {
     long[] after = moves(feeds.run(120));
 
     for (int i = 0; i < after.length; i++) assertBelow(2 * 2 * LANES + 1, after[i] - before[i]);
+  }
+
+  @Test
+  void aLaneThatIsHotterThanAnyLinkTakesSeveral() {
+    feeds.loadLanes(LISBON, FEED, 50, 1, 1, 1, 1, 1, 1, 1);
+    for (int from = LISBON; from < SYDNEY; from++) {
+      Bottleneck.cap(world, world.in(from), world.in(SYDNEY), 3L * FEED / 4);
+    }
+    long moves = feeds.run(20).routeChanges(SYDNEY);
+
+    assertBelow(2000, feeds.worstLagMillis(away, 60));
+    assertBelow(2 * LANES + 1, feeds.routeChanges(SYDNEY) - moves);
   }
 
   private static long[] moves(Feeds feeds) {

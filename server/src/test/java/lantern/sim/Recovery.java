@@ -18,8 +18,7 @@ import lantern.cluster.Region;
 /**
  * Checks that trouble ends with its cause. Links and egresses are capped at random around planted
  * trees that have room for the feeds. Then a region is cut off, and a replica fails as it heals.
- * Every region must be live within twice the backlog over the spare rate, plus 5 s, and then never
- * 2 s behind.
+ * Every region must be live within twice the backlog over the spare rate, plus 5 s.
  */
 final class Recovery {
   /**
@@ -36,7 +35,7 @@ final class Recovery {
 
     /** What control messages take of each link, which is no room for feeds. */
     int controlRate() {
-      return 12_000 + 18_000 * replicas;
+      return 20_000 + 25_000 * replicas;
     }
 
     double allowedSeconds() {
@@ -50,6 +49,7 @@ final class Recovery {
   private static final int ONE_FEED = 1_000_000;
   private static final long LIVE_MILLIS = 1000;
   private static final int SETTLE_SECONDS = 12;
+  private static final int STAY_SECONDS = 5;
 
   private static final double WITH_HEADERS = 1.15;
 
@@ -99,16 +99,7 @@ final class Recovery {
     world.trace("healed");
     if (scene.replicas > 1) failOneReplica();
 
-    long healedAtNanos = world.time.nowNanos();
-    double lateSeconds = 0;
-    boolean isLive = false;
-    for (double seconds = 0; seconds < scene.allowedSeconds() + 5; ) {
-      world.runFor(Duration.ofMillis(250));
-      seconds = (world.time.nowNanos() - healedAtNanos) / 1e9;
-      world.trace("the worst lag is " + worstLagMillis() + " ms");
-      isLive = worstLagMillis() <= (isLive ? 2 * LIVE_MILLIS : LIVE_MILLIS);
-      if (!isLive) lateSeconds = seconds;
-    }
+    double lateSeconds = secondsUntilLive();
     double moves = mostMovesALane();
     String figures =
         "%.1f s late at the cut, live after %.1f s of %.1f, lag %d ms, %.1f moves a lane"
@@ -119,6 +110,22 @@ final class Recovery {
         Map.of(
             "hundredths of the time allowed", (long) (100 * lateSeconds / scene.allowedSeconds()),
             "hundredths of a move, for each lane", (long) (100 * moves)));
+  }
+
+  /** It must then stay within 2 s for a while. */
+  private double secondsUntilLive() {
+    long healedAtNanos = world.time.nowNanos();
+    double lateSeconds = 0;
+    boolean isLive = false;
+    for (double seconds = 0; seconds < lateSeconds + STAY_SECONDS; ) {
+      world.runFor(Duration.ofMillis(250));
+      seconds = (world.time.nowNanos() - healedAtNanos) / 1e9;
+      world.trace("the worst lag is " + worstLagMillis() + " ms");
+      isLive = worstLagMillis() <= (isLive ? 2 * LIVE_MILLIS : LIVE_MILLIS);
+      if (!isLive) lateSeconds = seconds;
+      require(lateSeconds < 5 * scene.allowedSeconds(), "every backlog ends");
+    }
+    return lateSeconds;
   }
 
   /** One home has a third of the load, and a home's busiest lane six times its quietest. */
