@@ -25,7 +25,6 @@ final class Meter {
 
   private static final class Sender {
     final List<WanLink> links;
-    final Map<Region, Long> byHome = new LinkedHashMap<>();
     long bytes;
 
     Sender(List<WanLink> links) {
@@ -44,8 +43,7 @@ final class Meter {
     this.readAtNanos = nowNanos;
   }
 
-  void count(Region from, Region home, int bytes) {
-    sender(from).byHome.merge(home, (long) bytes, Long::sum);
+  void count(Region from, int bytes) {
     sender(from).bytes += bytes;
   }
 
@@ -66,8 +64,6 @@ final class Meter {
         (region, sender) -> {
           var flows = new ArrayList<Inflow>();
           long rate = (long) (sender.bytes * 1e9 / (double) Math.max(1, nowNanos - readAtNanos));
-          var byHome = new LinkedHashMap<>(sender.byHome);
-          byHome.replaceAll((_, part) -> part * rate / sender.bytes);
           for (var link : sender.links) {
             if (!link.isUp() || link.silenceNanos(nowNanos) > SILENT_NANOS) continue;
             var congestion = link.congestion();
@@ -79,8 +75,7 @@ final class Meter {
                     link.steadyDelayNanos() / 1_000_000,
                     flows.isEmpty() ? rate : 0,
                     (long) Math.max(0, queueMillis),
-                    congestion.full(),
-                    flows.isEmpty() ? byHome : Map.of()));
+                    congestion.full()));
           }
           if (!flows.isEmpty()) inflows.put(region, Inflow.sum(flows));
         });
@@ -90,7 +85,6 @@ final class Meter {
   void restart(long nowNanos) {
     readAtNanos = nowNanos;
     senders.values().forEach(sender -> sender.bytes = 0);
-    senders.values().forEach(sender -> sender.byHome.clear());
   }
 
   private Sender sender(Region region) {

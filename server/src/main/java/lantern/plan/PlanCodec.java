@@ -87,9 +87,8 @@ final class PlanCodec {
         });
   }
 
-  private void write(WireWriter out, Inflow flow) {
+  private static void write(WireWriter out, Inflow flow) {
     out.number(flow.delayMillis()).number(flow.rate()).number(flow.queueMillis()).flag(flow.full());
-    out.packed(flow.byHome().entrySet(), it -> write(out, it.getKey()).number(it.getValue()));
   }
 
   private void write(WireWriter out, Feed feed) {
@@ -131,11 +130,7 @@ final class PlanCodec {
 
     Survey survey() {
       var survey = new Survey(new LinkedHashMap<>(), new LinkedHashMap<>());
-      in.list(
-          () ->
-              survey
-                  .inflows()
-                  .put(region(), new Inflow(size(), size(), size(), in.flag(), byHome())));
+      in.list(() -> survey.inflows().put(region(), new Inflow(size(), size(), size(), in.flag())));
       in.list(() -> survey.feeds().put(lane(), new Feed(region(), size(), size(), size())));
       survey.inflows().keySet().retainAll(topology.regions());
       survey.feeds().entrySet().removeIf(it -> !knows(it.getKey().home(), it.getValue().parent()));
@@ -156,13 +151,6 @@ final class PlanCodec {
             return knows(from, to) && bottlenecks.add(bottleneck);
           });
       return new Plan(routes, bottlenecks);
-    }
-
-    private LinkedHashMap<Region, Long> byHome() {
-      var rates = new LinkedHashMap<Region, Long>();
-      in.packed(() -> rates.put(region(), size()));
-      rates.keySet().retainAll(topology.regions());
-      return rates;
     }
 
     private boolean knows(Region... regions) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,8 +77,8 @@ public final class Routing implements Endpoint, Wan.Listener {
   }
 
   /** Counts some of a lane's bytes, which have come from another region. */
-  public void received(Region from, Region home, int bytes) {
-    meter.count(from, home, bytes);
+  public void received(Region from, int bytes) {
+    meter.count(from, bytes);
   }
 
   /** Where this region should pull a lane. With no advice, that is its home. */
@@ -164,27 +165,35 @@ public final class Routing implements Endpoint, Wan.Listener {
     surveys.values().removeIf(dated -> nowNanos - dated.atNanos > 2 * CALM_ROUND_NANOS);
     states.values().removeIf(state -> nowNanos - state.atNanos() > STALE_NANOS);
     var own = Survey.sum(surveys.values().stream().map(Dated::survey).toList());
+    var planners = plannersState();
+    boolean plans = planners == null;
     boolean isCongested =
         own.isCongested() || states.values().stream().anyMatch(it -> it.survey().isCongested());
     if (!isDue(isCongested, floodedAtNanos, nowNanos)) return;
     floodedAtNanos = nowNanos;
 
-    if (planner == null) planner = new Planner(topology, Plan.NONE, nowNanos);
-    var all = new LinkedHashMap<>(Map.of(region, own.of(region)));
-    states.forEach((other, state) -> all.put(other, state.survey().of(region)));
-    var advice = planner.plan(all, nowNanos);
-    followHome(region, advice, nowNanos);
-    flood(new LinkState(region, nowNanos, own, List.copyOf(states.keySet()), advice), nowNanos);
+    if (plans) {
+      if (planner == null) planner = new Planner(topology, plan, nowNanos);
+      var all = new LinkedHashMap<>(Map.of(region, own));
+      states.forEach((other, state) -> all.put(other, state.survey()));
+      follow(planner.plan(all, nowNanos), nowNanos);
+    } else {
+      planner = null;
+    }
+    var known = List.copyOf(states.keySet());
+    flood(
+        new LinkState(region, nowNanos, own, known, plans ? plan : null),
+        planners == null ? region : planners.region(),
+        nowNanos);
   }
 
-  /** Each home plans its own lanes alone. */
-  private void followHome(Region home, Plan advice, long nowNanos) {
-    var merged = new ArrayList<>(plan.routes());
-    merged.removeIf(route -> route.lane().home().equals(home));
-    merged.addAll(advice.routes());
-    follow(
-        new Plan(merged, home.equals(region) ? advice.bottlenecks() : plan.bottlenecks()),
-        nowNanos);
+  /** That of the first region by name which hears this one, unless this one comes first. */
+  private @Nullable LinkState plannersState() {
+    return states.values().stream()
+        .filter(state -> state.known().contains(region))
+        .filter(state -> state.region().name().compareTo(region.name()) < 0)
+        .min(Comparator.comparing(state -> state.region().name()))
+        .orElse(null);
   }
 
   private void take(LinkState state, long nowNanos) {
@@ -194,14 +203,14 @@ public final class Routing implements Endpoint, Wan.Listener {
     if (nowNanos - state.atNanos() > STALE_NANOS) return;
     states.put(state.region(), state);
     var advice = state.plan();
-    if (advice != null) followHome(state.region(), advice, nowNanos);
+    if (advice != null && state.equals(plannersState())) follow(advice, nowNanos);
   }
 
   /**
    * Sends this region's state, and others' to those that may not have them first-hand. Between two
    * regions that do not plan they go seldom, only so that either could take over.
    */
-  private void flood(LinkState own, long nowNanos) {
+  private void flood(LinkState own, Region planning, long nowNanos) {
     boolean isAllDue = nowNanos - floodedAllAtNanos >= STALE_NANOS / 4;
     if (isAllDue) floodedAllAtNanos = nowNanos;
     var all = new ArrayList<>(states.values());
@@ -212,7 +221,7 @@ public final class Routing implements Endpoint, Wan.Listener {
       var theirs = states.get(to);
       for (var state : all) {
         var of = state.region();
-        boolean isDue = isAllDue || of.equals(region);
+        boolean isDue = isAllDue || to.equals(planning) || of.equals(planning);
         boolean isHeard = of.equals(to) || (theirs != null && theirs.survey().hearsWell(of));
         if (!isDue || (isHeard && !of.equals(region))) continue;
         byte[] message = codec.write(new PlanCodec.OfRegion(state));

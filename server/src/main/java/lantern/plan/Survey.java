@@ -26,14 +26,6 @@ record Survey(Map<Region, Inflow> inflows, Map<LaneId, Feed> feeds) {
     return new Survey(inflows, feeds);
   }
 
-  /** As if only this home's lanes were there. */
-  Survey of(Region home) {
-    var own = new Survey(new LinkedHashMap<>(inflows), new LinkedHashMap<>(feeds));
-    own.inflows.replaceAll((_, flow) -> flow.of(home));
-    own.feeds.keySet().removeIf(lane -> !lane.home().equals(home));
-    return own;
-  }
-
   boolean isCongested() {
     return inflows.values().stream().anyMatch(it -> it.full() || it.queueMillis() > QUEUED_MILLIS);
   }

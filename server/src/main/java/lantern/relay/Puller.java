@@ -117,7 +117,7 @@ final class Puller {
     var subscription = source == null || late ? null : source.subscription();
     switch (message) {
       case Piece piece -> {
-        context.routing().received(link.region(), supply.id().home(), piece.length());
+        context.routing().received(link.region(), piece.length());
         if (mayPull || isPulling(nowNanos)) reassembly.add(piece);
         if (subscription != null) subscription.receive(piece, reassembly, nowNanos);
       }
