@@ -39,6 +39,8 @@ The number comes from the relay's clock, since a restored database knows none of
 
 While `pg_dump` runs, deleted rows stay in the table and its index. Hopping from topic to topic through them took p99 from 36 ms to 2 s after 1.2 million edits. Reading the whole heap is quicker, but grows the same way. A range of `ctid` misses rows that land in old pages, and `NOTIFY` does not pass a pooler. So each row gets its transaction's id, and a poll asks the index only for the transactions that the last poll could not see. After the same 1.2 million edits p99 was 29 ms. The read of the whole heap remains, at a twentieth of the time at most, for rows that are not new.
 
+Against 6137135, in three alternating runs of `clients/bench/outbox.ts`, p99 from commit to page went from 39 to 32 ms, and from 249 to 33 ms beside a frozen home. A backlog on one board drains at 35,000 rows/s for 31,600, but one on 20,000 boards at 26,900 for 30,800.
+
 ## What went wrong on the way
 
 - Probes shared a publisher with rows. A probe is meant to be refused, and it aborted the rows behind it.
@@ -47,3 +49,7 @@ While `pg_dump` runs, deleted rows stay in the table and its index. Hopping from
 - A relay that ran during `pg_restore` could have acted before the rows were in. It waits for the primary keys, which a dump restores last.
 - A relay that came back to a backlog said in its first heartbeat that nothing was late, since it had only just seen the rows. Pages were `live` before their edits came. Rows of unknown age now count as late.
 - Homes were to be found from the boards. A restored database may have none in some home, whose pages would then never hear of it, so the relay asks the cluster.
+
+## The seeded test
+
+`clients/test/random-restores.test.ts` passed 30 seeds of 200 steps. It fails on its first seed with the fence taken out of the client, and also if a load that finishes late is ignored.

@@ -102,9 +102,6 @@ try {
         publish(workload, count, window),
       );
       await timed(`${bytes} B, bare socket`, count, () => replayBare(heads, count));
-      await timed(`${bytes} B, client`, count, () =>
-        replay(heads, count, ({ seq, data }) => equal(data.seq, seq)),
-      );
       await timed(`${bytes} B, client reading json`, count, () =>
         replay(heads, count, ({ seq, json }) => equal(json.startsWith(`{"seq":${seq},`), true)),
       );
