@@ -157,11 +157,12 @@ final class Judge implements Watcher, AutoCloseable {
     require(stored.add(data), "one attempt is stored at most once");
     require(!refused.contains(data), "a refused attempt is never stored");
     String key = attempts.get(data).key;
-    Long firstAtNanos = key == null ? null : truth.keyStoredAtNanos.put(key, world.time.nowNanos());
+    long askedAtNanos = attempts.get(data).askedAtNanos;
+    Long firstAtNanos = key == null ? null : truth.keyCountsFromNanos.put(key, askedAtNanos);
     require(
         firstAtNanos == null
             || !world.settings.steadyClocks()
-            || world.time.nowNanos() - firstAtNanos > retentionNanos(),
+            || askedAtNanos - firstAtNanos > retentionNanos(),
         "a key is stored once");
   }
 
@@ -202,7 +203,8 @@ final class Judge implements Watcher, AutoCloseable {
     String data = Batches.name(draft);
     switch (outcome) {
       case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
-        var event = truth(draft.topic(), cursor.epoch()).event(draft.topic(), cursor.seq());
+        var truth = truth(draft.topic(), cursor.epoch());
+ var event = truth.event(draft.topic(), cursor.seq());
         boolean sameKey = event.key() != null && event.key().equals(attempts.get(data).key);
         require(
             duplicate ? sameKey : event.data().equals(data),
@@ -211,6 +213,11 @@ final class Judge implements Watcher, AutoCloseable {
             duplicate || draft.seq().orElse(cursor.seq()) == cursor.seq(),
             "an event gets the number that it asked for");
         if (duplicate) refuse(data);
+        else if (event.key() != null) {
+          long dueNanos = attempts.get(data).askedAtNanos + SECONDS.toNanos(5);
+          long answeredNanos = Math.min(world.time.nowNanos(), dueNanos);
+          truth.keyCountsFromNanos.merge(event.key(), answeredNanos, Math::max);
+        }
         world.count(duplicate ? "publishes answered as duplicates" : "publishes stored");
       }
       case Outcome.WrongSeq(long head) -> {
