@@ -38,6 +38,9 @@ final class Keeper {
 
   private boolean isFailing;
 
+  /** The process that wrote the checkpoint may have died before its name was synced. */
+  private volatile boolean isAdoptedUnsynced;
+
   Keeper(Shelf shelf) {
     this.shelf = shelf;
     this.checkpoints = new Checkpoints(shelf.folder(), shelf.store());
@@ -45,6 +48,7 @@ final class Keeper {
 
   void adopt(FoundIndex found) {
     kept = found.history();
+    isAdoptedUnsynced = true;
     saved =
         new Saved(
             found.history(), found.checkpointedThrough(), 0, 0, found.history().heads.fileIds());
@@ -53,7 +57,9 @@ final class Keeper {
   /** A restart can rebuild this history's heads without the entries through this position. */
   long checkpointedThrough(History history) {
     var newest = saved;
-    return newest != null && newest.history.equals(history) ? newest.throughPosition : 0;
+    return newest != null && newest.history.equals(history) && !isAdoptedUnsynced
+        ? newest.throughPosition
+        : 0;
   }
 
   /** Does what is due. On a disk that is full or failing, the next call tries again. */
@@ -62,6 +68,8 @@ final class Keeper {
         attempt(
             () -> {
               if (!history.equals(kept)) startOver(history);
+              if (isAdoptedUnsynced) shelf.folder().syncNames();
+              isAdoptedUnsynced = false;
               // Each of these frees disk space, so one's failure must not stop the other.
               try {
                 if (isCheckpointDue(history)) checkpoint(history);
@@ -80,6 +88,7 @@ final class Keeper {
 
   /** Deletes the files of heads that neither these nor the newest checkpoint need. */
   void sweep(List<Heads> inUse) {
+    if (isAdoptedUnsynced) return;
     var needed = new HashSet<HeadsFile.Id>();
     inUse.forEach(heads -> needed.addAll(heads.fileIds()));
     if (saved instanceof Saved newest) needed.addAll(newest.files);

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
+import lantern.index.IndexLimits;
 import lantern.log.Room;
 import lantern.publish.Outcome;
 import lantern.topic.Cursor;
@@ -128,6 +130,28 @@ class DamageTest {
       world.settle();
 
       assertTrue(machine.cutPower().start().isUp());
+    }
+  }
+
+  /** The next process finds a checkpoint whose name is not yet on disk, and deletes by its word. */
+  @Test
+  void aKillInACheckpointAndThenAPowerCutLoseNoHeads() {
+    world = new World(Settings.of(3).withLanes(1).withRetention(ofSeconds(2), ofMinutes(30)), 1);
+    world.indexLimits = new IndexLimits(1 << 20, 2, 1 << 20, 1 << 20, 1);
+    var victim = world.settle().machines.getLast();
+    world.author.start(ofMillis(100).toNanos());
+    world.runFor(ofSeconds(40));
+    Supplier<Long> checkpoint = () -> victim.disk.volume.births().get("index/lisbon.0/newer.heads");
+    for (int round = 0; round < 40; round++) {
+      var last = checkpoint.get();
+      assertTrue(world.time.run(ofSeconds(10).toNanos(), () -> !last.equals(checkpoint.get())));
+
+      victim.kill().start();
+      world.runFor(ofMillis(round % 5));
+      victim.cutPower().start();
+
+      assertFalse(victim.logs.get(world.topology.lanes().getFirst()).wasDropped);
+      world.runFor(ofSeconds(1));
     }
   }
 

@@ -204,7 +204,7 @@ final class Judge implements Watcher, AutoCloseable {
     switch (outcome) {
       case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
         var truth = truth(draft.topic(), cursor.epoch());
- var event = truth.event(draft.topic(), cursor.seq());
+        var event = truth.event(draft.topic(), cursor.seq());
         boolean sameKey = event.key() != null && event.key().equals(attempts.get(data).key);
         require(
             duplicate ? sameKey : event.data().equals(data),

@@ -16,8 +16,10 @@ final class Truth {
   final List<Entry> entries = new ArrayList<>();
   final List<Long> committedAtNanos = new ArrayList<>();
   final Map<Region, List<Long>> reachedAtNanos = new HashMap<>();
+
   /** When each key's publish was acknowledged, within its 5 s, or else when it was sent. */
   final Map<String, Long> keyCountsFromNanos = new HashMap<>();
+
   int voters;
 
   private final Map<Topic, List<Stored>> topics = new HashMap<>();
