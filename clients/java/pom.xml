@@ -2,7 +2,7 @@
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <parent>
-    <groupId>lantern</groupId><artifactId>lantern-parent</artifactId><version>0.1.0</version>
+    <groupId>lantern</groupId><artifactId>lantern-parent</artifactId><version>${revision}</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lantern-client</artifactId>

@@ -23,7 +23,7 @@ before(async () => {
   project = join(cluster.folder, 'project');
   mkdirSync(project);
   writeFileSync(join(project, 'package.json'), '{"type":"module"}');
-  await output(ROOT, 'npm', ['pack', '-w', 'clients/typescript', '--pack-destination', project]);
+  await output(ROOT, 'npm', ['pack', '--pack-destination', project]);
   const tarball = readdirSync(project).find((name) => name.endsWith('.tgz'));
   await run('npm', ['install', '--offline', '--no-audit', `./${tarball}`]);
   for (const name of ['node_modules/ws', 'node_modules/react'])

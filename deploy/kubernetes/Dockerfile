@@ -1,4 +1,4 @@
-# From the top of an unpacked release archive: docker build -f deploy/kubernetes/Dockerfile -t lantern:0.1.0 .
+# From the top of an unpacked release archive: docker build -f deploy/kubernetes/Dockerfile -t lantern:VERSION .
 FROM eclipse-temurin:25-jre
 COPY . /opt/lantern
 RUN /opt/lantern/lantern prepare

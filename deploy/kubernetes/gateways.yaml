@@ -74,7 +74,7 @@ spec:
             matchLabels: {app: lantern-gateway, region: lisbon}
       containers:
         - name: lantern
-          image: lantern:0.1.0
+          image: lantern:VERSION
           args:
             - gateway
             - --config=/config/lantern.yaml

@@ -106,7 +106,7 @@ spec:
                 matchLabels: {app: lantern}
       containers:
         - name: lantern
-          image: lantern:0.1.0
+          image: lantern:VERSION
           args: [serve, --config=/config/lantern.yaml, --replica=$(POD), --data=/data/replica, --bind=0.0.0.0]
           env:
             - name: POD

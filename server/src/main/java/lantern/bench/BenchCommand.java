@@ -37,7 +37,7 @@ import picocli.CommandLine.Spec;
       "",
       "  ./lantern bench bench/workloads/first.yaml --config .lantern/dev/lisbon.yaml",
       "",
-      "Exits with 1 if a promise was broken. docs/bench.md describes the workload file."
+      "Exits with 1 if a promise was broken. docs/performance.md describes the workload file."
     })
 public final class BenchCommand implements Callable<Integer> {
   /** Leaves room under a limit of 20,000 files. */
