@@ -35,6 +35,7 @@ public final class Lane {
     this.log = log;
     this.index = index;
     clearIfHeadsAreLost();
+    recallCommit();
   }
 
   public LaneId id() {
@@ -230,6 +231,18 @@ public final class Lane {
     }
     applying = List.of();
     return true;
+  }
+
+  /**
+   * A restart may forget the last commits, but the heads reflect only committed entries. Until the
+   * log has committed as far, it could give nobody the snapshot that a majority may need.
+   */
+  private void recallCommit() {
+    if (index.wholeAtPosition() <= log.committedThrough()) return;
+    var mark = index.loadedMark();
+    if (log.recent(mark.position()).filter(it -> it.logId().equals(mark)).isPresent()) {
+      log.commit(mark.position());
+    }
   }
 
   private void clearIfHeadsAreLost() {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import lantern.cluster.LaneId;
 import lantern.publish.Outcome;
 import lantern.topic.Cursor;
@@ -92,6 +93,28 @@ class SnapshotTest {
   private void assertEpochIsKept() {
     Auditor.readEverything(world.settle());
     assertEquals(acknowledged.epoch(), store().epoch());
+    world.close();
+  }
+
+  /** A restart forgets the last commit, and heads that are ahead of that cannot be given out. */
+  @Test
+  void theLastCopyGivesOneThoughItDiedJustAfterACheckpoint() {
+    beginWithOneAway(Machine::kill);
+    world.judge.excuseLoss(lane.home());
+    Supplier<Long> checkpoint = () -> keeper.disk.volume.births().get("index/lisbon.0/newer.heads");
+    for (int round = 0; round < 5; round++) {
+      world.author.start(ofMillis(20).toNanos());
+      var last = checkpoint.get();
+      assertTrue(world.time.run(ofSeconds(10).toNanos(), () -> !last.equals(checkpoint.get())));
+      world.author.stop();
+
+      // The older checkpoint is of no use either once its files of idle topics have been merged.
+      keeper.kill().disk.volume.unlink("index/lisbon.0/older.heads");
+      List.of(absent, other).forEach(Machine::wipe);
+
+      world.settle();
+    }
+    Auditor.readEverything(world);
     world.close();
   }
 
