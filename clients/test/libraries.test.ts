@@ -19,14 +19,13 @@ before(async () => {
 });
 after(() => cluster.stop());
 
-/** Everything that a subscriber is told about a topic, as it comes. */
-function watch(t: TestContext, topic: string, cursor = '0'): unknown[] {
+/** Everything that a subscriber is told about a topic, as it comes, less one expected error. */
+function watch(t: TestContext, topic: string, cursor = '0', expected?: string): unknown[] {
   const seen: unknown[] = [];
   const lantern = new Lantern({
     addresses,
     WebSocket,
-    // An outage that outlasts two attempts is rightly reported, and a busy machine can stretch one.
-    onError: ({ code }) => code === 'unreachable' || seen.push(code),
+    onError: ({ code }) => code === expected || seen.push(code),
   });
   t.after(() => lantern.close());
   lantern.subscribe(topic, {
@@ -92,7 +91,9 @@ test('both publishers store each event once and in order, while replicas die and
     () => receipts.push(publisher.publish('lisbon/node', receipts.length + 1)),
     2,
   );
-  const views = [watch(t, 'lisbon/java'), watch(t, 'lisbon/node')] as const;
+  // An outage that outlasts two attempts is rightly reported, and a busy machine can stretch one.
+  const view = (topic: string) => watch(t, topic, '0', 'unreachable');
+  const views = [view('lisbon/java'), view('lisbon/node')] as const;
   const eventsFlow = async (when: string) => {
     const counts = views.map(({ length }) => length);
     await until(`events flow ${when}`, () =>
