@@ -1,5 +1,7 @@
 # Choosing a parent
 
+The rules in this entry are gone; [planning the trees](planning-the-trees.md) has what replaced them.
+
 Each region chooses its own parent for each lane. Safety does not depend on the choice: the fence
 and the sender's check hold for any policy. This entry is about the policy, which was wrong in five
 ways before it was right.
