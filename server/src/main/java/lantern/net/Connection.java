@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.function.Consumer;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Link;
@@ -88,6 +89,13 @@ final class Connection implements Pipe {
   public void tolerateLoss() {
     if (!toleratesLoss && channel != null) CongestionControl.BBR.useOn(channel);
     toleratesLoss = true;
+  }
+
+  @Override
+  public long resentSegments() {
+    return channel instanceof EpollSocketChannel socket && socket.isOpen()
+        ? socket.tcpInfo().totalRetrans()
+        : 0;
   }
 
   @Override

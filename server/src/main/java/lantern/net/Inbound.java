@@ -32,7 +32,7 @@ final class Inbound {
   private final List<Opener> openers = new ArrayList<>();
 
   private int flowingTicks;
-  private boolean isOnTcp;
+  private long tcpBytes;
 
   /**
    * @param openersById shared by all sessions
@@ -54,18 +54,8 @@ final class Inbound {
     new Signal.Key(opener.key.id(), opener.key.secret(), isRenewal).sendOn(pipe);
   }
 
-  void noteCarried() {
-    isOnTcp = true;
-  }
-
-  /** Whether the peer's datagrams last came over TCP alone. */
-  boolean isOnTcp() {
-    return isOnTcp;
-  }
-
-  /** Says whether its datagram is still to be delivered. */
-  boolean take(Signal.Copy copy) {
-    return opener(copy.keyId()) instanceof Opener opener && opener.take(copy);
+  void countTcp(int bytes) {
+    tcpBytes += bytes;
   }
 
   void answer(Signal.Report report, Pipe pipe, long nowNanos) {
@@ -74,14 +64,14 @@ final class Inbound {
     boolean mayGive = openers.isEmpty() || isSettled(openers.getLast(), nowNanos);
     if (opener == null) {
       if (mayGive) giveKey(pipe, false, nowNanos);
-      new Signal.Receipt(report, Signal.Udp.IN_DOUBT, -1, nowNanos, 0, 0).sendOn(pipe);
+      new Signal.Receipt(report, Signal.Udp.IN_DOUBT, -1, 0, nowNanos, 0, tcpBytes).sendOn(pipe);
       return;
     }
     if (isSettled(opener, nowNanos)) retire(older -> older.givenAtNanos - opener.givenAtNanos < 0);
     if (mayGive && nowNanos - opener.givenAtNanos > KEY_LIFE_NANOS / 2) {
       giveKey(pipe, true, nowNanos);
     }
-    opener.receipt(report, nowNanos).sendOn(pipe);
+    opener.receipt(report, tcpBytes, nowNanos).sendOn(pipe);
   }
 
   /** Says whether a flow has just stopped. Only the sender's reports can tell why. */
@@ -89,7 +79,6 @@ final class Inbound {
     retire(opener -> nowNanos - opener.givenAtNanos > KEY_LIFE_NANOS);
     boolean flows = false;
     for (var opener : openers) flows |= opener.endTick();
-    if (flows) isOnTcp = false;
     boolean hasStopped = !flows && flowingTicks >= FLOW_TICKS;
     flowingTicks = flows ? Math.min(FLOW_TICKS, flowingTicks + 1) : 0;
     return hasStopped;

@@ -17,21 +17,19 @@ final class Opener {
 
   private final ReplayWindow opened = new ReplayWindow();
 
-  /** By UDP, or as a copy by TCP. */
-  private final ReplayWindow delivered = new ReplayWindow();
-
   /** The newest packet of each size, less those that a larger and newer one has made needless. */
   private final TreeMap<Integer, Long> numbersBySize = new TreeMap<>();
 
   private long newestNumber;
   private long udpBytes;
-  private long copiedBytes;
+  private long missedProbes;
   private long heardAtNanos = NEVER;
   private long missingSinceNanos = NEVER;
 
   private long newestBeforeTick;
   private int packetsThisTick;
   private boolean datagramThisTick;
+  private boolean escortThisTick;
 
   Opener(ReplicaId peer, DatagramKey key, long nowNanos) {
     this.peer = peer;
@@ -50,6 +48,7 @@ final class Opener {
     newestBeforeTick = newestNumber;
     packetsThisTick = 0;
     datagramThisTick = false;
+    escortThisTick = false;
     return flows;
   }
 
@@ -63,26 +62,24 @@ final class Opener {
     newestNumber = Math.max(newestNumber, number);
     heardAtNanos = nowNanos;
     packetsThisTick++;
-    if (number % 2 != 0) return null;
-    datagramThisTick = true;
     udpBytes += payload.length;
-    return isFirst(number) ? payload : null;
+    if (payload.length >= PathMtu.BASE_BYTES) missedProbes = 0;
+    if (number % 2 == 0) {
+      datagramThisTick = true;
+      return payload;
+    }
+    if (payload.length == PathMtu.ESCORT_BYTES) noteEscort(number);
+    return null;
   }
 
-  /** Says whether the copy has come before its packet. */
-  boolean take(Signal.Copy copy) {
-    copiedBytes += copy.datagram().length;
-    return isFirst(copy.number());
-  }
-
-  Signal.Receipt receipt(Signal.Report report, long nowNanos) {
+  Signal.Receipt receipt(Signal.Report report, long tcpBytes, long nowNanos) {
     int largestBytes = -1;
     for (var each : numbersBySize.entrySet()) {
       if (each.getValue() < report.expected().fromNumber()) break;
       largestBytes = each.getKey();
     }
     return new Signal.Receipt(
-        report, judge(report, nowNanos), largestBytes, nowNanos, udpBytes, copiedBytes);
+        report, judge(report, nowNanos), largestBytes, missedProbes, nowNanos, udpBytes, tcpBytes);
   }
 
   /**
@@ -99,10 +96,12 @@ final class Opener {
     return heardAtNanos == NEVER ? Udp.IN_DOUBT : Udp.ARRIVES;
   }
 
-  private boolean isFirst(long number) {
-    if (!delivered.isNew(number / 2)) return false;
-    delivered.add(number / 2);
-    return true;
+  /** One burst of loss may take several probes, so a tick counts once. */
+  private void noteEscort(long number) {
+    var large = numbersBySize.ceilingEntry(PathMtu.BASE_BYTES);
+    if (escortThisTick || (large != null && large.getValue() >= number - 2)) return;
+    escortThisTick = true;
+    missedProbes++;
   }
 
   private void noteSize(int bytes, long number) {

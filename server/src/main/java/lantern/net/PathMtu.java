@@ -14,6 +14,9 @@ import lantern.peer.Datagrams;
  * <p>Each report asks for the largest packet that has arrived from some number on. Between searches
  * it asks about the largest datagram lately sent, so a working path costs no probes. Falling back
  * takes one such loss, since a search undoes a mistake in a round trip.
+ *
+ * <p>In doubt, a probe of the base size goes with a tiny <b>escort</b> right behind it. A cut takes
+ * both, so escorts that arrive alone show that the path is too small for UDP.
  */
 final class PathMtu {
   /**
@@ -28,6 +31,8 @@ final class PathMtu {
   /** Fits the 8,500-byte packets that some clouds carry between regions. */
   static final int MAX_BYTES = 8400;
 
+  static final int ESCORT_BYTES = 1;
+
   /** Sealed, this fits the 576-byte packet that every IP host must take. */
   private static final int SMALL_BYTES = 476;
 
@@ -41,14 +46,18 @@ final class PathMtu {
   private static final long RAISE_NANOS = SECONDS.toNanos(30);
   private static final int RAISE_DATAGRAMS = 1000;
 
-  /** One lost datagram, and then two whole searches, since a cut may have spoiled the first. */
-  private static final int FAILURES_MAX = 3;
+  /** So many, after a lost datagram, are not taken for chance. */
+  private static final int MISSED_PROBES_MAX = 2;
 
   private static final Expectation NOTHING = new Expectation(0, 0);
 
   private final BooleanSupplier mayGrow;
   private int maxBytes = BASE_BYTES;
-  private int failures;
+
+  /** A datagram was lost, and nothing of the base size has arrived since. */
+  private boolean hasFailed;
+
+  private boolean isBelowBase;
   private long searchFromNumber;
   private long searchAtNanos;
   private long datagramsUntilSearch;
@@ -75,7 +84,7 @@ final class PathMtu {
 
   /** Not even the base size arrives, although smaller packets do. */
   boolean isBelowBase() {
-    return failures >= FAILURES_MAX;
+    return isBelowBase;
   }
 
   boolean isSearching() {
@@ -97,13 +106,17 @@ final class PathMtu {
   }
 
   /** Sends the probes that go with a report, smallest first, and says what it is to ask. */
-  Expectation probe(IntConsumer sendProbe) {
+  Expectation probe(boolean isInDoubt, IntConsumer sendProbe) {
+    boolean sendsLarge = largestUnreported.bytes > 0 || largestThisTick.bytes > 0;
+    if (isBelowBase || isSearching() || (isInDoubt && sendsLarge)) {
+      sendProbe.accept(BASE_BYTES);
+      sendProbe.accept(ESCORT_BYTES);
+    }
     if (isSearching()) {
       if (--roundsLeft == 0) return new Expectation(searchFromNumber, maxBytes);
-      for (int bytes : sizes()) if (bytes >= maxBytes) sendProbe.accept(bytes);
-    } else if (isBelowBase()) {
-      sendProbe.accept(BASE_BYTES);
-    } else {
+      for (int bytes : sizes())
+        if (bytes > BASE_BYTES && bytes >= maxBytes) sendProbe.accept(bytes);
+    } else if (!isBelowBase) {
       var largest = largestUnreported;
       largestUnreported = NOTHING;
       return largest;
@@ -112,25 +125,37 @@ final class PathMtu {
   }
 
   /**
-   * @param arrivedBytes the largest that arrived of what was expected, or -1 if nothing did
    * @param nextNumber is above that of every packet sent so far
    */
-  void learn(Expectation asked, int arrivedBytes, long nextNumber, long nowNanos) {
+  void learn(Signal.Receipt receipt, long nextNumber, long nowNanos) {
+    learnSize(receipt.report().expected(), receipt.largestBytes(), nextNumber, nowNanos);
+    if (!hasFailed) {
+      isBelowBase = false;
+    } else if (receipt.missedProbes() >= MISSED_PROBES_MAX) {
+      isBelowBase = true;
+      roundsLeft = 0;
+      searchSoon(nowNanos);
+    }
+  }
+
+  /**
+   * @param arrivedBytes the largest that arrived of what was expected, or -1 if nothing did
+   */
+  private void learnSize(Expectation asked, int arrivedBytes, long nextNumber, long nowNanos) {
     if (asked.equals(NOTHING) || asked.fromNumber < searchFromNumber) return;
     int proven =
         sizes().stream().filter(size -> size <= arrivedBytes).reduce(BASE_BYTES, Math::max);
-    if (arrivedBytes >= BASE_BYTES) failures = 0;
+    if (arrivedBytes >= BASE_BYTES) hasFailed = false;
     if (arrivedBytes >= asked.bytes) {
       maxBytes = Math.max(maxBytes, proven);
       if (proven == sizes().getLast()) roundsLeft = 0;
     } else if (arrivedBytes >= 0) {
       maxBytes = proven;
-      failures++;
+      hasFailed = arrivedBytes < BASE_BYTES;
       search(nextNumber, nowNanos);
     } else if (asked.bytes > 0) {
       // A cut says nothing about sizes, but it may have taken a search's probes.
-      searchAtNanos = nowNanos;
-      datagramsUntilSearch = 0;
+      searchSoon(nowNanos);
     }
   }
 
@@ -141,6 +166,11 @@ final class PathMtu {
 
   private List<Integer> sizes() {
     return mayGrow.getAsBoolean() ? SIZES : List.of(BASE_BYTES);
+  }
+
+  private void searchSoon(long nowNanos) {
+    searchAtNanos = nowNanos;
+    datagramsUntilSearch = 0;
   }
 
   private void search(long fromNumber, long nowNanos) {

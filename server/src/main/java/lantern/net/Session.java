@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Optional;
 import lantern.cluster.ReplicaId;
+import lantern.net.Handover.Carrier;
 import lantern.net.Signal.Udp;
 import lantern.peer.Pipe;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,12 @@ final class Session {
   private final Pipes pipes;
   private final PathMtu mtu;
   private final CarrierTrial trial;
+  private final Handover handover;
   private @Nullable Sealer sealer;
+
+  /** The connection that took the last datagram, unless UDP did. */
+  private @Nullable Pipe carrying;
+
   private boolean isUdpBlocked;
   private long tcpDrainedAtNanos;
   private long reportedAtNanos;
@@ -48,6 +54,7 @@ final class Session {
     this.pipes = new Pipes(() -> edge.dial(peer), self.compareTo(peer) < 0, nowNanos);
     this.mtu = new PathMtu(edge::neverFragments, nowNanos);
     this.trial = new CarrierTrial(nowNanos);
+    this.handover = new Handover(datagram -> edge.deliver(peer, datagram), nowNanos);
     this.reportedAtNanos = nowNanos;
   }
 
@@ -74,26 +81,45 @@ final class Session {
     sentThisTick = true;
     boolean needsTcp = sealer == null || tcpCause() != null;
     // A peer that needs TCP may be unable to call, as when this region can only call out.
-    pipes.tend(needsTcp || inbound.isOnTcp(), nowNanos);
-    var pipe = needsTcp || trial.isRunning() ? pipes.working(nowNanos) : null;
+    pipes.tend(needsTcp || handover.isOnTcp(), nowNanos);
+    var pipe = needsTcp ? pipes.working(nowNanos) : null;
     // When a cut heals, the kernel would first deliver all that it has kept, however old.
     if (pipe == null && tcpCause() != null) pipes.closeAll();
-    if (pipe != null && (sealer == null || !trial.isRunning())) {
+    if (pipe != null) {
       carry(new Signal.Carried(datagram), pipe, nowNanos);
     } else if (sealer != null) {
-      long number = sealer.nextNumber();
+      if (carrying != null) new Signal.EndOfCarried().sendOn(carrying);
+      if (!needsTcp) mtu.sent(sealer.nextNumber(), datagram.length, nowNanos);
       edge.sendPacket(peer, sealer.seal(datagram));
-      if (!needsTcp) mtu.sent(number, datagram.length, nowNanos);
-      if (pipe != null) carry(new Signal.Copy(sealer.key.id(), number, datagram), pipe, nowNanos);
+    }
+    carrying = pipe;
+    if (trial.isRunning() && sealer != null) pad(datagram.length, sealer, nowNanos);
+  }
+
+  /** Loads the carrier that is being tried, in step with the datagrams on the other. */
+  private void pad(int bytes, Sealer sealer, long nowNanos) {
+    if (tcpCause() == TcpCause.POLICED && carrying != null && bytes > PathMtu.ESCORT_BYTES) {
+      mtu.sent(sealer.nextNumber(), bytes, nowNanos);
+      edge.sendPacket(peer, sealer.probe(bytes));
+    } else if (tcpCause() == null && pipes.working(nowNanos) instanceof Pipe pipe) {
+      for (int i = 0; i < CarrierTrial.TCP_PADDING_PER_DATAGRAM; i++) {
+        if (carry(new Signal.Padding(bytes), pipe, nowNanos)) trial.padded(pipe);
+      }
     }
   }
 
   /** Drops as a router would, so that a backlog stays with the cores, which can reroute it. */
-  private void carry(Signal datagram, Pipe pipe, long nowNanos) {
+  private boolean carry(Signal frame, Pipe pipe, long nowNanos) {
     if (sealer != null) pipe.tolerateLoss();
     if (pipe.queuedBytes() == 0) tcpDrainedAtNanos = nowNanos;
-    if (nowNanos - tcpDrainedAtNanos < TICK_NANOS && pipe.queuedBytes() < TCP_QUEUE_MAX_BYTES)
-      datagram.sendOn(pipe);
+    boolean hasRoom =
+        nowNanos - tcpDrainedAtNanos < TICK_NANOS && pipe.queuedBytes() < TCP_QUEUE_MAX_BYTES;
+    if (hasRoom) frame.sendOn(pipe);
+    return hasRoom;
+  }
+
+  void receiveByUdp(byte[] datagram, long nowNanos) {
+    handover.receive(Carrier.UDP, datagram, nowNanos);
   }
 
   void opened(Pipe pipe, long nowNanos) {
@@ -105,12 +131,11 @@ final class Session {
   void receive(Pipe pipe, Signal signal, long nowNanos) {
     switch (signal) {
       case Signal.Carried(var datagram) -> {
-        inbound.noteCarried();
-        edge.deliver(peer, datagram);
+        inbound.countTcp(datagram.length);
+        handover.receive(Carrier.TCP, datagram, nowNanos);
       }
-      case Signal.Copy copy -> {
-        if (inbound.take(copy)) edge.deliver(peer, copy.datagram());
-      }
+      case Signal.EndOfCarried _ -> handover.endOfTcp(nowNanos);
+      case Signal.Padding(int bytes) -> inbound.countTcp(bytes);
       case Signal.Key(long id, var secret, boolean isRenewal) -> {
         sealer = new Sealer(new DatagramKey(id, secret), nowNanos + Inbound.KEY_LIFE_NANOS);
         mtu.renumber();
@@ -135,7 +160,7 @@ final class Session {
     else isUdpBlocked = receipt.udp() == Udp.BLOCKED;
     // The peer may have moved, and called before its name did.
     if (isUdpBlocked) edge.lookUp(peer);
-    mtu.learn(receipt.report().expected(), receipt.largestBytes(), sealer.nextNumber(), nowNanos);
+    mtu.learn(receipt, sealer.nextNumber(), nowNanos);
     trial.learn(receipt, nowNanos);
     if (tcpCause() != causeBefore) promptReportsLeft = PROMPT_REPORTS;
   }
@@ -145,11 +170,13 @@ final class Session {
       new Signal.Silence().sendOn(pipe);
       promptReportsLeft = PROMPT_REPORTS;
     }
+    handover.advance(nowNanos);
     trial.tick(nowNanos);
     if (sentThisTick) busyTicks++;
     boolean isDue =
         promptReportsLeft > 0
             || mtu.isSearching()
+            || trial.isWatching(nowNanos)
             || busyTicks >= BUSY_TICKS_PER_REPORT
             || (sentThisTick && nowNanos - reportedAtNanos > QUIET_REPORT_NANOS);
     sentThisTick = false;
@@ -167,7 +194,8 @@ final class Session {
   private void report(Sealer sealer, long nowNanos) {
     boolean isRoutine = promptReportsLeft == 0 && !mtu.isSearching() && !isUdpBlocked;
     if (!isRoutine || !sealer.hasSentThisTick()) edge.sendPacket(peer, sealer.probe(0));
-    var expected = mtu.probe(bytes -> edge.sendPacket(peer, sealer.probe(bytes)));
+    var expected =
+        mtu.probe(promptReportsLeft > 0, bytes -> edge.sendPacket(peer, sealer.probe(bytes)));
     pipes.ask(sealer.report(expected, nowNanos), nowNanos);
     promptReportsLeft = Math.max(0, promptReportsLeft - 1);
     reportedAtNanos = nowNanos;

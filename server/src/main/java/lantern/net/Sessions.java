@@ -84,7 +84,7 @@ final class Sessions {
     var opener = openers.get(DatagramKey.idOf(packet));
     if (opener == null) return;
     byte[] datagram = opener.open(packet, nowNanos);
-    if (datagram != null) edge.deliver(opener.peer, datagram);
+    if (datagram != null) session(opener.peer, nowNanos).receiveByUdp(datagram, nowNanos);
   }
 
   /** Call it every {@link Session#TICK_NANOS}. */

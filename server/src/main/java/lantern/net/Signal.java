@@ -11,8 +11,11 @@ sealed interface Signal {
   /** A datagram, where UDP will not do. */
   record Carried(byte[] datagram) implements Signal {}
 
-  /** A datagram that also went by UDP, under this key and number. The first to arrive counts. */
-  record Copy(long keyId, long number, byte[] datagram) implements Signal {}
+  /** The datagrams that follow go by UDP. */
+  record EndOfCarried() implements Signal {}
+
+  /** Zeros, which are only there to be counted. */
+  record Padding(int bytes) implements Signal {}
 
   /**
    * Seal packets to me with this. Each end sends one as a connection opens.
@@ -40,12 +43,19 @@ sealed interface Signal {
    * Answers a report with what has arrived under its key.
    *
    * @param largestBytes of the packets that the report asked about, or -1 if none has arrived
+   * @param missedProbes those whose escort came alone, since the last packet of the base size
    * @param atNanos on the receiver's clock
-   * @param udpBytes in all datagrams that came by UDP
-   * @param copiedBytes in all their copies that came by TCP
+   * @param udpBytes in all datagrams and probes that came by UDP
+   * @param tcpBytes in all datagrams and padding that came by TCP
    */
   record Receipt(
-      Report report, Udp udp, int largestBytes, long atNanos, long udpBytes, long copiedBytes)
+      Report report,
+      Udp udp,
+      int largestBytes,
+      long missedProbes,
+      long atNanos,
+      long udpBytes,
+      long tcpBytes)
       implements Signal {}
 
   /** Your packets have stopped coming, or many of them: report now. */
@@ -63,11 +73,12 @@ sealed interface Signal {
       case Report report -> write(report, out.number(2));
       case Receipt receipt -> {
         out.number(3).nested(() -> write(receipt.report, out));
-        out.choice(receipt.udp).number(receipt.largestBytes + 1).int64(receipt.atNanos);
-        out.number(receipt.udpBytes).number(receipt.copiedBytes);
+        out.choice(receipt.udp).number(receipt.largestBytes + 1).number(receipt.missedProbes);
+        out.int64(receipt.atNanos).number(receipt.udpBytes).number(receipt.tcpBytes);
       }
       case Silence _ -> out.number(4);
-      case Copy copy -> out.number(5).int64(copy.keyId).number(copy.number).bytes(copy.datagram);
+      case Padding(int bytes) -> out.number(5).bytes(new byte[bytes]);
+      case EndOfCarried _ -> out.number(6);
     }
     return out.toBytes();
   }
@@ -77,7 +88,7 @@ sealed interface Signal {
   }
 
   static Signal decode(WireReader in) {
-    return switch (in.kind(6)) {
+    return switch (in.kind(7)) {
       case 0 -> new Carried(bytes(in, 1, PathMtu.MAX_BYTES));
       case 1 ->
           new Key(
@@ -88,11 +99,13 @@ sealed interface Signal {
               in.nested(() -> readReport(in)),
               in.choice(Udp.values()),
               in.below(Integer.MAX_VALUE) - 1,
+              in.count(),
               in.int64(),
               in.count(),
               in.count());
       case 4 -> new Silence();
-      default -> new Copy(in.int64(), in.count(), bytes(in, 1, PathMtu.MAX_BYTES));
+      case 5 -> new Padding(in.bytes().length);
+      default -> new EndOfCarried();
     };
   }
 

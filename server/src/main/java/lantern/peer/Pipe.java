@@ -18,6 +18,11 @@ public interface Pipe {
   /** Asks that a lost packet not be taken for a full link. */
   default void tolerateLoss() {}
 
+  /** How many segments the kernel has sent again. Always 0 where it does not say. */
+  default long resentSegments() {
+    return 0;
+  }
+
   /** When any bytes last arrived, even part of a frame; until then, when it was opened. */
   long heardAtNanos();
 

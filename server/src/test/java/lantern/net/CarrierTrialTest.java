@@ -20,8 +20,9 @@ class CarrierTrialTest {
   }
 
   @Test
-  void policedUdpMovesToTcpUntilTheLimitIsLiftedAndNothingComesTwice() {
+  void policedUdpMovesToTcpUntilTheLimitIsLiftedAndNothingCrossesTwice() {
     var path = policed();
+    int droppedAtOpening = path.a.datagramsSent - path.a.datagramsOnWire;
     int policedMs = path.nowMs;
     path.run(8000);
     path.a.isBehind = false;
@@ -36,6 +37,41 @@ class CarrierTrialTest {
     assertFalse(path.a.isOnTcp());
     assertWholeWithin(4000, path.b, policedMs);
     assertEquals(new HashSet<>(path.b.received).size(), path.b.received.size());
+    assertEquals(path.a.datagramsSent - droppedAtOpening, path.a.datagramsOnWire);
+  }
+
+  /** The relay would ask again for what was overtaken. */
+  @Test
+  void noChangeOfCarrierLetsADatagramOvertakeAnother() {
+    var path = policed();
+    path.b.received.clear();
+    path.a.udpQueueMs = 80;
+    path.run(8000);
+    assertTrue(path.a.isOnTcp());
+
+    path.a.isBehind = false;
+    path.a.udpRate = Integer.MAX_VALUE;
+    path.a.udpQueueMs = 0;
+    long packets = path.a.packetsSent.size();
+    while (path.a.packetsSent.size() < packets + 100) path.run(100); // Until UDP is being tried.
+    path.a.tcpQueueMs = 60;
+    path.run(5000);
+    assertFalse(path.a.isOnTcp());
+    assertEquals(path.b.received.stream().sorted().toList(), path.b.received);
+  }
+
+  @Test
+  void aLinkThatDropsTcpTooGetsOnlyAMomentOfPadding() {
+    var path = settled(100);
+    path.a.linkRate = 100;
+    path.a.isBehind = true;
+    long before = path.a.tcpBytes;
+    for (int i = 0; i < 300; i++) {
+      path.run(100);
+      assertFalse(path.a.isOnTcp());
+    }
+    long paddingMs = (path.a.tcpBytes - before) / (2 * 142);
+    assertTrue(paddingMs > 50 && paddingMs < 300, paddingMs + " ms");
   }
 
   @Test
@@ -60,6 +96,18 @@ class CarrierTrialTest {
   }
 
   @Test
+  void udpThatRecoversInATrialIsKept() {
+    var path = policed();
+    long before = path.a.tcpBytes;
+    while (path.a.tcpBytes - before < 10_000) path.run(10);
+    path.a.udpRate = Integer.MAX_VALUE;
+    for (int i = 0; i < 20; i++) {
+      path.run(1000);
+      assertFalse(path.a.isOnTcp());
+    }
+  }
+
+  @Test
   void tcpThatIsOnlyALittleBetterIsNotTakenAndIsTriedEverLessOften() {
     var path = settled(100);
     path.a.packetLoss = 0.1;
@@ -68,7 +116,7 @@ class CarrierTrialTest {
       path.run(1000);
       assertFalse(path.a.isOnTcp());
     }
-    double secondsOfCopies = path.a.tcpBytes / 142_000.0;
-    assertTrue(secondsOfCopies > 6 && secondsOfCopies < 45, secondsOfCopies + " s");
+    double paddingSeconds = path.a.tcpBytes / (2 * 142_000.0);
+    assertTrue(paddingSeconds > 1 && paddingSeconds < 6, paddingSeconds + " s");
   }
 }

@@ -16,6 +16,9 @@ import lantern.peer.Pipe;
 
 /** Two replicas' sessions and the network between them, in steps of a simulated millisecond. */
 final class Path {
+  /** The last byte of each datagram. */
+  private static final byte MARK = 77;
+
   final Host a = new Host("a");
   final Host b = new Host("b");
   int nowMs;
@@ -84,11 +87,23 @@ final class Path {
     /** How long all that it sends by TCP waits in a queue. */
     int tcpQueueMs;
 
+    /** The same for UDP. */
+    int udpQueueMs;
+
+    /** Bytes a millisecond that it may send by both together, beyond which packets are dropped. */
+    int linkRate = Integer.MAX_VALUE;
+
+    /** How many datagrams have left it by either carrier. On TCP, {@link #MARK} gives them away. */
+    int datagramsOnWire;
+
+    int datagramsSent;
+
     /** It says that it falls behind. */
     boolean isBehind;
 
     long tcpBytes;
     private long udpCreditBytes;
+    private long linkCreditBytes;
     private int knownAddress;
     int dials;
     int frames;
@@ -129,10 +144,13 @@ final class Path {
 
     private void step() {
       udpCreditBytes = Math.min(udpCreditBytes + udpRate, 100L * udpRate);
+      linkCreditBytes = Math.min(linkCreditBytes + linkRate, 100L * linkRate);
       if (isBehind) sessions.fallsBehind(other().id);
       if (datagramBytes > 0 && nowMs % everyMs == 0) {
         byte[] datagram =
             ByteBuffer.allocate(Math.min(datagramBytes, maxBytes())).putInt(nowMs).array();
+        datagram[datagram.length - 1] = MARK;
+        datagramsSent++;
         sessions.send(other().id, datagram, nowNanos());
       }
       if (nowNanos() % Session.TICK_NANOS == 0) sessions.tick(nowNanos());
@@ -156,11 +174,18 @@ final class Path {
     @Override
     public void sendPacket(ReplicaId to, byte[] packet) {
       packetsSent.add(packet);
+      if (DatagramKey.numberOf(packet) % 2 == 0) datagramsOnWire++;
       if (cut || packet.length > packetMaxBytes || random.nextDouble() < packetLoss) return;
       if (knownAddress != other().address || other().onlyCallsOut) return;
-      if (packet.length > udpCreditBytes) return;
+      if (packet.length > udpCreditBytes || !linkTakes(packet.length)) return;
       udpCreditBytes -= packet.length;
-      after(oneWayMs, () -> other().sessions.receivePacket(packet, nowNanos()));
+      after(oneWayMs + udpQueueMs, () -> other().sessions.receivePacket(packet, nowNanos()));
+    }
+
+    private boolean linkTakes(int bytes) {
+      if (bytes > linkCreditBytes) return false;
+      linkCreditBytes -= bytes;
+      return true;
     }
 
     @Override
@@ -181,6 +206,8 @@ final class Path {
     private final ArrayDeque<Runnable> stalled = new ArrayDeque<>();
     private End far;
     private long heardAtNanos;
+    private long resentSegments;
+    private int lastArrivalMs;
     private boolean closed;
 
     End(Host host) {
@@ -206,6 +233,11 @@ final class Path {
     public void send(byte[] head, byte[] body) {
       host.frames++;
       host.tcpBytes += body.length;
+      if (body.length > 1000 && body[body.length - 1] == MARK) host.datagramsOnWire++;
+      // A resend is counted, but costs no time.
+      if (body.length > 1000
+          && (!host.linkTakes(body.length) || random.nextDouble() < host.packetLoss))
+        resentSegments++;
       if (!closed) transmit(() -> far.host.sessions.receiveFrame(far, body, nowNanos()));
     }
 
@@ -218,8 +250,9 @@ final class Path {
       if (cut) after(backOffMs, () -> retry(2 * backOffMs));
       while (!cut && !stalled.isEmpty()) {
         var arrival = stalled.remove();
+        lastArrivalMs = Math.max(lastArrivalMs, nowMs + oneWayMs + host.tcpQueueMs);
         after(
-            oneWayMs + host.tcpQueueMs,
+            lastArrivalMs - nowMs,
             () -> {
               far.heardAtNanos = nowNanos();
               if (!far.closed) arrival.run();
@@ -230,6 +263,11 @@ final class Path {
     @Override
     public long queuedBytes() {
       return 0;
+    }
+
+    @Override
+    public long resentSegments() {
+      return resentSegments;
     }
 
     @Override

@@ -45,6 +45,7 @@ class PathMtuTest {
     path.a.packetMaxBytes = 8972;
     path.run(31_000);
     assertEquals(8400, path.a.maxBytes());
+    assertEquals(path.b.received.stream().distinct().toList(), path.b.received);
   }
 
   @Test
@@ -67,6 +68,7 @@ class PathMtuTest {
     for (int i = 0; i < 600; i++) {
       path.run(100);
       assertEquals(1420, path.a.maxBytes());
+      assertFalse(path.a.isOnTcp());
     }
   }
 

@@ -21,9 +21,10 @@ class SessionsFuzzTest {
         Stream.<Signal>of(
                 new Signal.Carried(new byte[40]),
                 new Signal.Key(7, new byte[DatagramKey.SECRET_BYTES], false),
-                new Signal.Copy(7, 4, new byte[40]),
+                new Signal.Padding(40),
+                new Signal.EndOfCarried(),
                 report,
-                new Signal.Receipt(report, Signal.Udp.ARRIVES, 1168, 9, 100, 0))
+                new Signal.Receipt(report, Signal.Udp.ARRIVES, 1168, 0, 9, 100, 0))
             .map(Signal::encode));
   }
 

@@ -92,9 +92,8 @@ class SessionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, BLOCKED, 1300", "1100, SMALL_PACKETS, 3500"})
-  void usesTcpInJustTheDirectionAndWhileUdpIsDropped(
-      int packetMaxBytes, TcpCause cause, int limitMs) {
+  @CsvSource({"0, BLOCKED", "1100, SMALL_PACKETS"})
+  void usesTcpInJustTheDirectionAndWhileUdpIsDropped(int packetMaxBytes, TcpCause cause) {
     var path = settled(200);
     path.a.packetMaxBytes = packetMaxBytes;
     int blockedMs = path.nowMs;
@@ -104,8 +103,22 @@ class SessionsTest {
     path.a.packetMaxBytes = 1472;
     path.run(2000);
     assertFalse(path.a.isOnTcp());
-    assertWholeWithin(limitMs, path.b, blockedMs);
+    assertWholeWithin(1300, path.b, blockedMs);
     assertWholeWithin(0, path.a, blockedMs);
+  }
+
+  @Test
+  void udpThatIsLetThroughAgainDoesNotOvertakeWhatTcpStillHolds() {
+    var path = settled(200);
+    path.a.packetMaxBytes = 0;
+    path.a.tcpQueueMs = 300;
+    path.run(5000);
+    int openedMs = path.nowMs;
+    path.a.packetMaxBytes = 1472;
+    path.run(5000);
+    assertFalse(path.a.isOnTcp());
+    assertWholeWithin(0, path.b, openedMs);
+    assertEquals(path.b.received.stream().sorted().toList(), path.b.received);
   }
 
   @Test
