@@ -3,6 +3,7 @@ package lantern.sim;
 import static lantern.sim.Judge.require;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Datagrams;
@@ -12,8 +13,8 @@ import lantern.peer.Datagrams;
  * drops what is in flight. The first to each process are lost while the two agree on keys.
  */
 final class DatagramSocket implements Datagrams {
-  /** About what a search finds on an ordinary path. */
-  private static final int MAX_BYTES = 1350;
+  /** What a search for the packet size can find. */
+  static final List<Integer> SIZES = List.of(MIN_BYTES, 1300, 1340, 1420, 8400);
 
   private static final int PACKET_OVERHEAD_BYTES = 60;
   private static final int HANDSHAKE_TRIPS = 6;
@@ -35,7 +36,9 @@ final class DatagramSocket implements Datagrams {
 
   @Override
   public int maxBytes(ReplicaId to) {
-    return MAX_BYTES;
+    var path = world.wires.path(process.machine, world.machine(to));
+    path.largestAllowedBytes = Math.max(path.largestAllowedBytes, path.foundBytes);
+    return path.foundBytes;
   }
 
   @Override
@@ -45,11 +48,12 @@ final class DatagramSocket implements Datagrams {
 
   @Override
   public void send(ReplicaId to, byte[] datagram) {
-    require(datagram.length <= MAX_BYTES, "a datagram fits a packet");
     var remote = world.machine(to);
     var peer = remote.process;
     var path = world.wires.path(process.machine, remote);
+    require(datagram.length <= path.largestAllowedBytes, "a datagram fits a packet");
     if (path.cuts > 0 || peer == null || !hasKeys(peer, path)) return;
+    if (datagram.length > path.carriedBytes) return;
     int bytes = datagram.length + PACKET_OVERHEAD_BYTES;
     if (path.egress == null) cross(path, peer, datagram);
     else if (path.egress.admits(bytes)) {

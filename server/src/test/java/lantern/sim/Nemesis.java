@@ -49,6 +49,7 @@ final class Nemesis implements Watcher {
     LOSS,
     FULL_LINK,
     REORDERING,
+    PACKET_SIZE,
     CHANGE_OF_VOTERS,
     READER_STALLS,
     READER_MOVES
@@ -80,6 +81,8 @@ final class Nemesis implements Watcher {
             / world.topology.regions().size();
     longestMillis = world.any(List.of(700, 2500, 8000, 30_000));
     world.watchers.add(this);
+    int bytes = world.any(DatagramSocket.SIZES);
+    eachPath(world.machines, world.machines, path -> path.foundBytes = path.carriedBytes = bytes);
     if (world.topology.regions().size() >= 3 && world.random.nextInt(3) == 0) {
       mendLastingCut = world.cut(world.in(0), world.in(1));
     }
@@ -189,6 +192,13 @@ final class Nemesis implements Watcher {
       case REORDERING -> {
         eachPath(home, elsewhere, path -> path.jitterNanos = MILLISECONDS.toNanos(10));
         later(() -> eachPath(home, elsewhere, path -> path.jitterNanos = 0));
+      }
+      case PACKET_SIZE -> {
+        int bytes = world.any(DatagramSocket.SIZES);
+        eachPath(home, elsewhere, path -> path.carriedBytes = bytes);
+        world.time.after(
+            MILLISECONDS.toNanos(world.random.nextInt(1300)),
+            () -> eachPath(home, elsewhere, path -> path.foundBytes = path.carriedBytes));
       }
       case CHANGE_OF_VOTERS -> {
         if (world.settings.changesVoters()) changeVoters(victim.region);

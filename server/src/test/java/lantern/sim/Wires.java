@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import lantern.cluster.ReplicaId;
+import lantern.peer.Datagrams;
 import lantern.peer.Link;
 import lantern.peer.Pipe;
 import lantern.peer.Service;
@@ -31,6 +32,15 @@ final class Wires {
     long jitterNanos;
 
     Bottleneck bottleneck;
+
+    /** The largest datagram that crosses. */
+    int carriedBytes = 1350;
+
+    /** What the sender's search has found of that. */
+    int foundBytes = carriedBytes;
+
+    /** The most that the sender has been told. Parity may be as large, just after a fall. */
+    int largestAllowedBytes = Datagrams.MIN_BYTES;
 
     /** Datagrams go over TCP, which holds them up until the time given. */
     boolean isTcpOnly;
