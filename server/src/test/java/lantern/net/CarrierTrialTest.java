@@ -1,5 +1,6 @@
 package lantern.net;
 
+import static lantern.net.SessionsTest.assertInOrder;
 import static lantern.net.SessionsTest.assertWholeWithin;
 import static lantern.net.SessionsTest.settled;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -57,7 +58,7 @@ class CarrierTrialTest {
     path.a.tcpQueueMs = 60;
     path.run(5000);
     assertFalse(path.a.isOnTcp());
-    assertEquals(path.b.received.stream().sorted().toList(), path.b.received);
+    assertInOrder(path.b);
   }
 
   @Test

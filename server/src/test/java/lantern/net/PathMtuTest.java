@@ -1,5 +1,6 @@
 package lantern.net;
 
+import static lantern.net.SessionsTest.assertInOrder;
 import static lantern.net.SessionsTest.assertWholeWithin;
 import static lantern.net.SessionsTest.settled;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -45,7 +46,7 @@ class PathMtuTest {
     path.a.packetMaxBytes = 8972;
     path.run(31_000);
     assertEquals(8400, path.a.maxBytes());
-    assertEquals(path.b.received.stream().distinct().toList(), path.b.received);
+    assertInOrder(path.b);
   }
 
   @Test

@@ -24,6 +24,15 @@ class SessionsTest {
     assertTrue(tookMs <= limitMs, "took " + tookMs + " ms");
   }
 
+  /** And none came twice. */
+  static void assertInOrder(Path.Host receiver) {
+    int lastMs = -1;
+    for (int sentMs : receiver.received) {
+      assertTrue(sentMs > lastMs, sentMs + " came after " + lastMs);
+      lastMs = sentMs;
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 200, 750, 3000})
   void opensInThreeRoundTripsAndThenStaysQuiet(int oneWayMs) {
@@ -118,7 +127,7 @@ class SessionsTest {
     path.run(5000);
     assertFalse(path.a.isOnTcp());
     assertWholeWithin(0, path.b, openedMs);
-    assertEquals(path.b.received.stream().sorted().toList(), path.b.received);
+    assertInOrder(path.b);
   }
 
   @Test
