@@ -40,3 +40,30 @@ With cheap refusals. One run each on a shared machine, with the replicas on core
 | 0.5 MiB; 4 s, and a large share of 7 MiB | 290,000 | 94; 39 |
 
 Only the last meets 50 ms. It was not chosen because 50,000 ordinary events a second need more than 0.5 MiB in flight once a commit takes 16 ms, so a busy project that was refused during one stall would go on being refused.
+
+## The flood's first second, and a share that follows the disks
+
+That left the quiet project's p99 at 129 to 216 ms. A timeline showed two causes: 28 MiB were parsed before the first refusal, and then 2 MiB kept every batch long. Three runs each, four side by side on an idle 32-core machine:
+
+| Large share; small share; a turn at the leader | Events a second, thousands | p99, ms | From 2 s on |
+|---|---|---|---|
+| 32 MiB; 2 MiB; 256 KiB (as it was) | 237 to 370 | 167 to 302 | 67 to 123 |
+| 4 MiB; 2 MiB; 256 KiB | 232 to 340 | 82 to 146 | 73 to 126 |
+| 32 MiB; 0.5 MiB; 256 KiB | 205 to 256 | 138 to 245 | 34 to 46 |
+| 4 MiB; 1 MiB; 32 KiB | 128 to 162 | 43 to 99 | 33 to 42 |
+
+The last can meet 50 ms, but it would refuse ordinary bursts, and cap a busy project at 64 KiB a commit. So each cause got a remedy that spares a project which is merely busy:
+
+- **Requests past 2 MiB wait 100 ms unparsed, and count meanwhile.** A burst is only delayed, while a flood fills its share with text that has cost nothing yet. In one run each, a wait of 0 gave 192 ms and one of 100 gave 86.
+- **The small share is what 16 MB/s a core brings during the quickest recent commit,** from 128 KiB to 1 MiB a core. That answers the objection to a fixed 0.5 MiB.
+- **A flood ends once under a fifth of its requests are refused,** and no longer only when none is.
+- The first two apply only while another project is publishing through the same process.
+
+On an 8-core machine, alternating with the old code:
+
+| | The quiet project's p99, ms | The flood's events a second |
+|---|---|---|
+| Before | 129, 170, 216 | 373,000 |
+| After | 84, 92, 80, 75 | 177,000 to 195,000 |
+
+**The goal of 50 ms is not met.** Without the third rule two runs gave 42 and 59 ms, and I nearly kept that. Probably the project had been marked as a flood while the processes warmed up, and never got its share back, so there was no first second to measure. That is the very failure which the rule prevents. What is left seems to be that second: 3,000 new connections bring 390 MB, which must be read even to be refused.

@@ -247,7 +247,7 @@ final class HttpConnection extends Client {
       throw Refusal.badRequest("Content-Encoding is not supported; send the body uncompressed");
     }
     Upload.checkLength(HttpUtil.getContentLength(request, 0L));
-    var upload = new Upload(shard.admission);
+    var upload = new Upload(shard.admission, token.grant());
     exchange.whenOver(upload::release);
     reading = new Reading.Publish(exchange, token.grant(), upload);
     if (replies.size() == 1 && HttpUtil.is100ContinueExpected(request)) {
@@ -263,7 +263,7 @@ final class HttpConnection extends Client {
       publish.upload.append(part.content(), whole);
       if (whole)
         shard.publishes.publish(
-            publish.upload, publish.grant, reply -> answer(publish.exchange, reply));
+            publish.upload, publish.grant, wire.valve, reply -> answer(publish.exchange, reply));
     } catch (Refusal refusal) {
       shard.publishes.countRefused(refusal);
       refuse(publish.exchange, refusal, !whole);

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import lantern.access.Grant;
 import lantern.delivery.ErrorCode;
+import lantern.gateway.wire.Valve;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.publish.Publisher;
@@ -30,6 +31,9 @@ record Publishes(
   /** So that a client which retries at once does not feed the overload, nor come in waves. */
   private static final long FLOOD_ANSWER_MAX_MILLIS = 4000;
 
+  /** Long enough for a sudden flood to fill its share with text that has cost nothing to parse. */
+  private static final long POSTPONE_MILLIS = 100;
+
   static Counters newResults() {
     return new Counters(
         Stream.of(
@@ -41,8 +45,33 @@ record Publishes(
             "outcome_unknown"));
   }
 
-  void publish(Upload upload, Grant grant, Consumer<Reply> answer) throws Refusal {
+  /**
+   * @param valve is paused while the request waits, so that the next one does not overtake it
+   */
+  void publish(Upload upload, Grant grant, Valve valve, Consumer<Reply> answer) throws Refusal {
     if (!admission.takesPublishes()) throw admission.refuse(Admission.Reason.STOPPING);
+    if (!upload.isShed()) upload.finish();
+    var endOfWait = upload.postpone();
+    if (endOfWait.isEmpty()) {
+      take(upload, grant, answer);
+      return;
+    }
+    valve.pause();
+    Runnable later =
+        () -> {
+          endOfWait.get().run();
+          valve.unpause();
+          try {
+            take(upload, grant, answer);
+          } catch (Refusal refusal) {
+            countRefused(refusal);
+            answer.accept(Reply.of(refusal));
+          }
+        };
+    loop.schedule(later, POSTPONE_MILLIS, MILLISECONDS);
+  }
+
+  private void take(Upload upload, Grant grant, Consumer<Reply> answer) throws Refusal {
     if (upload.isShed()) {
       var refusal =
           new Refusal(

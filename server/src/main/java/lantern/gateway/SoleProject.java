@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Optional;
 import java.util.regex.Pattern;
+import lantern.topic.Topic;
 
 /** Tells whose a publish is without parsing it, so that a flood costs little to refuse. */
 final class SoleProject {
@@ -12,7 +13,15 @@ final class SoleProject {
   private static final Pattern THROUGH_PROJECT =
       Pattern.compile("\"topic\" ?: ?\"([^\"\\\\/]{1,255}/[^\"\\\\/]{1,255})/");
 
+  private static final Pattern WHOLE_TOPIC = Pattern.compile("\"topic\" ?: ?\"([^\"\\\\]+)\"");
+
   private SoleProject() {}
+
+  /** The first that is written plainly. The text may be cut. */
+  static Optional<Topic> firstTopic(byte[] body, int length) {
+    var first = WHOLE_TOPIC.matcher(new String(body, 0, length, UTF_8));
+    return first.find() ? Topic.parse(first.group(1)) : Optional.empty();
+  }
 
   /** Empty unless every {@code "topic"} is plainly followed by one project. The text may be cut. */
   static Optional<String> of(byte[] body, int length) {

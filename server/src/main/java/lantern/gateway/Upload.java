@@ -2,7 +2,10 @@ package lantern.gateway;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Optional;
+import lantern.access.Grant;
 import lantern.delivery.ErrorCode;
+import lantern.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +22,15 @@ final class Upload {
   private static final byte[] EMPTY = {};
 
   private final Admission admission;
+  private final Grant grant;
   private byte[] text = EMPTY;
   private int length;
   private @Nullable String project;
-  private boolean isParsed;
+  private boolean isFinished;
   private boolean isShed;
 
-  Upload(Admission admission) {
+  Upload(Admission admission, Grant grant) {
+    this.grant = grant;
     this.admission = admission;
   }
 
@@ -54,25 +59,48 @@ final class Upload {
     return text.length;
   }
 
-  /** The one that the text opens with, if that is plain. */
+  /** That of the topic which the text opens with, if that is plain and the token allows it. */
   @Nullable String project() {
-    if (project == null && Math.min(length, text.length) >= FIRST_TOPIC_BYTES)
-      project = SoleProject.of(text, FIRST_TOPIC_BYTES).orElse(null);
+    if (project == null && Math.min(length, text.length) >= FIRST_TOPIC_BYTES) {
+      project =
+          SoleProject.firstTopic(text, FIRST_TOPIC_BYTES)
+              .filter(grant::mayPublish)
+              .map(Topic::project)
+              .orElse(null);
+    }
     return project;
+  }
+
+  /** Call it once the text is whole. A drain then waits until it is released. */
+  void finish() {
+    isFinished = true;
+    admission.publishes.incrementAndGet();
+  }
+
+  /**
+   * If the text should wait unparsed, returns what ends the wait. It may then turn out to be shed.
+   */
+  Optional<Runnable> postpone() {
+    if (length < OPENING_BYTES || !(project() instanceof String own) || isShed)
+      return Optional.empty();
+    if (!admission.publishBytes.tryPostpone(own, length)) return Optional.empty();
+    return Optional.of(
+        () -> {
+          admission.publishBytes.resume(own, length);
+          shedIfFlood();
+        });
   }
 
   /** The drafts take the text's place in memory. */
   PublishBody parse(TopicNames names) throws Refusal {
     byte[] whole = text;
     text = EMPTY;
-    isParsed = true;
-    admission.publishes.incrementAndGet();
     return PublishBody.parse(whole, length, names);
   }
 
   void release() {
-    if (isParsed) admission.publishes.decrementAndGet();
-    isParsed = false;
+    if (isFinished) admission.publishes.decrementAndGet();
+    isFinished = false;
     text = EMPTY;
   }
 
@@ -86,7 +114,7 @@ final class Upload {
   }
 
   private void shedIfFlood() {
-    String sole = SoleProject.of(text, length).orElse(null);
+    String sole = SoleProject.of(text, Math.min(length, OPENING_BYTES)).orElse(null);
     if (sole == null || admission.publishBytes.admits(sole)) return;
     admission.meters.refusals.add(sole, "publish_bytes", 1, System.nanoTime());
     isShed = true;

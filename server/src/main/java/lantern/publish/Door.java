@@ -29,9 +29,12 @@ public final class Door implements Publisher {
         taken.size() == projects
             ? drafts
             : drafts.stream().filter(draft -> taken.containsKey(draft.topic().project())).toList();
+    long sinceNanos = unanswered.nowNanos();
     Consumer<List<Outcome>> leave =
         outcomes -> {
           taken.forEach(unanswered::giveBack);
+          if (!outcomes.isEmpty() && outcomes.getFirst() instanceof Outcome.Stored)
+            unanswered.stored(sinceNanos);
           answer.accept(
               taken.size() == projects ? outcomes : withRefusals(drafts, taken, outcomes));
         };

@@ -105,6 +105,28 @@ class GreedyClientsTest {
   }
 
   @Test
+  void aBurstWithinItsShareIsStoredWholeAndInOrder() throws Exception {
+    try (var port = new Port(Limits.of(2, 512 << 20, 20_000, false), Transport.best())) {
+      var answers = new LinkedBlockingQueue<Runnable>();
+      port.publisher =
+          (drafts, answer) -> {
+            var outcomes = port.store(drafts);
+            answers.add(() -> answer.accept(outcomes));
+          };
+      Caller caller = port.connect();
+      for (int i = 0; i < 13; i++) {
+        caller.post("{'topic':'lisbon/a/large','data':'" + "x".repeat(200_000) + "'}");
+        caller.post("[{'topic':'lisbon/a/large','data':1},{'topic':'lisbon/other','data':1}]");
+      }
+      Port.await(() -> answers.size() == 26);
+      answers.forEach(Runnable::run);
+      for (int seq = 1; seq <= 26; seq++) caller.expect(200, "large','seq':" + seq + ",");
+      Port.await(() -> port.gateway.admission.publishes.get() == 0);
+      assertEquals(0, port.gateway.publishBytes().usage().used());
+    }
+  }
+
+  @Test
   void unreadRepliesToPublishesCostOnlyTheirOwnConnection() throws Exception {
     try (var port = port(1 << 20, "quiet", "greedy")) {
       String event = "{'topic':'lisbon/flood/" + "a".repeat(200) + "','data':1}";

@@ -12,6 +12,8 @@ import lantern.cluster.Region;
 import lantern.meter.Usage;
 import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One project's flood is refused, and another's publishes are not. */
 final class DoorTest {
@@ -47,6 +49,56 @@ final class DoorTest {
     assertEquals(List.of(32, 32), List.of(fill(inFlight, "sydney/a"), fill(inFlight, "sydney/a")));
     nowNanos[0] += 2_000_000_000;
     assertEquals(32, fill(inFlight, "lisbon/a"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 256", "32, 1000", "200, 2048"})
+  void aFloodGetsMoreWhereCommitsAreSlower(long commitMs, int expectedKib) {
+    long[] nowNanos = {0};
+    var inFlight = new InFlight(36 << 20, 2, new Region("lisbon"), () -> nowNanos[0]);
+    for (int i = 0; i < 100; i++) {
+      long sinceNanos = nowNanos[0];
+      nowNanos[0] += commitMs * 1_000_000;
+      inFlight.stored(sinceNanos);
+    }
+    fill(inFlight, "lisbon/flood");
+    inFlight.tryTake("lisbon/quiet", 0);
+    int kib = 0;
+    while (inFlight.tryTake("lisbon/flood", 1 << 10)) kib++;
+    assertEquals(expectedKib, kib);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 32", "50, 2"})
+  void aBusyProjectGetsItsShareBackThoughAFewOfItsRequestsAreRefused(int refusals, int mibAfter) {
+    long[] nowNanos = {0};
+    var inFlight = new InFlight(36 << 20, 2, new Region("lisbon"), () -> nowNanos[0]);
+    fill(inFlight, "lisbon/busy");
+    for (int request = 0; request < 100; request++) {
+      assertTrue(inFlight.tryTake("lisbon/busy", 2 << 20));
+      if (request >= 100 - refusals) assertFalse(inFlight.tryTake("lisbon/busy", 2 << 20));
+      inFlight.giveBack("lisbon/busy", 2 << 20);
+      nowNanos[0] += 10_001_000;
+    }
+    assertEquals(mibAfter, fill(inFlight, "lisbon/busy"));
+  }
+
+  @Test
+  void aSuddenFloodIsFoundOutBeforeMuchOfItIsParsed() {
+    var inFlight = new InFlight(36 << 20, 2, new Region("lisbon"), () -> 0);
+    inFlight.tryTake("lisbon/quiet", 0);
+    int parsedMib = 0;
+    int postponedMib = 0;
+    while (!inFlight.isCrowded() || inFlight.admits("lisbon/flood")) {
+      if (inFlight.tryPostpone("lisbon/flood", 1 << 20)) postponedMib++;
+      else if (inFlight.tryTake("lisbon/flood", 1 << 20)) parsedMib++;
+    }
+    assertEquals(List.of(2, 30), List.of(parsedMib, postponedMib));
+    assertFalse(inFlight.tryPostpone("lisbon/quiet", 1 << 20));
+
+    for (int i = 0; i < postponedMib; i++) inFlight.resume("lisbon/flood", 1 << 20);
+    assertFalse(inFlight.admits("lisbon/flood"));
+    assertEquals(2 << 20, inFlight.usage().used());
   }
 
   @Test
