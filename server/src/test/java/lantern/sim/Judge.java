@@ -107,11 +107,12 @@ final class Judge implements Watcher, AutoCloseable {
     int votersBefore = truth.voters;
     for (var event : batches.eventsOf(entry)) {
       String data = Batches.name(event.data());
-      // A restored disk may hold an entry that the lost history replaced, and then stored again.
+      // A restored disk may hold an entry that the lost history replaced, and then refused or
+      // stored again.
       boolean isLostCopy =
           isInherited
               && truth.events(event.topic()).stream().noneMatch(it -> it.data().equals(data));
-      if (isLostCopy) stored.remove(data);
+      if (isLostCopy) List.of(stored, refused).forEach(attempts -> attempts.remove(data));
       checkIsNew(truth, data);
     }
     record(truth, entry);
