@@ -33,6 +33,11 @@ RFC 8899 waits for three lost probes before it falls back. Here one lost packet 
 after it. A busy feed always has a later one: it kept its size through a minute of 10% loss in `PathMtuTest`. A sparse
 one falls back by mistake now and then, and loses nothing by it. That also took away a special case for cuts.
 
+That search first made a path under 1,280 bytes slow to reach TCP: 3,000 ms in `SessionsTest`, where 6137135 took under
+1,300. It waited for two whole searches, because a cut could have spoiled one. Now a tiny probe follows each probe of
+the base size. A cut takes both, so two that arrive alone settle it within the first round trip, and the limit is 1,300
+again. On real sockets status named the cause after 1 s in place of 2.5, three times each.
+
 ## Policing
 
 Only trying TCP can tell a limit on UDP from a limit on everything.
@@ -41,19 +46,49 @@ Only trying TCP can tell a limit on UDP from a limit on everything.
 |---|---|
 | Move to TCP when UDP loses packets | The relay slows down at a policer, so little is lost. And at 10% stray loss UDP was at most 0.5 s late, in one run, so moving would do harm |
 | Move for a few seconds when the sender is behind, and compare | Every datagram depends on the carrier that is being tried, and again at each look back |
-| Send padding on TCP | Safe, but needs a rate of its own, and helps nobody meanwhile |
-| Send each datagram both ways | Chosen, and the only one built |
+| Split the flow between the carriers | Adds no bytes, but TCP's slow start makes its half late. The relay takes that for loss and asks again. Not built |
+| Send each datagram both ways | Built first (a7be983), and removed |
+| Send padding, in step with the datagrams | Chosen (ebf09b1) |
 
-The copies hide UDP's losses from the relay, so it raises its rate by itself, and the carriers part. The same trial
-finds the way back. Its price is a second copy for some seconds, so it is not started where TCP meets a queue. With a
-link or an egress capped at 60% of the feed, TCP carried 5 kB in 40 s: there was no trial. With a policer on all
-traffic it carried 850 kB, and the session stayed on UDP. Each of those is one run.
+Copies were attractive: they hid UDP's losses, so the feed recovered during the trial. But they were a second copy of
+what had not been lost, which the promise of once per region forbids. An audit found that by reading, since the copies
+were dropped below the counter of repeated bytes. Measuring it showed that they also caused repeats which the counter
+did see.
+
+Two regions, a 6 Mbit/s feed, 50 ms each way, one run each unless a range is given:
+
+| | Copies | Padding |
+|---|---|---|
+| UDP policed to 2 Mbit/s: the latest event | 4.0 s | 3.0 to 3.9 s in four runs |
+| The same: bytes that the relay got twice | 15,389 | 0 |
+| All traffic policed to 3.6 Mbit/s for 30 s: bytes on TCP | 1,845 kB | 408 kB |
+| The same: bytes twice | 277,021 | 0 |
+| The same with five replicas a region: senders that moved to TCP, to no gain | 3 | 0 |
+| The same: bytes on TCP, and bytes twice | 8,372 kB and 494,857 | 1,103 kB and 0 |
+| 12% stray loss: bytes twice | 249,623 | 0 |
+| UDP policed to a third of 16 Mbit/s, 200 ms each way: the latest event | 6.2 s, in earlier runs | 6.6 to 8.8 s in three runs |
+
+The last row is the price: the feed gains nothing until TCP has won. Under a cap with a queue there was no trial.
+
+Padding must be more than the flow, or TCP could not show that it is better. So the two carriers are no longer offered
+the same load, and TCP could win by pushing others off a shared link, or because UDP was about to recover. Equal
+padding on UDP would be fair, but would take half of a policer's rate from the feed. Instead TCP's own resends show
+whether the link has room, and it wins only while UDP is still held at its old rate.
+
+## Changing carrier
+
+Going back from TCP, new datagrams on UDP overtook those that TCP was still resending. The relay asked for them again:
+24,944 bytes twice, in one of three returns at 1% loss. The receiver now holds the new carrier's datagrams until the old
+one is done, and the same script repeated nothing. Dropping the late ones would only have hidden the second copy, and
+holding them at the sender would cost a round trip even when nothing is late.
 
 ## What I got wrong
 
 - The rate that UDP reached alone included the second in which the policer began, so TCP could never beat it.
 - Six seconds seemed plenty for a trial. At 200 ms each way TCP takes three to finish its slow start and the relay
-  three more to rise, and one run in three missed. A trial is now 4 s and 20 round trips, and three of three moved.
+  three more to rise, and one run in three missed. A trial now adds 20 round trips, and three of three moved.
+- With padding, no link came back to UDP. The first period of a trial began before the padding did, and only UDP was
+  short of those bytes. That period is now left out.
 - After a cut on TCP a feed sometimes crawled for exactly 10 s. I suspected BBR. It was the old connection, which came
   back just before its replacement and delivered datagrams that were 10 s old. The receiver took that for the round
   trip, and held its rate for one. A connection that stops answering is now reset.
