@@ -48,7 +48,7 @@ Only trying TCP can tell a limit on UDP from a limit on everything.
 | Move for a few seconds when the sender is behind, and compare | Every datagram depends on the carrier that is being tried, and again at each look back |
 | Split the flow between the carriers | Adds no bytes, but TCP's slow start makes its half late. The relay takes that for loss and asks again. Not built |
 | Send each datagram both ways | Built first (a7be983), and removed |
-| Send padding, in step with the datagrams | Chosen (ebf09b1) |
+| Send padding, in step with the datagrams | Chosen (1de36bd) |
 
 Copies were attractive: they hid UDP's losses, so the feed recovered during the trial. But they were a second copy of
 what had not been lost, which the promise of once per region forbids. An audit found that by reading, since the copies
