@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.function.Predicate;
 import lantern.cluster.Region;
+import lantern.health.Health;
 import lantern.plan.Routing;
 import lantern.relay.WanMessage.Advert;
 import lantern.relay.WanMessage.Path;
@@ -45,6 +46,7 @@ final class RoutePolicy {
 
   private final Region region;
   private final Routing routing;
+  private final Health health;
   private final Supply supply;
   private final Sources sources;
   private final Streak offered = new Streak();
@@ -53,6 +55,7 @@ final class RoutePolicy {
   RoutePolicy(Context context, Supply supply, Sources sources) {
     this.region = context.region();
     this.routing = context.routing();
+    this.health = context.neighbourhood().health();
     this.supply = supply;
     this.sources = sources;
   }
@@ -78,9 +81,11 @@ final class RoutePolicy {
     // If nobody has more, it is the home that has paused, and no other way would help.
     if (!sources.isHeard(parent, nowNanos)) return move(hasMore, Reason.SILENT, nowNanos);
     if (!isOpen(parent, nowNanos)) return new Move(null, Reason.GONE);
-    // The plan itself may be waiting in that queue.
-    boolean isSlow = parent.link().congestion().queueNanos() > MAX_QUEUE_NANOS;
-    if (isSlow && move(hasMore, Reason.SLOW, nowNanos) instanceof Move away) return away;
+    // The plan itself may be waiting in that queue. If this replica stalls, all links look slow.
+    if (queueNanos(parent) > MAX_QUEUE_NANOS && health.graceNanos(nowNanos) == 0) {
+      var quick = hasMore.and(it -> queueNanos(it) < MAX_QUEUE_NANOS / 2);
+      if (move(quick, Reason.SLOW, nowNanos) instanceof Move away) return away;
+    }
     if (isStuck(parent, nowNanos)) {
       return new Move(best(it -> !it.region().equals(parent.region()), nowNanos), Reason.BEHIND);
     }
@@ -157,6 +162,10 @@ final class RoutePolicy {
   private boolean isOpen(Source source, long nowNanos) {
     var advert = sources.offer(source, nowNanos);
     return advert != null && !advert.path().upstream().contains(region);
+  }
+
+  private static long queueNanos(Source source) {
+    return source.link().congestion().queueNanos();
   }
 
   private static boolean isPuller(Source source) {
