@@ -108,7 +108,7 @@ final class Capacity {
   /** The shorter the queue, the less a low rate proves. */
   void foundFull(double delivered, double queueMillis, long nowNanos) {
     double certainty = Math.pow(Math.clamp(queueMillis / DEEP_MILLIS, 0, 1), 2);
-    if (nowNanos - fullAtNanos > 2 * TRUST_NANOS << relapses) relapses = 0;
+    if (nowNanos - fullAtNanos > (2 * TRUST_NANOS) << relapses) relapses = 0;
     else if (doubt > 2) relapses = Math.min(MAX_RELAPSES, relapses + 1);
     if (isRefuted || doubt > 2 || Double.isInfinite(capacity)) {
       assume(Math.max(delivered, peak() + (delivered - peak()) * certainty));

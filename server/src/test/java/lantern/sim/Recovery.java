@@ -154,7 +154,7 @@ final class Recovery {
     double feed = Arrays.stream(rates).max().orElseThrow();
     for (int from = 0; from < REGIONS; from++) {
       double sent = Math.max(feed / 2, Arrays.stream(need[from]).sum());
-      long egress = (long) (scene.room * sent) + (REGIONS - 1) * scene.controlRate();
+      long egress = (long) (scene.room * sent) + (REGIONS - 1L) * scene.controlRate();
       Bottleneck.capEgress(world, world.in(from), egress);
       world.trace("egress %s: %d of %d".formatted(region(from), (long) sent / 1000, egress / 1000));
       for (int to = 0; to < REGIONS; to++) {
