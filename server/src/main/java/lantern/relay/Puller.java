@@ -58,6 +58,9 @@ final class Puller {
   private boolean mayPull;
   private long reportedAtNanos;
 
+  /** When it last might pull, or was sent a piece. */
+  private long activeAtNanos;
+
   Puller(Context context, Supply supply, Bulletins bulletins, Tally tally, long nowNanos) {
     this.context = context;
     this.supply = supply;
@@ -73,6 +76,7 @@ final class Puller {
     this.windowBytes = Math.clamp(share, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     this.reassembly = newReassembly();
     this.reportedAtNanos = nowNanos;
+    this.activeAtNanos = nowNanos;
   }
 
   /** Whether entries from another region may still be stored. */
@@ -118,6 +122,7 @@ final class Puller {
     switch (message) {
       case Piece piece -> {
         context.routing().received(link.region(), piece.length());
+        activeAtNanos = nowNanos;
         if (mayPull || isPulling(nowNanos)) reassembly.add(piece);
         if (subscription != null) subscription.receive(piece, reassembly, nowNanos);
       }
@@ -148,6 +153,9 @@ final class Puller {
    */
   void tend(boolean mayPull, long nowNanos) {
     this.mayPull = mayPull;
+    if (mayPull) activeAtNanos = nowNanos;
+    // Its holes may have been trimmed everywhere, and only a subscription would be told so.
+    if (nowNanos - activeAtNanos > Beats.FORGET_NANOS && isPulling(nowNanos)) startOver(nowNanos);
     var added = sources.tend(mayPull, nowNanos);
     boolean isDue = Beats.isPollDue(reportedAtNanos, nowNanos);
     for (var source : isDue ? sources.all() : added) report(source, nowNanos);

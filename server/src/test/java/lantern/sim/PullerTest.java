@@ -48,6 +48,21 @@ class PullerTest {
     assertEquals(List.of(LISBON, LISBON), feeds.parents(OREGON));
   }
 
+  /** Its parent answers all the while. So it is when the missing entries have been trimmed. */
+  @Test
+  void aPullerThatResignsDoesNotWaitForEverForPiecesThatNeverCome() {
+    var feeds = new Feeds(Settings.of(1, 2).withLanes(1)).load(40_000);
+    var world = feeds.world;
+    var region = world.in(VIRGINIA);
+    int first = region.getFirst().process.report().relay().feeds().isEmpty() ? 1 : 0;
+    var process = region.get(first).process;
+    world.wires.path(world.in(LISBON).getFirst(), process.machine).carriedBytes = 600;
+
+    process.input(() -> process.replica.drain(process.nowNanos()));
+
+    assertBelow(1000, feeds.run(15).worstLagMillis(List.of(region.get(1 - first)), 2));
+  }
+
   @Test
   void ofASplitRegionOnlyTheMajorityIsFed() {
     var feeds = new Feeds(Settings.of(1, 5, 1)).load(FEED);
