@@ -69,6 +69,24 @@ capacity, where each of five knows only its share.
 | No skipping at all | Time 0.62, against 0.53 with it |
 | Leaving a growing delay to the planner | The plan waits in the same queue: 1.5 s of lag where the puller's own move gives 0.5 |
 
+## The first second of a full egress
+
+A home whose rate triples past its egress is 1.5 s late at worst in the simulator (the mean of eight
+seeds), where the goal is 1.2. The plan is not what takes the time:
+
+| Tried | ms |
+|---|---|
+| As built | 1,532 |
+| Blame the egress on its first deep queue, without averaging | 1,530 |
+| That, with twice as many rounds | 1,448 |
+| Let a lane's other regions move while one is moving, and notice a burst in 300 ms | 1,522 |
+| Ask the full egress for no holes once the lane has left it | 1,529 |
+
+The egress drops half of all pieces for about 0.6 s, so every region stands still at its first hole.
+Each link is then limited to the quarter that it delivered. The plan has emptied three of them 0.6 s
+after the first queue, but the fourth takes another second to raise its rate fourfold. Telling a link
+how much room the plan has made for it should help; we have not built that.
+
 ## Wrong guesses
 
 - That the planted room was what the test said. Control messages take 38 kB/s of each link between
