@@ -1,6 +1,6 @@
 # Gateways that keep nothing
 
-Every replica takes in and stores the whole world's feed to serve a few percent of it, and adding one changes every config file. A gateway is the same client port over a remote `Topics`, `Freshness` and `Publisher`. These were the choices.
+Every replica takes in and stores the whole world's feed to serve a few percent of it, and adding one changes every config file. A gateway is the same client port over a remote `Topics`, `Freshness` and `Publisher`. These were the first choices; [slices](slices.md) have since replaced the failover, the rules for moving and the held pages.
 
 ## A head is not at hand
 
