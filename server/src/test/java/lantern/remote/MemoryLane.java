@@ -27,7 +27,6 @@ final class MemoryLane implements AppliedLane {
   long inMemoryFrom;
 
   long damagedPosition;
-  long entriesRead;
 
   private final Packer packer = new Packer(_ -> {});
   private final List<Entry> log = new ArrayList<>();
@@ -115,7 +114,6 @@ final class MemoryLane implements AppliedLane {
       parsed.add(new Parsed(entry, Batch.parse(entry).map(Batch::groups).orElse(List.of()), null));
       bytes += entry.sizeBytes();
     }
-    entriesRead += parsed.size();
     return parsed;
   }
 
