@@ -10,6 +10,18 @@ ended 37 s behind. [Three rules about when not to move](gateways.md) had not cur
 
 The rule now is that catching up may cost no more for each event than keeping up.
 
+Five replicas of 8 cores gave this, on many machines, with the home 100 ms away:
+
+| Gateways | Viewers | Deliveries/s | p99 | A gateway | A replica |
+|---|---|---|---|---|---|
+| 10 | 150,000 | 191,000 | 167 ms | 0.36 core, 6.4 MB/s, 270 MiB | 1.05 cores |
+| 35 | 525,000 | 669,000 | 255 ms | 0.34 core, 6.4 MB/s, 270 MiB | 1.5 cores |
+| 100, at 40% of the rate | 1,500,000 | 750,000 | 138 ms | | |
+| 100 | 1,500,000 | 1,750,000 of 1,910,000 | **37 s** | 0.42 core, 7.8 MB/s, 290 MiB | 2.7 cores |
+
+When half the viewers returned after 20 s, 99% had caught up in 9.4 s on 10 gateways. On 35 and on
+100, as a replica was killed, it took over 50 s.
+
 ## Options
 
 | Option | Result |
@@ -50,7 +62,17 @@ Figures are from `bench/storms`, on 32 virtual cores that other tenants shared.
 With the first two changes, one run gave 0.93 core, and 151 ms for those who stayed.
 
 Pacing has a price. A backlog that is sent all at once shares its writes, and a paced one shares
-fewer. PACING
+fewer. These are the seconds after a 2 s freeze until p99 was under 500 ms, for gateways of 15,000
+viewers that shared 2 cores of a noisy virtual machine. Each figure is one run.
+
+| The stream waits | Three gateways | Four, which fill the cores when calm |
+|---|---|---|
+| Never (`70b63da`) | 2 | 12; and over 13, still falling behind |
+| While tails are a third full (`e349aca`) | 4 | 6 and 11 |
+| While they are two thirds full | | 3 and 12 |
+
+With room to spare, pacing may be the slower. It stays because it is the one that ended by itself
+every time. The runs cannot tell the two thresholds apart.
 
 ## Slow readers
 

@@ -28,7 +28,8 @@ class MirrorThreadsTest {
     Race.during(
         () -> Race.run(this::watchAgainAndAgain, this::watchAgainAndAgain),
         () -> {
-          if (mirror.hasRoom()) mirror.publish(item, EPOCH, new Event(BOARD, item.seq() + 1, new byte[1]));
+          if (mirror.hasRoom())
+            mirror.publish(item, EPOCH, new Event(BOARD, item.seq() + 1, new byte[1]));
           mirror.flush();
         });
   }
