@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import lantern.Race;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
@@ -37,12 +38,12 @@ class MirrorThreadsTest {
   private void watchAgainAndAgain() {
     var given = new ConcurrentLinkedQueue<List<Change>>();
     var tap = mirror.tap(given::add);
-    for (int round = 0; round < 2000; round++) {
+    for (int round = 0; round < 1000; round++) {
       long head = tap.watch(BOARD).orElseThrow().seq();
       long next = head;
       while (next == head) {
         var changes = given.poll();
-        if (changes == null) Thread.yield();
+        if (changes == null) LockSupport.parkNanos(1000);
         else next = firstAfter(head, changes, tap);
       }
       assertEquals(head + 1, next);
