@@ -179,7 +179,7 @@ final class Puller {
     long nextNanos = repairs.ask(reassembly, nextParent(), nowNanos);
     for (var source : sources.all()) {
       source.dropSubscriptionIfDone();
-      nextNanos = Math.min(nextNanos, source.repeatRequest(nowNanos));
+      nextNanos = Math.min(nextNanos, source.repeatRequest(reassembly, nowNanos));
       var subscription = source.subscription();
       if (subscription == null) continue;
       order(source, subscription, nowNanos);
@@ -237,9 +237,12 @@ final class Puller {
       move = policy.review(source, nowNanos);
       if (move != null) reason = move.reason();
     }
-    // An only parent keeps what it has in flight, in case its link has just grown longer.
-    boolean isWaitedFor =
-        isOpen && move == null && source.link().silenceNanos(nowNanos) < Beats.FORGET_NANOS;
+    // An only parent keeps what it has in flight, in case its link has just grown longer. While no
+    // other region offers the lane it is kept for longer, so that it starts as soon as a cut heals.
+    boolean mayAnswer =
+        source.link().silenceNanos(nowNanos) < Beats.FORGET_NANOS
+            || !policy.allHaveAnswered(nowNanos);
+    boolean isWaitedFor = isOpen && move == null && mayAnswer;
     if (!sources.isHeard(source, nowNanos) && !isWaitedFor) {
       if (isOpen) reason = Reason.SILENT;
       source.fellSilent();
@@ -263,6 +266,7 @@ final class Puller {
     long skipRate = repairs.skipRate(source, nowNanos);
     var order = subscription.order(supply.mark(), roomBytes, skipRate, nowNanos);
     if (order != null) codec.send(source.link(), order, nowNanos);
+    if (order != null && !sources.isHeard(source, nowNanos)) subscription.repeatOrder(nowNanos + Beats.SLOW_NANOS);
   }
 
   private void writeOff(Source source, long nowNanos) {

@@ -102,7 +102,12 @@ final class Reassembly {
 
   /** A source owes these no longer. Those that have not arrived are wanted again. */
   void release(long from, long until) {
-    for (var gap : held.gaps(Math.max(from, start()), until)) wanted.add(gap.from(), gap.until());
+    for (var gap : missing(from, until)) wanted.add(gap.from(), gap.until());
+  }
+
+  /** The parts of a range that have not arrived. */
+  List<Range> missing(long from, long until) {
+    return held.gaps(Math.max(from, start()), until);
   }
 
   /** Whether the rest of the lane is wanted, because no subscription is open. */
@@ -115,7 +120,8 @@ final class Reassembly {
   long takeTail() {
     var tail = wanted.last();
     // A stray piece must not open an empty lane, whose parent may answer that it needs a snapshot.
-    long from = tail == null || mark.position() == 0 ? guard : Math.max(guard, tail.from());
+    boolean isUnopened = mark.position() == 0 && guard == start();
+    long from = tail == null || isUnopened ? guard : Math.max(guard, tail.from());
     wanted.remove(from, Offsets.END);
     reached(from);
     return from;

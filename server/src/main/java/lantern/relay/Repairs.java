@@ -105,7 +105,7 @@ final class Repairs {
         reassembly.takeHoles(before, isMetered ? source.allowance(rate, nowNanos) : Long.MAX_VALUE);
     if (holes.ranges().isEmpty()) return;
     if (isMetered) source.spend(holes.bytes(), rate);
-    source.request(holes.ranges(), nowNanos);
+    source.request(holes.ranges(), reassembly, nowNanos);
   }
 
   private boolean willServe(Source parent, long nowNanos) {
@@ -119,7 +119,7 @@ final class Repairs {
     long own = advert == null ? 1 : Math.max(1, advert.rate());
     long demand = Math.max(source.link().peerDemand(), own);
     double share = Math.max(MIN_SHARE, (double) own / demand);
-    return (long) (1.1 * share * source.link().inbound().backlogRate(demand));
+    return (long) (1.1 * share * source.link().inbound().backlogRate(demand, source.link().roundTripNanos()));
   }
 
   /**

@@ -70,16 +70,28 @@ final class RoutePolicy {
   /** Nearer regions answer first after a start or a cut, so the advised one gets time to answer. */
   @Nullable Source chooseFirst(long nowNanos) {
     var best = best(_ -> true, nowNanos);
-    if (best == null || (isAdvised(best) && isPuller(best))) return best;
+    if (best != null && isAdvised(best) && isPuller(best)) return best;
+    return allHaveAnswered(nowNanos) ? best : null;
+  }
+
+  /** Whether some region has offered the lane for so long that the furthest could have too. */
+  boolean allHaveAnswered(long nowNanos) {
     var home = sources.homeLink();
     long waitNanos = home.isUp() ? home.roundTripNanos() + 2 * Beats.POLL_NANOS : FAR_NANOS;
-    return offered.hasLasted(waitNanos, nowNanos) ? best : null;
+    return offered.hasLasted(waitNanos, nowNanos);
   }
 
   @Nullable Move review(Source parent, long nowNanos) {
     Predicate<Source> hasMore = source -> hasMoreThan(source, parent);
     // If nobody has more, it is the home that has paused, and no other way would help.
-    if (!sources.isHeard(parent, nowNanos)) return move(hasMore, Reason.SILENT, nowNanos);
+    if (!sources.isHeard(parent, nowNanos)) {
+      // When a cut of every link heals, nearer regions are heard before the parent can be.
+      boolean wasCutOff = nowNanos - parent.spokeAtNanos() > Beats.LEASE_NANOS;
+      if (wasCutOff && !allHaveAnswered(nowNanos)) return null;
+      // One that went quiet at the same moment is behind the same cut.
+      long dueAtNanos = parent.dueAtNanos(nowNanos);
+      return move(hasMore.and(it -> it.heardAtNanos(nowNanos) > dueAtNanos), Reason.SILENT, nowNanos);
+    }
     if (!isOpen(parent, nowNanos)) return new Move(null, Reason.GONE);
     // The plan itself may be waiting in that queue. If this replica stalls, all links look slow.
     if (queueNanos(parent) > MAX_QUEUE_NANOS && health.graceNanos(nowNanos) == 0) {
@@ -94,6 +106,8 @@ final class RoutePolicy {
     var ahead = isUsable(parent, nowNanos) ? null : move(hasMore, Reason.BEHIND, nowNanos);
     if (outrun.note(ahead != null, nowNanos).hasLasted(FAR_NANOS, nowNanos)) return ahead;
 
+    // Links come back from a cut one by one, so the first plans know only of some.
+    if (nowNanos - parent.link().resumedAtNanos() < Beats.LEASE_NANOS) return null;
     var route = routing.route(supply.id());
     var wanted = route.present().equals(parent.region()) ? route.advised() : parent.region();
     if (wanted.equals(parent.region())) {
@@ -192,7 +206,7 @@ final class RoutePolicy {
     var subscription = parent.subscription();
     return subscription != null
         && parent.position() > Offsets.position(subscription.next())
-        && subscription.stalledNanos(nowNanos)
+        && Math.min(subscription.stalledNanos(nowNanos), nowNanos - parent.link().resumedAtNanos())
             > Beats.FORGET_NANOS + parent.link().roundTripNanos();
   }
 }

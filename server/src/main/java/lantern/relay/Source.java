@@ -11,6 +11,7 @@ import lantern.relay.WanMessage.Advert;
 import lantern.relay.WanMessage.Head;
 import lantern.relay.WanMessage.Request;
 import lantern.relay.WanMessage.Served;
+import lantern.wan.Grant;
 import lantern.wan.WanLink;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ final class Source {
 
   /** A full link may drop this much of one flow in a row. */
   private static final long LOSS_RUN_BYTES = 12_000;
+
+  private static final int LOSS_RUN_BEATS = 6;
 
   private record Asked(Request request, long atNanos) {}
 
@@ -71,6 +74,10 @@ final class Source {
     spokeAtNanos = nowNanos;
   }
 
+  long spokeAtNanos() {
+    return spokeAtNanos;
+  }
+
   void receive(Advert advert) {
     this.advert = advert;
     this.head = advert.head();
@@ -99,11 +106,20 @@ final class Source {
    */
   long dueAtNanos(long nowNanos) {
     long beatNanos = subscription == null ? 0 : subscription.beatNanos();
-    long quietNanos = (beatNanos > 0 ? beatNanos : head.beatNanos()) + link.peerSlackNanos();
+    if (beatNanos == 0) beatNanos = head.beatNanos();
+    long quietNanos = beatNanos + link.peerSlackNanos();
     var grant = link.inbound();
-    if (grant.limited())
-      quietNanos += Beats.SLOW_NANOS + LOSS_RUN_BYTES * 1_000_000_000 / grant.rate();
-    return Math.min(heardAtNanos(nowNanos) + quietNanos, spokeAtNanos + Beats.FORGET_NANOS);
+    if (grant.limited() || grant.queue() != Grant.Queue.SHORT) {
+      quietNanos += Math.min(LOSS_RUN_BEATS * beatNanos, Beats.LEASE_NANOS);
+      quietNanos += LOSS_RUN_BYTES * 1_000_000_000 / grant.rate();
+    }
+    long forgetAtNanos = spokeAtNanos + Beats.FORGET_NANOS;
+    if (subscription != null) {
+      // A parent that has just come back may be about to act on an order that is on its way.
+      long answerNanos = link.roundTripNanos() + 2 * Beats.POLL_NANOS;
+      forgetAtNanos = Math.max(forgetAtNanos, link.resumedAtNanos() + answerNanos);
+    }
+    return Math.min(heardAtNanos(nowNanos) + quietNanos, forgetAtNanos);
   }
 
   /** Whether this neighbour of another source has lost sight of it, and named a successor. */
@@ -144,9 +160,9 @@ final class Source {
     return subscription;
   }
 
-  void request(List<Range> ranges, long nowNanos) {
+  void request(List<Range> ranges, Reassembly reassembly, long nowNanos) {
     // The last one goes again, since finding out that it was lost would take a round trip.
-    if (!asked.isEmpty()) codec.send(link, asked.getLast().request, nowNanos);
+    if (!asked.isEmpty()) sendAgain(reassembly, nowNanos);
     asked.add(new Asked(new Request(series, ++requests, ranges), nowNanos));
     codec.send(link, asked.getLast().request, nowNanos);
     repeatAtNanos = nowNanos + Beats.FAST_NANOS;
@@ -173,10 +189,10 @@ final class Source {
   }
 
   /** Repeats the last request if it is time, and returns when to call again. */
-  long repeatRequest(long nowNanos) {
+  long repeatRequest(Reassembly reassembly, long nowNanos) {
     if (asked.isEmpty()) return Long.MAX_VALUE;
     if (nowNanos >= repeatAtNanos) {
-      codec.send(link, asked.getLast().request, nowNanos);
+      sendAgain(reassembly, nowNanos);
       repeatAtNanos =
           nowNanos + (link.inbound().isThin() ? 2 * Beats.POLL_NANOS : Beats.SLOW_NANOS);
     }
@@ -198,6 +214,13 @@ final class Source {
     // A new series cancels the old one's requests, should the source still hear this end.
     series = (series + 1) % Integer.MAX_VALUE;
     codec.send(link, new Request(series, ++requests, List.of()), nowNanos);
+  }
+
+  /** Less what has arrived, since a source that has restarted would send that a second time. */
+  private void sendAgain(Reassembly reassembly, long nowNanos) {
+    var last = asked.getLast().request;
+    var ranges = last.ranges().stream().flatMap(it -> reassembly.missing(it.from(), it.until()).stream());
+    codec.send(link, new Request(series, last.number(), ranges.limit(MAX_RANGES).toList()), nowNanos);
   }
 
   private void releaseRequests(long throughNumber, Reassembly reassembly) {

@@ -26,7 +26,7 @@ final class Sources {
   private static final long NOISE_NANOS = 2 * Beats.POLL_NANOS;
 
   /** How long past its promise a source must be quiet to be overdue. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(110);
+  private static final long PATIENCE_NANOS = Beats.SLOW_NANOS;
 
   /** Who is polled in one region. */
   private static final class Search {

@@ -110,9 +110,9 @@ final class Subscription {
     return order;
   }
 
-  /** Brings the next order forward, to go with a report. */
-  void repeatOrder(long nowNanos) {
-    orderAtNanos = Math.min(orderAtNanos, nowNanos);
+  /** Brings the next order forward. */
+  void repeatOrder(long atNanos) {
+    orderAtNanos = Math.min(orderAtNanos, atNanos);
   }
 
   long orderAtNanos() {

@@ -3,6 +3,7 @@ package lantern.wan;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import lantern.wan.Grant.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Measures what arrives on a link, one short window at a time. */
@@ -11,6 +12,8 @@ final class Gauge {
    * @param bytes of data alone
    * @param queueNanos the least that any datagram queued, so that only a standing queue shows
    * @param paced the granted rate held the sender back for most of the window
+   * @param yielded for some of it the sender chose to send less than it might
+   * @param slackNanos how late the sender has said that its datagrams may be with nothing wrong
    */
   record Window(
       long nanos,
@@ -20,9 +23,16 @@ final class Gauge {
       long rebuilt,
       long queueNanos,
       boolean paced,
-      long demand) {
+      boolean yielded,
+      long demand,
+      long slackNanos) {
     long rate() {
       return (long) (bytes * 1e9 / (double) nanos);
+    }
+
+    /** Whether it carried a feed, with no backlog behind it. */
+    boolean keptUp() {
+      return !paced && demand > 0 && 2 * rate() > demand;
     }
 
     /** Whether more than this share was lost, beyond what chance explains in a small sample. */
@@ -46,10 +56,13 @@ final class Gauge {
   private long bytes;
   private int received;
   private int paced;
+  private boolean yielded;
   private long lost;
   private long rebuilt;
   private long leastDelayNanos = Long.MAX_VALUE;
 
+  private Queue queue = Queue.SHORT;
+  private long longerSinceNanos = Long.MAX_VALUE;
   private long extraDelayNanos;
   private long baseSinceNanos;
   private long baseNanos;
@@ -73,6 +86,10 @@ final class Gauge {
     return Math.min(baseNanos, olderBaseNanos);
   }
 
+  Queue queue() {
+    return queue;
+  }
+
   /**
    * Gives the window that this datagram ends, if any.
    *
@@ -92,9 +109,11 @@ final class Gauge {
       return null;
     }
     long extraNanos = Math.max(0, delayNanos); // Less only after a clock has jumped.
+    noteQueue(extraNanos - lastingDelayNanos(), nowNanos);
     received++;
     if (header.isData()) bytes += sizeBytes;
-    if (header.paced()) paced++;
+    if (header.pace() != Header.Pace.FREE) paced++;
+    yielded |= header.pace() == Header.Pace.YIELDING;
     leastDelayNanos = Math.min(leastDelayNanos, extraNanos);
     extraDelayNanos = Math.min(extraDelayNanos, extraNanos);
     long nanos = nowNanos - startNanos;
@@ -110,7 +129,9 @@ final class Gauge {
             rebuilt,
             extraDelayNanos - lastingDelayNanos(),
             2 * paced > received,
-            header.demand());
+            yielded,
+            header.demand(),
+            header.slackNanos());
     restart(nowNanos);
     return window;
   }
@@ -121,6 +142,21 @@ final class Gauge {
 
   void rebuilt() {
     rebuilt++;
+  }
+
+  /** A longer queue must last, since what waited out a pause of this process looks queued too. */
+  private void noteQueue(long queueNanos, long nowNanos) {
+    long marginNanos = RateControl.QUEUE_NANOS / 2;
+    var seen = lengthOf(queueNanos);
+    boolean isLonger = seen.compareTo(queue) > 0;
+    longerSinceNanos = isLonger ? Math.min(longerSinceNanos, nowNanos) : Long.MAX_VALUE;
+    boolean isShorter = lengthOf(queueNanos + marginNanos).compareTo(queue) < 0;
+    if (isShorter || nowNanos - marginNanos > longerSinceNanos) queue = seen;
+  }
+
+  private static Queue lengthOf(long queueNanos) {
+    if (queueNanos > 3 * RateControl.QUEUE_NANOS / 2) return Queue.NEARLY_FULL;
+    return queueNanos > RateControl.QUEUE_NANOS ? Queue.LONG : Queue.SHORT;
   }
 
   private void noteDelay(long delayNanos, long nowNanos) {
@@ -140,6 +176,7 @@ final class Gauge {
     bytes = 0;
     received = 0;
     paced = 0;
+    yielded = false;
     leastDelayNanos = Long.MAX_VALUE;
   }
 }

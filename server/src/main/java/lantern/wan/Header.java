@@ -12,7 +12,7 @@ import lantern.peer.WireReader;
  * @param placeInGroup how many datagrams of its parity group came before it
  * @param clockBoundNanos the sender's bound on the receiver's clock
  * @param isData it counts against the granted rate, as all but a datagram of control messages do
- * @param paced the granted rate is holding the sender back
+ * @param pace what holds the sender back
  * @param slackNanos how late its next datagrams may be with nothing wrong
  * @param demand the bytes a second that the sender must carry to keep up
  * @param grant the sender's verdict on the opposite direction
@@ -26,7 +26,7 @@ record Header(
     long sentAtNanos,
     long clockBoundNanos,
     boolean isData,
-    boolean paced,
+    Pace pace,
     long slackNanos,
     long demand,
     Grant grant) {
@@ -38,22 +38,30 @@ record Header(
     SECOND_PARITY
   }
 
-  static final int BYTES = 38;
+  /** The order is part of the peer format. */
+  enum Pace {
+    FREE,
+    GRANTED_RATE,
+    /** It is sending less than it may, since it seems to have filled a queue that others share. */
+    YIELDING
+  }
+
+  static final int BYTES = 39;
 
   private static final Kind[] KINDS = Kind.values();
-  private static final int KIND_BITS = 3;
-  private static final int PACED = 4;
-  private static final int LIMITED = 8;
-  private static final int LOSSY = 16;
-  private static final int DATA = 32;
+  private static final Pace[] PACES = Pace.values();
+  private static final int DATA = 1;
+  private static final int LIMITED = 2;
+  private static final int LOSSY = 4;
+  private static final Grant.Queue[] QUEUES = Grant.Queue.values();
   private static final double RATE_STEPS = 1024;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   void write(ByteBuffer out) {
-    int flags = (paced ? PACED : 0) | (grant.limited() ? LIMITED : 0) | (grant.lossy() ? LOSSY : 0);
-    if (isData) flags |= DATA;
+    int flags = (isData ? DATA : 0) | (grant.limited() ? LIMITED : 0) | (grant.lossy() ? LOSSY : 0);
+    flags |= grant.queue().ordinal() << 3 | grant.yieldsAt().ordinal() << 5;
     out.putInt(session).putInt(peerSession).putInt(number);
-    out.put((byte) (flags | kind.ordinal())).put((byte) placeInGroup);
+    out.put((byte) (kind.ordinal() << 4 | pace.ordinal())).put((byte) flags).put((byte) placeInGroup);
     out.putLong(sentAtNanos).putLong(clockBoundNanos);
     out.putShort(packSpan(slackNanos)).putShort(packRate(demand));
     out.putShort(packRate(grant.rate())).putShort(packSpan(grant.extraDelayNanos()));
@@ -64,27 +72,32 @@ record Header(
     int session = in.getInt();
     int peerSession = in.getInt();
     int number = in.getInt();
+    int choices = Byte.toUnsignedInt(in.get());
+    int kind = choices >> 4;
+    int pace = choices & 0x0F;
     int flags = in.get();
     int placeInGroup = Byte.toUnsignedInt(in.get());
-    if ((flags & KIND_BITS) >= KINDS.length || placeInGroup >= Parity.MAX_GROUP + 2) {
-      throw new WireReader.Malformed("a datagram has no place in a group");
+    if (kind >= KINDS.length || pace >= PACES.length || placeInGroup >= Parity.MAX_GROUP + 2) {
+      throw new WireReader.Malformed("a datagram's header is out of range");
     }
     return new Header(
         session,
         peerSession,
         number,
-        KINDS[flags & KIND_BITS],
+        KINDS[kind],
         placeInGroup,
         in.getLong(),
         in.getLong(),
         (flags & DATA) != 0,
-        (flags & PACED) != 0,
+        PACES[pace],
         unpackSpan(in.getShort()),
         unpackRate(in.getShort()),
         new Grant(
             Math.max(RateControl.MIN_RATE, unpackRate(in.getShort())),
             (flags & LIMITED) != 0,
             (flags & LOSSY) != 0,
+            QUEUES[flags >> 3 & 3],
+            QUEUES[flags >> 5 & 3],
             unpackSpan(in.getShort())));
   }
 

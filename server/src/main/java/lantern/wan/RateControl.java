@@ -4,37 +4,42 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import lantern.wan.Gauge.Window;
+import lantern.wan.Grant.Queue;
 
 /**
  * Sets the rate of one direction of a link, at its receiver. A link that queues or loses much is
  * full, and its capacity is what it has just delivered. The rate then steers the queue towards a
- * short target. Stray loss does not make a link full.
+ * short target, and rises when there is none. Stray loss does not make a link full.
  *
- * <p>Flows that share a link rank themselves. The further one is above the rate that keeps up, the
- * shorter its target, so catching up takes only what the others leave. One that is live is not
- * limited at all, unless the link is far too thin or the others' backing off has not helped.
+ * <p>A flow that has lately kept up is <b>live</b>. Unless the link is overloaded it keeps the rate
+ * that it needs, so those that are catching up get only the room that is left.
  */
 final class RateControl {
   static final long MIN_RATE = 4_000;
   static final long START_RATE = 1_000_000;
   static final long MAX_RATE = 500_000_000;
 
-  /** Below this a rate rises quickly, since a single large publish would wait on it. */
-  private static final long SMALL_RATE = START_RATE / 4;
+  /** The queue to steer towards, for a flow that just keeps up. */
+  static final long QUEUE_NANOS = MILLISECONDS.toNanos(30);
 
-  /** The target of a flow that just keeps up. */
-  private static final long QUEUE_NANOS = MILLISECONDS.toNanos(30);
+  /** How long a change of rate takes to show on a long link. */
+  private static final long LONG_ROUND_NANOS = MILLISECONDS.toNanos(500);
 
   /** A limit is forgotten after this long without cause. */
   private static final long FORGET_NANOS = SECONDS.toNanos(30);
 
+  /** Below this a rate rises quickly, since a single large publish would wait on it. */
+  private static final long SMALL_RATE = START_RATE / 4;
+
+  /** What a live flow keeps, over its demand: room for headers and for repairs. */
+  private static final double LIVE_SHARE = 1.3;
+
   private static final double POLICED_SHARE = 0.06;
+  private static final double BACK_OFF = 0.9;
 
   // A link is lossy once it has lost this many of about so many datagrams: one in 500.
-  private static final int LOSSY_COUNT = 4;
-  private static final double LOSSY_SAMPLE = 2000;
-
-  private static final double BACK_OFF = 0.9;
+  private static final int LOSSY_COUNT = 3;
+  private static final double LOSSY_SAMPLE = 1500;
 
   // With no queue the rate rises each round: gently near the capacity last found, and then faster.
   private static final double MIN_STEP = 1.0 / 16;
@@ -46,6 +51,7 @@ final class RateControl {
   private boolean limited;
   private boolean full;
   private boolean hasRisen;
+  private boolean hasSurplus;
   private boolean lossy;
   private double recentlyLost;
   private long queueNanos;
@@ -54,12 +60,26 @@ final class RateControl {
   private long lostNanos;
 
   private long calmNanos;
+  private long keptUpAtNanos = Long.MIN_VALUE;
+  private long liveUntilNanos;
 
-  /** Until then, what arrives was sent before the sender heard of the last loss. */
-  private long roundEndsNanos = Long.MIN_VALUE;
+  /** For a round after this, what arrives was sent before the sender heard of it. */
+  private long backedOffAtNanos;
 
-  Grant grant(long extraDelayNanos) {
-    return new Grant(rate, limited, lossy, extraDelayNanos);
+  RateControl(long nowNanos) {
+    this.liveUntilNanos = nowNanos;
+    this.backedOffAtNanos = nowNanos - FORGET_NANOS;
+  }
+
+  /** The rate at which a backlog starts. The longer the wait for a verdict, the bolder the guess. */
+  static long startRate(long demand, long roundTripNanos) {
+    return (long) (demand * Math.clamp(3.75 * roundTripNanos / LONG_ROUND_NANOS, 1.5, 3));
+  }
+
+  Grant grant(Gauge gauge, long nowNanos) {
+    // A rate that is still doubling fills a queue fast, so it must yield sooner.
+    var yieldsAt = nowNanos < liveUntilNanos ? Queue.ENDLESS : !limited ? Queue.LONG : hasSurplus ? Queue.NEARLY_FULL : Queue.ENDLESS;
+    return new Grant(rate, limited, lossy, gauge.queue(), yieldsAt, gauge.extraDelayNanos());
   }
 
   /** Whether the network held back waiting bytes in the last window. */
@@ -72,19 +92,40 @@ final class RateControl {
    */
   void review(Window window, long roundNanos, long nowNanos) {
     noteStrayLoss(window);
+    if (window.yielded()) {
+      // This shows nothing of the link, but what was delivered before it was enough to fill it.
+      rate = Math.clamp((long) Math.max(BACK_OFF * delivered, window.demand()), MIN_RATE, rate);
+      step = MIN_STEP;
+      limited = true;
+      backedOffAtNanos = nowNanos - roundNanos / 2;
+      return;
+    }
     boolean queued = window.queueNanos() > QUEUE_NANOS / 4;
     boolean losing = (queued && window.lost() > 0) || window.lostOver(POLICED_SHARE);
     lostNanos = losing ? lostNanos + window.nanos() * window.lost() / window.sent() : lostNanos / 2;
     // A long queue that is not growing is a pause, a longer route, or another flow's doing.
-    boolean swells = window.queueNanos() > Math.max(4 * QUEUE_NANOS, queueNanos + QUEUE_NANOS / 8);
+    long longNanos = 4 * QUEUE_NANOS + window.slackNanos();
+    boolean swells = window.queueNanos() > Math.max(longNanos, queueNanos + QUEUE_NANOS / 8);
     boolean overloaded = swells || (losing && lostNanos > 3 * QUEUE_NANOS / 2 && window.lost() > 2);
     queueNanos = window.queueNanos();
     calmNanos = window.paced() ? 0 : calmNanos + window.nanos();
 
+    // A backlog that began late in a window looks like keeping up, so it takes two in a row.
+    boolean isSecond = keptUpAtNanos == nowNanos - window.nanos();
+    if (window.keptUp()) keptUpAtNanos = nowNanos;
+    if (isSecond && window.keptUp() && !losing && queueNanos < 2 * QUEUE_NANOS) {
+      liveUntilNanos = nowNanos + 2 * LONG_ROUND_NANOS + window.slackNanos();
+    }
+    if (overloaded) liveUntilNanos = Math.min(liveUntilNanos, nowNanos + window.slackNanos());
+    boolean isLive = nowNanos < liveUntilNanos;
+
     double rounds = Math.min(1, (double) window.nanos() / roundNanos);
-    boolean isSteering = limited && (window.paced() || nowNanos < roundEndsNanos);
+    boolean isBackingOff = nowNanos - backedOffAtNanos < roundNanos;
+    boolean isSteering = limited && (window.paced() || full || isBackingOff);
     delivered += (window.rate() - delivered) * (isSteering ? Math.min(0.4, 2 * rounds) : 1);
-    if (window.paced() && !limited) rate = Math.max(rate, 2 * window.demand());
+    if (window.paced() && !limited) {
+      rate = Math.max(rate, startRate(window.demand(), roundNanos - Gauge.WINDOW_NANOS));
+    }
     // A burst may have begun late in the window, which then shows far less than the link carried.
     if (window.paced() && !isSteering) {
       delivered = Math.max(delivered, rate / 2.0 * (window.sent() - window.lost()) / window.sent());
@@ -95,45 +136,51 @@ final class RateControl {
     boolean inUse = window.bytes() > 0 && (window.paced() || window.demand() > 0);
     full = inUse && (overloaded || (window.paced() && (queued || losing)));
     if (full) {
-      steer(window, losing, roundNanos);
-      if (losing || !isSteering) roundEndsNanos = nowNanos + roundNanos;
-    } else if ((window.paced() || isStale) && nowNanos >= roundEndsNanos) {
-      rise(window.demand(), roundNanos, rounds);
+      steer(window, losing, isLive, roundNanos);
+      if (losing || !isSteering) backedOffAtNanos = nowNanos;
+    } else if ((window.paced() || isStale) && !isBackingOff) {
+      rise(window, rounds);
     } else if (calmNanos > FORGET_NANOS) {
       limited = false;
       hasRisen = false;
       rate = START_RATE;
       step = MAX_STEP;
     }
+    hasSurplus = rate > LIVE_SHARE * window.demand();
+    if (limited && isLive) rate = Math.clamp((long) (LIVE_SHARE * window.demand()), rate, MAX_RATE);
   }
 
   /** One window counts for little, so that a burst of loss at a full link does not linger. */
   private void noteStrayLoss(Window window) {
     recentlyLost *= Math.exp(-window.sent() / LOSSY_SAMPLE);
-    recentlyLost += Math.min(LOSSY_COUNT / 2, window.lost() + window.rebuilt());
-    lossy = recentlyLost >= (lossy ? LOSSY_COUNT / 2 : LOSSY_COUNT);
+    recentlyLost += Math.min(LOSSY_COUNT - 1, window.lost() + window.rebuilt());
+    lossy = recentlyLost >= (lossy ? LOSSY_COUNT / 2.0 : LOSSY_COUNT);
   }
 
-  private void steer(Window window, boolean losing, long roundNanos) {
-    double targetNanos = QUEUE_NANOS * Math.clamp(window.demand() / delivered, 0.4, 1.6);
+  /** The further a flow is above its demand, the shorter its target, so flows share by demand. */
+  private void steer(Window window, boolean losing, boolean isLive, long roundNanos) {
+    double targetNanos = QUEUE_NANOS * Math.clamp(Math.sqrt(window.demand() / delivered), 0.6, 2.5);
     double factor = 1 + (targetNanos - queueNanos) / (2.0 * roundNanos);
-    rate = (long) (delivered * Math.clamp(factor, 0.5, losing ? BACK_OFF : 1.1));
-    rate = Math.clamp(rate, MIN_RATE, MAX_RATE);
+    long next = (long) (delivered * Math.clamp(factor, 0.5, losing ? BACK_OFF : 1.1));
+    rate = Math.clamp(next, MIN_RATE, MAX_RATE);
     limited = true;
     calmNanos = 0;
-    // Unless its own rise filled the link, other flows did, and they may be about to leave.
-    if (hasRisen) step = rate < window.demand() ? 2 * MIN_STEP : MIN_STEP;
+    // Unless it filled the link itself, other flows did, and they may be about to leave.
+    if (hasRisen || (!isLive && delivered > window.demand())) {
+      step = rate < window.demand() ? 2 * MIN_STEP : MIN_STEP;
+    }
     hasRisen = false;
   }
 
-  private void rise(long demand, long roundNanos, double rounds) {
-    // Beyond what keeps up, a round's rise must not overflow a queue that live flows share.
-    double surplusStep = Math.max(2 * MIN_STEP, 2.0 * QUEUE_NANOS / roundNanos);
-    // The further the flow is above its demand, the nearer it is to filling the link.
-    surplusStep *= Math.clamp(2.0 * demand / rate, 0.5, 2);
-    double factor =
-        Math.pow(
-            1 + (rate < Math.max(demand, SMALL_RATE) ? step : Math.min(step, surplusStep)), rounds);
+  /**
+   * Past its demand a rate doubles in a long round, however short the link. Once it has met a limit
+   * it rises by a fifth, since a round of that much too much fits in an ordinary queue.
+   */
+  private void rise(Window window, double rounds) {
+    double factor = Math.pow(1 + step, rounds);
+    if (rate > Math.max(window.demand(), SMALL_RATE)) {
+      factor = Math.min(factor, Math.pow(limited ? 1.2 : 2, (double) window.nanos() / LONG_ROUND_NANOS));
+    }
     rate = Math.min(MAX_RATE, (long) ((double) rate * factor));
     step = Math.min(MAX_STEP, step * Math.pow(2, rounds));
     hasRisen = true;

@@ -7,11 +7,12 @@ import java.util.Arrays;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Datagrams;
 import lantern.wan.Header.Kind;
+import lantern.wan.Header.Pace;
 
 /** The sending half of a link: packs messages into datagrams, adds parity, and keeps the pace. */
 final class Sender {
   interface Headers {
-    Header next(Kind kind, int placeInGroup, boolean isData, boolean paced, long nowNanos);
+    Header next(Kind kind, int placeInGroup, boolean isData, Pace pace, long nowNanos);
   }
 
   /** A parity group is closed when it is this old, so a rebuilt datagram is at most this late. */
@@ -46,6 +47,8 @@ final class Sender {
   private long paidUntilNanos;
   private Priority paidPriority = Priority.FRESH;
   private long pacedUntilNanos;
+  private long heldBackUntilNanos = Long.MIN_VALUE;
+  private long roundTripNanos;
 
   Sender(ReplicaId peer, Datagrams datagrams, Headers headers, long nowNanos) {
     this.peer = peer;
@@ -60,9 +63,15 @@ final class Sender {
     return grant;
   }
 
-  void obey(Grant grant) {
+  void obey(Grant grant, long roundTripNanos) {
+    this.roundTripNanos = roundTripNanos;
     this.grant = grant;
     if (grant.isFull(demand) && sentAtNanos < pacedUntilNanos) datagrams.fallsBehind(peer);
+  }
+
+  /** Until then a backlog gets less than its rate, and far less if that rate is only a guess. */
+  void holdBack(long untilNanos) {
+    heldBackUntilNanos = untilNanos;
   }
 
   long demand() {
@@ -115,10 +124,10 @@ final class Sender {
 
   /** Sends the open datagram, and returns when to call again. */
   long flush(long nowNanos) {
-    // On a very thin link the headers of control messages would crowd out the data.
-    long sealAtNanos = sentAtNanos + Gauge.WINDOW_NANOS;
-    boolean gathers = grant.isThin() && openPriority == Priority.CONTROL && nowNanos < sealAtNanos;
-    if (open.position() > 0 && gathers) return sealAtNanos;
+    // Where room is short, control messages wait a little to share a datagram.
+    long waitNanos = grant.isThin() ? Gauge.WINDOW_NANOS : nowNanos < pacedUntilNanos ? BURST_NANOS : 0;
+    boolean gathers = openPriority == Priority.CONTROL && nowNanos < sentAtNanos + waitNanos;
+    if (open.position() > 0 && gathers) return sentAtNanos + waitNanos;
     if (open.position() > 0) seal(nowNanos);
     if (parity.count() > 0 && nowNanos >= groupEndsNanos) closeGroup(nowNanos);
     return parity.count() > 0 ? groupEndsNanos : Long.MAX_VALUE;
@@ -136,7 +145,8 @@ final class Sender {
     openPriority = Priority.CONTROL;
     int place = parity.count();
     if (place == 0) groupEndsNanos = nowNanos + GROUP_NANOS;
-    if (place > 0 || (priority != Priority.CONTROL && !grant.isFull(2 * demand))) {
+    boolean hasRoom = !grant.isFull(2 * demand) && nowNanos >= pacedUntilNanos;
+    if (place > 0 || (priority != Priority.CONTROL && hasRoom)) {
       parityBudgetBytes =
           Math.min(MAX_BURST_BYTES, parityBudgetBytes + datagram.length / DATA_PER_PARITY);
       parity.add(datagram, Header.BYTES, datagram.length - Header.BYTES);
@@ -151,7 +161,9 @@ final class Sender {
     int place = parity.count();
     var kind = Kind.FIRST_PARITY;
     for (byte[] block : parity.finish()) {
-      if (!grant.lossy() && block.length > parityBudgetBytes) break;
+      // Most groups lose one datagram at most, so later groups' first blocks come before a second.
+      long neededBytes = block.length * (kind == Kind.FIRST_PARITY ? 1L : DATA_PER_PARITY);
+      if (!grant.lossy() && neededBytes > parityBudgetBytes) break;
       parityBudgetBytes = Math.max(0, parityBudgetBytes - block.length);
       byte[] datagram = new byte[Header.BYTES + block.length];
       System.arraycopy(block, 0, datagram, Header.BYTES, block.length);
@@ -161,10 +173,18 @@ final class Sender {
   }
 
   private void pay(int bytes, Priority priority, long nowNanos) {
-    long rate = isFree(priority) ? Math.max(FRESH_RATE, grant.rate()) : grant.backlogRate(demand);
+    long rate = isFree(priority) ? Math.max(FRESH_RATE, grant.rate()) : grant.backlogRate(demand, roundTripNanos);
+    if (nowNanos < heldBackUntilNanos && priority == Priority.BACKLOG) {
+ rate = grant.limited() ? rate * 3 / 4 : Math.min(rate, Math.max(demand / 2, RateControl.START_RATE / 10));
+}
     long burstNanos = Math.min(BURST_NANOS, nanosFor(MAX_BURST_BYTES, rate));
     paidPriority = priority;
     paidUntilNanos = Math.max(paidUntilNanos, nowNanos - burstNanos) + nanosFor(bytes, rate);
+  }
+
+  private Pace pace(long nowNanos) {
+    if (nowNanos >= pacedUntilNanos) return Pace.FREE;
+    return nowNanos < heldBackUntilNanos ? Pace.YIELDING : Pace.GRANTED_RATE;
   }
 
   private boolean isFree(Priority priority) {
@@ -179,7 +199,7 @@ final class Sender {
     boolean isData = priority != Priority.CONTROL;
     if (isData) pay(datagram.length, priority, nowNanos);
     headers
-        .next(kind, place, isData, nowNanos < pacedUntilNanos, nowNanos)
+        .next(kind, place, isData, pace(nowNanos), nowNanos)
         .write(ByteBuffer.wrap(datagram));
     sentAtNanos = nowNanos;
     datagrams.send(peer, datagram);

@@ -123,6 +123,16 @@ public final class Wan {
     return listeners.get(user.ordinal());
   }
 
+  /**
+   * A queue on the way to one region may be in this region's egress, and the doing of a catch-up to
+   * another. That one holds back until its own receiver, which may be much further, has had its say.
+   */
+  void queueGrew(Region region, Grant.Queue queue, long nowNanos) {
+    for (var link : links.values()) {
+      if (!link.region().equals(region)) link.yieldTo(queue, nowNanos);
+    }
+  }
+
   void stir(WanLink link) {
     stirred.add(link);
   }

@@ -33,6 +33,7 @@ public final class WanLink {
   private @Nullable Receiver receiver;
   private int formerPeerSession;
   private long heardAtNanos;
+  private long resumedAtNanos;
 
   WanLink(Wan wan, ReplicaId peer, Region region, Datagrams datagrams, long nowNanos) {
     this.wan = wan;
@@ -59,6 +60,11 @@ public final class WanLink {
 
   public long silenceNanos(long nowNanos) {
     return nowNanos - heardAtNanos;
+  }
+
+  /** When it was first heard after its last long silence. */
+  public long resumedAtNanos() {
+    return resumedAtNanos;
   }
 
   /** How late the peer has said that its datagrams may be with nothing wrong. */
@@ -147,6 +153,11 @@ public final class WanLink {
     return sender.idleNanos(nowNanos);
   }
 
+  void yieldTo(Grant.Queue queue, long nowNanos) {
+    if (queue.compareTo(outbound().yieldsAt()) < 0) return;
+    sender.holdBack(nowNanos + roundTripNanos() + Gauge.WINDOW_NANOS);
+  }
+
   /** Sends a header at the end of this turn, if nothing else. */
   void ping() {
     sender.openIfNeeded();
@@ -163,6 +174,7 @@ public final class WanLink {
       formerPeerSession = receiver == null ? 0 : receiver.session;
       receiver = new Receiver(header, nowNanos);
     }
+    if (silenceNanos(nowNanos) > Wan.RETRY_NANOS) resumedAtNanos = nowNanos;
     heardAtNanos = nowNanos;
     receiver.receive(header, datagram, nowNanos);
   }
@@ -187,7 +199,7 @@ public final class WanLink {
   }
 
   private Header nextHeader(
-      Header.Kind kind, int placeInGroup, boolean isData, boolean paced, long nowNanos) {
+      Header.Kind kind, int placeInGroup, boolean isData, Header.Pace pace, long nowNanos) {
     return new Header(
         session,
         receiver == null ? 0 : receiver.session,
@@ -197,10 +209,10 @@ public final class WanLink {
         nowNanos,
         receiver == null ? PeerClock.UNKNOWN : receiver.clock.tell(nowNanos),
         isData,
-        paced,
+        pace,
         slackNanos(),
         sender.demand(),
-        inbound());
+        receiver == null ? Grant.INITIAL : receiver.rates.grant(receiver.gauge, nowNanos));
   }
 
   /** TCP stands still for a round trip or more when it resends, and when BBR probes the path. */
@@ -213,7 +225,7 @@ public final class WanLink {
   private final class Receiver implements Resequencer.Sink {
     final int session;
     final PeerClock clock = new PeerClock();
-    final RateControl rates = new RateControl();
+    final RateControl rates;
     final Frames frames = new Frames();
     final Resequencer resequencer;
     final Gauge gauge;
@@ -226,8 +238,9 @@ public final class WanLink {
     Receiver(Header first, long nowNanos) {
       this.session = first.session();
       this.resequencer = new Resequencer(first.number(), this);
+      this.rates = new RateControl(nowNanos);
       this.gauge = new Gauge(first.number(), nowNanos);
-      sender.obey(Grant.INITIAL);
+      sender.obey(Grant.INITIAL, 0);
     }
 
     void receive(Header header, byte[] datagram, long nowNanos) {
@@ -241,13 +254,16 @@ public final class WanLink {
         ping();
         return;
       }
-      if (knowsUs) sender.obey(header.grant());
+      var reported = header.grant().queue();
+      if (knowsUs && reported.compareTo(outbound().queue()) > 0) wan.queueGrew(region, reported, nowNanos);
+      if (knowsUs) sender.obey(header.grant(), roundTripNanos());
       peerDemand = header.demand();
       peerSlackNanos = header.slackNanos();
       long number = resequencer.widen(header.number());
       var window = gauge.add(header, number, datagram.length, clock.queueDelayNanos(), nowNanos);
       queue.add(clock.queueDelayNanos(), nowNanos);
       if (window != null) review(window, nowNanos);
+      renewGrant(nowNanos);
       resequencer.add(
           header, Arrays.copyOfRange(datagram, Header.BYTES, datagram.length), nowNanos);
       wan.stir(WanLink.this);
@@ -256,10 +272,13 @@ public final class WanLink {
     private void review(Gauge.Window window, long nowNanos) {
       rates.review(window, roundTripNanos() + Gauge.WINDOW_NANOS, nowNanos);
       loss = (double) window.lost() / window.sent();
+      if (window.demand() > 0 && idleNanos(nowNanos) > Gauge.WINDOW_NANOS) ping();
+    }
+
+    private void renewGrant(long nowNanos) {
       var before = grant;
-      grant = rates.grant(gauge.extraDelayNanos());
-      boolean changed = grant.rate() != before.rate() || grant.lossy() != before.lossy();
-      if (changed || (window.demand() > 0 && idleNanos(nowNanos) > Gauge.WINDOW_NANOS)) ping();
+      grant = rates.grant(gauge, nowNanos);
+      if (grant.rate() != before.rate() || grant.lossy() != before.lossy() || grant.queue().compareTo(before.queue()) > 0) ping();
     }
 
     @Override
