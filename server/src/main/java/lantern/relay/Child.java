@@ -197,7 +197,8 @@ final class Child {
     int length = Math.min(left, link.room(overhead + Math.min(left, MIN_PIECE_BYTES)) - overhead);
     var piece = new Piece(tag, from, entry.sizeBytes(), entry.bytes(), start, length);
     // An idle lane's no-op entry is not worth the parity, since no event waits behind it.
-    boolean isNoOp = entry.sizeBytes() == Entry.HEADER_BYTES && priority == Priority.FRESH && !rate.isBusy();
+    boolean isNoOp =
+        entry.sizeBytes() == Entry.HEADER_BYTES && priority == Priority.FRESH && !rate.isBusy();
     codec.send(link, isNoOp ? Priority.CONTROL : priority, piece, nowNanos);
     return length;
   }

@@ -266,7 +266,8 @@ final class Puller {
     long skipRate = repairs.skipRate(source, nowNanos);
     var order = subscription.order(supply.mark(), roomBytes, skipRate, nowNanos);
     if (order != null) codec.send(source.link(), order, nowNanos);
-    if (order != null && !sources.isHeard(source, nowNanos)) subscription.repeatOrder(nowNanos + Beats.SLOW_NANOS);
+    if (order != null && !sources.isHeard(source, nowNanos))
+      subscription.repeatOrder(nowNanos + Beats.SLOW_NANOS);
   }
 
   private void writeOff(Source source, long nowNanos) {

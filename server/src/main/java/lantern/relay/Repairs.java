@@ -119,7 +119,8 @@ final class Repairs {
     long own = advert == null ? 1 : Math.max(1, advert.rate());
     long demand = Math.max(source.link().peerDemand(), own);
     double share = Math.max(MIN_SHARE, (double) own / demand);
-    return (long) (1.1 * share * source.link().inbound().backlogRate(demand, source.link().roundTripNanos()));
+    return (long)
+        (1.1 * share * source.link().inbound().backlogRate(demand, source.link().roundTripNanos()));
   }
 
   /**

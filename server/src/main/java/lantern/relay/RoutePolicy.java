@@ -90,7 +90,8 @@ final class RoutePolicy {
       if (wasCutOff && !allHaveAnswered(nowNanos)) return null;
       // One that went quiet at the same moment is behind the same cut.
       long dueAtNanos = parent.dueAtNanos(nowNanos);
-      return move(hasMore.and(it -> it.heardAtNanos(nowNanos) > dueAtNanos), Reason.SILENT, nowNanos);
+      return move(
+          hasMore.and(it -> it.heardAtNanos(nowNanos) > dueAtNanos), Reason.SILENT, nowNanos);
     }
     if (!isOpen(parent, nowNanos)) return new Move(null, Reason.GONE);
     // The plan itself may be waiting in that queue. If this replica stalls, all links look slow.

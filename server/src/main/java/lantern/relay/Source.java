@@ -219,8 +219,10 @@ final class Source {
   /** Less what has arrived, since a source that has restarted would send that a second time. */
   private void sendAgain(Reassembly reassembly, long nowNanos) {
     var last = asked.getLast().request;
-    var ranges = last.ranges().stream().flatMap(it -> reassembly.missing(it.from(), it.until()).stream());
-    codec.send(link, new Request(series, last.number(), ranges.limit(MAX_RANGES).toList()), nowNanos);
+    var ranges =
+        last.ranges().stream().flatMap(it -> reassembly.missing(it.from(), it.until()).stream());
+    codec.send(
+        link, new Request(series, last.number(), ranges.limit(MAX_RANGES).toList()), nowNanos);
   }
 
   private void releaseRequests(long throughNumber, Reassembly reassembly) {

@@ -12,7 +12,8 @@ package lantern.wan;
  *     hold back
  * @param extraDelayNanos how much longer datagrams now take than the quickest ever did
  */
-public record Grant(long rate, boolean limited, boolean lossy, Queue queue, Queue yieldsAt, long extraDelayNanos) {
+public record Grant(
+    long rate, boolean limited, boolean lossy, Queue queue, Queue yieldsAt, long extraDelayNanos) {
   /** The order is part of the peer format. */
   public enum Queue {
     SHORT,
@@ -24,7 +25,8 @@ public record Grant(long rate, boolean limited, boolean lossy, Queue queue, Queu
 
   private static final long THIN_RATE = 40_000;
 
-  static final Grant INITIAL = new Grant(RateControl.START_RATE, false, false, Queue.SHORT, Queue.LONG, 0);
+  static final Grant INITIAL =
+      new Grant(RateControl.START_RATE, false, false, Queue.SHORT, Queue.LONG, 0);
 
   /** The rate for a backlog, given the rate that would only keep up. */
   public long backlogRate(long demand, long roundTripNanos) {

@@ -61,7 +61,9 @@ record Header(
     int flags = (isData ? DATA : 0) | (grant.limited() ? LIMITED : 0) | (grant.lossy() ? LOSSY : 0);
     flags |= grant.queue().ordinal() << 3 | grant.yieldsAt().ordinal() << 5;
     out.putInt(session).putInt(peerSession).putInt(number);
-    out.put((byte) (kind.ordinal() << 4 | pace.ordinal())).put((byte) flags).put((byte) placeInGroup);
+    out.put((byte) (kind.ordinal() << 4 | pace.ordinal()))
+        .put((byte) flags)
+        .put((byte) placeInGroup);
     out.putLong(sentAtNanos).putLong(clockBoundNanos);
     out.putShort(packSpan(slackNanos)).putShort(packRate(demand));
     out.putShort(packRate(grant.rate())).putShort(packSpan(grant.extraDelayNanos()));

@@ -71,14 +71,19 @@ final class RateControl {
     this.backedOffAtNanos = nowNanos - FORGET_NANOS;
   }
 
-  /** The rate at which a backlog starts. The longer the wait for a verdict, the bolder the guess. */
+  /**
+   * The rate at which a backlog starts. The longer the wait for a verdict, the bolder the guess.
+   */
   static long startRate(long demand, long roundTripNanos) {
     return (long) (demand * Math.clamp(3.75 * roundTripNanos / LONG_ROUND_NANOS, 1.5, 3));
   }
 
   Grant grant(Gauge gauge, long nowNanos) {
     // A rate that is still doubling fills a queue fast, so it must yield sooner.
-    var yieldsAt = nowNanos < liveUntilNanos ? Queue.ENDLESS : !limited ? Queue.LONG : hasSurplus ? Queue.NEARLY_FULL : Queue.ENDLESS;
+    var yieldsAt =
+        nowNanos < liveUntilNanos
+            ? Queue.ENDLESS
+            : !limited ? Queue.LONG : hasSurplus ? Queue.NEARLY_FULL : Queue.ENDLESS;
     return new Grant(rate, limited, lossy, gauge.queue(), yieldsAt, gauge.extraDelayNanos());
   }
 
@@ -179,7 +184,8 @@ final class RateControl {
   private void rise(Window window, double rounds) {
     double factor = Math.pow(1 + step, rounds);
     if (rate > Math.max(window.demand(), SMALL_RATE)) {
-      factor = Math.min(factor, Math.pow(limited ? 1.2 : 2, (double) window.nanos() / LONG_ROUND_NANOS));
+      factor =
+          Math.min(factor, Math.pow(limited ? 1.2 : 2, (double) window.nanos() / LONG_ROUND_NANOS));
     }
     rate = Math.min(MAX_RATE, (long) ((double) rate * factor));
     step = Math.min(MAX_STEP, step * Math.pow(2, rounds));

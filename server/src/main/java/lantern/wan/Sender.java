@@ -125,7 +125,8 @@ final class Sender {
   /** Sends the open datagram, and returns when to call again. */
   long flush(long nowNanos) {
     // Where room is short, control messages wait a little to share a datagram.
-    long waitNanos = grant.isThin() ? Gauge.WINDOW_NANOS : nowNanos < pacedUntilNanos ? BURST_NANOS : 0;
+    long waitNanos =
+        grant.isThin() ? Gauge.WINDOW_NANOS : nowNanos < pacedUntilNanos ? BURST_NANOS : 0;
     boolean gathers = openPriority == Priority.CONTROL && nowNanos < sentAtNanos + waitNanos;
     if (open.position() > 0 && gathers) return sentAtNanos + waitNanos;
     if (open.position() > 0) seal(nowNanos);
@@ -173,10 +174,16 @@ final class Sender {
   }
 
   private void pay(int bytes, Priority priority, long nowNanos) {
-    long rate = isFree(priority) ? Math.max(FRESH_RATE, grant.rate()) : grant.backlogRate(demand, roundTripNanos);
+    long rate =
+        isFree(priority)
+            ? Math.max(FRESH_RATE, grant.rate())
+            : grant.backlogRate(demand, roundTripNanos);
     if (nowNanos < heldBackUntilNanos && priority == Priority.BACKLOG) {
- rate = grant.limited() ? rate * 3 / 4 : Math.min(rate, Math.max(demand / 2, RateControl.START_RATE / 10));
-}
+      rate =
+          grant.limited()
+              ? rate * 3 / 4
+              : Math.min(rate, Math.max(demand / 2, RateControl.START_RATE / 10));
+    }
     long burstNanos = Math.min(BURST_NANOS, nanosFor(MAX_BURST_BYTES, rate));
     paidPriority = priority;
     paidUntilNanos = Math.max(paidUntilNanos, nowNanos - burstNanos) + nanosFor(bytes, rate);
@@ -198,9 +205,7 @@ final class Sender {
   private void send(Kind kind, int place, Priority priority, byte[] datagram, long nowNanos) {
     boolean isData = priority != Priority.CONTROL;
     if (isData) pay(datagram.length, priority, nowNanos);
-    headers
-        .next(kind, place, isData, pace(nowNanos), nowNanos)
-        .write(ByteBuffer.wrap(datagram));
+    headers.next(kind, place, isData, pace(nowNanos), nowNanos).write(ByteBuffer.wrap(datagram));
     sentAtNanos = nowNanos;
     datagrams.send(peer, datagram);
   }

@@ -125,7 +125,8 @@ public final class Wan {
 
   /**
    * A queue on the way to one region may be in this region's egress, and the doing of a catch-up to
-   * another. That one holds back until its own receiver, which may be much further, has had its say.
+   * another. That one holds back until its own receiver, which may be much further, has had its
+   * say.
    */
   void queueGrew(Region region, Grant.Queue queue, long nowNanos) {
     for (var link : links.values()) {

@@ -255,7 +255,8 @@ public final class WanLink {
         return;
       }
       var reported = header.grant().queue();
-      if (knowsUs && reported.compareTo(outbound().queue()) > 0) wan.queueGrew(region, reported, nowNanos);
+      if (knowsUs && reported.compareTo(outbound().queue()) > 0)
+        wan.queueGrew(region, reported, nowNanos);
       if (knowsUs) sender.obey(header.grant(), roundTripNanos());
       peerDemand = header.demand();
       peerSlackNanos = header.slackNanos();
@@ -278,7 +279,9 @@ public final class WanLink {
     private void renewGrant(long nowNanos) {
       var before = grant;
       grant = rates.grant(gauge, nowNanos);
-      if (grant.rate() != before.rate() || grant.lossy() != before.lossy() || grant.queue().compareTo(before.queue()) > 0) ping();
+      if (grant.rate() != before.rate()
+          || grant.lossy() != before.lossy()
+          || grant.queue().compareTo(before.queue()) > 0) ping();
     }
 
     @Override

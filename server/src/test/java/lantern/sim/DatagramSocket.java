@@ -71,11 +71,12 @@ final class DatagramSocket implements Datagrams {
     }
     if (path.loss > 0 && world.random.nextDouble() < path.loss) return;
     if (path.jitterNanos > 0) delayNanos += world.random.nextLong(path.jitterNanos);
+    long sentAtNanos = world.time.nowNanos();
     world.time.after(
         delayNanos,
         () -> {
           if (path.cuts > 0 || peer.socket.unread >= BUFFERED_DATAGRAMS) return;
-          world.relayJudge.arrived(process.machine, remote, datagram);
+          world.relayJudge.arrived(process.machine, remote, datagram, sentAtNanos);
           peer.socket.unread++;
           peer.input(() -> peer.socket.read(process.machine, datagram));
         });

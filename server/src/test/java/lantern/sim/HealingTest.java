@@ -118,7 +118,8 @@ class HealingTest {
 
   /** Runs on, and times the events from the healing until then. */
   private long worstP99(int region, int moreSeconds) {
-    long untilNanos = Math.max(healedAtNanos + 5_000_000_000L, feeds.run(moreSeconds).world.time.nowNanos());
+    long untilNanos =
+        Math.max(healedAtNanos + 5_000_000_000L, feeds.run(moreSeconds).world.time.nowNanos());
     feeds.run(4);
     assertEquals(0, feeds.world.relayJudge.secondCopies());
     return delays.worstP99Millis(feeds.world.in(region), healedAtNanos, untilNanos);

@@ -60,7 +60,7 @@ final class WatchedLog implements LaneLog {
   @Override
   public void clear() {
     machine.world.trace(machine + " clears " + lane + " at " + log.last().position());
-    machine.world.relayJudge.noteLoss(machine.region);
+    machine.world.relayJudge.noteLoss(machine);
     wasDropped |= log.last().position() > 0;
     shownSyncedThrough = 0;
     log.clear();
