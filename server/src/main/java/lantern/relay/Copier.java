@@ -78,11 +78,18 @@ final class Copier {
     return ahead != null ? ahead : present(peers);
   }
 
-  /** The neighbour through which the puller's entries should come. */
-  @Nullable Peer upstream(Peers peers) {
+  /**
+   * The neighbour through which the puller's entries should come. A shunned puller is left only for
+   * a neighbour that does better, since it may be the only one with anything to send.
+   */
+  @Nullable Peer upstream(Peers peers, long nowNanos) {
     var puller = peers.puller();
     var source = puller == null ? peers.bridge() : puller;
-    return source != null && !isShunned(source) ? source : aheadOrPresent(peers);
+    if (source != null && !isShunned(source)) return source;
+    var other = aheadOrPresent(peers);
+    boolean doesBetter =
+        other != null && (hasMore(other) || (inlet != null && isFlowing(inlet, nowNanos)));
+    return source == null || doesBetter ? other : source;
   }
 
   /** Copies within a region are cheap, so a change of source needs no fence. */
@@ -98,7 +105,13 @@ final class Copier {
     if (owed.note(hasMore(source), nowNanos).hasLasted(STALL_NANOS, nowNanos)
         && inlet.stalledNanos(nowNanos) > STALL_NANOS) {
       shunnedUntilNanos.put(source.id(), nowNanos + SHUN_NANOS);
+    } else if (isFlowing(inlet, nowNanos)) {
+      shunnedUntilNanos.remove(source.id());
     }
+  }
+
+  private static boolean isFlowing(Inlet inlet, long nowNanos) {
+    return inlet.takenBytes() > 0 && inlet.stalledNanos(nowNanos) < Beats.LEASE_NANOS;
   }
 
   void stop(long nowNanos) {

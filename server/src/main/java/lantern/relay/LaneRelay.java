@@ -324,7 +324,7 @@ final class LaneRelay implements Children.Host {
     boolean isPulling = puller != null && puller.isPulling(nowNanos);
     boolean hasRival = peers.puller() != null || peers.bridge() != null;
     boolean inCharge = duty.claim() == Claim.PULLER && (isPulling || !hasRival);
-    var source = inCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers);
+    var source = inCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers, nowNanos);
     if (duty.role() == Role.FOLLOWER) {
       if (puller != null) puller.close(nowNanos);
       rejoinedAtNanos = nowNanos;

@@ -33,6 +33,8 @@ final class Machine extends Host {
   /** The longest that a worker thread waits for a processor. */
   long wakeNanos = MICROSECONDS.toNanos(60);
 
+  boolean areReadsHung;
+
   /** What each read or write takes. */
   long accessNanos;
 
@@ -149,6 +151,12 @@ final class Machine extends Host {
   Runnable slowThreads(long nanos) {
     wakeNanos += nanos;
     return () -> wakeNanos -= nanos;
+  }
+
+  /** The thread that reads old entries for the core starts nothing until the result is run. */
+  Runnable hangReads() {
+    areReadsHung = true;
+    return () -> areReadsHung = false;
   }
 
   boolean mayBeSuspect() {

@@ -63,6 +63,27 @@ class PullerTest {
     assertBelow(1000, feeds.run(15).worstLagMillis(List.of(region.get(1 - first)), 2));
   }
 
+  /** While it cannot read its disk it sends them nothing, and nobody else has what they lack. */
+  @Test
+  void followersStayWithAPullerThatIsSlowToServeThem() {
+    var usual = Settings.of(1, 2);
+    var feeds = new Feeds(new Settings(usual.replicas(), 1, usual.retention(), true, true, false));
+    var world = feeds.world;
+    var region = feeds.load(FEED).world.in(VIRGINIA);
+    int first = region.getFirst().process.report().relay().feeds().isEmpty() ? 1 : 0;
+    var puller = region.get(first);
+    var follower = region.get(1 - first).kill();
+    feeds.run(10);
+    Runnable mend = puller.hangReads();
+    follower.start();
+    feeds.run(5);
+
+    mend.run();
+
+    assertBelow(1000, feeds.run(2).worstLagMillis(List.of(follower), 1));
+    assertEquals(0, world.relayJudge.secondCopies());
+  }
+
   @Test
   void ofASplitRegionOnlyTheMajorityIsFed() {
     var feeds = new Feeds(Settings.of(1, 5, 1)).load(FEED);

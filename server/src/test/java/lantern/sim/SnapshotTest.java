@@ -72,10 +72,10 @@ class SnapshotTest {
     }
   }
 
-  /** Each fsync takes about 20 ms, and the crash comes after each in turn. */
+  /** Each fsync takes about 20 ms, and both kinds of crash come after each in turn. */
   @Test
   void alsoIfItCrashesAtAnyPointOfTheInstall() {
-    for (int millis = 0; millis < 200; millis += 20) {
+    for (int millis = 0; millis < 120; millis += 10) {
       beginWithOneAway(Machine::kill);
       other.wipe();
       absent.syncNanos = ofMillis(20).toNanos();
@@ -84,7 +84,7 @@ class SnapshotTest {
       assertTrue(world.time.run(ofSeconds(5).toNanos(), () -> log.last().position() > held));
       world.runFor(ofMillis(millis));
 
-      (millis % 40 == 0 ? absent.kill() : absent.cutPower()).start();
+      (millis % 20 == 0 ? absent.kill() : absent.cutPower()).start();
 
       assertEpochIsKept();
     }

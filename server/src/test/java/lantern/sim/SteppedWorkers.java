@@ -33,7 +33,7 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
 
   @Override
   public SerialExecutor executor(String name) {
-    return new Stepped();
+    return new Stepped(name.equals("disk-loader"));
   }
 
   @Override
@@ -61,6 +61,11 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
     private final Queue<Runnable> due = new ArrayDeque<>();
     private Coroutine task;
     private int accesses;
+    private final boolean isLoader;
+
+    Stepped(boolean isLoader) {
+      this.isLoader = isLoader;
+    }
 
     @Override
     public void schedule(Runnable next, Duration delay) {
@@ -98,6 +103,10 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
     }
 
     private void resume() {
+      if (isLoader && machine.areReadsHung) {
+        world.time.after(1_000_000, () -> process.whenAwake(this::resume));
+        return;
+      }
       world.acting = machine;
       running = this;
       task.resume();
