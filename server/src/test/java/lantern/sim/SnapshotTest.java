@@ -72,16 +72,20 @@ class SnapshotTest {
     }
   }
 
-  /** Each fsync takes about 20 ms, and both kinds of crash come after each in turn. */
+  /**
+   * From when its old heads are deleted, each fsync takes about 20 ms, and a crash follows each.
+   */
   @Test
   void alsoIfItCrashesAtAnyPointOfTheInstall() {
-    for (int millis = 0; millis < 120; millis += 10) {
+    for (int millis = 0; millis < 80; millis += 10) {
       beginWithOneAway(Machine::kill);
       other.wipe();
       absent.syncNanos = ofMillis(20).toNanos();
-      var log = absent.start().logs.get(lane);
-      long held = log.last().position();
-      assertTrue(world.time.run(ofSeconds(5).toNanos(), () -> log.last().position() > held));
+      var volume = absent.start().disk.volume;
+      assertTrue(
+          world.time.run(
+              ofSeconds(5).toNanos(),
+              () -> !volume.paths().contains("index/lisbon.0/newer.heads")));
       world.runFor(ofMillis(millis));
 
       (millis % 20 == 0 ? absent.kill() : absent.cutPower()).start();
