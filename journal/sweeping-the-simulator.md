@@ -1,0 +1,51 @@
+# Sweeping the simulator
+
+## The problem
+
+The last sweep had left four seeds undiagnosed, and three seeds that were kept as regression tests
+passed with their fixes reverted. Any change shifts what a seed draws, so a seed guards nothing for long.
+
+## What we do
+
+Each failure is replayed on the commit that showed it, and kept as a scripted scenario. The scenario is
+named in `mutants.txt` beside the line that fixed it, so the build shows that it still fails without
+that line. That paid off within the hour: one scenario stopped hitting its crash window, and only its
+mutant noticed.
+
+A seed takes 1 to 3 s of a core, nearly all of it in worlds of five regions. The profile is flat, and no
+core spins, so there was nothing cheap to gain.
+
+## What the sweeps found
+
+Counts are rounded down to 500 where a sweep was stopped for a newer commit. "Small" sweeps skipped the
+larger worlds, and ran several times as many seeds an hour.
+
+| Commit | Seeds | Failed | Cause |
+|---|---|---|---|
+| dee5499 | Not counted | 1 | A snapshot was [finished from a lost branch](hiding-dead-epochs.md) |
+| 20a1f34 | 4,000 | 1 | A puller that got well just after resigning took its lane back, beside its successor |
+| | | 1 | Our own fix of the first row read two entries, which evicted each other for ever |
+| 52859c1 | 8,000 | 1 | The simulator's: two restores added up to one that cannot be detected |
+| 856e0e0 | 11,720 small | 1 | A follower's lost branch was trimmed past its leader's end, so it saw no proof, and the recovery stalled. The mirror case stalled too, once scripted |
+| 538db6d | 11,000 | 4 | The round trip of a half-open link overflowed, and made an unreadable advert |
+| | | 1 | A voter that had forgotten a commit copied a restored neighbour's lost branch over it |
+| | | 1 | The judge's: a crash in mid-snapshot may lose the log that was being replaced |
+| 5feae48 | 7,000, and 16,500 small | 1 | A kill in mid-checkpoint, and then a power cut, brought back a checkpoint whose files were deleted |
+| | | 1 | The last copy's checkpoint was one entry ahead of its commit, so it could give no snapshot |
+| | | 1 | The judge's: it timed a key from its commit, and not from its publish |
+| 8545765 | 7,000 | 1 | A resigning puller waited for ever for holes that had been trimmed |
+| | | 2 | Followers shunned a slow puller for 10 s, and one then fetched its entries again |
+| 355c542 | 7,500 | 1 | A piece came twice. Not diagnosed: the relay and its judge changed straight after |
+
+One more seed showed a whole home restored from a backup that held a publish which was later refused.
+Nothing that survives can know that, so the promises now say it.
+
+## What made the simulator see more
+
+- **A check nearer the cause.** An epoch changed needlessly only when two faults met. Failing as soon as
+  a sound disk is suspect needs one, and that is how the lost checkpoint showed.
+- **Workers that wake late.** They used to run within 60 µs. With a leader made to number events from
+  stale heads, no seed in 150 noticed; with wakes of up to 30 ms, the first did.
+
+About half of the faults need a home that has lost its history. That code has had the least use, and
+is where we would look next.
