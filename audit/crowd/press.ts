@@ -63,6 +63,14 @@ export class Press {
     }
   }
 
+  /** Gives each topic in turn about a page of events to replay. */
+  async publishPages(topics: string[], through: string): Promise<void> {
+    for (const topic of topics) {
+      const wishes: Wish[] = Array(25).fill({ topic, bytes: 30, filler: 4000 });
+      await this.#publisher.once(wishes, this.random, through);
+    }
+  }
+
   /** Sends requests of 1 MB to one topic, each as soon as the last is answered, ignoring 429. */
   async flood(topic: string, connections: number, ms: number): Promise<void> {
     const end = now() + ms;

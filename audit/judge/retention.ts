@@ -13,7 +13,7 @@ interface Resume extends Period {
   reset?: string;
   /** The number that a reset moved it to, if it said. */
   to?: number;
-  /** When it was sent, if this is its first answer. */
+  /** When it was sent, if this is its first answer. A slow reader may be reset once it expires. */
   askedAt?: number;
 }
 
@@ -39,7 +39,7 @@ function resumes({ run }: Ledger): Resume[] {
         seq: seq ?? Infinity,
         reset,
         to: frame.seq,
-        askedAt: places.has(topic) ? undefined : connection.askedAt,
+        askedAt: places.has(topic) || connection.slow ? undefined : connection.askedAt,
         at: connection.at,
         until: frame.at,
       });

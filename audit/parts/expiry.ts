@@ -2,8 +2,8 @@ import { now } from '../record.ts';
 import type { Stage } from '../stage.ts';
 import { each, sleep } from '../wait.ts';
 
-const LARGE_TOPICS = 40;
-const STALLED_READERS = 400;
+const REPLAYERS = 200;
+const TOPICS_EACH = 30;
 
 /** Retention is a few seconds in this part, and most faults outlast it. */
 export async function playExpiry(stage: Stage): Promise<void> {
@@ -28,19 +28,21 @@ export async function playExpiry(stage: Stage): Promise<void> {
   await stage.shaken('calm again', () => stage.healthy(retentionMs + 8000));
 }
 
-/** Readers replay large events, and stall in them, while others bring cursors at the last moment. */
+/** Readers replay many topics at a trickle, while others bring cursors at the last moment. */
 async function busyGateway(stage: Stage): Promise<void> {
   const { cluster, crowd, load } = stage;
-  const topics = Array.from({ length: LARGE_TOPICS }, (_, n) => `sydney/large/${n}`);
-  load.adopt(topics);
+  const topics = Array.from({ length: TOPICS_EACH }, (_, n) =>
+    Array.from({ length: 4 }, (_, k) => `sydney/long/${n}.${k}`),
+  );
+  load.adopt(topics.flat());
   await stage.served(stage.nodes, async () => {
-    await crowd.press.publishLargest([...topics, ...topics, ...topics]);
-    const cohort = { name: 'replaying', habit: 'stalled' as const, count: STALLED_READERS };
-    await crowd.admit({ ...cohort, topics: [topics], first: cluster.gateways });
-    await sleep(8000);
+    await crowd.press.publishPages(topics.flat(), 'sydney');
+    const cohort = { name: 'replaying', habit: 'trickling' as const, count: REPLAYERS };
+    await crowd.admit({ ...cohort, topics, first: cluster.gateways });
+    await sleep(10_000);
   });
   await crowd.wake('replaying');
-  await sleep(3000);
+  await sleep(8000);
 }
 
 /** Another home restarts late in the hold. If that renewed it, old cursors would still be taken. */
