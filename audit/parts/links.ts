@@ -1,6 +1,8 @@
+import { request } from '../clients/http.ts';
 import { note } from '../record.ts';
 import { FAILOVER_MS, type Stage } from '../stage.ts';
-import { sleep } from '../wait.ts';
+import { each, sleep } from '../wait.ts';
+import { ADMIN_TOKEN } from '../world/command.ts';
 
 /** Only links fail in this part, so the relay's counters can be read after every scene. */
 export async function playLinks(stage: Stage): Promise<void> {
@@ -51,19 +53,23 @@ export async function playLinks(stage: Stage): Promise<void> {
   await working('calm again', serve);
 }
 
-async function stayOnUdp({ cluster, run }: Stage, serve: () => Promise<void>): Promise<void> {
+/** A trial sends padding by TCP, so the bytes alone do not show that no link has moved there. */
+async function stayOnUdp({ all, cluster, run }: Stage, serve: () => Promise<void>): Promise<void> {
   await sleep(FAILOVER_MS);
   const before = await cluster.network.traffic();
-  await serve();
+  const served = serve();
+  for (let second = 0; second < 7; second++) {
+    await each(all, async ({ id, adminPort }) => {
+      const { text } = await request(adminPort, '/v1/state', { token: ADMIN_TOKEN });
+      const causes = JSON.stringify(JSON.parse(text).peers.tcp_causes);
+      note(run, 'small-packets', `the regions that ${id} reaches by TCP`, '{}', causes);
+    });
+    await sleep(1000);
+  }
+  await served;
   const after = await cluster.network.traffic();
   const [udp, tcp] = [after.udpBytes - before.udpBytes, after.tcpBytes - before.tcpBytes];
-  note(
-    run,
-    'small-packets',
-    `${tcp} bytes by TCP are under 2% of ${udp} by UDP`,
-    true,
-    tcp < udp / 50,
-  );
+  note(run, 'small-packets', `${udp} bytes by UDP are more than ${tcp} by TCP`, true, udp > tcp);
 }
 
 async function counted(

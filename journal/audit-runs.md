@@ -1,0 +1,60 @@
+# What the audit found, run by run
+
+[The audit's page](../docs/audit.md) has the current result. This page has the earlier ones, and why
+the audit's limits changed.
+
+## Before 0.2.0
+
+Two runs of `4c936d5` shared a 32-core machine, and saturated it. They held 37 and 38 of 49 checks,
+and no event was lost, repeated or reordered.
+
+| Check | What happened |
+|---|---|
+| `reached` | Once UDP was blocked, a region lacked an event for 11.6 s |
+| `refused-at-once` | 2.02 s after a home lost its majority, a 503 took 1.04 s |
+| `undisturbed` | One user's unread history pages got another's reads refused |
+| `staging`, `addresses`, `recovery` | Faults of the audit itself: too few sockets, a wrong probe, a stray SIGHUP |
+| Seven checks of time | `UNSURE`, since the audit's own processes stalled for up to 21 s |
+
+A saturated machine tells little about time. The runs below gave each part an 8-core machine of its own.
+
+## Allowances that the promises did not make
+
+| The audit allowed | Now | Did the product need it? |
+|---|---|---|
+| A second copy whenever the machine stalled, or 15% of packets were lost | None | No. It breaks elsewhere, below |
+| Any number of repeated bytes after a cut | 1.3 s of the feed for each | No |
+| A cursor to expire while it waited for its answer | It is judged when it was sent | No |
+| A hold to end 1 s before `max_hold` | None | No |
+| Any replay to be reset after 15 s | Only a slow reader's, or on a paused node | No |
+| A replica with a full disk to leave publishes unanswered, and drop readers | None | No |
+| A restored home's other replicas to serve the old epoch | None | No |
+
+## Can the new checks fail?
+
+Doctored records show that the judge can. To show that the scenes can, they were played on 0.2.0, with seed 1.
+
+| Check | On 0.2.0 |
+|---|---|
+| `backlog-ends` | Broken, in 21,057 of 92,852 deliveries |
+| `small-packets` | Broken: 11 MB crossed by TCP, and 0.5 MB by UDP |
+| `on-arrival` | **Held,** so its scene is too mild. 400 readers stalled in one large event each did not provoke it. 200 slow readers of 30 topics delayed an answer by 1.9 s, and 600 got no cursor reset either |
+
+One of those three runs of `expiry` also left a whole region behind on one home for good, after a cut
+past `max_hold`. In another a gateway replayed events from before a requested reset.
+
+## On the way to 0.3.0
+
+| Commit, part, seed | Check | What happened |
+|---|---|---|
+| `c9cd5df`, `trees`, 1 | `not-held-back` | A region returned from a cut while the home's egress was full. The other three went from 0.2 to 2.8 s late, for 6 s |
+| The same; `6419602`, 7 | `no-second-copy` | A link that was only full was taken for silent, and 77 to 616 bytes came twice |
+| `c9cd5df`, `gateways`, 1 | `cut-off` | A gateway had backed off from moving. Its replica froze, and it refused reads for 1.5 s beside a healthy spare |
+| `c9cd5df`, `faults`, 1 | `reached` | One replica woke from a pause and another was starved. The starved one kept a lane for 6 s |
+| `6419602`, `links`, 7 | `available` | The MTU fell to 1,280, and two publishes got 429 over 3 s later |
+
+Two reports were the audit's own mistakes:
+
+- A latecomer noticed its last frame up to 100 ms late. The close that follows a refusal on an event
+  stream then counted as a dropped reader.
+- `on-arrival` first judged slow readers too. They may be reset once their cursors have expired.
