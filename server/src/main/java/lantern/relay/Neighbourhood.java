@@ -33,6 +33,10 @@ final class Neighbourhood {
   private Side side;
   private boolean settled;
   private long awakeSinceNanos;
+
+  /** Until then, those who seem to be heard may have hung up during a pause. */
+  private long caughtUpAtNanos = Long.MIN_VALUE;
+
   private long statusAtNanos;
   private long tendedVersion;
 
@@ -91,7 +95,9 @@ final class Neighbourhood {
   /** After a long pause the neighbours have closed their links, and need time to come back. */
   void wake(long pausedNanos, long nowNanos) {
     awakeSinceNanos = nowNanos;
-    if (pausedNanos > LONG_PAUSE_NANOS) settled = false;
+    if (pausedNanos <= LONG_PAUSE_NANOS) return;
+    settled = false;
+    caughtUpAtNanos = nowNanos + Beats.SLOW_NANOS;
   }
 
   void tend(long nowNanos) {
@@ -105,7 +111,7 @@ final class Neighbourhood {
     for (var id : heard.keySet()) if (id.compareTo(least) < 0) least = id;
     side = new Side(heard.size() + 1 >= majority(), heard.size() + 1, least);
     settled |=
-        heard.size() == ids.size()
+        (heard.size() == ids.size() && nowNanos >= caughtUpAtNanos)
             || awakeNanos > (side.isMajority() ? WAIT_FOR_ALL_NANOS : WAIT_FOR_MAJORITY_NANOS);
   }
 

@@ -85,7 +85,9 @@ final class Sources {
       if (witness.equals(source) || !witness.region().equals(source.region())) continue;
       long overdueAtNanos = witness.dueAtNanos(nowNanos) + graceNanos + PATIENCE_NANOS;
       if (witness.advert() == null || overdueAtNanos < dueAtNanos) continue; // It went first.
-      if (witness.hasGivenUp(source)) return dueAtNanos + PATIENCE_NANOS;
+      // A sender that has asked for much slack may outlast its neighbours' patience, and not know.
+      boolean isSteady = source.link().peerSlackNanos() < Beats.PAUSE_NANOS / 3;
+      if (isSteady && witness.hasGivenUp(source)) return dueAtNanos + PATIENCE_NANOS;
       long regionAtNanos = context.wan().heardAtNanos(source.region()) + PATIENCE_NANOS;
       atNanos = Math.min(atNanos, Math.max(overdueAtNanos, regionAtNanos));
     }

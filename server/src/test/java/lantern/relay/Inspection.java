@@ -29,6 +29,10 @@ public final class Inspection {
     return relay.lane(lane).status(nowNanos).claim() == LaneStatus.Claim.PULLER;
   }
 
+  public static int keyOf(LaneId lane) {
+    return WanCodec.keyOf(lane);
+  }
+
   /** Some bytes of an entry, on their way between regions. */
   public record Slice(int laneKey, long position, int entryBytes, int from, byte[] bytes) {
     /** Two histories may have entries of one size at one position, so the bytes are compared. */

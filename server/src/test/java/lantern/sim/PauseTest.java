@@ -8,6 +8,8 @@ import static lantern.sim.RoutingTest.assertBelow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import lantern.cluster.LaneId;
+import lantern.relay.Inspection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +86,25 @@ class PauseTest {
 
     assertEquals(0, feeds.routeChanges(FAR));
     assertNoSecondCopy();
+  }
+
+  @Test
+  void aReplicaThatWakesToClosedConnectionsTakesNoLaneFromItsNeighbours() {
+    var world = start(3).world;
+    for (var sleeper : world.in(FAR)) {
+      var others =
+          world.topology.lanes().stream().filter(lane -> !isPuller(sleeper, lane)).toList();
+      pause(List.of(sleeper), 7000);
+      for (int step = 0; step < 100; step++) {
+        world.runFor(ofMillis(10));
+        assertEquals(List.of(), others.stream().filter(lane -> isPuller(sleeper, lane)).toList());
+      }
+      feeds.run(25);
+    }
+  }
+
+  private static boolean isPuller(Machine machine, LaneId lane) {
+    return Inspection.isPuller(RelayJudge.relay(machine), lane, machine.nowNanos());
   }
 
   private Feeds start(int replicas) {

@@ -169,7 +169,20 @@ final class RelayJudge implements Watcher {
         || wasOnSilentPath(first)
         || wasOnSilentPath(second)
         || wasHeldApart(first, second.to)
-        || wasHeldApart(second, first.to);
+        || wasHeldApart(second, first.to)
+        || wasLostInHandover(first, second);
+  }
+
+  /** A puller stores only in order. What lay behind a hole when it stepped down is lost. */
+  private boolean wasLostInHandover(Copy first, Copy second) {
+    var process = first.to.process;
+    if (first.to.equals(second.to) || process == null) return false;
+    return process.lanes.stream()
+        .filter(lane -> Inspection.keyOf(lane.id()) == first.slice.laneKey())
+        .anyMatch(
+            lane ->
+                lane.log().committedThrough() < first.slice.position()
+                    && second.sentAtNanos > first.sentAtNanos + REGION_SILENCE_NANOS);
   }
 
   /** A path is silent too if orders cannot cross it, or if its sender has died. */
@@ -254,6 +267,10 @@ final class RelayJudge implements Watcher {
     }
     isSilent |=
         nowNanos - regionHeardAtNanos[regionOf[from.number]][to.number] > REGION_SILENCE_NANOS;
+    // The sender's neighbours may have given it up, which ends the wait sooner.
+    isSilent |=
+        nowNanos - troubledAtNanos[regionOf[from.number]] < LEASE_NANOS
+            && nowNanos - heardAtNanos[from.number][to.number] > REGION_SILENCE_NANOS;
     if (isSilent && nowNanos < faultUntilNanos[from.number][to.number]) {
       var back = world.wires.path(to, from);
       silentUntilNanos[from.number][to.number] =
