@@ -99,7 +99,9 @@ final class RateControl {
     noteStrayLoss(window);
     if (window.yielded()) {
       // This shows nothing of the link, but what was delivered before it was enough to fill it.
-      rate = Math.clamp((long) Math.max(BACK_OFF * delivered, window.demand()), MIN_RATE, rate);
+      rate =
+          Math.clamp(
+              (long) Math.max(BACK_OFF * delivered, (double) window.demand()), MIN_RATE, rate);
       step = MIN_STEP;
       limited = true;
       backedOffAtNanos = nowNanos - roundNanos / 2;

@@ -2,16 +2,19 @@ package lantern.sim;
 
 import static java.time.Duration.ofMillis;
 import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.OREGON;
 import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
 import static lantern.sim.RoutingTest.assertBelow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.Collections;
 import java.util.List;
 import lantern.cluster.LaneId;
 import lantern.relay.Inspection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sender that stands still is not a cut link, and brings no second copy into any region. */
@@ -37,23 +40,27 @@ class PauseTest {
     assertNoSecondCopy();
   }
 
+  /** While a relaying replica stands still, the home and the other regions go on. */
   @ParameterizedTest
-  @ValueSource(ints = {280, 300, 330, 450, 900})
-  void aParentThatWakesAfterItWasReplacedSendsNothing(int pauseMillis) {
-    start(3).world.in(LISBON).forEach(machine -> pause(List.of(machine), pauseMillis).run(3));
+  @CsvSource({"1, 250", "3, 250", "3, 300", "1, 330", "3, 450", "1, 900"})
+  void aRelayThatPausesBringsNoSecondCopy(int replicas, int pauseMillis) {
+    var settings = Settings.of(1, replicas, 1, 1).withLanes(4);
+    feeds = new Feeds(settings, LISBON, VIRGINIA, OREGON, SYDNEY).loadUnevenly(FEED);
+    var world = feeds.world;
+    int sydney = 3;
+    feeds.cut(LISBON, sydney);
+    var heal = feeds.cut(OREGON, sydney);
+    feeds.run(3);
+    heal.run();
+    assertEquals(Collections.nCopies(4, VIRGINIA), feeds.run(2).parents(sydney));
+    long moves = feeds.routeChanges(sydney);
+    long repeated = repeatedBytes(sydney);
 
-    assertBelow(1000, feeds.worstLagMillis(feeds.world.in(FAR), 1));
-    assertNoSecondCopy();
-  }
+    pause(world.in(VIRGINIA).subList(0, 1), pauseMillis).run(3);
 
-  @Test
-  void aHomesOnlyReplicaWakesWithEntriesThatAnotherRegionAlreadyHas() {
-    start(1);
-    var home = feeds.world.in(LISBON);
-    Bottleneck.cap(feeds.world, home, feeds.world.in(FAR), FEED * 9 / 10);
-    for (int time = 0; time < 5; time++) pause(home, 900).run(6);
-
-    assertNoSecondCopy();
+    assertEquals(repeated, repeatedBytes(sydney));
+    // A replica that has stalled hands its lanes over, which may send a child elsewhere.
+    if (replicas == 1 && pauseMillis < 300) assertEquals(moves, feeds.routeChanges(sydney));
   }
 
   @Test
@@ -101,6 +108,11 @@ class PauseTest {
       }
       feeds.run(25);
     }
+  }
+
+  private long repeatedBytes(int region) {
+    var report = RelayJudge.relay(feeds.world.in(region).getFirst()).report();
+    return report.totals().get(feeds.home).bytesRepeated();
   }
 
   private static boolean isPuller(Machine machine, LaneId lane) {

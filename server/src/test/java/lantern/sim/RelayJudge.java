@@ -45,8 +45,10 @@ final class RelayJudge implements Watcher {
 
   /**
    * @param wasLost later datagrams overtook it by so much that it had to be taken for lost
+   * @param heldThrough how much of the lane its receiver had stored as it arrived
    */
-  private record Copy(Slice slice, Machine from, Machine to, long sentAtNanos, boolean wasLost) {}
+  private record Copy(
+      Slice slice, Machine from, Machine to, long sentAtNanos, boolean wasLost, long heldThrough) {}
 
   private final World world;
   private final List<Region> regions;
@@ -131,7 +133,10 @@ final class RelayJudge implements Watcher {
     newestSentAtNanos[from.number][to.number] = newestNanos;
     boolean wasLost = newestNanos - sentAtNanos > REORDER_NANOS;
     Inspection.forEachSlice(
-        datagram, slice -> requireOneCopy(new Copy(slice, from, to, sentAtNanos, wasLost)));
+        datagram,
+        slice ->
+            requireOneCopy(
+                new Copy(slice, from, to, sentAtNanos, wasLost, heldThrough(to, slice))));
   }
 
   private void requireNoCycle(Machine start, LaneId lane) {
@@ -170,19 +175,28 @@ final class RelayJudge implements Watcher {
         || wasOnSilentPath(second)
         || wasHeldApart(first, second.to)
         || wasHeldApart(second, first.to)
-        || wasLostInHandover(first, second);
+        || wasDropped(first, second);
   }
 
-  /** A puller stores only in order. What lay behind a hole when it stepped down is lost. */
-  private boolean wasLostInHandover(Copy first, Copy second) {
-    var process = first.to.process;
-    if (first.to.equals(second.to) || process == null) return false;
-    return process.lanes.stream()
-        .filter(lane -> Inspection.keyOf(lane.id()) == first.slice.laneKey())
-        .anyMatch(
-            lane ->
-                lane.log().committedThrough() < first.slice.position()
-                    && second.sentAtNanos > first.sentAtNanos + REGION_SILENCE_NANOS);
+  /**
+   * A puller stores only in order, and only one history. What it had not stored is lost when it
+   * steps down, or starts again from a snapshot or after another history's pieces.
+   */
+  private boolean wasDropped(Copy first, Copy second) {
+    if (second.sentAtNanos < first.sentAtNanos + REGION_SILENCE_NANOS) return false;
+    if (first.heldThrough == 0) return true;
+    long sinceNanos = first.sentAtNanos - REUNION_NANOS;
+    boolean mayHaveDropped =
+        !first.to.equals(second.to) || troubledAtNanos[regionOf[first.from.number]] >= sinceNanos;
+    return mayHaveDropped && heldThrough(first.to, first.slice) < first.slice.position();
+  }
+
+  private static long heldThrough(Machine machine, Slice slice) {
+    if (machine.process == null) return 0;
+    for (var lane : machine.process.lanes) {
+      if (Inspection.keyOf(lane.id()) == slice.laneKey()) return lane.log().committedThrough();
+    }
+    return 0;
   }
 
   /** A path is silent too if orders cannot cross it, or if its sender has died. */
