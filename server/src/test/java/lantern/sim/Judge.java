@@ -295,7 +295,8 @@ final class Judge implements Watcher, AutoCloseable {
 
   boolean isEarlier(Topic topic, Epoch one, Epoch other) {
     var inOrder = List.copyOf(epochs(laneOf(topic)).keySet());
-    return inOrder.indexOf(one) < inOrder.indexOf(other);
+    // An epoch whose only entry was committed by the next one is not listed.
+    return inOrder.contains(one) && inOrder.indexOf(one) < inOrder.indexOf(other);
   }
 
   Truth newest(Topic topic) {
