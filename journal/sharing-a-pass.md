@@ -69,3 +69,23 @@ While a storm is still arriving, a read that looks like its members is one of th
 The threads for old cursors ran at nice 9, so that pages were made no faster than they were sent. But
 they took locks that the core and the client port need, and could be set aside while holding them. The
 budget now does the pacing, and every thread has the same priority.
+
+That may cost those who stay a little. With `long-storm.yaml` on a 2-core replica, in turns on a busy
+machine, their p99 was 104 and 88 ms against 64 and 50 before. The storm took 25 and 18 s against 21
+and 21. A cold disk was not timed again.
+
+## What it gave
+
+[The gateways' page](../docs/gateways.md#measured) has the figures. The first build (59dd6d7) cleared
+the storm of 150,000 in 4.0 to 6.2 s, but left those who stayed 1 to 2.3 s late. That went once slices
+were sent ahead of a storm's requests.
+
+One gateway's own storm got no shorter. Of about 8 core-seconds, its client port takes 4, the link's
+thread 1.5, the collector 1.3 and the compiler 1. We tried these on it, and kept none:
+
+| Option | Result |
+|---|---|
+| `-XX:NewSize=200m` | No less time in the collector, and longer pauses; one run |
+| The whole heap from the start, touched, and over half of it young | The collector fell from 1.3 to 1.6 core-seconds to 0.5 to 0.8. The storm took 2.8 s against 3.7 and 4.0 on one machine, and 6.2 and 6.3 s against 6.2 and 9.4 on a busier one. An idle gateway holds 220 MiB more, and no default suits every size of heap |
+| Only the first compiler | The compiler's 1.8 core-seconds went to slower code instead |
+| A storm in the ahead-of-time cache's training run | The compiler took 1.4 to 1.9 core-seconds against 1.8 to 2.3, with no clear change in the storm |
