@@ -52,9 +52,17 @@ past `max_hold`. In another a gateway replayed events from before a requested re
 | `c9cd5df`, `gateways`, 1 | `cut-off` | A gateway had backed off from moving. Its replica froze, and it refused reads for 1.5 s beside a healthy spare |
 | `c9cd5df`, `faults`, 1 | `reached` | One replica woke from a pause and another was starved. The starved one kept a lane for 6 s |
 | `6419602`, `links`, 7 | `available` | The MTU fell to 1,280, and two publishes got 429 over 3 s later |
+| `76d7687a`, `faults`, 7 | `reached` | The pause and the starvation again: 6.7 s |
+| `76d7687a`, `trees`, 7 | `available` | One 503, after 3.3 s, on capped links |
+| `1dac4211`, `links`, 1 | `small-packets` | After the MTU fell, a link moved to TCP as `policed` |
+| `e5108052`, `trees`, 1 | `backlog-ends` | 30 s after UDP was policed, regions were still 12 s late. Earlier commits were level in 20 s |
+| The same | `not-held-back` | Milder: 25 deliveries were late, where 327 had been |
+| The same; and seed 7 | `no-second-copy` | Two events came twice in calm, just after the start. Six did on capped links |
 
-Two reports were the audit's own mistakes:
+Three reports may be put down to the audit:
 
 - A latecomer noticed its last frame up to 100 ms late. The close that follows a refusal on an event
   stream then counted as a dropped reader.
+- `small-packets` first allowed TCP 2% of the bytes, and failed once trials came to send padding. It now
+  asks each replica which carrier it uses.
 - `on-arrival` first judged slow readers too. They may be reset once their cursors have expired.
