@@ -1,6 +1,7 @@
 package lantern.wan;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -30,6 +31,9 @@ final class Sender {
   /** Turns come late, so this much of the time that was not used may be made up for. */
   private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
 
+  /** For how long alarms are ignored after a false one. */
+  private static final long FALSE_ALARM_NANOS = SECONDS.toNanos(5);
+
   private static final long MAX_BURST_BYTES = 256 << 10;
 
   private final ReplicaId peer;
@@ -47,7 +51,9 @@ final class Sender {
   private long paidUntilNanos;
   private Priority paidPriority = Priority.FRESH;
   private long pacedUntilNanos;
+  private long heldBackSinceNanos;
   private long heldBackUntilNanos = Long.MIN_VALUE;
+  private boolean sawQueue = true;
   private long roundTripNanos;
 
   Sender(ReplicaId peer, Datagrams datagrams, Headers headers, long nowNanos) {
@@ -66,12 +72,22 @@ final class Sender {
   void obey(Grant grant, long roundTripNanos) {
     this.roundTripNanos = roundTripNanos;
     this.grant = grant;
+    sawQueue |= grant.queue() != Grant.Queue.SHORT;
     if (grant.isFull(demand) && sentAtNanos < pacedUntilNanos) datagrams.fallsBehind(peer);
   }
 
-  /** Until then a backlog gets less than its rate, and far less if that rate is only a guess. */
-  void holdBack(long untilNanos) {
-    heldBackUntilNanos = untilNanos;
+  /**
+   * Until this link's receiver has had its say, a backlog gets less than its rate, and far less if
+   * that rate is only a guess. If the receiver then saw no queue, the alarm came from another
+   * link's own bottleneck, and the next ones are ignored.
+   */
+  void holdBack(long nowNanos) {
+    if (!sawQueue && nowNanos - heldBackSinceNanos < FALSE_ALARM_NANOS) return;
+    if (nowNanos >= heldBackUntilNanos) {
+      heldBackSinceNanos = nowNanos;
+      sawQueue = false;
+    }
+    heldBackUntilNanos = nowNanos + roundTripNanos + Gauge.WINDOW_NANOS;
   }
 
   long demand() {

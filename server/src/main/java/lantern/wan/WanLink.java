@@ -154,8 +154,7 @@ public final class WanLink {
   }
 
   void yieldTo(Grant.Queue queue, long nowNanos) {
-    if (queue.compareTo(outbound().yieldsAt()) < 0) return;
-    sender.holdBack(nowNanos + roundTripNanos() + Gauge.WINDOW_NANOS);
+    if (queue.compareTo(outbound().yieldsAt()) >= 0) sender.holdBack(nowNanos);
   }
 
   /** Sends a header at the end of this turn, if nothing else. */

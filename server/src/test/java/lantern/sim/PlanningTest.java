@@ -39,6 +39,12 @@ class PlanningTest {
     assertBelow(LANES + 1, feeds.routeChanges(SYDNEY) - moves);
   }
 
+  /** Two of the healed home's links are so thin that they queue again and again. */
+  @Test
+  void aThinLinksOwnQueueHoldsBackNoOtherLink() {
+    assertBelow(100, Recovery.run(3180, false).get("hundredths of the time allowed"));
+  }
+
   @Test
   void everyReplicaCanSayWhatIsFull() {
     feeds.loadLanes(LISBON, FEED, EVEN);
