@@ -48,6 +48,7 @@ before f51dce72. Nothing was run at 150,000 events a second.
 |---|---|
 | One window without pacing shows a live flow | A backlog's first window often looks so, and the flow then never yielded |
 | Windows in which the sender yields can be read as usual | The rate fell to a third, and took 4 s to return |
+| Another region's queue is worth yielding to every time | A thin link queues by itself, again and again, and every other link of that sender then never rose above its demand. Recovery seed 3180 was 22 s behind and growing, and 3309 took 52 s of the 11 allowed. Now a link whose own receiver saw no queue ignores alarms for 5 s. Of eight late seeds seven are in time, and 3309 takes 12 s |
 | A second parity block is worth its budget | Later groups went without their first. With 0.5% loss, 8 of 8 seeds met 300 ms once first blocks came first, and 7 of 8 on a later draft |
 
 ## Still open
