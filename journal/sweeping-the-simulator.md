@@ -37,7 +37,7 @@ larger worlds, and ran several times as many seeds an hour.
 | | | 2 | Followers shunned a slow puller for 10 s, and one then fetched its entries again |
 | 355c542 | 7,500 | 1 | A piece came twice. Not diagnosed: the relay and its judge changed straight after |
 | 053223d | 8,000 | 18 | A piece came twice, by the new and stricter judge. None of the eight that we traced held an event. In seven, one puller got a piece, did not store it, and asked again |
-| 6d96b61 | 2,500 | 4 | A piece came twice. Not diagnosed |
+| 6d96b61 | 3,000 | 6 | A piece came twice. Not diagnosed |
 
 One more seed showed a whole home restored from a backup that held a publish which was later refused.
 Nothing that survives can know that, so the promises now say it. Another showed that the judge ranked an
