@@ -1,6 +1,6 @@
 # What the audit found, run by run
 
-[The audit's page](../docs/audit.md) has the current result. This page has the earlier ones, and why
+[The testing page](../docs/testing.md#latest-result) has the current result. This page has the earlier ones, and why
 the audit's limits changed.
 
 ## Before 0.2.0

@@ -1,7 +1,7 @@
 # Climbing to full scale
 
 The plan was one region of 40, then five of 8, then five of 40, fixing each fault on the cheapest
-rung that showed it. The current figures are in `docs/benchmarks.md`; this is how we got there.
+rung that showed it. The figures are in [earlier measurements](earlier-measurements.md); this is how we got there.
 
 **One region of 40, on 2-core machines (4bd850b).** It took the whole feed and lost nothing, but
 acknowledgements had a p99 of 2.3 s and deliveries of 4 to 8 s. The process used 0.8 to 1.0 core, and

@@ -7,7 +7,7 @@ One thread served all recent cursors, a topic at a time, and decompressed every 
 they needed 700,000 reads and waited over 30 s. Pages that came faster than a link took them were
 dropped and read again.
 
-To see that on one machine we first built [light gateways](../docs/bench.md#light-gateways). They sit
+To see that on one machine we first built [light gateways](../design/load-generator.md#light-gateways). They sit
 on the gateway's own `Upstream`, so the same code times the old protocol and the new.
 
 ## Scan the log, or walk its index?
@@ -76,7 +76,7 @@ and 21. A cold disk was not timed again.
 
 ## What it gave
 
-[The gateways' page](../docs/gateways.md#measured) has the figures. The first build (59dd6d7) cleared
+[The gateways' page](../docs/performance.md#gateways-and-storms) has the figures. The first build (59dd6d7) cleared
 the storm of 150,000 in 4.0 to 6.2 s, but left those who stayed 1 to 2.3 s late. That went once slices
 were sent ahead of a storm's requests.
 

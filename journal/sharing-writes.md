@@ -1,6 +1,6 @@
 # Sharing writes, and the goal of twice the best peer
 
-The goal was twice NATS's deliveries a second at a p99 of 100 ms, for half its CPU. **It was missed:** see [the table](../docs/benchmarks.md#beside-nats-and-nchan). Figures here are from one server on 2 cores of a virtual machine whose host was busy, so that one build's p99 could double between runs. They are one run each, unless several are given.
+The goal was twice NATS's deliveries a second at a p99 of 100 ms, for half its CPU. **It was missed:** see [the table](earlier-measurements.md#beside-nats-and-nchan). Figures here are from one server on 2 cores of a virtual machine whose host was busy, so that one build's p99 could double between runs. They are one run each, unless several are given.
 
 ## The old comparison flattered us
 

@@ -40,11 +40,11 @@ test('curl and both publishers write a topic, and the client reads it back exact
     'the event is in the history',
     async () => (await history()).cursor === receipt.cursor,
   );
-  equal(await run('node', [save('publishers.md', 'publish.mjs')]), '2 3');
+  equal(await run('node', [save('clients.md', 'publish.mjs')]), '2 3');
 
-  equal(await java(save('publishers.md', 'Publish.java')), '4 5');
+  equal(await java(save('clients.md', 'Publish.java')), '4 5');
 
-  const tail = () => run('node', [save('client.md', 'tail.mjs')]);
+  const tail = () => run('node', [save('clients.md', 'tail.mjs')]);
   await until('the last event reaches Sydney', async () => (await tail()).endsWith('null'));
   deepEqual((await tail()).split('\n'), [
     '1 {"card":7,"column":"done"}',
@@ -75,7 +75,9 @@ test('the packed types accept right code and refuse wrong code', async () => {
 
 test('the five-minute board follows clicks, and resumes after a reload and a cut', async (t) => {
   const browser = await launchChromium(t);
-  const site = await serveSite(t, { '/': () => cluster.example('client.md', 'board.html') });
+  const site = await serveSite(t, {
+    '/': () => cluster.example('getting-started.md', 'board.html'),
+  });
   const [one, two] = [await browser.newPage(), await browser.newPage()];
   await Promise.all([one.goto(site), two.goto(site)]);
   await one.getByText('Design: todo').click();

@@ -1,8 +1,11 @@
-# Benchmarks
+# Earlier measurements
 
-Every measured figure, with its method. Misses are in **bold**. Latency runs from the scheduled
-publish to the subscriber's read, and every delivery is checked; [bench.md](bench.md) says how.
-Workloads named here are in `bench/workloads/`. Where only one run was made, no spread is known.
+A record of the benchmarks of releases up to 0.2.0, with every run and every missed goal. "Now" in a
+table means the commit named beside it. [Performance](../docs/performance.md) has the current figures.
+
+Misses are in **bold**. Latency runs from the scheduled publish to the subscriber's read, and
+[every delivery is checked](../design/load-generator.md). Workloads named here are in `bench/workloads/`. Where only one
+run was made, no spread is known.
 
 | Machines | |
 |---|---|
@@ -48,7 +51,7 @@ kernel's BBR; later commits ask for CUBIC.
 With CUBIC (8f90eff), the worst pair's p99 was **420 ms** at 100,000 events and 1.68 million deliveries a
 second, and **391 ms** at 75,000 and 1.42 million (30 s each).
 
-![Latency by the second, calm](benchmarks/full-calm.svg)
+![Latency by the second, calm](plots/full-calm.svg)
 
 ### Link faults, storms and slow readers
 
@@ -73,8 +76,8 @@ Half of the slow readers were meant to trickle, but in these runs the generator 
 only 2,500 were slow. These runs predate the work on [storms](#storms-slow-readers-and-retention) and
 on [link faults](#link-faults), and have not been repeated.
 
-![Latency by the second through the faults, at half the event rate](benchmarks/half-faults.svg)
-![The same at the full event rate](benchmarks/full-faults.svg)
+![Latency by the second through the faults, at half the event rate](plots/half-faults.svg)
+![The same at the full event rate](plots/full-faults.svg)
 
 ### Power loss
 
@@ -94,7 +97,7 @@ were 25 s old at p50 and 105 s at most. 1,396 subscriptions got a reset, all of 
 after the cut, when cursors had begun to expire. The workload allows none, so **the run counts as
 failed**.
 
-![Latency by the second through the power cuts](benchmarks/full-power.svg)
+![Latency by the second through the power cuts](plots/full-power.svg)
 
 ### The ceiling
 
@@ -110,7 +113,7 @@ The replicas were a third busy, so this is the test network's ceiling and not th
 run at the same rate of deliveries, each generator machine's tunnel thread was at 88% of a core with
 packets being dropped. The replicas' own ceiling was not measured.
 
-![Latency by the second as deliveries rise](benchmarks/ceiling.svg)
+![Latency by the second as deliveries rise](plots/ceiling.svg)
 
 ## Smaller clusters on real machines
 
@@ -143,7 +146,7 @@ acknowledged events none was lost, and no client was reset.
 | 5 of 8 | nothing lost | 22 s: publishing resumed about 3 s after they were started |
 | All 8 | nothing lost | 26 s: the same |
 
-![Latency by the second through the power cuts](benchmarks/power-cuts.svg)
+![Latency by the second through the power cuts](plots/power-cuts.svg)
 
 ### What a replica costs, by the size of its region
 
@@ -184,7 +187,7 @@ found the same ceiling for NATS (78,000 against 76,000, one run each). All three
 
 On the hot topic, one event took Lantern 106 to 138 ms to reach 99% of the viewers, and Nchan 74 to 81.
 That is past the limit, so the search either stops at once or passes a million. Lantern lost nothing;
-Nchan skipped 2 to 4 deliveries in each mixed run. The [journal](../journal/sharing-writes.md) has the profile,
+Nchan skipped 2 to 4 deliveries in each mixed run. The [journal](sharing-writes.md) has the profile,
 and what was tried.
 
 ## Three replicas of one region
@@ -249,13 +252,17 @@ A gateway on 2 cores is ready 1.1, 1.2 and 1.3 s after launch, and without `lant
 
 ## The simulator
 
-At 6d96b61, on 8-core machines. A seed takes 1 to 3 s of a core.
+At 890aac8, 20,000 seeds (1 to 16,800 and 100,000 to 103,199) took about 2 core-seconds each, and
+**49 failed**. None lost, repeated or skipped an event.
 
-| Command | Result |
+| Seeds | What failed |
 |---|---|
-| `scripts/simulate 1 2000` | All pass |
-| `scripts/simulate mutants` | All 64 are caught, in 4 minutes |
-| At least 3,000 new seeds, from 8,000,000, 8,100,000, 8,200,000 and 8,300,000 | **6 fail**: a piece reached a region twice, with no failure to explain it. No subscriber got a wrong answer |
+| 29 | A piece reached a region twice, with no failure that the judge knew of |
+| 11 | A subscriber was told less lag than it had |
+| 4 | The cluster did not settle after the faults |
+| 2 | An epoch changed although the history was whole |
+| 2 | An advert could not be read after a jump of the clock |
+| 1 | A gateway took its subscribers back to an earlier epoch |
 
 ## The client port
 
@@ -291,8 +298,8 @@ Nothing was lost, and no client was reset.
 *Quiet,* with `bench/one-replica` at 2ca1220, four runs took **3.1, 3.7, 3.4 and 3.3 s**. Those who stayed
 had a p99 of 96, 146, 134 and 90 ms, against 45, 63, 54 and 61 when calm.
 
-These runs predate the shared passes; [the gateways' page](gateways.md#measured) times those on a
-slower rig. The storm is bound by the two cores. [The journal](../journal/storms.md) has its profile.
+These runs predate the shared passes; [the gateways' page](../docs/performance.md#gateways-and-storms) times those on a
+slower rig. The storm is bound by the two cores. [The journal](storms.md) has its profile.
 
 ### The same after 9 minutes
 
@@ -399,29 +406,6 @@ replicas a region.
 | A lane in order, checksummed | `read` | 1,415 MB/s warm (1 run); 677 to 1,010 cold |
 | Writing flat out | `fill 14` | 456 MB/s (1 run) |
 
-## The client libraries
-
-*Shared,* on 8 cores: `npm run bench`, with one replica and Node 20. Thousands of events a second,
-as the median (range) of 3 rounds.
-
-| | 64 B | 400 B | 64 KiB |
-|---|---|---|---|
-| The floor: a bare WebSocket and `JSON.parse` | 258 (240 to 452) | 129 (122 to 149) | 1.75 (1.60 to 2.19) |
-| Subscribing, and reading `event.json` | 201 (179 to 290) | 96 (96 to 188) | 1.33 (1.09 to 2.14) |
-| Publishing from TypeScript | 58 (58 to 62) | 40 (39 to 43) | 1.00 (0.99 to 1.02) |
-| Publishing from Java | 88 (78 to 97) | 82 (75 to 85) | 1.74 (1.67 to 1.88) |
-
-`npx tsx clients/bench/outbox.ts` times one outbox relay on PostgreSQL 15 without fsync. On a quiet
-32-core AMD EPYC, as the median (range) of 3 runs:
-
-| | |
-|---|---|
-| A backlog of 200,000 rows of 400 B, on one board | 35,000 rows/s (32,600 to 38,700) |
-| On 1,000 boards, with the relay's start | 24,100 rows/s (21,300 to 25,400) |
-| On 20,000 boards | 26,900 rows/s (26,100 to 28,800) |
-| From a commit to the page | p50 17 ms (16 to 17), p99 32 ms (30 to 34) |
-| The same, while another home is frozen with 20,000 boards waiting | p50 17 ms (15 to 17), p99 33 ms (31 to 34) |
-
 ## Operating
 
 *Shared.*
@@ -444,6 +428,36 @@ Calculated from the figures above; none of this was run.
    second, and a 2-core replica well before that.
 2. **Ten times the viewers** needs 400 replicas a region. A lane's leader or puller sends each batch
    to every neighbour: 40 MB/s today for a lane of a home with 41,000 events a second, and then
-   400. Doubling that home's rate at full scale already brought refusals. [Gateways](gateways.md)
+   400. Doubling that home's rate at full scale already brought refusals. [Gateways](../design/gateways.md)
    avoid that, but then all replays rest on a few replicas.
 3. **Ten times the topics** is 5 GB of files on every replica, as [measured](#topics-that-are-used-once).
+
+## Gateways, before slices
+
+Five replicas of 8 cores, and gateways of 2 cores sized for 1 GiB, each with 15,000 viewers. A home 100 ms away publishes 150,000 events a second. Peer TLS is on; tokens and client TLS are off. The machines were virtual, with a tunnel for a network and an MTU of 9,000. One run each, of `bench/workloads/gateway-region.yaml`; see [the method](../design/load-generator.md#on-many-machines).
+
+| Gateways | Viewers | Deliveries/s | p99 | A gateway | A replica |
+|---|---|---|---|---|---|
+| 10 | 150,000 | 191,000 | 167 ms | 0.36 core, 6.4 MB/s, 270 MiB | 1.05 cores |
+| 35 | 525,000 | 669,000 | 255 ms | 0.34 core, 6.4 MB/s, 270 MiB | 1.5 cores |
+| 100, at 40% of the rate | 1,500,000 | 750,000 | 138 ms | | |
+| 100 | 1,500,000 | 1,750,000 of 1,910,000 | **37 s** | 0.42 core, 7.8 MB/s, 290 MiB | 2.7 cores |
+
+The replicas give way first. With 20 gateways each they kept up for 6 s. Then one fell behind, its gateways moved, and the replays that followed were more than the region could work off in a minute. The advice was then a few gateways for each replica.
+
+| Half the viewers return after 20 s | 99% have caught up in |
+|---|---|
+| 10 gateways | 9.4 s, with the gateways at 0.6 core and the generators' connections coming slowly |
+| 35 gateways, as a replica is killed | Over 50 s |
+| 100 gateways, already behind, as a replica is killed | Over 50 s |
+
+Gateways moved too eagerly in those two, and new rules came of them; [the journal](gateways.md) has the story.
+
+On one machine that was shared with other heavy work, at a third of that feed and on fewer topics:
+
+| | `bench/gateways 1 bench/workloads/…` | Result |
+|---|---|---|
+| From launch to ready | `gateway.yaml` | 1.2 to 2.0 s |
+| 11,000 viewers and 19,000 deliveries/s, at 25,000 and 50,000 events/s | `gateway.yaml` | 0.53 and 0.56 core, two thirds of it in the kernel's loopback |
+| 15,000 return after 20 s | `storm.yaml` | 4.3 and 15 s; 540 MiB |
+| 15,000 return with 9 minutes to read | `long-storm.yaml` | 26 to 41 s; 560 MiB |

@@ -1,0 +1,86 @@
+# The journal
+
+One entry for each design decision: the problem, the options with their numbers, the wrong guesses, and the choice. An entry tells of its own time, and those whose design has since been replaced are marked **gone**. For today's product, read [the manual](../README.md#the-manual).
+
+## Consensus and recovery
+
+- [One entry in flight](one-entry-in-flight.md)
+- [Electing among forty busy replicas](electing-among-forty.md)
+- [Rejoining with a bad disk](rejoining-with-a-bad-disk.md)
+- [Telling a copy from the original](telling-a-copy.md)
+- [A snapshot is not a lost disk](a-snapshot-is-not-a-lost-disk.md)
+- [Hiding dead epochs](hiding-dead-epochs.md)
+- [Sick is not dead, and busy is not silent](sick-is-not-dead.md)
+- [Time without wall clocks](time-without-wall-clocks.md)
+
+## Storage and replay
+
+- [One journal for the home, and segments of committed entries](log-layout.md)
+- [Two kinds of damage at once](two-kinds-of-damage.md)
+- [Compress each event, with a dictionary that the lane carries](compression.md)
+- [Heads and keys: tables outside the heap, with idle heads in sorted files](heads-and-keys.md)
+- [One thread replaces a lane's history](one-owner-for-a-history.md)
+- [Bulk work runs on threads that own lanes](lane-workers.md)
+- [Replay from runs sorted by topic](replay-layout.md). **Partly gone:** runs are now [mapped](storms.md).
+- [Storms on two cores and 8 GiB](storms.md). **Partly gone:** its low-priority threads gave way to [shared passes](sharing-a-pass.md).
+- [A resume does not wait behind a flood](fair-replay.md). **Gone.** See [shared passes](sharing-a-pass.md).
+- [A crowd of cursors shares a pass](sharing-a-pass.md)
+
+## Between regions
+
+- [Choosing a parent](choosing-a-parent.md). **Gone.** See [planning the trees](planning-the-trees.md).
+- [Catching up, and moving less](catching-up.md). **Gone** with the TCP relay. See [its successor](a-relay-that-the-receiver-drives.md).
+- [A relay that the receiver drives](a-relay-that-the-receiver-drives.md). **Partly gone:** routes are now [planned](planning-the-trees.md).
+- [Planning the trees](planning-the-trees.md)
+- [Healing at the link's rate](healing.md)
+- [A pause is not a cut](a-pause-is-not-a-cut.md)
+- [Spreading within a region](spreading-in-a-region.md). Its "porter" is now called the puller.
+- [Carrying datagrams](carrying-datagrams.md)
+- [Paths that half work](paths-that-half-work.md)
+- [Growing the peer format](growing-the-peer-format.md)
+- [Routing a publish](routing-a-publish.md)
+- [Publish through a neighbour](publishing-through-a-neighbour.md)
+
+## The client port and gateways
+
+- [Delivery: turns, tails and threads](delivery.md)
+- [Writing to clients' sockets](socket-writes.md)
+- [Sharing writes, and the goal of twice the best peer](sharing-writes.md)
+- [Readers who stall in the middle of a frame](stalled-in-a-frame.md)
+- [Checking tokens](tokens.md)
+- [Shed a flood at the door, and let projects take turns](shedding-by-project.md)
+- [Who loses a socket](sharing-sockets.md)
+- [Find every place where the first to come was served first](the-quiet-and-the-greedy.md)
+- [Gateways that keep nothing](gateways.md). **Mostly gone.** See [slices](slices.md).
+- [A gateway is a filter and a position](slices.md)
+
+## Clients and the outbox
+
+- [The shape of the client](client-design.md)
+- [How the publishers keep order through retries](publisher-retries.md)
+- [An outbox that survives restores](outbox.md)
+
+## Operating
+
+- [Changing and watching a running cluster](operating.md)
+- [Rolling without a majority to spare](rolling-without-a-majority-to-spare.md)
+- [Rollouts behind a proxy](rollouts-behind-a-proxy.md)
+- [The console](console.md)
+- [JVM settings](jvm-settings.md)
+- [What an idle replica costs](an-idle-replica.md)
+
+## Testing and measuring
+
+- [Real storage in the simulator](real-storage-in-the-simulator.md)
+- [Sweeping the simulator](sweeping-the-simulator.md)
+- [What the audit found, run by run](audit-runs.md)
+- [Distance and faults on one machine](dev-cluster.md)
+- [A load generator that checks two million viewers](load-generator.md)
+- [The baseline](baseline.md)
+- [Climbing to full scale](climbing-to-full-scale.md). Measured on a relay that is **gone**.
+- [Earlier measurements](earlier-measurements.md). Releases up to 0.2.0.
+
+## Sources
+
+- [Assumptions, checked against their sources](assumptions.md)
+- [What we take from other retained streams](retained-streams.md)
