@@ -40,6 +40,25 @@ class PauseTest {
     assertNoSecondCopy();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {280, 300, 330, 450, 900})
+  void aParentThatWakesAfterItWasReplacedSendsNothing(int pauseMillis) {
+    start(3).world.in(LISBON).forEach(machine -> pause(List.of(machine), pauseMillis).run(3));
+
+    assertBelow(1000, feeds.worstLagMillis(feeds.world.in(FAR), 1));
+    assertNoSecondCopy();
+  }
+
+  @Test
+  void aHomesOnlyReplicaWakesWithEntriesThatAnotherRegionAlreadyHas() {
+    start(1);
+    var home = feeds.world.in(LISBON);
+    Bottleneck.cap(feeds.world, home, feeds.world.in(FAR), FEED * 9 / 10);
+    for (int time = 0; time < 5; time++) pause(home, 900).run(6);
+
+    assertNoSecondCopy();
+  }
+
   /** While a relaying replica stands still, the home and the other regions go on. */
   @ParameterizedTest
   @CsvSource({"1, 250", "3, 250", "3, 300", "1, 330", "3, 450", "1, 900"})

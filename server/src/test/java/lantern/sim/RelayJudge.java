@@ -45,10 +45,8 @@ final class RelayJudge implements Watcher {
 
   /**
    * @param wasLost later datagrams overtook it by so much that it had to be taken for lost
-   * @param heldThrough how much of the lane its receiver had stored as it arrived
    */
-  private record Copy(
-      Slice slice, Machine from, Machine to, long sentAtNanos, boolean wasLost, long heldThrough) {}
+  private record Copy(Slice slice, Machine from, Machine to, long sentAtNanos, boolean wasLost) {}
 
   private final World world;
   private final List<Region> regions;
@@ -133,10 +131,7 @@ final class RelayJudge implements Watcher {
     newestSentAtNanos[from.number][to.number] = newestNanos;
     boolean wasLost = newestNanos - sentAtNanos > REORDER_NANOS;
     Inspection.forEachSlice(
-        datagram,
-        slice ->
-            requireOneCopy(
-                new Copy(slice, from, to, sentAtNanos, wasLost, heldThrough(to, slice))));
+        datagram, slice -> requireOneCopy(new Copy(slice, from, to, sentAtNanos, wasLost)));
   }
 
   private void requireNoCycle(Machine start, LaneId lane) {
@@ -174,29 +169,7 @@ final class RelayJudge implements Watcher {
         || wasOnSilentPath(first)
         || wasOnSilentPath(second)
         || wasHeldApart(first, second.to)
-        || wasHeldApart(second, first.to)
-        || wasDropped(first, second);
-  }
-
-  /**
-   * A puller stores only in order, and only one history. What it had not stored is lost when it
-   * steps down, or starts again from a snapshot or after another history's pieces.
-   */
-  private boolean wasDropped(Copy first, Copy second) {
-    if (second.sentAtNanos < first.sentAtNanos + REGION_SILENCE_NANOS) return false;
-    if (first.heldThrough == 0) return true;
-    long sinceNanos = first.sentAtNanos - REUNION_NANOS;
-    boolean mayHaveDropped =
-        !first.to.equals(second.to) || troubledAtNanos[regionOf[first.from.number]] >= sinceNanos;
-    return mayHaveDropped && heldThrough(first.to, first.slice) < first.slice.position();
-  }
-
-  private static long heldThrough(Machine machine, Slice slice) {
-    if (machine.process == null) return 0;
-    for (var lane : machine.process.lanes) {
-      if (Inspection.keyOf(lane.id()) == slice.laneKey()) return lane.log().committedThrough();
-    }
-    return 0;
+        || wasHeldApart(second, first.to);
   }
 
   /** A path is silent too if orders cannot cross it, or if its sender has died. */
@@ -281,10 +254,6 @@ final class RelayJudge implements Watcher {
     }
     isSilent |=
         nowNanos - regionHeardAtNanos[regionOf[from.number]][to.number] > REGION_SILENCE_NANOS;
-    // The sender's neighbours may have given it up, which ends the wait sooner.
-    isSilent |=
-        nowNanos - troubledAtNanos[regionOf[from.number]] < LEASE_NANOS
-            && nowNanos - heardAtNanos[from.number][to.number] > REGION_SILENCE_NANOS;
     if (isSilent && nowNanos < faultUntilNanos[from.number][to.number]) {
       var back = world.wires.path(to, from);
       silentUntilNanos[from.number][to.number] =
