@@ -193,7 +193,10 @@ final class LaneRelay implements Children.Host {
   void turn(long nowNanos) {
     dueNanos = puller == null ? Long.MAX_VALUE : puller.turn(nowNanos);
     if (supply.isHome()) supply.followConsensus();
-    if (hasGrown()) children.stir(nowNanos);
+    if (hasGrown()) {
+      children.stir(nowNanos);
+      unwritable.reset(); // A disk that is only slow still stores what a handover waits for.
+    }
     passedOnThrough = supply.position();
   }
 
