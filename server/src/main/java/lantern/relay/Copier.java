@@ -52,6 +52,11 @@ final class Copier {
     homeEpoch = epoch;
   }
 
+  /** A puller that hands over may be the only one with its last entries, however slow it was. */
+  void stopShunning(ReplicaId neighbour) {
+    shunnedUntilNanos.remove(neighbour);
+  }
+
   boolean isLevel() {
     return level;
   }

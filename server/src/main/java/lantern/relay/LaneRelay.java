@@ -263,6 +263,7 @@ final class LaneRelay implements Children.Host {
 
     var other = peers.puller();
     boolean isPuller = duty.claim() == Claim.PULLER;
+    if (isPuller && oldClaim == Claim.READY && pullerId != null) copier.stopShunning(pullerId);
     var newPullerId = isPuller ? context.self() : other == null ? null : other.id();
     var pullerFitness = isPuller || other == null ? fitness : other.status().fitness();
     var newFitPullerId = pullerFitness == Fitness.FIT ? newPullerId : null;
