@@ -16,6 +16,7 @@ import lantern.log.Room;
 /** A replica's host: a disk, a clock, and the process when one runs. */
 final class Machine extends Host {
   private static final long USUAL_SYNC_NANOS = MICROSECONDS.toNanos(800);
+  private static final long AILING_NANOS = MILLISECONDS.toNanos(250);
 
   /** A copy of a disk. */
   record Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {}
@@ -169,8 +170,14 @@ final class Machine extends Host {
 
   boolean isDiskAiling() {
     return isDiskHung()
-        || syncNanos > MILLISECONDS.toNanos(250)
-        || (isUp() && process.disk.room() != Room.PLENTY);
+        || syncNanos > AILING_NANOS
+        || (isUp() && (process.disk.room() != Room.PLENTY || isChokedBySlowAccess()));
+  }
+
+  /** A round of writes touches each lane's file, and this one is so slow that appends must wait. */
+  private boolean isChokedBySlowAccess() {
+    return syncNanos + process.lanes.size() * accessNanos > AILING_NANOS
+        && process.lanes.stream().anyMatch(lane -> !lane.log().canAppend());
   }
 
   void whenDiskAnswers(Runnable step) {
