@@ -33,6 +33,8 @@ excuses nothing.
 | A request was repeated whole to a source that had restarted | It leaves out what has arrived |
 | An empty lane's next subscription began before the fence | It begins at the fence |
 | Neighbours gave up a sender that thought its slack covered the pause | Their word counts only for a sender with little slack |
+| A puller whose disk held appends back, though it went on storing, left a handover before the fence (seeds 739 and 1156 at 6bb68ef0) | Only a second with nothing stored counts as unable to write |
+| The standby had shunned a slow puller, and so did not collect its last entry (seed 1983, one commit later) | A handover ends the shunning |
 
 The audit found another: a replica that woke after 7 s still counted its neighbours as heard, then read
 that they had hung up, and took over their lanes.
@@ -41,13 +43,17 @@ that they had hung up, and took over their lanes.
 
 - Pausing a home's replicas tests little. The one that serves a lane usually leads it, so nobody has
   more, and the first scenarios passed on 6137135. A relaying replica must pause.
+- The last failures, about 1 seed in 1,000, were taken for pieces held out of order, and 10071a1e made
+  the judge excuse them. The audit's author refused that change. Traced turn by turn, the first three
+  were the last two faults in the table, and none lay behind a hole. One excuse was added instead: a
+  slowed disk counts as failed when slow accesses hold its appends back, as it did for slow fsyncs.
 - Seeds 10181 and 20371 were on record as failing. They pass on 890aac8 and on nine commits around it,
   so they remain undiagnosed.
 
 ## Still open
 
-- A puller that steps down or starts over drops what it held out of order, and that comes again. About
-  1 seed in 1,000 showed it, each with a no-op entry. The judge counts such a piece as lost. Handing
-  the pieces over would end it.
+- A puller that steps down or starts over drops what it has not stored, and that comes again. The judge
+  does not excuse it, and [new seeds](../docs/testing.md#latest-sweep) still find second copies.
+  Handing the pieces over would end this kind.
 - A whole region that stops at once for 145 to 300 ms looks like a cut.
 - In a region of three, one replica's recent long stall hides another's for some seconds.
