@@ -42,7 +42,7 @@ async function editThroughFaults(t: TestContext, topic: string, addresses: strin
   const browser = await launchChromium(t);
   const site = await serveSite(t, {
     '/': () => readFileSync(new URL('viewer.html', import.meta.url), 'utf8'),
-    '/watch.mjs': () => cluster.example('clients.md', 'watch.mjs'),
+    '/watch.mjs': () => cluster.example('client.md', 'watch.mjs'),
     '/token': () => cluster.token(TOKEN_LIFE_SECONDS),
   });
   const pages: Page[] = [];

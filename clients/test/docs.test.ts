@@ -40,11 +40,11 @@ test('curl and both publishers write a topic, and the client reads it back exact
     'the event is in the history',
     async () => (await history()).cursor === receipt.cursor,
   );
-  equal(await run('node', [save('clients.md', 'publish.mjs')]), '2 3');
+  equal(await run('node', [save('client.md', 'publish.mjs')]), '2 3');
 
-  equal(await java(save('clients.md', 'Publish.java')), '4 5');
+  equal(await java(save('client.md', 'Publish.java')), '4 5');
 
-  const tail = () => run('node', [save('clients.md', 'tail.mjs')]);
+  const tail = () => run('node', [save('client.md', 'tail.mjs')]);
   await until('the last event reaches Sydney', async () => (await tail()).endsWith('null'));
   deepEqual((await tail()).split('\n'), [
     '1 {"card":7,"column":"done"}',

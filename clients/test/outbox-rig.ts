@@ -47,7 +47,7 @@ export class Rig {
     const file = join(cluster.folder, 'docs.mjs');
     writeFileSync(
       file,
-      cluster.example('outbox.md', 'outbox.mjs') + cluster.example('clients.md', 'follow.mjs'),
+      cluster.example('outbox.md', 'outbox.mjs') + cluster.example('client.md', 'follow.mjs'),
     );
     writeFileSync(join(cluster.folder, 'token'), `${cluster.token(3_600)}\r\n`);
     return new Rig(cluster, postgres, await import(pathToFileURL(file).href));

@@ -67,7 +67,7 @@ test("the docs' component shows the docs' fetchBoard, through a failing server a
   await move('Design');
   const { page, shows } = await render(
     t,
-    `${rig.cluster.example('clients.md', 'roadmap.jsx')}
+    `${rig.cluster.example('client.md', 'roadmap.jsx')}
     const token = () => get('/token');
     const App = () => <Roadmap addresses={addresses} token={token} />;`,
     {
