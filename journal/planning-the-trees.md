@@ -87,8 +87,20 @@ Each link is then limited to the quarter that it delivered. The plan has emptied
 after the first queue, but the fourth takes another second to raise its rate fourfold. Telling a link
 how much room the plan has made for it should help; we have not built that.
 
+On real processes it is worse than in the simulator, and a burst is slower than before the planner
+([figures](../docs/performance.md#link-faults)). We suspected the rate that a live flow keeps, and ran
+four builds side by side on 8-core machines. None stands out, so the cause lies elsewhere.
+
+| Build | A capped egress, ms | A burst, ms |
+|---|---|---|
+| 8514bf98 | 2,046 | |
+| 355c5421, before live flows kept a rate | 1,758, 1,899, 2,006 | 2,320 |
+| No such rate while the link is full | 1,628, 1,893, 2,382 | 1,390, 1,678 |
+| No flow counts as live | 1,308, 1,853, 3,171 | 1,371, 2,043 |
+
 ## Wrong guesses
 
+- That one real run of 1,178 ms under a capped egress was typical. It was the best that we ever saw.
 - That the planted room was what the test said. Control messages take 38 kB/s of each link between
   regions of one replica, and 85 kB/s between regions of three, even with no feed on it. Until the
   test allowed for that, its "1.5 times" was as little as 1.1 on thin links, and 10 of 72 seeds with
