@@ -66,3 +66,5 @@ Three reports may be put down to the audit:
 - `small-packets` first allowed TCP 2% of the bytes, and failed once trials came to send padding. It now
   asks each replica which carrier it uses.
 - `on-arrival` first judged slow readers too. They may be reset once their cursors have expired.
+
+The commits c9cd5df, 76d7687a, e5108052 and 1dac4211 were drafts that were rebased before they landed, so the history lacks them.
