@@ -21,6 +21,9 @@ export function expiryOf(token: string): number {
 }
 
 /** Outlasts every wrong clock. */
-export const TOKEN = sign({ subscribe: ['*'], publish: ['*'] }, 5 * 365 * 86_400);
+export const TOKEN = sign({ subscribe: ['*'], publish: ['*'], reset: ['*'] }, 5 * 365 * 86_400);
 /** Another user's, since a token with no `sub` is a user of its own. */
-export const OTHER_TOKEN = sign({ publish: ['*'], subscribe: ['*'] }, 5 * 365 * 86_400);
+export const OTHER_TOKEN = sign(
+  { publish: ['*'], subscribe: ['*'], reset: ['*'] },
+  5 * 365 * 86_400,
+);

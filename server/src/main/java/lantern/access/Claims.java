@@ -18,15 +18,20 @@ final class Claims {
   /** Many issuers set {@code nbf} to their own clock's now, which may be ahead of ours. */
   private static final long NOT_BEFORE_LEEWAY_MILLIS = 5000;
 
+  /** Any time since 1978, given in milliseconds by mistake, reads as later than this. */
+  private static final long YEAR_10000_SECONDS = 253_402_300_800L;
+
   private Claims() {}
 
   static Map<String, Object> of(Grant grant, Parties parties) {
     var rights = new LinkedHashMap<String, Object>();
     if (!grant.subscribe().isEmpty()) rights.put("subscribe", grant.subscribe());
     if (!grant.publish().isEmpty()) rights.put("publish", grant.publish());
+    if (!grant.reset().isEmpty()) rights.put("reset", grant.reset());
     if (grant.isAdmin()) rights.put("admin", true);
     var claims = new LinkedHashMap<String, Object>();
-    claims.put("exp", Math.ceilDiv(grant.expiresAtEpochMillis(), 1000));
+    claims.put(
+        "exp", Math.min(Math.ceilDiv(grant.expiresAtEpochMillis(), 1000), YEAR_10000_SECONDS - 1));
     parties.issuer().ifPresent(name -> claims.put("iss", name));
     parties.audience().ifPresent(name -> claims.put("aud", name));
     claims.put("lantern", rights);
@@ -44,6 +49,9 @@ final class Claims {
     if (!(claims.get("exp") instanceof Number expiry)) {
       return new Refused("the token needs an exp, as a number of seconds since 1970");
     }
+    if (expiry.doubleValue() >= YEAR_10000_SECONDS) {
+      return new Refused("the token's exp is after the year 9999; give seconds, not milliseconds");
+    }
     if (!hasBegun(claims.get("nbf"), nowMillis)) {
       return new Refused("the token's nbf is not a number, or over 5 s ahead; check the clocks");
     }
@@ -55,13 +63,14 @@ final class Claims {
     }
     Optional<List<String>> subscribe = patterns(rights.get("subscribe"));
     Optional<List<String>> publish = patterns(rights.get("publish"));
-    if (subscribe.isEmpty() || publish.isEmpty()) {
-      String part = subscribe.isEmpty() ? "subscribe" : "publish";
+    Optional<List<String>> reset = patterns(rights.get("reset"));
+    if (subscribe.isEmpty() || publish.isEmpty() || reset.isEmpty()) {
+      String part = subscribe.isEmpty() ? "subscribe" : publish.isEmpty() ? "publish" : "reset";
       return new Refused("the token's lantern." + part + " must be a list of strings");
     }
     boolean admin = Boolean.TRUE.equals(rights.get("admin"));
     return new Accepted(
-        new Grant(subscribe.get(), publish.get(), admin, millis(expiry)),
+        new Grant(subscribe.get(), publish.get(), reset.get(), admin, millis(expiry)),
         user(claims.get("sub"), token));
   }
 

@@ -8,16 +8,28 @@ import lantern.topic.Topic;
  * What a token's holder may do, and until when. A pattern is a topic, {@code *}, or a prefix such
  * as {@code a/b/*}.
  *
+ * @param reset topics on which a reset may skip numbers, if {@code publish} covers them too
  * @param expiresAtEpochMillis {@link Long#MAX_VALUE} for never
  */
 public record Grant(
-    List<String> subscribe, List<String> publish, boolean isAdmin, long expiresAtEpochMillis) {
+    List<String> subscribe,
+    List<String> publish,
+    List<String> reset,
+    boolean isAdmin,
+    long expiresAtEpochMillis) {
   public static final Grant EVERYTHING =
-      new Grant(List.of("*"), List.of("*"), true, Long.MAX_VALUE);
+      new Grant(List.of("*"), List.of("*"), List.of("*"), true, Long.MAX_VALUE);
 
   public Grant {
     subscribe = List.copyOf(subscribe);
     publish = List.copyOf(publish);
+    reset = List.copyOf(reset);
+  }
+
+  /** A grant that may skip no numbers. */
+  public Grant(
+      List<String> subscribe, List<String> publish, boolean isAdmin, long expiresAtEpochMillis) {
+    this(subscribe, publish, List.of(), isAdmin, expiresAtEpochMillis);
   }
 
   /** Some topic matches it. Anything else in a token is harmless, and grants nothing. */
@@ -47,6 +59,10 @@ public record Grant(
 
   public boolean mayPublish(Topic topic) {
     return covers(publish, topic.name());
+  }
+
+  public boolean maySkipNumbers(Topic topic) {
+    return covers(reset, topic.name());
   }
 
   private static boolean covers(List<String> patterns, String topic) {

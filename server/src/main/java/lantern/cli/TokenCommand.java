@@ -31,6 +31,12 @@ final class TokenCommand implements Runnable {
   @Option(names = "--publish", paramLabel = "PATTERN", description = "Topics it may write.")
   private List<String> publish = new ArrayList<>();
 
+  @Option(
+      names = "--reset",
+      paramLabel = "PATTERN",
+      description = "Topics on which its resets may skip numbers, as the outbox's do.")
+  private List<String> reset = new ArrayList<>();
+
   @Option(names = "--admin", description = "It may read the cluster's state and change members.")
   private boolean admin;
 
@@ -45,16 +51,19 @@ final class TokenCommand implements Runnable {
 
   @Override
   public void run() {
+    if (!reset.isEmpty() && publish.isEmpty()) {
+      throw new ConfigException("a reset is a publish, so --reset needs --publish too");
+    }
     if (subscribe.isEmpty() && publish.isEmpty() && !admin) {
       throw new ConfigException("give at least one of --subscribe, --publish and --admin");
     }
-    for (String pattern : Stream.concat(subscribe.stream(), publish.stream()).toList()) {
+    for (String pattern : Stream.of(subscribe, publish, reset).flatMap(List::stream).toList()) {
       if (!Grant.isPattern(pattern)) {
         throw new ConfigException(pattern + " matches no topic; write a/b, a/b/* or *");
       }
     }
     long expiry = Instant.now().plus(ttl).toEpochMilli();
-    System.out.println(mint().token(new Grant(subscribe, publish, admin, expiry)));
+    System.out.println(mint().token(new Grant(subscribe, publish, reset, admin, expiry)));
   }
 
   private Mint mint() {

@@ -2,6 +2,7 @@ package lantern.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -82,15 +83,18 @@ record Publishes(
       return;
     }
     PublishBody body = upload.parse(names);
+    var drafts = new ArrayList<Draft>(body.drafts().size());
     for (Draft draft : body.drafts()) {
       if (!grant.mayPublish(draft.topic())) {
         String advice = "the token's publish patterns do not cover " + draft.topic();
         throw new Refusal(ErrorCode.FORBIDDEN, advice);
       }
+      boolean maySkip = draft.isReset() && grant.maySkipNumbers(draft.topic());
+      drafts.add(maySkip ? draft.allowedToSkip() : draft);
     }
     long askedNanos = System.nanoTime();
     publisher.publish(
-        body.drafts(),
+        drafts,
         outcomes ->
             loop.execute(
                 () -> {
@@ -151,6 +155,11 @@ record Publishes(
           shed(json, draft, "topics_in_memory", "new topics come faster than disks take them");
       case Outcome.Refused.TOO_MANY_KEYS ->
           shed(json, draft, "keys", "this project has used its share of the memory for keys");
+      case Outcome.Refused.MAY_NOT_SKIP ->
+          failed(
+              about(draft, json),
+              ErrorCode.FORBIDDEN,
+              "not stored: a reset that skips numbers needs this topic in the token's reset grant");
       case Outcome.Refused.HOME_UNREACHABLE ->
           failed(
               about(draft, json),

@@ -16,14 +16,19 @@ public final class Codec {
     if (draft.key() != null) out.bytes(draft.key());
     out.flag(draft.seq().isPresent());
     draft.seq().ifPresent(out::number);
+    if (draft.isReset()) out.flag(draft.maySkip());
   }
 
   public static Draft readDraft(WireReader in) {
-    return new Draft(
-        Topic.parse(in.text()).orElseThrow(() -> new WireReader.Malformed("a topic is invalid")),
-        in.bytes(),
-        in.flag() ? in.bytes() : null,
-        in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty());
+    var draft =
+        new Draft(
+            Topic.parse(in.text())
+                .orElseThrow(() -> new WireReader.Malformed("a topic is invalid")),
+            in.bytes(),
+            in.flag() ? in.bytes() : null,
+            in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty());
+    // A peer that sends no flag predates the reset grant, and lets every reset skip.
+    return draft.isReset() && (!in.hasMore() || in.flag()) ? draft.allowedToSkip() : draft;
   }
 
   public static void write(Outcome outcome, WireWriter out) {

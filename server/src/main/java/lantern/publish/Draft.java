@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param data JSON, or nothing at all for a {@link #reset}
  * @param key UTF-8; a second draft with the same topic and key stores nothing
  * @param seq store the event only as this number
+ * @param maySkip it is a reset, and {@code seq} may be any number above the topic's last. Only the
+ *     lane's leader knows that number, so the token's grant travels there with the draft
  */
-public record Draft(Topic topic, byte[] data, byte @Nullable [] key, OptionalLong seq) {
+public record Draft(
+    Topic topic, byte[] data, byte @Nullable [] key, OptionalLong seq, boolean maySkip) {
   public static final int MAX_KEY_BYTES = 128;
   public static final int MAX_PER_REQUEST = 1000;
   public static final int MAX_REQUEST_BYTES = 4 << 20;
@@ -26,9 +29,18 @@ public record Draft(Topic topic, byte[] data, byte @Nullable [] key, OptionalLon
   /** What a draft costs beyond its data. */
   private static final int OVERHEAD_BYTES = 256;
 
-  /** Tells the topic's viewers to reload. {@code seq} may be any number above the topic's last. */
+  public Draft(Topic topic, byte[] data, byte @Nullable [] key, OptionalLong seq) {
+    this(topic, data, key, seq, false);
+  }
+
+  /** Tells the topic's viewers to reload. */
   public static Draft reset(Topic topic, byte @Nullable [] key, OptionalLong seq) {
     return new Draft(topic, new byte[0], key, seq);
+  }
+
+  /** The same, but allowed to skip numbers if it is a reset. */
+  public Draft allowedToSkip() {
+    return new Draft(topic, data, key, seq, isReset());
   }
 
   /** Whether a client port could have made these of one request. */

@@ -137,7 +137,9 @@ final class Numbering {
       var draft = slot.draft;
       var original = original(slot.key);
       if (original.isEmpty()) {
-        seq = draft.isReset() ? Math.max(seq + 1, draft.seq().orElse(0)) : seq + 1;
+        boolean skips = draft.isReset() && draft.seq().orElse(0) > seq + 1;
+        seq = skips ? draft.seq().getAsLong() : seq + 1;
+        if (failure == null && skips && !draft.maySkip()) failure = Refused.MAY_NOT_SKIP;
         if (failure == null && draft.seq().orElse(seq) != seq) failure = new Outcome.WrongSeq(head);
         events.add(new Numbered(topic, seq, slot.key, draft.data()));
         newBytes += draft.sizeBytes();

@@ -16,7 +16,10 @@ public sealed interface Outcome {
     NO_DISK_SPACE,
     HOME_UNREACHABLE,
     TOO_MANY_TOPICS,
-    TOO_MANY_KEYS
+    TOO_MANY_KEYS,
+
+    /** It, or another draft of its topic, is a reset that would skip numbers without the grant. */
+    MAY_NOT_SKIP
   }
 
   /** Perhaps stored. */

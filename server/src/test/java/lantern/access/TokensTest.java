@@ -56,7 +56,11 @@ class TokensTest {
           """
           true  | "exp":1800000001, "aud":"boards", "lantern":{}
           true  | "exp":1800000000.5, "aud":["billing","boards"], "lantern":{}
-          true  | "exp":1e300, "aud":"boards", "lantern":{}, "other":[1]
+          false | "exp":1e300, "aud":"boards", "lantern":{}
+          false | "exp":1800000060000, "aud":"boards", "lantern":{}
+          false | "exp":253402300800, "aud":"boards", "lantern":{}
+          false | "exp":1800000060, "aud":"boards", "lantern":{"reset":true}
+          true  | "exp":253402300799, "aud":"boards", "lantern":{}, "other":[1]
           true  | "exp":1800000060, "nbf":1800000004, "aud":"boards", "lantern":{}
           false | "exp":1800000060, "nbf":1800000030, "aud":"boards", "lantern":{}
           false | "exp":1800000060, "nbf":"now", "aud":"boards", "lantern":{}
@@ -216,7 +220,8 @@ class TokensTest {
     folder.write("keys.pem", pem(pair.getPublic()));
     folder.write("signer.pem", pem("PRIVATE KEY", pair.getPrivate().getEncoded()));
     open("{public_key_file: keys.pem, audience: boards, issuer: us}");
-    var grant = new Grant(List.of("a/é\"/*"), List.of("b/c"), true, 1_800_000_060_000L);
+    var grant =
+        new Grant(List.of("a/é\"/*"), List.of("b/c"), List.of("b/*"), true, 1_800_000_060_000L);
 
     var mint =
         Mint.ofPrivateKey(
@@ -252,6 +257,7 @@ class TokensTest {
           "iss":"us"      | "iss":"them"                     | iss
           "iss":"us"      | "x":1                            | iss
           1800000060      | 1799999999                       | expired
+          1800000060      | 1800000060000                    | milliseconds
           1800000060      | "soon"                           | exp
           1800000060      | 1800000060,"nbf":1800000030      | nbf
           "lantern"       | "https://boards.example/lantern" | no claim named

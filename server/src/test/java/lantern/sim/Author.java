@@ -38,7 +38,7 @@ final class Author {
   }
 
   Draft reset(Topic topic, OptionalLong seq) {
-    return Draft.reset(topic, ("reset" + attempts++).getBytes(UTF_8), seq);
+    return Draft.reset(topic, ("reset" + attempts++).getBytes(UTF_8), seq).allowedToSkip();
   }
 
   private String data() {

@@ -128,6 +128,19 @@ class PublishTest {
   }
 
   @Test
+  void withoutTheGrantAResetTakesOnlyTheNextNumber() {
+    long head =
+        assertInstanceOf(Stored.class, publish(draft(topic, null)).getFirst()).cursor().seq();
+    var leap = Draft.reset(topic, "leap".getBytes(UTF_8), OptionalLong.of(Draft.MAX_RESET_SEQ));
+    var refused = Refused.MAY_NOT_SKIP;
+    assertEquals(List.of(refused, refused), publish(draft(topic, null), leap));
+
+    var next = Draft.reset(topic, "next".getBytes(UTF_8), OptionalLong.of(head + 2));
+    var outcomes = publish(draft(topic, null), next);
+    assertEquals(head + 2, assertInstanceOf(Stored.class, outcomes.getLast()).cursor().seq());
+  }
+
+  @Test
   void aQuietProjectPassesAnothersBacklog() {
     var leader = world.leaders(topic.lane(world.topology)).getFirst();
     var flood = new ArrayList<Outcome>();

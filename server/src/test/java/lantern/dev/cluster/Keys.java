@@ -39,7 +39,8 @@ final class Keys {
     var signer = authority.issue(List.of("signer"));
     signerPublicKey = publicKey(write(name + "-signer.pem", signer.cert()).path());
     var all = List.of("*");
-    var grant = new Grant(all, all, true, Instant.now().plus(Duration.ofHours(1)).toEpochMilli());
+    var grant =
+        new Grant(all, all, all, true, Instant.now().plus(Duration.ofHours(1)).toEpochMilli());
     token =
         Mint.ofPrivateKey(write(name + "-signer.key", signer.key()), Config.Parties.ANY)
             .token(grant);
