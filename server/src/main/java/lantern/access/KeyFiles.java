@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import lantern.config.Config.KeyFile;
 
 /**
@@ -11,16 +12,22 @@ import lantern.config.Config.KeyFile;
  * restored file may keep its time.
  */
 final class KeyFiles<T> extends KeySource<T> {
-  private final List<KeyFile> files;
+  private final Supplier<List<KeyFile>> files;
   private final Function<List<KeyBytes>, T> parser;
   private List<KeyBytes> inUse;
   private List<KeyBytes> lastSeen;
 
   KeyFiles(List<KeyFile> files, Function<List<KeyBytes>, T> parser) {
-    this(files, parser, read(files));
+    this(() -> files, parser);
   }
 
-  private KeyFiles(List<KeyFile> files, Function<List<KeyBytes>, T> parser, List<KeyBytes> first) {
+  /** For files that may come and go. */
+  KeyFiles(Supplier<List<KeyFile>> files, Function<List<KeyBytes>, T> parser) {
+    this(files, parser, read(files.get()));
+  }
+
+  private KeyFiles(
+      Supplier<List<KeyFile>> files, Function<List<KeyBytes>, T> parser, List<KeyBytes> first) {
     super(parser.apply(first));
     this.files = files;
     this.parser = parser;
@@ -32,11 +39,11 @@ final class KeyFiles<T> extends KeySource<T> {
   void refresh() {
     try {
       List<KeyBytes> before = lastSeen;
-      lastSeen = read(files);
+      lastSeen = read(files.get());
       // Half of a secret or of a chain can parse, so wait until the writer seems to have finished.
       if (!lastSeen.equals(before)) return;
       if (!lastSeen.equals(inUse)) {
-        String paths = files.stream().map(file -> file.path().toString()).collect(joining(", "));
+        String paths = lastSeen.stream().map(KeyBytes::toString).collect(joining(", "));
         replace(parser.apply(lastSeen), paths);
         inUse = lastSeen;
       }

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import lantern.config.SmallFiles;
+import org.jspecify.annotations.Nullable;
 
 /** Token keys from a JWKS URL. A replica starts without them, and keeps them through an outage. */
 final class KeyServer extends KeySource<Verifiers> {
@@ -26,7 +27,7 @@ final class KeyServer extends KeySource<Verifiers> {
   private final URI url;
   private final Clock clock;
   private Instant askedAt = Instant.EPOCH;
-  private String lastAnswer = "";
+  private @Nullable String lastAnswer;
   private volatile boolean missedKey;
 
   KeyServer(URI url, Clock clock) {
@@ -55,11 +56,16 @@ final class KeyServer extends KeySource<Verifiers> {
     try {
       String answer = fetch();
       if (!answer.equals(lastAnswer)) {
-        replace(Verifiers.ofKeySet(answer), "auth.jwks_url");
+        Verifiers keys = Verifiers.ofKeySet(answer);
+        // Far likelier a fault of the server than a wish to shut every user out.
+        if (keys.isEmpty()) {
+          failed("auth.jwks_url lists no key for RS256 or ES256");
+          return;
+        }
+        replace(keys, "auth.jwks_url");
         lastAnswer = answer;
       }
-      if (hasKeys()) succeeded();
-      else failed("auth.jwks_url lists no key for RS256 or ES256, so every token is refused");
+      succeeded();
     } catch (IOException | ParseException | RuntimeException e) {
       failed("auth.jwks_url: " + (e instanceof CompletionException ? e.getCause() : e));
     }

@@ -29,9 +29,10 @@ public final class Mint {
     this.parties = parties;
   }
 
-  /** Empty if the config holds only public keys. */
+  /** Empty if the config holds only public keys. While two secrets overlap, the new one signs. */
   public static Optional<Mint> of(Config.Auth auth) {
-    if (!(auth.keys() instanceof TokenKeys.HmacSecret(KeyFile file))) return Optional.empty();
+    if (!(auth.keys() instanceof TokenKeys.HmacSecret secret)) return Optional.empty();
+    KeyFile file = secret.files().getLast();
     try {
       var signer = new MACSigner(KeyBytes.read(file).secret());
       return Optional.of(new Mint(JWSAlgorithm.HS256, signer, auth.parties()));

@@ -95,8 +95,7 @@ public final class Security implements AutoCloseable {
   private KeySource<Verifiers> tokenKeys(TokenKeys keys, Clock clock) {
     return follow(
         switch (keys) {
-          case TokenKeys.HmacSecret(var file) ->
-              new KeyFiles<>(List.of(file), read -> Verifiers.ofSecret(read.getFirst()));
+          case TokenKeys.HmacSecret secret -> new KeyFiles<>(secret::files, Verifiers::ofSecrets);
           case TokenKeys.PublicKeys(var file) ->
               new KeyFiles<>(List.of(file), read -> Verifiers.ofPublicKeys(read.getFirst()));
           case TokenKeys.Jwks(var url) -> new KeyServer(url, clock);

@@ -53,10 +53,13 @@ final class Verifiers {
     return new Verifiers(List.of());
   }
 
-  static Verifiers ofSecret(KeyBytes file) {
+  static Verifiers ofSecrets(List<KeyBytes> files) {
+    return new Verifiers(files.stream().map(Verifiers::secret).toList());
+  }
+
+  private static Key secret(KeyBytes file) {
     try {
-      var verifier = new MACVerifier(file.secret());
-      return new Verifiers(List.of(new Key(null, JWSAlgorithm.HS256, verifier)));
+      return new Key(null, JWSAlgorithm.HS256, new MACVerifier(file.secret()));
     } catch (JOSEException e) {
       throw file.mistake(String.valueOf(e.getMessage()));
     }

@@ -2,6 +2,7 @@ package lantern.config;
 
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -50,7 +51,13 @@ public record Config(
 
   /** What tokens are checked against. */
   public sealed interface TokenKeys {
-    record HmacSecret(KeyFile file) implements TokenKeys {}
+    record HmacSecret(KeyFile file) implements TokenKeys {
+      /** The secret's file and, while the secret is being replaced, {@code FILE.next}. */
+      public List<KeyFile> files() {
+        Path next = file.path.resolveSibling(file.path.getFileName() + ".next");
+        return Files.exists(next) ? List.of(file, new KeyFile(next, file.setting)) : List.of(file);
+      }
+    }
 
     record PublicKeys(KeyFile file) implements TokenKeys {}
 

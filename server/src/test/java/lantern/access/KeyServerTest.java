@@ -83,10 +83,22 @@ class KeyServerTest {
     Security security = open();
     assertTrue(accepts(security, first, "one"));
 
-    publish();
+    publish(jwk(second, "two", KeyUse.SIGNATURE));
     wait(security, Duration.ofMinutes(1));
 
     assertFalse(accepts(security, first, "one"));
+  }
+
+  @Test
+  void aSetWithNoUsableKeyLeavesTheOldInUse() throws Exception {
+    publish(jwk(first, "one", KeyUse.SIGNATURE));
+    Security security = open();
+
+    publish(jwk(second, "two", KeyUse.ENCRYPTION));
+    wait(security, Duration.ofMinutes(1));
+
+    assertTrue(security.hasKeys() && accepts(security, first, "one"));
+    assertTrue(security.troubles().getFirst().contains("lists no key"));
   }
 
   @Test

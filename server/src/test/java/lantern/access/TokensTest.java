@@ -1,6 +1,7 @@
 package lantern.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static lantern.access.KeyFolder.hs256;
 import static lantern.access.KeyFolder.keyPair;
 import static lantern.access.KeyFolder.pem;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import lantern.Race;
+import lantern.config.Config;
 import lantern.config.Config.KeyFile;
 import lantern.config.Config.Parties;
 import lantern.config.ConfigException;
@@ -169,6 +171,22 @@ class TokensTest {
 
     assertFalse(accepts(old));
     assertTrue(accepts(hs256("n".repeat(40), HS256, CLAIMS)));
+  }
+
+  @Test
+  void theNextSecretOverlapsUntilItReplacesTheOld() throws Exception {
+    String old = hs256(SECRET, HS256, CLAIMS);
+    folder.write("jwt.key.next", "n".repeat(40) + "\n");
+    settle(security);
+    var auth = Config.load(folder.dir.resolve("lantern.yaml")).auth().orElseThrow();
+    String minted = Mint.of(auth).orElseThrow().token(Grant.EVERYTHING);
+    assertTrue(accepts(old) && accepts(minted));
+
+    Files.move(folder.dir.resolve("jwt.key.next"), folder.dir.resolve("jwt.key"), ATOMIC_MOVE);
+    settle(security);
+
+    assertTrue(accepts(minted));
+    assertFalse(accepts(old));
   }
 
   @Test
