@@ -78,13 +78,16 @@ spec:
   serviceName: lisbon
   replicas: 3
   # A new region forms only once all its replicas are up together. Updates still go one by one.
+  # They may ignore minReadySeconds then, so the startup probe and the preStop hook set their pace.
   podManagementPolicy: Parallel
-  minReadySeconds: 5
   selector:
     matchLabels: {app: lantern, region: lisbon}
   template:
     metadata:
       labels: {app: lantern, region: lisbon}
+      annotations:
+        # The cluster autoscaler ends a pod after 10 minutes, even while its region needs its vote.
+        cluster-autoscaler.kubernetes.io/safe-to-evict: "false"
     spec:
       # The preStop hook may have to wait for another pod to be mended. Otherwise a pod stops within
       # the config's drain and 10 s. A shorter grace period does not end a running hook; this does:
@@ -111,6 +114,9 @@ spec:
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            # With no CPU limit, the JVM would size its threads for the whole node. Keep this equal
+            # to the CPU request.
+            - {name: JAVA_OPTS, value: "-XX:ActiveProcessorCount=2"}
           ports:
             - {name: client, containerPort: 8080}
             - {name: peer, containerPort: 7400}

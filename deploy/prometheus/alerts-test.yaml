@@ -14,7 +14,7 @@ tests:
           - exp_labels: {severity: page, region: sydney}
             exp_annotations: {summary: "sydney has lanes with no leader, and refuses their publishes"}
 
-  - name: one replica down is the last to spare of three, but not of five
+  - name: one replica down is the last to spare of three, but not of five, whatever gateways run
     interval: 1m
     input_series:
       - {series: 'up{job="lantern",region="lisbon",instance="a"}', values: 0x10}
@@ -25,6 +25,14 @@ tests:
       - {series: 'up{job="lantern",region="sydney",instance="f"}', values: 1x10}
       - {series: 'up{job="lantern",region="sydney",instance="g"}', values: 1x10}
       - {series: 'up{job="lantern",region="sydney",instance="h"}', values: 1x10}
+      - {series: 'lantern_voters{region="lisbon",instance="b"}', values: 3x10}
+      - {series: 'lantern_voters{region="lisbon",instance="c"}', values: 3x10}
+      - {series: 'lantern_voters{region="sydney",instance="e"}', values: 5x10}
+      - {series: 'lantern_voters{region="sydney",instance="f"}', values: 5x10}
+      - {series: 'lantern_voters{region="sydney",instance="g"}', values: 5x10}
+      - {series: 'lantern_voters{region="sydney",instance="h"}', values: 5x10}
+      - {series: 'up{job="lantern",region="lisbon",instance="gateway-1"}', values: 1x10}
+      - {series: 'up{job="lantern",region="lisbon",instance="gateway-2"}', values: 1x10}
     alert_rule_test:
       - eval_time: 8m
         alertname: LanternOneFailureFromOutage
@@ -69,12 +77,27 @@ tests:
       - {series: 'up{job="lantern",region="lisbon",instance="b"}', values: 0x10}
       - {series: 'up{job="lantern",region="sydney",instance="c"}', values: 0x10}
       - {series: 'up{job="lantern",region="sydney",instance="d"}', values: 1x10}
+      - {series: 'lantern_lanes_stalled{region="sydney",instance="d"}', values: 0x10}
+      - {series: 'up{job="lantern",region="lisbon",instance="gateway"}', values: 1x10}
     alert_rule_test:
       - eval_time: 2m
         alertname: LanternCannotPublish
         exp_alerts:
           - exp_labels: {severity: page, region: lisbon}
             exp_annotations: {summary: "lisbon has lanes with no leader, and refuses their publishes"}
+
+  - name: a gateway that is lost is not taken for a replica
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lantern",region="lisbon",instance="g"}', values: 1 0x30}
+      - {series: 'lantern_gateway{region="lisbon",instance="g"}', values: 1 stale}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: LanternReplicaOut, exp_alerts: []}
+      - eval_time: 20m
+        alertname: LanternGatewayOut
+        exp_alerts:
+          - exp_labels: {severity: ticket, region: lisbon}
+            exp_annotations: {summary: 1 gateways of lisbon are down or not ready}
 
   - name: a sick replica, a limit that runs short and a refused project are named
     interval: 1m

@@ -4,12 +4,17 @@
 #     static_configs:
 #       - {targets: ["lis1.example:9400", "lis2.example:9400"], labels: {region: lisbon}}
 #
+# Put the gateways in the same job. `up` cannot tell them from replicas, so replicas are counted by
+# series that only they have.
+#
 # Most alerts are one for a region, not one for each of its replicas. `lantern status` says more.
 groups:
   - name: lantern-page
     rules:
       - alert: LanternCannotPublish
-        expr: min by (region) (lantern_lanes_stalled) > 0 or max by (region) (up{job="lantern"}) == 0
+        expr: >
+          min by (region) (lantern_lanes_stalled) > 0
+          or (count by (region) (up{job="lantern"}) unless count by (region) (lantern_lanes_stalled))
         for: 30s
         labels: {severity: page}
         annotations:
@@ -17,8 +22,8 @@ groups:
 
       - alert: LanternOneFailureFromOutage
         expr: >
-          sum by (region) (up{job="lantern"}) < count by (region) (up{job="lantern"})
-          and sum by (region) (up{job="lantern"}) <= floor(count by (region) (up{job="lantern"}) / 2) + 1
+          count by (region) (lantern_voters) < max by (region) (lantern_voters)
+          and count by (region) (lantern_voters) <= floor(max by (region) (lantern_voters) / 2) + 1
         for: 5m
         labels: {severity: page}
         annotations:
@@ -58,11 +63,23 @@ groups:
   - name: lantern-ticket
     rules:
       - alert: LanternReplicaOut
-        expr: count by (region) (up{job="lantern"} == 0 or lantern_ready == 0)
+        expr: >
+          count by (region) (
+            (up{job="lantern"} == 0 or lantern_ready == 0) unless on (instance) last_over_time(lantern_gateway[1d]))
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} replicas of {{ $labels.region }} are down or not ready"
+
+      # A target that has not answered as a gateway for a day counts as a replica, above.
+      - alert: LanternGatewayOut
+        expr: >
+          count by (region) (
+            (up{job="lantern"} == 0 or lantern_ready == 0) and on (instance) last_over_time(lantern_gateway[1d]))
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} gateways of {{ $labels.region }} are down or not ready"
 
       - alert: LanternReplicaSick
         expr: lantern_sick > 0

@@ -30,6 +30,10 @@ class KubernetesManifestTest {
     assertNull(at(statefulSet, "spec.updateStrategy"), "the default takes one pod at a time");
     assertEquals("/votez", at(replica, "startupProbe.httpGet.path"));
     assertTrue(at(replica, "lifecycle.preStop.exec.command").toString().contains("GET /stopz"));
+    assertTrue(
+        at(statefulSet, "spec.template.metadata").toString().contains("safe-to-evict=false"));
+    String processors = "-XX:ActiveProcessorCount=" + at(replica, "resources.requests.cpu");
+    assertTrue(at(replica, "env").toString().contains(processors));
   }
 
   private static Object at(Object node, String path) {
