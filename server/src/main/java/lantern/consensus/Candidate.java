@@ -164,8 +164,13 @@ final class Candidate implements Role {
     if (last.position() > 0) {
       var witnessed = group.host.witnesses.logIds(group.lane.id().number());
       if (!areMostSuspect() && witnessed.stream().noneMatch(this::lacks)) return last.epoch();
+      // A new region's first leader may fail before anybody has its first entry. Nothing is lost.
+      boolean isFirstStart =
+          group.log.committedThrough() == 0
+              && group.log.last().kind() == Entry.Kind.CONFIGURATION
+              && witnessed.stream().allMatch(logId -> logId.position() == 0);
       LOG.log(
-          System.Logger.Level.WARNING,
+          isFirstStart ? System.Logger.Level.DEBUG : System.Logger.Level.WARNING,
           "lane {0} starts a new epoch: {1}",
           group.lane.id(),
           areMostSuspect()

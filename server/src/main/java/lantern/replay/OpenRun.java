@@ -17,7 +17,7 @@ final class OpenRun implements Run {
   /** Bounds the log that a restart must read again. */
   private static final long FULL_LOG_BYTES = 24 << 20;
 
-  private static final int FULL_ENTRIES = 1 << Posting.POSITION_BITS;
+  static final int FULL_ENTRIES = 1 << Posting.POSITION_BITS;
   private static final int FIRST_CAPACITY = 16;
   private static final int POSTINGS_PER_BUCKET = 4;
   private static final int NONE = -1;

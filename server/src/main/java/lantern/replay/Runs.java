@@ -133,7 +133,10 @@ public final class Runs {
         if (rebuilt.isEmpty()) continue;
         delete(stored);
         store(rebuilt.get(), stored);
-        LOG.log(System.Logger.Level.WARNING, "Rebuilt {0} from the log", stored);
+        // One that was only put off, as in a catch-up, is no news.
+        if (stored.count() > 0) {
+          LOG.log(System.Logger.Level.WARNING, "Rebuilt {0} from the log", stored);
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package lantern.consensus;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -12,12 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import lantern.Warnings;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.consensus.Message.RequestVote;
 import lantern.consensus.Message.RequestVoteReply;
 import lantern.health.Health;
+import lantern.log.HardState;
 import lantern.log.Lane;
 import lantern.log.LaneIndex;
 import lantern.log.MemoryLog;
@@ -34,6 +37,9 @@ class ElectionTest {
   private final Tape c = Tape.up(new ReplicaId("c"));
   private final MemoryLog log = new MemoryLog();
   private final Group a = group();
+
+  /** What B and C vote with. */
+  private long joinToken;
 
   @Test
   void aRecoveryElectsWithTheIncarnationsThatWerePolled() {
@@ -72,6 +78,20 @@ class ElectionTest {
     assertFalse(a.asLeader().isPresent());
   }
 
+  @Test
+  void aFirstLeaderWhoseEntryReachedNobodyWarnsOfNoLoss() {
+    joinToken = HardState.SUSPECT;
+    try (var warnings = new Warnings(Candidate.class)) {
+      recoverWithIncarnations(2, 2);
+      log.sync();
+      a.stepDown(0);
+      recoverWithIncarnations(2, 2);
+
+      assertTrue(a.asLeader().isPresent());
+      assertEquals(List.of(), warnings.messages);
+    }
+  }
+
   private void recoverWithIncarnations(long preVotingIncarnation, long votingIncarnation) {
     a.advance(NOW);
     for (long incarnation : List.of(preVotingIncarnation, votingIncarnation)) {
@@ -81,11 +101,12 @@ class ElectionTest {
       a.receive(
           b.link,
           new RequestVoteReply(
-              request.term(), request.round(), new Incarnation(incarnation, 0), true),
+              request.term(), request.round(), new Incarnation(incarnation, joinToken), true),
           NOW);
       a.receive(
           c.link,
-          new RequestVoteReply(request.term(), request.round(), new Incarnation(3, 0), true),
+          new RequestVoteReply(
+              request.term(), request.round(), new Incarnation(3, joinToken), true),
           NOW);
     }
   }
