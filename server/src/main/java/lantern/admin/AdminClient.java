@@ -108,7 +108,7 @@ public final class AdminClient implements AutoCloseable {
     String found = "its admin port does not answer properly; check the config's addresses";
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof TimeoutException || cause instanceof HttpTimeoutException) {
-        return "does not answer; check its machine and the network to its admin port";
+        return "does not answer; check its machine, DNS and the network to its admin port";
       } else if (cause instanceof UnresolvedAddressException) {
         return "its name does not resolve; check DNS";
       } else if (cause instanceof ConnectException) {

@@ -45,6 +45,7 @@ final class Diagnosis {
     var everyone = regions.stream().flatMap(region -> region.states().stream()).toList();
     var diagnosis = new Diagnosis();
     everyone.forEach(diagnosis::checkLanes);
+    everyone.forEach(diagnosis::checkNames);
     regions.forEach(diagnosis::checkAnswers);
     regions.forEach(diagnosis::checkLostGateways);
     everyone.forEach(diagnosis::checkHealth);
@@ -52,11 +53,8 @@ final class Diagnosis {
     everyone.forEach(diagnosis::checkDisk);
     everyone.forEach(diagnosis::checkLimits);
     bottlenecks.forEach(diagnosis::checkBottleneck);
-    Set<String> stalledHomes =
-        regions.stream().filter(Diagnosis::isStalled).map(RegionView::region).collect(toSet());
-    Set<String> deadHomes =
-        regions.stream().filter(Diagnosis::isMostlyDown).map(RegionView::region).collect(toSet());
-    everyone.forEach(state -> diagnosis.checkHomes(state, stalledHomes, deadHomes));
+    regions.forEach(region -> diagnosis.checkHomes(region, regions));
+    regions.forEach(region -> diagnosis.checkLinks(region, regions));
     everyone.forEach(diagnosis::checkDetours);
     regions.forEach(diagnosis::checkNeighbours);
     regions.forEach(diagnosis::checkVoters);
@@ -140,39 +138,44 @@ final class Diagnosis {
             .formatted(String.join(", ", far)));
   }
 
-  private static boolean isMostlyDown(RegionView region) {
-    return 2 * region.states().size() <= region.replicas().size();
-  }
-
   private static Stream<String> troubles(ReplicaState state) {
     return state.lanes().stream().map(Lane::trouble).filter(Objects::nonNull);
   }
 
   /** Everyone is cut off from a home that cannot publish, and that has been said already. */
-  private void checkHomes(ReplicaState state, Set<String> stalledHomes, Set<String> deadHomes) {
-    for (ReplicaState.Home home : state.homes()) {
-      if (stalledHomes.contains(home.home())) continue;
-      switch (home.state()) {
-        case "cut_off" ->
-            note(
-                state,
-                "cut off from "
-                    + home.home()
-                    + (deadHomes.contains(home.home())
-                        ? ", where too few replicas answer; start them"
-                        : "; check the network to its peer ports, and peer_tls"));
-        case "lagging" ->
-            note(
-                state,
-                "over 1 s behind %s; if that lasts, look for a full link or a busy processor"
-                    .formatted(home.home()));
-        default -> {}
+  private void checkHomes(RegionView region, List<RegionView> homes) {
+    for (ReplicaState state : region.states()) {
+      for (ReplicaState.Home standing : state.homes()) {
+        homes.stream()
+            .filter(home -> home.region().equals(standing.home()) && !isStalled(home))
+            .findFirst()
+            .flatMap(home -> new Reach(region, home).trouble(standing))
+            .ifPresent(what -> note(state, what));
       }
     }
   }
 
+  private void checkLinks(RegionView region, List<RegionView> homes) {
+    for (RegionView home : homes) {
+      new Reach(region, home)
+          .deadLink()
+          .ifPresent(what -> note(region.region(), region.region(), what));
+    }
+  }
+
+  private void checkNames(ReplicaState state) {
+    var names = Reach.unresolved(state);
+    if (names.isEmpty()) return;
+    String others = names.size() == 1 ? "" : " and " + (names.size() - 1) + " more";
+    note(
+        state,
+        "finds no address for %s%s; check DNS, and the peer names in the config"
+            .formatted(names.getFirst(), others));
+  }
+
   private void checkHealth(ReplicaState state) {
     String sick = state.sick();
+    if (state.disk().refusesWrites()) return; // Writes that keep failing look like ones that hang.
     if (sick != null && !sick.equals(state.notReady())) note(state, "is sick: " + sick);
   }
 
@@ -229,6 +232,12 @@ final class Diagnosis {
   private void checkDisk(ReplicaState state) {
     String room = state.disk().room();
     if (room.equals("plenty")) return;
+    if (state.disk().refusesWrites()) {
+      note(
+          state,
+          "the disk refuses writes; its log says why. Check its space, inodes (df -i), quota and mount options");
+      return;
+    }
     note(
         state,
         (room.equals("full") ? "the disk is full" : "the disk is nearly full")
@@ -238,6 +247,7 @@ final class Diagnosis {
   private void checkNeighbours(RegionView region) {
     var unheard =
         region.states().stream().flatMap(s -> s.silentNeighbours().stream()).collect(toSet());
+    if (new Reach(region, region).lacksAddresses()) return;
     for (ReplicaState state : region.states()) {
       if (!unheard.contains(state.replica())) continue;
       note(state, "runs, but a neighbour cannot hear it; check its peer port, and peer_tls");

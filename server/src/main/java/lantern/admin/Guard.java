@@ -65,8 +65,20 @@ record Guard(Access access, Router router) implements HttpHandler {
         return Reply.error(403, "forbidden", "the token lacks `admin`");
       }
     }
-    return router
-        .route(exchange.getRequestMethod().replace("HEAD", "GET"), path, exchange)
+    // HAProxy's health checks are OPTIONS by default.
+    String method = exchange.getRequestMethod().replace("HEAD", "GET").replace("OPTIONS", "GET");
+    return (path.equals("/") ? root(method, exchange) : router.route(method, path, exchange))
         .orElseGet(() -> Reply.error(404, "not_found", "no such path for this method"));
+  }
+
+  /** Most load balancers check {@code /} by default, so only a browser is spared a 503 there. */
+  private Optional<Reply> root(String method, HttpExchange exchange)
+      throws IOException, Probe.Stuck {
+    Optional<Reply> page = router.route(method, "/", exchange);
+    String accept = exchange.getRequestHeaders().getFirst("Accept");
+    if (page.isPresent() && accept != null && accept.contains("text/html")) return page;
+    return router
+        .route(method, "/readyz", exchange)
+        .map(readiness -> readiness.status() == 200 ? page.orElse(readiness) : readiness);
   }
 }

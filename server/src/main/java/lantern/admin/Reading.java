@@ -111,7 +111,10 @@ record Reading(
         peers(),
         clients(gateway),
         new ReplicaState.Disk(
-            replica.room().name().toLowerCase(Locale.ROOT), disk.usedBytes(), disk.freeBytes()),
+            replica.room().name().toLowerCase(Locale.ROOT),
+            disk.usedBytes(),
+            disk.freeBytes(),
+            disk.refusesWrites()),
         keyTroubles,
         expiries,
         replica.sickness() == Stall.NONE ? null : replica.sickness().advice(),
@@ -144,7 +147,12 @@ record Reading(
     new TreeMap<>(network.onTcp())
         .forEach((id, cause) -> causes.put(regionOf(id), cause.name().toLowerCase(Locale.ROOT)));
     return new ReplicaState.Peers(
-        List.copyOf(causes.keySet()), causes, formats, network.strangers());
+        List.copyOf(causes.keySet()),
+        causes,
+        formats,
+        network.strangers(),
+        names(network.unresolved()),
+        replica.relay().heardRegions().stream().map(Region::name).toList());
   }
 
   private String regionOf(ReplicaId id) {

@@ -125,16 +125,21 @@ public record ReplicaState(
    * @param tcpCauses for each of those, {@code blocked}, {@code small_packets} or {@code policed}
    * @param otherFormats the regions with replicas that it refuses for their peer format, and which
    * @param otherClusters the processes that it refuses for their cluster's name
+   * @param unresolved the replicas whose peer names DNS does not answer for
+   * @param heardRegions those that it hears straight; null from a release that is too old to say
    */
   public record Peers(
       List<String> udpBlockedTo,
       Map<String, String> tcpCauses,
       Map<String, Long> otherFormats,
-      List<NetworkReport.Stranger> otherClusters) {
-    /** A replica on peer format 2 reports neither causes nor clusters. */
+      List<NetworkReport.Stranger> otherClusters,
+      List<String> unresolved,
+      @Nullable List<String> heardRegions) {
+    /** Older releases report fewer of these. */
     public Peers {
       tcpCauses = Objects.requireNonNullElse(tcpCauses, Map.of());
       otherClusters = Objects.requireNonNullElse(otherClusters, List.of());
+      unresolved = Objects.requireNonNullElse(unresolved, List.of());
     }
   }
 
@@ -143,6 +148,7 @@ public record ReplicaState(
 
   /**
    * @param room {@code plenty}, {@code short} or {@code full}
+   * @param refusesWrites so it counts as full, whatever is free
    */
-  public record Disk(String room, long usedBytes, long freeBytes) {}
+  public record Disk(String room, long usedBytes, long freeBytes, boolean refusesWrites) {}
 }

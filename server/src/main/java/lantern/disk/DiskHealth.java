@@ -59,6 +59,7 @@ final class DiskHealth {
         freeBytes,
         fsyncs.snapshot(),
         writeFailures.sum(),
+        isFailing(),
         damagedReads.sum(),
         repairs.sum());
   }

@@ -7,6 +7,7 @@ import lantern.meter.Histogram;
  *
  * @param usedBytes what the lanes' logs take up
  * @param freeBytes what is left on their file system
+ * @param refusesWrites some kind of write is failing now
  * @param damagedReads how often a stretch of a log was found damaged
  * @param repairs how often such a stretch was rewritten
  */
@@ -15,5 +16,6 @@ public record DiskReport(
     long freeBytes,
     Histogram.Snapshot fsyncs,
     long writeFailures,
+    boolean refusesWrites,
     long damagedReads,
     long repairs) {}

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
+import lantern.gateway.wire.ProxyProtocol;
 import lantern.gateway.wire.Valve;
 
 /** Netty's decoder, which limits only the headers' bytes. A tiny header costs 50 times its size. */
@@ -53,6 +54,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
     if (valve.isShut()) return;
+    if (largestHeadBytes == 0) ProxyProtocol.warnIfHeader(in);
     int before = in.readerIndex();
     super.decode(context, in, out);
     if (!inBody) headBytes += in.readerIndex() - before;

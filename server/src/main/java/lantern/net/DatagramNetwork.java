@@ -6,10 +6,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Datagrams;
 import lantern.peer.Pipe;
@@ -22,14 +19,19 @@ final class DatagramNetwork implements Datagrams {
   private final Channels channels;
   private final PeerNetwork.Inbox inbox;
   private final Sessions sessions;
-  private final Map<ReplicaId, InetSocketAddress> addresses = new HashMap<>();
-  private final Set<ReplicaId> lookingUp = new HashSet<>();
+  private final Addresses addresses;
   private volatile @Nullable UdpSocket socket;
   private volatile Map<ReplicaId, TcpCause> onTcp = Map.of();
 
   DatagramNetwork(
-      EventLoop loop, ReplicaId self, Dialler dialler, Channels channels, PeerNetwork.Inbox inbox) {
+      EventLoop loop,
+      ReplicaId self,
+      Addresses addresses,
+      Dialler dialler,
+      Channels channels,
+      PeerNetwork.Inbox inbox) {
     this.loop = loop;
+    this.addresses = addresses;
     this.dialler = dialler;
     this.channels = channels;
     this.inbox = inbox;
@@ -118,18 +120,12 @@ final class DatagramNetwork implements Datagrams {
 
     @Override
     public void lookUp(ReplicaId peer) {
-      if (!lookingUp.add(peer)) return;
-      dialler.lookUp(
-          peer,
-          address -> {
-            lookingUp.remove(peer);
-            if (!address.isUnresolved()) addresses.put(peer, address);
-          });
+      addresses.lookUp(peer);
     }
 
     @Override
     public void sendPacket(ReplicaId to, byte[] packet) {
-      var address = addresses.get(to);
+      var address = addresses.last(to).orElse(null);
       var bound = socket;
       if (address != null && bound != null) bound.send(address, packet);
     }

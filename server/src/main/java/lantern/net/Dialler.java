@@ -1,6 +1,7 @@
 package lantern.net;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -11,22 +12,23 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.function.Consumer;
 import lantern.cluster.ReplicaId;
-import lantern.config.Config;
 import lantern.peer.Service;
 import org.jspecify.annotations.Nullable;
 
 /** Opens connections to other replicas, and checks who has answered. */
 final class Dialler {
   private static final byte[] NOTHING = {};
+  private static final long LOOK_UP_AGAIN_SECONDS = 10;
 
   private final EventLoop loop;
-  private final Config config;
+  private final Addresses addresses;
   private final ReplicaId self;
   private final Channels channels;
+  private boolean hasDialled;
 
-  Dialler(EventLoop loop, Config config, ReplicaId self, Channels channels) {
+  Dialler(EventLoop loop, Addresses addresses, ReplicaId self, Channels channels) {
     this.loop = loop;
-    this.config = config;
+    this.addresses = addresses;
     this.self = self;
     this.channels = channels;
   }
@@ -39,17 +41,21 @@ final class Dialler {
       Connection connection, @Nullable Service service, Consumer<byte[]> frames, Runnable greeted) {
     var greeting =
         new Greeting(self, connection.peer(), channels.cluster, Optional.ofNullable(service));
-    lookUp(connection.peer(), address -> connect(address, connection, greeting, frames, greeted));
-  }
-
-  /** Looking up a name blocks, and is done anew each time so that a machine can be replaced. */
-  void lookUp(ReplicaId peer, Consumer<InetSocketAddress> found) {
-    var named = config.replica(peer).peer();
-    Thread.startVirtualThread(
-        () -> {
-          var address = new InetSocketAddress(named.getHostString(), named.getPort());
-          if (!loop.isShuttingDown()) loop.execute(() -> found.accept(address));
-        });
+    if (!hasDialled) {
+      hasDialled = true;
+      loop.scheduleWithFixedDelay(addresses::lookUpMissing, 0, LOOK_UP_AGAIN_SECONDS, SECONDS);
+    }
+    addresses
+        .find(connection.peer())
+        .thenAccept(
+            found -> {
+              if (loop.isShuttingDown()) return;
+              loop.execute(
+                  () ->
+                      found.ifPresentOrElse(
+                          address -> connect(address, connection, greeting, frames, greeted),
+                          connection::close));
+            });
   }
 
   private void connect(
@@ -58,7 +64,6 @@ final class Dialler {
       Greeting greeting,
       Consumer<byte[]> frames,
       Runnable greeted) {
-    if (address.isUnresolved()) connection.close();
     if (connection.isClosed()) return;
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
     client.option(

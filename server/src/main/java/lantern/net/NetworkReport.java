@@ -10,9 +10,13 @@ import lantern.cluster.ReplicaId;
  * @param onTcp the replicas to which datagrams go over TCP, and why
  * @param otherFormats the replicas that were lately refused for their peer format, and that format
  * @param strangers the processes that were lately refused for their cluster's name
+ * @param unresolved the replicas whose peer names DNS does not answer for
  */
 public record NetworkReport(
-    Map<ReplicaId, TcpCause> onTcp, Map<ReplicaId, Long> otherFormats, List<Stranger> strangers) {
+    Map<ReplicaId, TcpCause> onTcp,
+    Map<ReplicaId, Long> otherFormats,
+    List<Stranger> strangers,
+    List<ReplicaId> unresolved) {
   /**
    * A process of another cluster.
    *

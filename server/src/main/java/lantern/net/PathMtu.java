@@ -8,8 +8,9 @@ import java.util.function.IntConsumer;
 import lantern.peer.Datagrams;
 
 /**
- * Finds the largest datagram that a UDP path carries, as in RFC 8899: start from a base size, grow
- * only to a size that has arrived, and fall back when large packets vanish while small ones cross.
+ * Finds the largest datagram that a UDP path carries, by the method of RFC 8899, with shorter
+ * timers: start from a base size, grow only to a size that has arrived, and fall back when large
+ * packets vanish while small ones cross.
  *
  * <p>Each report asks for the largest packet that has arrived from some number on. Between searches
  * it asks about the largest datagram lately sent, so a working path costs no probes. Falling back

@@ -2,6 +2,7 @@ package lantern.net;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,7 @@ public final class PeerNetwork implements Network, Datagrams {
 
   private final Inbox inbox;
   private final Channels channels;
+  private final Addresses addresses;
   private final Dialler dialler;
   private final Acceptor acceptor;
   private final DatagramNetwork datagrams;
@@ -35,9 +37,10 @@ public final class PeerNetwork implements Network, Datagrams {
       EventLoop loop, Config config, ReplicaId self, Optional<PeerTls> tls, Inbox inbox) {
     this.inbox = inbox;
     this.channels = new Channels(tls, config.cluster().orElse(""));
-    this.dialler = new Dialler(loop, config, self, channels);
+    this.addresses = new Addresses(config.replicas(), InetAddress::getByName, System::nanoTime);
+    this.dialler = new Dialler(loop, addresses, self, channels);
     this.acceptor = new Acceptor(loop, config.topology(), self, channels, new Accepted());
-    this.datagrams = new DatagramNetwork(loop, self, dialler, channels, inbox);
+    this.datagrams = new DatagramNetwork(loop, self, addresses, dialler, channels, inbox);
   }
 
   /** Has each gateway served by the next of these, which run on other threads. Call it first. */
@@ -97,7 +100,8 @@ public final class PeerNetwork implements Network, Datagrams {
             .flatMap(network -> network.channels.strangers.recent().stream())
             .distinct()
             .toList();
-    return new NetworkReport(datagrams.onTcp(), acceptor.otherFormats(), strangers);
+    return new NetworkReport(
+        datagrams.onTcp(), acceptor.otherFormats(), strangers, addresses.failing());
   }
 
   private final class Accepted implements Acceptor.Sink {

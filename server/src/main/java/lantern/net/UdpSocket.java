@@ -113,11 +113,17 @@ public final class UdpSocket {
 
   /** Says so if the kernel has granted too small a buffer. */
   void checkBuffer() {
-    if (channel.config().getOption(ChannelOption.SO_RCVBUF) >= BUFFER_BYTES) return;
+    if (grantedBufferBytes() >= BUFFER_BYTES) return;
     LOG.log(
         System.Logger.Level.WARNING,
         "bursts from other regions may be lost and sent again: raise net.core.rmem_max to "
             + BUFFER_BYTES);
+  }
+
+  /** Linux reports twice what it granted. The JDK's sockets halve that, and Netty's own do not. */
+  int grantedBufferBytes() {
+    int reported = channel.config().getOption(ChannelOption.SO_RCVBUF);
+    return Epoll.isAvailable() ? reported / 2 : reported;
   }
 
   boolean neverFragments() {

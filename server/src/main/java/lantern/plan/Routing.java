@@ -57,6 +57,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private @Nullable ReplicaId designated;
   private @Nullable Planner planner;
   private Plan plan = Plan.NONE;
+  private List<Region> heard = List.of();
   private long planAtNanos;
   private long surveyedAtNanos;
   private long floodedAtNanos;
@@ -101,6 +102,11 @@ public final class Routing implements Endpoint, Wan.Listener {
 
   public boolean isPlanner() {
     return planner != null;
+  }
+
+  /** The other regions that this replica hears straight. Only a puller listens to them all. */
+  public List<Region> heard() {
+    return heard;
   }
 
   public List<Bottleneck> bottlenecks() {
@@ -149,6 +155,7 @@ public final class Routing implements Endpoint, Wan.Listener {
 
   private void survey(Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
     var survey = new Survey(meter.read(nowNanos), feeds.get());
+    heard = List.copyOf(survey.inflows().keySet());
     if (!isDue(survey.isCongested(), surveyedAtNanos, nowNanos)) return;
     surveyedAtNanos = nowNanos;
     meter.restart(nowNanos);

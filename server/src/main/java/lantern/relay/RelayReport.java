@@ -12,12 +12,14 @@ import lantern.plan.Plan.Bottleneck;
  *
  * @param feeds the lanes that it pulls into its region, once the parent has accepted
  * @param totals for each other home, since the process started
+ * @param heardRegions those that it hears straight
  * @param bottlenecks the links and egresses that the planner has seen full
  */
 public record RelayReport(
     List<Feed> feeds,
     Map<Region, Totals> totals,
     List<ReplicaId> silentNeighbours,
+    List<Region> heardRegions,
     List<Bottleneck> bottlenecks) {
   public record Feed(LaneId lane, Region parent) {}
 

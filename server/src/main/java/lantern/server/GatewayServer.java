@@ -47,7 +47,7 @@ public final class GatewayServer {
     var upstream = links.core;
     port =
         Gateway.start(
-            Server.bound(client, Optional.empty()),
+            Binding.AS_LISTED.of(client),
             new Gateway.Parts(
                 topology,
                 region,
@@ -76,7 +76,7 @@ public final class GatewayServer {
                 links.receivedBytes::sum,
                 () -> links.ask(upstream::report)));
     links.start();
-    admin.listen(Server.bound(adminAddress, Optional.empty()));
+    admin.listen(Binding.AS_LISTED.of(adminAddress));
   }
 
   /** Never returns. SIGTERM drains the gateway and ends the process with code 0. */
@@ -126,12 +126,17 @@ public final class GatewayServer {
   private Optional<String> notReady() {
     if (stopping) return Optional.of("stopping");
     if (!links.core.isReady()) {
-      return links.network.report().strangers().stream()
+      var network = links.network.report();
+      String suspects = network.unresolved().isEmpty() ? "" : "DNS, ";
+      return network.strangers().stream()
           .findFirst()
           .map(stranger -> "it " + stranger.advice())
           .or(
               () ->
-                  Optional.of("it reaches no ready replica; check their peer ports, and peer_tls"));
+                  Optional.of(
+                      "it reaches no ready replica; check "
+                          + suspects
+                          + "their peer ports, and peer_tls"));
     }
     if (!security.hasKeys()) return Optional.of("it has no token keys; check auth.jwks_url");
     return Optional.empty();

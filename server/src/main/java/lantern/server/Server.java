@@ -1,7 +1,6 @@
 package lantern.server;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -39,6 +38,8 @@ public final class Server {
     this.config = config;
     var listed = config.replica(self);
     var topology = config.topology();
+    var binding = new Binding(bindHost);
+    var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
     var security = Security.open(config);
     disk = Disk.open(data, config.cluster().orElse(""), self, topology, core::wake);
     indexes =
@@ -54,7 +55,7 @@ public final class Server {
     replica = new RunningReplica(core, config, self, disk, indexes, security.peerTls());
     gateway =
         Gateway.start(
-            bound(listed.client(), bindHost),
+            binding.of(listed.client()),
             new Gateway.Parts(
                 topology,
                 listed.region(),
@@ -72,9 +73,9 @@ public final class Server {
     gateways =
         new GatewayThreads(
             config, self, security.peerTls(), indexes, replica, gateway.publishBytes());
-    replica.start(bound(listed.peer(), bindHost), gateways.networks());
+    replica.start(peerAddress, gateways.networks());
     Admin.start(
-        bound(listed.admin(), bindHost),
+        binding.of(listed.admin()),
         new Admin.Parts(
             config,
             self,
@@ -124,17 +125,5 @@ public final class Server {
     LOG.log(System.Logger.Level.INFO, "stopped");
     // A signal would otherwise set the exit code.
     Exit.halt(0);
-  }
-
-  static InetSocketAddress bound(InetSocketAddress listed, Optional<String> bindHost)
-      throws IOException {
-    var address = new InetSocketAddress(bindHost.orElse(listed.getHostString()), listed.getPort());
-    if (address.isUnresolved()) {
-      throw new IOException(
-          "cannot find the address of "
-              + address.getHostString()
-              + "; check the name, or listen on 0.0.0.0 (for a replica, with --bind)");
-    }
-    return address;
   }
 }

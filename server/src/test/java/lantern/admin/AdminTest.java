@@ -71,6 +71,19 @@ class AdminTest {
   }
 
   @Test
+  void loadBalancersDefaultChecksFollowReadiness() throws Exception {
+    var none = HttpRequest.BodyPublishers.noBody();
+    for (int status : List.of(200, 503)) {
+      for (String method : List.of("GET", "HEAD", "OPTIONS")) {
+        assertEquals(status, send(request("/").method(method, none)).statusCode());
+        assertEquals(status, send(request("/readyz").method(method, none)).statusCode());
+      }
+      assertEquals(200, send(request("/").header("Accept", "text/html,*/*")).statusCode());
+      replica.notReady = "copying lanes";
+    }
+  }
+
+  @Test
   void aRolloutLearnsWithoutATokenWhenToStopAReplicaAndWhenToGoOn() throws Exception {
     assertEquals(200, send(request("/stopz")).statusCode());
     assertEquals(200, send(request("/votez")).statusCode());
@@ -151,8 +164,8 @@ class AdminTest {
 
     assertEquals(List.of(), served.stream().filter(name -> !manual.contains(name)).toList());
     assertEquals(
-        // With no TLS there is no certificate.
-        List.of("lantern_certificate_expiry_timestamp_seconds"),
+        // A replica has no gateway's series, and with no TLS no certificate.
+        List.of("lantern_gateway", "lantern_certificate_expiry_timestamp_seconds"),
         metricNames(alerts).stream()
             .filter(name -> !served.contains(name) && !ofRelays.contains(name))
             .toList());

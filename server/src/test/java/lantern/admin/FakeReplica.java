@@ -65,9 +65,9 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 this,
                 this,
                 () -> clients,
-                () -> new DiskReport(1, 2, new Histogram().snapshot(), 0, 0, 0),
+                () -> new DiskReport(1, 2, new Histogram().snapshot(), 0, false, 0, 0),
                 () -> new IndexReport(1, 2, 3, 4, 5),
-                () -> new NetworkReport(Map.of(), Map.of(), List.of()),
+                () -> new NetworkReport(Map.of(), Map.of(), List.of(), List.of()),
                 List::of,
                 List::of,
                 meters));
@@ -91,6 +91,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             List.of(new RelayReport.Feed(new LaneId(SYDNEY, 3), SYDNEY)),
             Map.of(SYDNEY, new RelayReport.Totals(11, 10, 900, 0, 2)),
             List.of(),
+            List.of(SYDNEY),
             List.of(new Plan.Bottleneck(SYDNEY, null, 500, 600, true)));
     return CompletableFuture.completedFuture(
         new ReplicaReport(ID, notReady, sickness, Room.PLENTY, groups, List.of(), relay, Map.of()));

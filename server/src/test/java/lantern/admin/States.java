@@ -26,7 +26,8 @@ public final class States {
   public List<Home> homes = List.of();
   public List<ReplicaState.Feed> feeds = List.of();
   public ReplicaState.Peers peers =
-      new ReplicaState.Peers(List.of(), Map.of(), Map.of(), List.of());
+      new ReplicaState.Peers(List.of(), Map.of(), Map.of(), List.of(), List.of(), null);
+  public ReplicaState.Disk disk = new ReplicaState.Disk("plenty", 0, 50_000_000_000L, false);
   public Map<String, Long> certificateExpiries = Map.of();
 
   private final String region;
@@ -59,7 +60,7 @@ public final class States {
         detouredHomes,
         peers,
         new ReplicaState.Clients(10_000, 0, 0, 0, 0),
-        new ReplicaState.Disk("plenty", 0, 50_000_000_000L),
+        disk,
         List.of(),
         certificateExpiries,
         number == 2 ? secondIsSick : null,

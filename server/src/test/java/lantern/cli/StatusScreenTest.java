@@ -135,7 +135,9 @@ class StatusScreenTest {
             List.of("mumbai", "paris", "sydney", "tokyo"),
             Map.of("mumbai", "blocked", "paris", "policed", "tokyo", "small_packets"),
             Map.of("oregon", 1L),
-            List.of(new NetworkReport.Stranger("lisbon-1 at 10.0.0.7", "staging")));
+            List.of(new NetworkReport.Stranger("lisbon-1 at 10.0.0.7", "staging")),
+            List.of(),
+            List.of());
 
     String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
 

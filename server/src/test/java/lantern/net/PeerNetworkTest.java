@@ -114,7 +114,7 @@ class PeerNetworkTest {
         var b = new Loopback(config, B, atB::add)) {
       assertHangsUp(new Greeting(Greeting.PEER_FORMAT, A, B, "", 99).encode());
       knockUntilHeard(a);
-      assertEquals(new NetworkReport(Map.of(), Map.of(), List.of()), b.network.report());
+      assertEquals(new NetworkReport(Map.of(), Map.of(), List.of(), List.of()), b.network.report());
     }
   }
 
