@@ -8,7 +8,7 @@ import lantern.peer.WireWriter;
  * A region that is cut off from a lane. It is in the log, and in the lane's own time, so that every
  * later leader ends the hold at the same moment.
  *
- * @param receivedThrough how far the region had the lane when it was last heard
+ * @param receivedThrough the last position that the region confirmed; see {@link Receipts}
  */
 record Absence(Region region, long sinceClockMillis, long receivedThrough) {
   static Absence read(WireReader in) {

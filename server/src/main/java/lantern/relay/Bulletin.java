@@ -2,6 +2,7 @@ package lantern.relay;
 
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
+import lantern.log.Entry;
 import lantern.log.LogId;
 import lantern.log.RegionRoom;
 
@@ -18,6 +19,11 @@ record Bulletin(
     boolean disputed,
     RegionRoom room,
     long atNanos) {
+
+  /** A region that holds a lost history shows nothing of the home's. */
+  LogId shownMark() {
+    return disputed ? Entry.NONE.logId() : mark;
+  }
 
   Bulletin at(long nanos) {
     return new Bulletin(region, puller, side, mark, disputed, room, nanos);

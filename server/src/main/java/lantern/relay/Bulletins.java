@@ -61,6 +61,12 @@ final class Bulletins {
     return false;
   }
 
+  boolean hearsMajorityOf(Region region, long nowNanos) {
+    return byPuller.values().stream()
+        .filter(it -> it.region().equals(region) && it.side().isMajority())
+        .anyMatch(it -> nowNanos - it.atNanos() < RIVAL_FOR_NANOS);
+  }
+
   /** The newest word from the side of a region that is fed. */
   @Nullable Bulletin of(Region region, long nowNanos) {
     Bulletin newest = null;

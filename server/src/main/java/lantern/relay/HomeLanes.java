@@ -16,12 +16,13 @@ public interface HomeLanes {
   /** Another region holds a mark that is not in this lane. If that is so, the epoch changes. */
   void dispute(LaneId lane, LogId theirs, long nowNanos);
 
-  /** News of another region, by any path. Each home replica needs it about twice a second. */
-  void heard(Region region, Progress progress, long nowNanos);
-
   /**
-   * @param received for each of this home's lanes, by number, how far the region shows it. Only the
-   *     epoch and the position count.
+   * News of another region, by any path. Each home replica needs it about twice a second.
+   *
+   * @param shown how far the region shows the lane. Only the epoch and the position count.
    */
-  record Progress(LogId[] received, RegionRoom room) {}
+  void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos);
+
+  /** The state of the disks of all this region's replicas, whether or not they vote. */
+  void noteOwnRoom(RegionRoom room);
 }

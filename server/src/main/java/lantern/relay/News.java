@@ -5,43 +5,47 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Arrays;
 import java.util.List;
 import lantern.cluster.Region;
-import lantern.log.Entry;
-import lantern.log.LogId;
 
-/** Gathers the bulletins of one other region from this home's lanes, and tells the home. */
+/** Tells the home what one other region's bulletins say of each of the home's lanes. */
 final class News {
   private static final long TELL_EVERY_NANOS = MILLISECONDS.toNanos(400);
 
   private final Region region;
   private final List<LaneRelay> homeLanes;
   private final HomeLanes home;
-  private final LogId[] received;
-  private long toldThroughNanos = Long.MIN_VALUE;
+
+  /** By the lane's number, the time of the last bulletin that the home was told of. */
+  private final long[] toldThroughNanos;
+
   private long tellAtNanos;
 
   News(Region region, List<LaneRelay> homeLanes, HomeLanes home, long nowNanos) {
     this.region = region;
     this.homeLanes = homeLanes;
     this.home = home;
-    this.received = new LogId[homeLanes.size()];
+    this.toldThroughNanos = new long[homeLanes.size()];
     this.tellAtNanos = nowNanos;
-    Arrays.fill(received, Entry.NONE.logId());
+    Arrays.fill(toldThroughNanos, Long.MIN_VALUE);
   }
 
+  /**
+   * Sides are the region's. If all who keep a lane are in the minority, no rival outranks their
+   * puller, yet the majority's subscribers see nothing of that lane. So its marks do not count.
+   */
   void tend(long nowNanos) {
     if (nowNanos < tellAtNanos) return;
     tellAtNanos = nowNanos + TELL_EVERY_NANOS;
-    Bulletin newest = null;
+    boolean isMajorityHeard =
+        homeLanes.stream().anyMatch(lane -> lane.bulletins().hearsMajorityOf(region, nowNanos));
     for (var lane : homeLanes) {
       var bulletin = lane.bulletins().of(region, nowNanos);
       if (bulletin == null) continue;
       var id = lane.supply().id();
       if (bulletin.disputed()) home.dispute(id, bulletin.mark(), nowNanos);
-      else received[id.number()] = bulletin.mark();
-      if (newest == null || bulletin.atNanos() > newest.atNanos()) newest = bulletin;
+      if (isMajorityHeard && !bulletin.side().isMajority()) continue;
+      if (bulletin.atNanos() <= toldThroughNanos[id.number()]) continue;
+      toldThroughNanos[id.number()] = bulletin.atNanos();
+      home.heard(region, id, bulletin.shownMark(), bulletin.room(), nowNanos);
     }
-    if (newest == null || newest.atNanos() <= toldThroughNanos) return;
-    toldThroughNanos = newest.atNanos();
-    home.heard(region, new HomeLanes.Progress(received.clone(), newest.room()), nowNanos);
   }
 }

@@ -21,6 +21,7 @@ import lantern.log.LaneIndex;
 import lantern.log.LaneLog;
 import lantern.log.LogId;
 import lantern.log.MemoryLog;
+import lantern.log.RegionRoom;
 import lantern.log.Room;
 import lantern.peer.Link;
 import lantern.peer.Network;
@@ -168,7 +169,10 @@ final class Pair {
     public void dispute(LaneId lane, LogId theirs, long nowNanos) {}
 
     @Override
-    public void heard(Region region, Progress progress, long nowNanos) {}
+    public void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos) {}
+
+    @Override
+    public void noteOwnRoom(RegionRoom room) {}
   }
 
   private final class End implements Pipe {

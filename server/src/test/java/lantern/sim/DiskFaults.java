@@ -56,10 +56,7 @@ final class DiskFaults {
         region.stream()
             .filter(it -> it.equals(victim) || shortages.getOrDefault(it, 0) > 0)
             .count();
-    if (2 * areShort >= region.size()) {
-      if (sparesMajorities) return () -> {};
-      world.judge.holdsMayEndEarly = true;
-    }
+    if (sparesMajorities && 2 * areShort >= region.size()) return () -> {};
     var volume = victim.disk.volume;
     switch (random.nextInt(4)) {
       case 0 -> victim.room = Room.SHORT;

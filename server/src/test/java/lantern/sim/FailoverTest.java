@@ -203,13 +203,13 @@ class FailoverTest {
     assertEquals(List.of(voter), world.settle().runFor(ofSeconds(1)).leaders(lane));
   }
 
-  private static void order(World world, Change change, int voters) {
+  static void order(World world, Change change, int voters) {
     world.runUntil(
         "the change is made",
         () -> {
-          world.machines.forEach(
-              machine -> assertEquals(Optional.empty(), machine.process.change(change)));
-          return world.machines.stream()
+          var home = world.in(0);
+          home.forEach(machine -> assertEquals(Optional.empty(), machine.process.change(change)));
+          return home.stream()
               .flatMap(machine -> machine.process.report().groups().stream())
               .allMatch(group -> group.voters().size() == voters);
         });

@@ -40,15 +40,17 @@ final class Judge implements Watcher, AutoCloseable {
   private final Map<String, Attempt> attempts = new HashMap<>();
   private final Set<String> stored = new HashSet<>();
   private final Set<String> refused = new HashSet<>();
+  private final Shortages shortages;
+
+  /** The chains of the entries that were written while their home might end its holds. */
+  private final Set<Long> writtenInShortage = new HashSet<>();
 
   /** Disks were lost in a way that no promise covers, so histories are no longer judged. */
   boolean historyIsLost;
 
-  /** Most of some region's disks have been short of room. */
-  boolean holdsMayEndEarly;
-
   Judge(World world) {
     this.world = world;
+    this.shortages = new Shortages(world);
   }
 
   static void require(boolean holds, String promise) {
@@ -123,8 +125,7 @@ final class Judge implements Watcher, AutoCloseable {
     require(
         syncedBy.getOrDefault(entry.chain(), new BitSet()).cardinality() > voters / 2,
         "an entry commits only once a majority has synced it");
-    if (entry.expiredThrough() > previous.expiredThrough())
-      checkExpiry(lane, truth, entry.expiredThrough());
+    if (entry.expiredThrough() > previous.expiredThrough()) checkExpiry(lane, truth, entry);
     boolean newTerm = entry.term() != previous.term();
     if (entry.kind() != Entry.Kind.CONFIGURATION) {
       if (newTerm) world.count("leaders elected, or handed a lane");
@@ -167,10 +168,11 @@ final class Judge implements Watcher, AutoCloseable {
         "a key is stored once");
   }
 
-  private void checkExpiry(LaneId lane, Truth truth, long position) {
+  private void checkExpiry(LaneId lane, Truth truth, Entry entry) {
+    long position = entry.expiredThrough();
     if (!world.settings.steadyClocks() || lostHomes.contains(lane.home())) return;
     for (var region :
-        world.settings.holdsForAll() && !holdsMayEndEarly
+        world.settings.holdsForAll() && !writtenInShortage.contains(entry.chain())
             ? world.topology.regions()
             : List.of(lane.home())) {
       var reached = truth.reachedAtNanos.getOrDefault(region, List.of());
@@ -189,8 +191,9 @@ final class Judge implements Watcher, AutoCloseable {
   }
 
   /** A replica is putting this entry in its log. The first to do so is its leader. */
-  void written(Entry entry) {
+  void written(LaneId lane, Entry entry) {
     if (!batches.add(entry) || !world.settings.steadyClocks()) return;
+    if (shortages.mayEndHoldsOf(lane.home())) writtenInShortage.add(entry.chain());
     for (var event : batches.eventsOf(entry)) {
       long askedAtNanos = attempts.get(Batches.name(event.data())).askedAtNanos;
       require(

@@ -11,12 +11,18 @@ import java.time.Duration;
 import java.util.List;
 import lantern.log.Room;
 import lantern.publish.Outcome;
+import lantern.replica.Controls.Change;
 import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When events expire. The judge fails a test as soon as one expires early. */
 class RetentionTest {
   private static final Duration RETENTION = ofSeconds(10);
+
+  /** How long a shortage of disk must last before it ends a hold. */
+  private static final Duration LASTING = ofSeconds(5);
 
   private World world;
   private Topic topic;
@@ -85,7 +91,7 @@ class RetentionTest {
     long seq = publish();
     assertFalse(expiresWithin(ofSeconds(20), seq));
     world.in(0).forEach(machine -> machine.room = Room.SHORT);
-    assertTrue(expiresWithin(ofSeconds(1), seq));
+    assertTrue(expiresWithin(LASTING.plusSeconds(1), seq));
   }
 
   @Test
@@ -98,7 +104,64 @@ class RetentionTest {
     world.in(2).get(1).room = Room.FULL;
     assertFalse(expiresWithin(ofSeconds(20), seq));
     world.in(2).get(2).room = Room.SHORT;
-    assertTrue(expiresWithin(ofSeconds(2), seq));
+    assertTrue(expiresWithin(LASTING.plusSeconds(2), seq));
+  }
+
+  @Test
+  void butNotIfTheShortagePassesAtOnce() {
+    begin(ofMinutes(30));
+    world.isolate(world.in(1));
+    long seq = publish();
+    world.runFor(ofSeconds(20));
+    runShort(world.in(0), ofSeconds(3));
+    assertFalse(expiresWithin(ofSeconds(30), seq));
+  }
+
+  @Test
+  void afterAShortageTheHoldGoesOnForWhatIsLeft() {
+    begin(ofMinutes(30));
+    world.isolate(world.in(1));
+    long old = publish();
+    world.runFor(ofSeconds(20));
+    long young = publish();
+    runShort(world.in(0), LASTING.plusSeconds(2));
+    assertTrue(world.judge.hasExpired(topic, old));
+    assertFalse(expiresWithin(ofSeconds(40), young));
+  }
+
+  @Test
+  void theOneDiskOfARegionOfOneEndsOnlyItsOwnHolds() {
+    world = World.running(Settings.of(1, 1, 1).withRetention(RETENTION, ofMinutes(30)), 1);
+    topic = world.topics.getFirst();
+    world.isolate(world.in(1));
+    long seq = publish();
+    runShort(world.in(2), ofSeconds(30));
+    assertFalse(world.judge.hasExpired(topic, seq));
+    runShort(world.in(0), LASTING.plusSeconds(1));
+    assertTrue(world.judge.hasExpired(topic, seq));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 3, 2", "3, 1, 1"})
+  void theHoldCountsTheRegionsDisksAndNotTheVoters(int replicas, int voters, int shortDisks) {
+    var settings = Settings.of(replicas, 1).withRetention(RETENTION, ofMinutes(30));
+    world = World.running(settings.changingVoters(), 1);
+    topic = world.topics.getFirst();
+    for (int left = replicas - 1; left >= voters; left--) {
+      FailoverTest.order(world, new Change.Remove(world.in(0).get(left).id), left);
+    }
+    world.isolate(world.in(1));
+    long seq = publish();
+    runShort(world.in(0).subList(0, shortDisks), ofSeconds(30));
+    assertFalse(world.judge.hasExpired(topic, seq));
+    runShort(world.in(0), LASTING.plusSeconds(2));
+    assertTrue(world.judge.hasExpired(topic, seq));
+  }
+
+  private void runShort(List<Machine> machines, Duration time) {
+    machines.forEach(machine -> machine.room = Room.SHORT);
+    world.runFor(time);
+    machines.forEach(machine -> machine.room = Room.PLENTY);
   }
 
   @Test
@@ -111,7 +174,7 @@ class RetentionTest {
       // Replicas that are still starting take no lane, so the full one goes on leading.
       for (var other : world.in(0)) if (!other.equals(machine)) other.kill().start();
       machine.room = Room.FULL;
-      world.runFor(ofSeconds(2));
+      world.runFor(LASTING.plusSeconds(2));
       machine.room = Room.PLENTY;
       assertFalse(expiresWithin(ofSeconds(4), seq));
     }

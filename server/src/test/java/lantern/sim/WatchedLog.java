@@ -39,7 +39,7 @@ final class WatchedLog implements LaneLog {
 
   @Override
   public void append(Entry entry) {
-    judge.written(entry);
+    judge.written(lane, entry);
     log.append(entry);
   }
 
