@@ -95,6 +95,11 @@ final class OffsetIndex {
     return old == 0 ? OptionalLong.empty() : OptionalLong.of(samples.get(old - 1).reachedThrough);
   }
 
+  /** The lane's time since its first entry that could be read. */
+  synchronized long ageMillisAt(long clockMillis) {
+    return samples.isEmpty() ? 0 : clockMillis - samples.getFirst().clockMillis;
+  }
+
   synchronized void add(Entry entry) {
     if (samples.isEmpty()
         || entry.clockMillis() - samples.getLast().clockMillis >= SAMPLE_EVERY_MILLIS) {

@@ -34,6 +34,9 @@ final class Segments {
    */
   private static final int SYNCS_PER_SEGMENT = 8;
 
+  /** A segment is deleted whole, so its first event outlives its expiry by up to this much. */
+  private static final long MAX_SEGMENT_MILLIS = 30_000;
+
   private final Context context;
   private final long generation;
   private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
@@ -94,14 +97,11 @@ final class Segments {
     return 0;
   }
 
-  /**
-   * Writes the next entries. A segment whose start has been trimmed is closed early, so that a
-   * quiet lane's expired events are deleted too.
-   */
+  /** Writes the next entries. */
   void append(List<Entry> entries, List<Entry> configurationBefore) throws IOException {
     long position = entries.getFirst().position();
     synchronized (writeLock) {
-      if (segments.isEmpty() || !takes(segments.getLast(), position)) {
+      if (segments.isEmpty() || !takes(segments.getLast(), entries.getFirst())) {
         // A file stays open until it is sealed, so that its fsync hears of every error. If the
         // maintainer is stuck, the home is held back by its backlog, but the rest must let files
         // go.
@@ -272,10 +272,11 @@ final class Segments {
     return held.stream().filter(it -> !it.isSealed() && it != held.getLast()).count();
   }
 
-  private boolean takes(Segment last, long position) {
-    if (last.firstPosition() == position) return true;
+  private boolean takes(Segment last, Entry next) {
+    if (last.firstPosition() == next.position()) return true;
     return !last.isSealed()
-        && last.lastPosition() + 1 == position
+        && last.lastPosition() + 1 == next.position()
+        && last.map().ageMillisAt(next.clockMillis()) < MAX_SEGMENT_MILLIS
         && last.sizeBytes() < context.limits.segmentBytes()
         && last.firstPosition() >= firstHeld;
   }

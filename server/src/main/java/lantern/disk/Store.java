@@ -1,7 +1,9 @@
 package lantern.disk;
 
+import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
@@ -50,7 +53,11 @@ final class Store {
   private final Queue<SegmentName> retired = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean hasProgressed = new AtomicBoolean();
   private final AtomicBoolean hasCheckpointed = new AtomicBoolean();
+  private final List<SegmentName> unlisted = new ArrayList<>();
   private long writerRounds;
+
+  /** Set from time to time, so that a quiet home's events leave the write-ahead log too. */
+  private volatile boolean isCheckpointOwed;
 
   /** The write-ahead log syncs nothing until the core has acted on this. */
   private volatile boolean isReverted;
@@ -181,6 +188,23 @@ final class Store {
         && health.attempt("sync segments", this::syncSegments);
   }
 
+  /**
+   * Has the maintainer's next round sync the home's segments, and so rotate the write-ahead log.
+   */
+  void checkpointSoon() {
+    isCheckpointOwed = true;
+  }
+
+  /** Has the maintainer delete the segments of regions that the config file no longer lists. */
+  void retireUnlisted() {
+    if (unlisted.isEmpty()) return;
+    var lanes = unlisted.stream().map(SegmentName::lane).distinct().toList();
+    DiskHealth.LOG.log(
+        INFO, "Deleting the logs of lanes that the config file no longer has: {0}", lanes);
+    retired.addAll(unlisted);
+    unlisted.clear();
+  }
+
   /** The loader's round. Returns whether the next should follow at once. */
   boolean load() {
     boolean hasNews = loader.load();
@@ -190,7 +214,8 @@ final class Store {
 
   private void recover(Region home, List<LaneId> ids) throws IOException {
     Map<String, List<SegmentName>> files =
-        SegmentScan.list(volume).stream().collect(groupingBy(SegmentName::lane));
+        SegmentScan.list(volume).stream()
+            .collect(groupingBy(SegmentName::lane, TreeMap::new, toList()));
     Map<Integer, WalRecord> logged = wal.takeFound();
     for (LaneId id : ids) {
       boolean isHome = id.home().equals(home);
@@ -206,7 +231,9 @@ final class Store {
       var lane = new DiskLog(id.number(), isHome, helpers, found);
       lanes.put(id, lane);
       (isHome ? homeLanes : remoteLanes).add(lane);
+      files.remove(context.lane());
     }
+    files.values().forEach(unlisted::addAll);
   }
 
   private long write(boolean evenNoOps) {
@@ -237,6 +264,7 @@ final class Store {
   private void syncSegments() throws IOException {
     if (needsCheckpoint()) {
       for (DiskLog lane : homeLanes) lane.syncSegments();
+      isCheckpointOwed = false;
       hasCheckpointed.set(true);
       noteProgress();
     }
@@ -249,7 +277,7 @@ final class Store {
   private boolean needsCheckpoint() {
     long bytes = 0;
     for (DiskLog lane : homeLanes) bytes += lane.unsyncedBytes();
-    return bytes >= limits.checkpointBytes();
+    return isCheckpointOwed || bytes >= limits.checkpointBytes();
   }
 
   private void noteProgress() {

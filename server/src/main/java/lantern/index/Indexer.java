@@ -3,7 +3,6 @@ package lantern.index;
 import static lantern.cluster.Invariants.check;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,12 +41,6 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Indexer.class.getName());
   private static final int RESTORE_READ_BYTES = 1 << 20;
 
-  /** How long past their time events are kept for a crowd of replays that came in time. */
-  private static final Duration BACKLOG_HOLD = Duration.ofMinutes(3);
-
-  /** The hold outlasts the wait, since the last to be served must then read what they lack. */
-  private static final Duration HOLD_AFTER_BACKLOG = Duration.ofSeconds(30);
-
   /** What the lanes of a replica have in common. */
   record Shared(
       Executor background,
@@ -74,7 +67,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private volatile History history;
 
   private volatile boolean isApplying;
-  private long holdUntilMillis;
+  private ReplayHold replayHold = new ReplayHold();
 
   /** The append thread's. */
   private @Nullable Packer packer;
@@ -183,14 +176,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   public long durableThrough() {
     var last = history.last();
     long needed = history.runs.oldestNeededDictionary(last);
-    if (shared.isReplayBacklogged.test(shelf.lane())) {
-      holdUntilMillis = last.clockMillis() + HOLD_AFTER_BACKLOG.toMillis();
-    }
-    if (last.clockMillis() < holdUntilMillis) {
-      var held =
-          history.runs.since(last.clockMillis() - shelf.retention().plus(BACKLOG_HOLD).toMillis());
-      needed = Math.min(needed, Math.min(held.firstPosition(), held.oldestDictionary()));
-    }
+    needed = replayHold.oldestNeeded(last, needed, shared.isReplayBacklogged.test(shelf.lane()));
     needed = Math.min(needed, transfers.oldestNeededPosition());
     // What is needed may be gone already, or may never have been copied here.
     long unneededThrough = Math.max(needed, shelf.log().firstPosition()) - 1;
@@ -317,6 +303,6 @@ final class Indexer implements LaneIndex, AutoCloseable {
     var old = history;
     history = next;
     old.close();
-    holdUntilMillis = 0;
+    replayHold = new ReplayHold();
   }
 }

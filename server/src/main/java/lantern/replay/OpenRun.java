@@ -22,6 +22,9 @@ final class OpenRun implements Run {
   private static final int POSTINGS_PER_BUCKET = 4;
   private static final int NONE = -1;
 
+  /** The log is kept from a run's oldest dictionary on, until the whole run has expired. */
+  private static final long DICTIONARY_RUN_MILLIS = 60_000;
+
   private final long firstPosition;
   private final long previousChain;
   private final long firstClockMillis;
@@ -68,7 +71,9 @@ final class OpenRun implements Run {
 
   /** Whether this entry belongs here, rather than at the start of a new run. */
   synchronized boolean hasRoomFor(Entry entry, long maxMillis) {
-    boolean isOld = count > 0 && entry.clockMillis() - firstClockMillis >= maxMillis;
+    long limitMillis =
+        oldestDictionary == NO_DICTIONARY ? maxMillis : Math.min(maxMillis, DICTIONARY_RUN_MILLIS);
+    boolean isOld = count > 0 && entry.clockMillis() - firstClockMillis >= limitMillis;
     return !isOld
         && count + entry.eventCount() <= FULL_POSTINGS
         && logBytes < FULL_LOG_BYTES

@@ -11,9 +11,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import lantern.log.Entry;
 import lantern.log.LaneIndex.Numbered;
 import lantern.topic.Epoch;
@@ -108,6 +110,23 @@ final class BatchTest {
   }
 
   @Test
+  void aDictionaryHoldsNothingThatIsPeculiarToOneEvent() {
+    var secrets = Stream.generate(() -> Long.toHexString(random.nextLong())).limit(5_000).toList();
+    pack(editsBy(secrets), null, 0);
+    String dictionary = dictionaryAt(1);
+    assertTrue(dictionary.contains("in progress"));
+    assertEquals(List.of(), secrets.stream().filter(dictionary::contains).toList());
+  }
+
+  @Test
+  void norWhatEventsHadInCommonThreeMinutesAgo() {
+    pack(editsBy(Collections.nCopies(5_000, "a former user")), null, 0);
+    assertTrue(dictionaryAt(1).contains("a former user"));
+    for (int second = 1; second < 180; second++) pack(edits(500), null, second * 1_000L);
+    assertFalse(dictionaryAt(180_000).contains("a former user"));
+  }
+
+  @Test
   void anotherVersionIsRefused() {
     byte[] body = pack(edits(1), null, 0).body();
     body[0]++;
@@ -166,13 +185,27 @@ final class BatchTest {
     }
   }
 
+  private String dictionaryAt(long clockMillis) {
+    try (var dictionary = unpacker.dictionaryIn(pack(edits(1), null, clockMillis))) {
+      return new String(dictionary.bytes(), ISO_8859_1);
+    }
+  }
+
   private List<Numbered> edits(int count) {
+    return editsBy(Collections.nCopies(count, "someone"));
+  }
+
+  private List<Numbered> editsBy(List<String> users) {
     String edit =
-        "{\"action\":\"move\",\"card\":%d,\"from\":\"in progress\",\"to\":\"done\",\"by\":\"someone\"}";
-    return IntStream.rangeClosed(1, count)
+        "{\"action\":\"move\",\"card\":%d,\"from\":\"in progress\",\"to\":\"done\",\"by\":\"%s\"}";
+    return IntStream.rangeClosed(1, users.size())
         .mapToObj(
             seq ->
-                new Numbered(BOARD, seq, null, edit.formatted(random.nextInt(999)).getBytes(UTF_8)))
+                new Numbered(
+                    BOARD,
+                    seq,
+                    null,
+                    edit.formatted(random.nextInt(999), users.get(seq - 1)).getBytes(UTF_8)))
         .toList();
   }
 

@@ -19,7 +19,7 @@ public final class SimulatedDisk {
   public final MemoryMarker marker = new MemoryMarker();
 
   private final RandomGenerator random;
-  private final Limits limits;
+  private Limits limits;
 
   public SimulatedDisk(RandomGenerator random, boolean isTiny) {
     this.random = random;
@@ -31,6 +31,11 @@ public final class SimulatedDisk {
       throws IOException {
     var host = new Disk.Host(volume, marker, workers, new DiskHealth(), limits, random);
     return new Disk(host, volume::closeFiles, "", self, topology, wakeCore);
+  }
+
+  /** From its next opening, its files grow as large as a real replica's. */
+  public void useRealSizes() {
+    limits = Limits.forHeap(1L << 30);
   }
 
   public void losePower() {

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static javax.crypto.Cipher.DECRYPT_MODE;
+import static javax.crypto.Cipher.ENCRYPT_MODE;
 
 import java.io.Closeable;
 import java.io.EOFException;
@@ -14,6 +16,8 @@ import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,16 +26,25 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import lantern.log.Checksum;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scratch space on disk, in checksummed blocks, that ends with the process. Any thread may call,
- * and none waits. The work is done in the order of the calls, on a thread that owns all the state.
+ * Scratch space on disk that ends with the process. Any thread may call, and none waits. The work
+ * is done in the order of the calls, on a thread that owns all the state.
+ *
+ * <p>A reader may stall for longer than its event may stay on disk. So each array is encrypted,
+ * with a key that is only in memory, and only until the array is freed.
  */
 public final class SpillFile implements Closeable {
   private static final System.Logger LOG = System.getLogger(SpillFile.class.getName());
   private static final int BLOCK_BYTES = 16 * 1024;
+  private static final int KEY_BYTES = 16;
+  private static final int NONCE_BYTES = 12;
+  private static final int TAG_BYTES = 16;
+  private static final int SEALED_BLOCK_BYTES = BLOCK_BYTES + TAG_BYTES;
 
   /** Past this the disk is behind, and callers should wait for it while it makes progress. */
   static final int BEHIND_BYTES = 4 << 20;
@@ -47,6 +60,7 @@ public final class SpillFile implements Closeable {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("spill").daemon().factory());
   private final Semaphore roomForUnwritten = new Semaphore(UNWRITTEN_MAX_BYTES);
+  private final SecureRandom random = new SecureRandom();
   private final BitSet usedBlocks = new BitSet();
   private @Nullable FileChannel channel;
   private boolean isFailing;
@@ -64,13 +78,12 @@ public final class SpillFile implements Closeable {
   final class Extent {
     private final int length;
     private final int[] blocks;
-    private final int[] checksums;
+    private final byte[] key = new byte[KEY_BYTES];
     private int storedBlocks;
 
     private Extent(int length) {
       this.length = length;
       this.blocks = new int[Math.ceilDiv(length, BLOCK_BYTES)];
-      this.checksums = new int[blocks.length];
     }
 
     /** Gives some bytes from an offset on, or nothing if they were lost. */
@@ -94,36 +107,44 @@ public final class SpillFile implements Closeable {
     private void store(byte[] array) {
       try {
         if (!diskHasRoom.getAsBoolean()) throw new IOException("the disk is full");
+        random.nextBytes(key);
         for (int i = 0; i < blocks.length; i++) {
           blocks[i] = usedBlocks.nextClearBit(0);
-          var bytes = ByteBuffer.wrap(array).slice(i * BLOCK_BYTES, lengthOf(i));
-          checksums[i] = Checksum.of(bytes.duplicate());
+          var bytes =
+              ByteBuffer.wrap(cipher(ENCRYPT_MODE, i).doFinal(array, i * BLOCK_BYTES, lengthOf(i)));
           while (bytes.hasRemaining()) file().write(bytes, startOf(i) + bytes.position());
           usedBlocks.set(blocks[storedBlocks++]);
         }
         isFailing = false;
-      } catch (IOException e) {
+      } catch (IOException | GeneralSecurityException e) {
         warn(e);
       }
     }
 
     private Optional<ByteBuffer> load(int i) {
       if (i >= storedBlocks) return Optional.empty();
-      var bytes = ByteBuffer.allocate(lengthOf(i));
+      var bytes = ByteBuffer.allocate(lengthOf(i) + TAG_BYTES);
       try {
         while (bytes.hasRemaining()) {
           if (file().read(bytes, startOf(i) + bytes.position()) < 0) throw new EOFException();
         }
-        if (Checksum.of(bytes.flip()) != checksums[i]) throw new IOException("a block is damaged");
-        return Optional.of(bytes);
-      } catch (IOException e) {
+        return Optional.of(ByteBuffer.wrap(cipher(DECRYPT_MODE, i).doFinal(bytes.array())));
+      } catch (IOException | GeneralSecurityException e) {
         warn(e);
         return Optional.empty();
       }
     }
 
+    private Cipher cipher(int mode, int i) throws GeneralSecurityException {
+      byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putInt(i).array();
+      var cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      cipher.init(
+          mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
+      return cipher;
+    }
+
     private long startOf(int i) {
-      return (long) blocks[i] * BLOCK_BYTES;
+      return (long) blocks[i] * SEALED_BLOCK_BYTES;
     }
 
     private int lengthOf(int i) {
@@ -181,13 +202,13 @@ public final class SpillFile implements Closeable {
     if (usedBlocks.isEmpty()) channel = null;
     try {
       if (channel == null) open.close();
-      else open.truncate((long) usedBlocks.length() * BLOCK_BYTES);
+      else open.truncate((long) usedBlocks.length() * SEALED_BLOCK_BYTES);
     } catch (IOException e) {
       warn(e);
     }
   }
 
-  private void warn(IOException failure) {
+  private void warn(Exception failure) {
     if (!isFailing) {
       LOG.log(
           Level.WARNING, "Cannot use {0}, so stalled readers must reconnect: {1}", path, failure);

@@ -1,0 +1,73 @@
+package lantern.sim;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import lantern.publish.Draft;
+import lantern.publish.Outcome;
+import org.junit.jupiter.api.Test;
+
+/** An expired event is gone from every running replica's disk within five minutes. */
+class ErasureTest {
+  /** Too short to be compressed, so that it can be found in the files. */
+  private static final String SECRET = "\"zq7Xk2Wv9\"";
+
+  @Test
+  void withAShortRetention() {
+    assertErasedOnceQuiet(ofSeconds(5));
+  }
+
+  @Test
+  void withTheDefaultRetention() {
+    assertErasedOnceQuiet(ofMinutes(10));
+  }
+
+  private static void assertErasedOnceQuiet(Duration retention) {
+    var settings = Settings.of(3, 1).withLanes(1).withRetention(retention, ofSeconds(5));
+    try (var world = new World(settings, 1)) {
+      world.machines.forEach(machine -> machine.disk.useRealSizes());
+      world.settle();
+      var topic = world.topics.getFirst();
+      var via = world.in(0).getFirst();
+      // It then lies further into the write-ahead log than a quiet home writes between rotations.
+      world.author.fields = 200;
+      for (int i = 0; i < 200; i++) world.publish(via, topic);
+      var draft = new Draft(topic, SECRET.getBytes(ISO_8859_1), null, OptionalLong.empty());
+      var outcome = world.publish(via, List.of(draft)).getFirst();
+      long seq = assertInstanceOf(Outcome.Stored.class, outcome).cursor().seq();
+
+      world.runFor(retention.minusSeconds(1));
+      assertFalse(world.judge.hasExpired(topic, seq));
+      world.machines.forEach(machine -> assertFalse(filesWithSecret(machine).isEmpty()));
+      world.runFor(ofMinutes(5));
+      world.machines.forEach(machine -> assertEquals(List.of(), filesWithSecret(machine)));
+    }
+  }
+
+  @Test
+  void ofARegionThatWasRemovedFromTheConfigFile() {
+    try (var world = World.running(Settings.of(1).withLanes(1), 1)) {
+      var machine = world.machines.getFirst().kill();
+      machine.disk.volume.replace("lanes/atlantis.0.1.1.log", SECRET.getBytes(ISO_8859_1));
+      machine.start();
+      world.runFor(ofMinutes(3));
+      assertFalse(filesWithSecret(machine).isEmpty(), "there is time to put the region back");
+      world.runFor(ofMinutes(2));
+      assertEquals(List.of(), filesWithSecret(machine));
+    }
+  }
+
+  private static List<String> filesWithSecret(Machine machine) {
+    var volume = machine.disk.volume;
+    return volume.paths().stream()
+        .filter(path -> new String(volume.bytesOf(path), ISO_8859_1).contains(SECRET))
+        .toList();
+  }
+}
