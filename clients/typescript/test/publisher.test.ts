@@ -58,15 +58,71 @@ test('half of a surrogate pair survives being sent as UTF-8', async (t) => {
   equal(received[0].data, '😀\ud83d');
 });
 
-test('waits as long as Retry-After says', async (t) => {
-  const { publisher, home, pass } = scene(t);
+for (const [form, header] of Object.entries<() => string>({
+  seconds: () => '3',
+  'a date': () => new Date(Date.now() + 3_000).toUTCString(),
+})) {
+  test(`waits as long as Retry-After says in ${form}, and at most 0.5 s more`, async (t) => {
+    const { publisher, home, pass } = scene(t);
+    home.answer = (call) =>
+      home.calls.length === 1
+        ? failure(429, 'overloaded', { 'retry-after': header() })
+        : home.store(call);
+    publisher.publish('lisbon/a', 1);
+    await pass(2_950);
+    deepEqual(home.stored('lisbon/a'), []);
+    await pass(550);
+    deepEqual(home.stored('lisbon/a'), [1]);
+  });
+}
+
+test('Retry-After holds for new events too, after the refused ones were given up', async (t) => {
+  const { publisher, home, pass } = scene(t, { timeoutMs: 5_000 });
   home.answer = (call) =>
-    home.calls.length === 1 ? failure(429, 'overloaded', { 'retry-after': '3' }) : home.store(call);
-  publisher.publish('lisbon/a', 1);
-  await pass(2_950);
-  deepEqual(home.stored('lisbon/a'), []);
-  await pass(150);
-  deepEqual(home.stored('lisbon/a'), [1]);
+    home.calls.length === 1
+      ? failure(429, 'overloaded', { 'retry-after': '20' })
+      : home.store(call);
+  for (const i of range(10)) {
+    deepEqual(await outcomes([publisher.publish('lisbon/a', i)]), ['overloaded']);
+    await pass(1_000);
+  }
+  equal(home.calls.length, 1);
+  equal((await publisher.publish('sydney/a', 1)).seq, 1);
+  await pass(10_000);
+  equal((await publisher.publish('lisbon/a', 1)).seq, 1);
+});
+
+test('a crowd that was refused together returns spread out', async (t) => {
+  const { home, pass } = scene(t);
+  home.answer = (call) =>
+    home.calls.length <= 100
+      ? failure(429, 'overloaded', { 'retry-after': '1' })
+      : home.store(call);
+  for (const i of range(100)) new Publisher({ addresses: ['http://a'] }).publish('lisbon/a', i);
+  await pass(1_500);
+  const times = home.calls.slice(100).map(({ atMs }) => atMs);
+  equal(times.length, 100);
+  ok(
+    times.every((atMs) => times.filter((other) => other === atMs).length <= 20),
+    `${times}`,
+  );
+});
+
+test('retries keep to a budget, and drain soon after the overload', async (t) => {
+  const { publisher, home, pass } = scene(t);
+  home.answer = ({ drafts }) =>
+    Response.json(
+      drafts.map(() => ({ error: 'overloaded', message: '' })),
+      { status: 424 },
+    );
+  const result = outcomes(range(20_000).map((i) => publisher.publish(`lisbon/${i}`, i)));
+  await pass(20_000);
+  const retries = home.calls.reduce((sum, { drafts }) => sum + drafts.length, -20_000);
+  ok(retries > 4_000 && retries <= 4_000 + 20 * 500, `${retries} retries`);
+  home.answer = (call) => home.store(call);
+  await pass(6_000);
+  ok(range(20_000).every((i) => home.stored(`lisbon/${i}`).length === 1));
+  deepEqual(new Set(await result), new Set([1]));
 });
 
 test('one bad event fails itself and those behind it, and no others', async (t) => {

@@ -3,6 +3,7 @@ import { type Moment, plus } from '../clock.ts';
 import { LanternError } from '../error.ts';
 import type { Position } from '../subscription.ts';
 import type { Encoded } from './body.ts';
+import type { RetryBudget } from './budget.ts';
 
 /** Proof that an event is on the disks of a majority of its home. */
 export interface Receipt extends Position {
@@ -42,10 +43,21 @@ interface Queue {
 /** A request: from each of some topics, its oldest events. */
 export type Batch = readonly { readonly queue: Queue; readonly events: Pending[] }[];
 
+/** Topics that must wait before they are tried again. */
+export interface Hold {
+  readonly queues: readonly Queue[];
+  /** How many events their retry takes from the budget. */
+  readonly cost: number;
+  readonly waitMs: number;
+}
+
 const BATCH_MAX_EVENTS = 1_000;
 /** A quarter of what a replica takes, and just inside what a stock nginx does. */
 export const BATCH_MAX_BYTES = 1_000_000;
 const OVERLOADED_WAIT_MS = 1_000;
+const BUDGET_WAIT_MS = 250;
+/** These may come from too much load, which a retry adds to. */
+const STRAIN_ERRORS = new Set(['overloaded', 'outcome_unknown']);
 /** These say nothing against the event, so it is tried again, on another replica. */
 export const PASSING_ERRORS = new Set([
   'outcome_unknown',
@@ -64,6 +76,11 @@ export class Backlog {
   readonly #queues = new Map<string, Queue>();
   /** Neither in a request nor waiting to retry one, in the order of their turns. */
   readonly #ready = new Set<Queue>();
+  readonly #budget: RetryBudget;
+
+  constructor(budget: RetryBudget) {
+    this.#budget = budget;
+  }
 
   get empty(): boolean {
     return this.#queues.size === 0;
@@ -105,22 +122,22 @@ export class Backlog {
     return batch;
   }
 
-  /**
-   * Settles what the reply decides, and puts the rest back. Returns the topics that must wait before
-   * they are released, and for how long; the others are released already.
-   */
-  settle(batch: Batch, { results, retryAfterMs }: Reply, now: Moment) {
+  /** Settles what the reply decides, and puts the rest back. Topics not held are released. */
+  settle(batch: Batch, { results, retryAfterMs }: Reply, now: Moment): Hold {
     const whole = 'error' in results ? results : undefined;
     const total = batch.reduce((sum, { events }) => sum + events.length, 0);
     const held: Queue[] = [];
     let index = 0;
+    let cost = 0;
     for (const { queue, events } of batch) {
       const unsettled: Pending[] = [];
       let failure: Failure | undefined;
       for (const event of events) {
         const result = whole ?? (results as (Receipt | Failure)[])[index++];
-        if (result && !('error' in result)) event.settle(result);
-        else if (result) {
+        if (result && !('error' in result)) {
+          event.settle(result);
+          this.#budget.stored(queue.failures > 0);
+        } else if (result) {
           unsettled.push(event);
           event.inDoubt ||= result.error === 'outcome_unknown';
           if (!failure || PASSING_ERRORS.has(result.error)) failure = result;
@@ -130,27 +147,39 @@ export class Backlog {
       queue.lastFailure = failure && PASSING_ERRORS.has(failure.error) ? failure : undefined;
       if (queue.lastFailure) {
         held.push(queue);
+        if (STRAIN_ERRORS.has(queue.lastFailure.error)) cost += unsettled.length;
         continue;
       }
       const suspects = whole ? total : unsettled.length;
       queue.failures = 0;
       queue.maxEvents = failure ? Math.ceil(suspects / 2) : BATCH_MAX_EVENTS;
       if (failure && (suspects === 1 || failure.error === 'unauthorized')) fail(queue, failure);
-      this.release([queue]);
+      this.#release([queue]);
     }
-    let waitMs = 0;
-    let failures = 0;
-    for (const queue of held) {
-      failures = Math.max(failures, queue.failures++);
-      if (queue.lastFailure?.error === 'overloaded') waitMs = OVERLOADED_WAIT_MS;
-    }
-    waitMs = (retryAfterMs ?? waitMs) + backoffMs(failures, 50, 2_000);
-    const expired = new Set(held.filter((queue) => this.#expire(queue, plus(now, waitMs))));
-    this.release([...expired]);
-    return { held: held.filter((queue) => !expired.has(queue)), waitMs };
+    const failures = Math.max(0, ...held.map((queue) => queue.failures++));
+    // A crowd that was refused together must not return together when `Retry-After` has passed.
+    const waitMs = held.some(({ lastFailure }) => lastFailure?.error === 'overloaded')
+      ? (retryAfterMs ?? OVERLOADED_WAIT_MS) + backoffMs(failures, 500, 4_000)
+      : (retryAfterMs ?? 0) + backoffMs(failures, 50, 2_000);
+    return this.#hold(held, cost, waitMs, now);
   }
 
-  release(queues: readonly Queue[]): void {
+  /** Releases topics whose wait is over, if the budget allows. Returns those that must wait on. */
+  resume({ queues, cost }: Hold, now: Moment): Hold {
+    if (!this.#budget.tryTake(cost, now.steadyMs)) {
+      return this.#hold(queues, cost, BUDGET_WAIT_MS * (0.5 + Math.random()), now);
+    }
+    this.#release(queues);
+    return { queues: [], cost: 0, waitMs: 0 };
+  }
+
+  #hold(queues: readonly Queue[], cost: number, waitMs: number, now: Moment): Hold {
+    const expired = new Set(queues.filter((queue) => this.#expire(queue, plus(now, waitMs))));
+    this.#release([...expired]);
+    return { queues: queues.filter((queue) => !expired.has(queue)), cost, waitMs };
+  }
+
+  #release(queues: readonly Queue[]): void {
     for (const queue of queues) {
       if (queue.waiting.length > 0) this.#ready.add(queue);
       else this.#forget(queue);

@@ -8,10 +8,12 @@ export interface Encoded {
 }
 
 const SMALL_CHARS = 2_000;
-const encoder = new TextEncoder();
+/** Made on first use, so that the package loads where there is none, as under jsdom. */
+let encoder: TextEncoder | undefined;
 let scratch = new Uint8Array(3 * SMALL_CHARS);
 
 export function encode(text: string): Encoded {
+  encoder ??= new TextEncoder();
   if (scratch.length < 3 * text.length) scratch = new Uint8Array(3 * text.length);
   const { written } = encoder.encodeInto(text, scratch);
   return { content: text.length > SMALL_CHARS ? scratch.slice(0, written) : text, bytes: written };
@@ -19,6 +21,7 @@ export function encode(text: string): Encoded {
 
 /** A JSON array of the events. */
 export function requestBody(events: readonly Encoded[]): Uint8Array<ArrayBuffer> {
+  encoder ??= new TextEncoder();
   const body = new Uint8Array(events.reduce((sum, { bytes }) => sum + bytes, 1));
   let at = 0;
   let text = '[';

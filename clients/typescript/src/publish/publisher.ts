@@ -138,13 +138,8 @@ export class Publisher {
   #home(name: string): Home {
     let home = this.#homes.get(name);
     if (!home) {
-      home = {
-        name,
-        route: this.#sender.routeTo(name),
-        backlog: new Backlog(),
-        requests: 0,
-        scheduled: false,
-      };
+      const route = this.#sender.routeTo(name);
+      home = { name, route, backlog: new Backlog(route.budget), requests: 0, scheduled: false };
       this.#homes.set(name, home);
     }
     return home;
@@ -171,15 +166,16 @@ export class Publisher {
       home.route,
       batch.flatMap(({ events }) => events),
     );
-    const { held, waitMs } = home.backlog.settle(batch, reply, now());
+    let hold = home.backlog.settle(batch, reply, now());
     // A wait for some topics holds up no others. One for the whole request also keeps its slot.
-    const keepsSlot = held.length > 0 && 'error' in reply.results;
+    const keepsSlot = hold.queues.length > 0 && 'error' in reply.results;
     if (!keepsSlot) home.requests--;
     this.#schedule(home);
-    if (held.length === 0) return;
-    await new Promise((resolve) => setTimeout(resolve, waitMs));
+    while (hold.queues.length > 0) {
+      await new Promise((resolve) => setTimeout(resolve, hold.waitMs));
+      hold = home.backlog.resume(hold, now());
+    }
     if (keepsSlot) home.requests--;
-    home.backlog.release(held);
     this.#schedule(home);
   }
 }

@@ -1,11 +1,14 @@
 import type { Addresses } from '../addresses.ts';
-import { BATCH_MAX_BYTES } from './backlog.ts';
+import { BATCH_MAX_BYTES, type Failure, type Reply } from './backlog.ts';
+import { RetryBudget } from './budget.ts';
 
 /** A replica answers within 5 s; the rest is for the way there and back. */
 const TIMEOUT_MS = 8_000;
 /** The last attempt must end before its keys do. */
 const LONGEST_TIMEOUT_MS = 60_000;
 const SMALLEST_WINDOW_BYTES = 4_000;
+/** So that one wild `Retry-After` cannot stop a publisher for good. */
+const LONGEST_PAUSE_MS = 60_000;
 
 /**
  * The way to one home: which replica takes its requests, and how large they may be. `fetch` does
@@ -13,9 +16,22 @@ const SMALLEST_WINDOW_BYTES = 4_000;
  * shrinks the next request, and an event that is larger still gets more time.
  */
 export class Route {
+  readonly budget = new RetryBudget();
   windowBytes = BATCH_MAX_BYTES;
+  #pause: { refusal: Failure; untilMs: number } | undefined;
 
   constructor(readonly addresses: Addresses) {}
+
+  /** An overloaded home's `Retry-After` holds for later events too, or giving up would defeat it. */
+  pause(refusal: Failure, forMs: number, nowMs: number): void {
+    this.#pause = { refusal, untilMs: nowMs + Math.min(forMs, LONGEST_PAUSE_MS) };
+  }
+
+  /** The answer that stands in for the home's while it is paused. */
+  standingRefusal(nowMs: number): Reply | undefined {
+    if (!this.#pause || nowMs >= this.#pause.untilMs) return undefined;
+    return { results: this.#pause.refusal, retryAfterMs: this.#pause.untilMs - nowMs };
+  }
 
   timeoutMs(bytes: number): number {
     const scaledMs = Math.ceil((TIMEOUT_MS * bytes) / this.windowBytes);

@@ -32,6 +32,8 @@ export class Sender {
 
   /** Never rejects. */
   async send(route: Route, events: readonly Pending[]): Promise<Reply> {
+    const standing = route.standingRefusal(steadyMs());
+    if (standing) return standing;
     const url = route.addresses.current;
     let reply = await this.#post(route, url, events);
     if (
@@ -41,6 +43,9 @@ export class Sender {
     ) {
       this.#tokens.refused();
       reply = await this.#post(route, url, events);
+    }
+    if ('error' in reply.results && reply.results.error === 'overloaded' && reply.retryAfterMs) {
+      route.pause(reply.results, reply.retryAfterMs, steadyMs());
     }
     const results = 'error' in reply.results ? [reply.results] : reply.results;
     if (results.some((result) => 'error' in result && PASSING_ERRORS.has(result.error))) {
@@ -70,7 +75,7 @@ export class Sender {
         signal: request.signal,
       });
       route.answered(bytes, steadyMs() - startMs);
-      const retryAfterMs = Number(response.headers.get('retry-after')) * 1000 || undefined;
+      const retryAfterMs = waitMsOf(response.headers.get('retry-after') ?? '');
       return { results: read(response.status, await response.text(), events.length), retryAfterMs };
     } catch (error) {
       if (request.signal.aborted) route.timedOut(bytes);
@@ -83,6 +88,14 @@ export class Sender {
       clearTimeout(timer);
     }
   }
+}
+
+/** A replica gives seconds, and a proxy may give a date. */
+function waitMsOf(retryAfter: string): number | undefined {
+  const ms = /^\d+$/.test(retryAfter)
+    ? Number(retryAfter) * 1000
+    : Date.parse(retryAfter) - Date.now();
+  return ms > 0 ? ms : undefined;
 }
 
 /** Only a well-formed answer is believed. Anything else, such as a proxy's 502, proves nothing. */

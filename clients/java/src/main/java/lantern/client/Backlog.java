@@ -20,16 +20,15 @@ final class Backlog {
   static final int BATCH_MAX_BYTES = 1_000_000;
 
   private static final long OVERLOADED_WAIT_MILLIS = 1_000;
-  private static final long FIRST_BACKOFF_MILLIS = 50;
-  private static final long LONGEST_BACKOFF_MILLIS = 2_000;
+  private static final long BUDGET_WAIT_MILLIS = 250;
 
   /** A request: from each of some topics, its oldest events. */
   record Batch(List<Run> runs, List<Pending> events) {}
 
   record Run(Queue queue, List<Pending> events) {}
 
-  /** Topics that must wait before they are released. */
-  record Hold(List<Queue> queues, long waitMillis) {}
+  /** Topics that must wait, and how many events their retry takes from the budget. */
+  record Hold(List<Queue> queues, int cost, long waitMillis) {}
 
   static final class Queue {
     private final String topic;
@@ -51,10 +50,12 @@ final class Backlog {
   /** Neither in a request nor waiting to retry one, in the order of their turns. */
   private final ArrayDeque<Queue> ready = new ArrayDeque<>();
 
+  private final RetryBudget budget;
   private final RandomGenerator random;
   private final BiConsumer<Pending, Result> settled;
 
-  Backlog(RandomGenerator random, BiConsumer<Pending, Result> settled) {
+  Backlog(RetryBudget budget, RandomGenerator random, BiConsumer<Pending, Result> settled) {
+    this.budget = budget;
     this.random = random;
     this.settled = settled;
   }
@@ -107,13 +108,17 @@ final class Backlog {
   Hold settle(Batch batch, Reply reply, Moment now) {
     var held = new ArrayList<Queue>();
     int index = 0;
+    int cost = 0;
     for (var run : batch.runs()) {
       var queue = run.queue();
       var unsettled = new ArrayList<Pending>();
       Failure worst = null;
       for (var event : run.events()) {
         switch (reply.result(index++)) {
-          case Receipt receipt -> settled.accept(event, receipt);
+          case Receipt receipt -> {
+            settled.accept(event, receipt);
+            budget.stored(queue.failures > 0);
+          }
           case Failure failure -> {
             unsettled.add(event);
             event.inDoubt |= failure.is(Failure.OUTCOME_UNKNOWN);
@@ -125,11 +130,22 @@ final class Backlog {
       if (worst != null && worst.passing()) {
         queue.retryingAfter = worst;
         held.add(queue);
+        if (worst.mayBeFromLoad()) cost += unsettled.size();
       } else {
         conclude(queue, worst, reply instanceof Reply.Whole ? batch.events() : unsettled);
       }
     }
-    return hold(held, reply, now);
+    return hold(held, cost, waitMillis(held, reply), now);
+  }
+
+  /** Releases topics whose wait is over, if the budget allows. Returns those that must wait on. */
+  Hold resume(Hold hold, Moment now) {
+    if (!budget.tryTake(hold.cost(), now.steadyMillis())) {
+      long waitMillis = BUDGET_WAIT_MILLIS / 2 + random.nextLong(BUDGET_WAIT_MILLIS);
+      return hold(hold.queues(), hold.cost(), waitMillis, now);
+    }
+    hold.queues().forEach(this::release);
+    return new Hold(List.of(), 0, 0);
   }
 
   void release(Queue queue) {
@@ -147,23 +163,32 @@ final class Backlog {
     release(queue);
   }
 
-  private Hold hold(List<Queue> retrying, Reply reply, Moment now) {
+  /** A crowd that was refused together must not return together when Retry-After has passed. */
+  private long waitMillis(List<Queue> retrying, Reply reply) {
     int failures = 0;
-    long leastMillis = 0;
+    boolean overloaded = false;
     for (var queue : retrying) {
       failures = Math.max(failures, queue.failures++);
-      if (queue.retryingAfter != null && queue.retryingAfter.is("overloaded")) {
-        leastMillis = OVERLOADED_WAIT_MILLIS;
-      }
+      overloaded |= queue.retryingAfter != null && queue.retryingAfter.is("overloaded");
     }
-    long ceiling = Math.min(LONGEST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(failures, 16));
-    long waitMillis = reply.retryAfterMillis().orElse(leastMillis) + random.nextLong(ceiling);
+    return overloaded
+        ? reply.retryAfterMillis().orElse(OVERLOADED_WAIT_MILLIS)
+            + backoffMillis(failures, 500, 4_000)
+        : reply.retryAfterMillis().orElse(0) + backoffMillis(failures, 50, 2_000);
+  }
+
+  /** A wait between nothing and a ceiling that doubles. */
+  private long backoffMillis(int failures, long firstMillis, long longestMillis) {
+    return random.nextLong(Math.min(longestMillis, firstMillis << Math.min(failures, 16)));
+  }
+
+  private Hold hold(List<Queue> retrying, int cost, long waitMillis, Moment now) {
     var held = new ArrayList<Queue>();
     for (var queue : retrying) {
       if (expire(queue, now.plus(waitMillis))) release(queue);
       else held.add(queue);
     }
-    return new Hold(held, waitMillis);
+    return new Hold(held, cost, waitMillis);
   }
 
   /** No attempt starts after the deadline, when the home might have forgotten the key. */

@@ -23,6 +23,11 @@ record Failure(String code, String message, OptionalLong head) implements Result
     return this.code.equals(code);
   }
 
+  /** A retry would add to that load. */
+  boolean mayBeFromLoad() {
+    return is("overloaded") || is(OUTCOME_UNKNOWN);
+  }
+
   /** It says nothing against the event, which is tried again, on another replica. */
   boolean passing() {
     return PASSING.contains(code);

@@ -140,7 +140,7 @@ public final class Publisher implements AutoCloseable {
   private final class Home {
     private final String name;
     private final Route route;
-    private final Backlog backlog = new Backlog(new SplittableRandom(), this::settled);
+    private final Backlog backlog;
     private int requests;
 
     /** A thread has been started and has not yet taken its batch, which new events can join. */
@@ -149,6 +149,7 @@ public final class Publisher implements AutoCloseable {
     Home(String name) {
       this.name = name;
       this.route = sender.routeTo(name);
+      this.backlog = new Backlog(route.budget, new SplittableRandom(), this::settled);
     }
 
     void wake() {
@@ -183,14 +184,20 @@ public final class Publisher implements AutoCloseable {
                 if (!whole || settled.queues().isEmpty()) requests--;
                 return settled;
               });
-      if (hold.queues().isEmpty()) return null;
-      Thread.sleep(hold.waitMillis());
-      synchronized (lock) {
-        if (whole) requests--;
-        hold.queues().forEach(backlog::release);
-        wake();
+      while (!hold.queues().isEmpty()) {
+        Thread.sleep(hold.waitMillis());
+        hold = resume(hold, whole);
       }
       return null;
+    }
+
+    private Backlog.Hold resume(Backlog.Hold hold, boolean keepsSlot) {
+      return step(
+          () -> {
+            var rest = backlog.resume(hold, Moment.now());
+            if (keepsSlot && rest.queues().isEmpty()) requests--;
+            return rest;
+          });
     }
 
     /**

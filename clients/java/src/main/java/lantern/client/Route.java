@@ -1,6 +1,9 @@
 package lantern.client;
 
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way to one home: which replica takes its requests, and how large they may be. HTTP clients do
@@ -16,7 +19,16 @@ final class Route {
 
   private static final int SMALLEST_WINDOW_BYTES = 4_000;
 
+  /** So that one wild Retry-After cannot stop a publisher for good. */
+  private static final long LONGEST_PAUSE_MILLIS = 60_000;
+
+  private record Pause(Failure refusal, long untilMillis) {}
+
+  /** Guarded by the publisher's lock. */
+  final RetryBudget budget = new RetryBudget();
+
   private final int replicas;
+  private @Nullable Pause pause;
   private int replica;
   private int windowBytes = Backlog.BATCH_MAX_BYTES;
 
@@ -31,6 +43,18 @@ final class Route {
 
   synchronized int windowBytes() {
     return windowBytes;
+  }
+
+  /** An overloaded home's Retry-After holds for later events too, or giving up would defeat it. */
+  synchronized void pause(Failure refusal, long forMillis, long nowMillis) {
+    pause = new Pause(refusal, nowMillis + Math.min(forMillis, LONGEST_PAUSE_MILLIS));
+  }
+
+  /** The answer that stands in for the home's while it is paused. */
+  synchronized Optional<Reply> standingRefusal(long nowMillis) {
+    if (pause == null || nowMillis >= pause.untilMillis()) return Optional.empty();
+    var leftMillis = OptionalLong.of(pause.untilMillis() - nowMillis);
+    return Optional.of(new Reply.Whole(pause.refusal(), leftMillis));
   }
 
   synchronized long timeoutMillis(int bytes) {

@@ -1,5 +1,7 @@
 package lantern.client;
 
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
+
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -7,6 +9,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +45,13 @@ final class Sender {
   }
 
   Reply send(Route route, List<Pending> events) throws InterruptedException {
+    var standing = route.standingRefusal(Moment.now().steadyMillis());
+    if (standing.isPresent()) return standing.get();
     int index = route.replica();
     var reply = post(route, replicas.get(index), events);
+    if (reply instanceof Reply.Whole(var refusal, var retryAfter) && refusal.is("overloaded")) {
+      retryAfter.ifPresent(millis -> route.pause(refusal, millis, Moment.now().steadyMillis()));
+    }
     if (IntStream.range(0, events.size())
         .anyMatch(i -> reply.result(i) instanceof Failure failure && failure.passing())) {
       route.failed(index);
@@ -117,10 +126,19 @@ final class Sender {
     }
   }
 
+  /** A replica gives seconds, and a proxy may give a date. */
   private static OptionalLong retryAfterMillis(HttpResponse<?> response) {
-    return response.headers().firstValue("Retry-After").stream()
-        .filter(seconds -> seconds.matches("\\d{1,9}"))
-        .mapToLong(seconds -> Long.parseLong(seconds) * 1_000)
-        .findFirst();
+    String text = response.headers().firstValue("Retry-After").orElse("");
+    if (text.isEmpty()) return OptionalLong.empty();
+    try {
+      long millis =
+          text.matches("\\d{1,9}")
+              ? Long.parseLong(text) * 1_000
+              : RFC_1123_DATE_TIME.parse(text, Instant::from).toEpochMilli()
+                  - Moment.now().wallMillis();
+      return millis > 0 ? OptionalLong.of(millis) : OptionalLong.empty();
+    } catch (DateTimeParseException e) {
+      return OptionalLong.empty();
+    }
   }
 }

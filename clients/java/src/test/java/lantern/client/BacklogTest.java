@@ -24,7 +24,9 @@ class BacklogTest {
   private final Map<Pending, Result> outcomes = new HashMap<>();
   private final Backlog backlog =
       new Backlog(
-          new Random(1), (event, result) -> assertEquals(null, outcomes.put(event, result)));
+          new RetryBudget(),
+          new Random(1),
+          (event, result) -> assertEquals(null, outcomes.put(event, result)));
   private final Map<Pending, String> topics = new LinkedHashMap<>();
 
   /** The home's logs. An event's identity stands for its key. */
@@ -112,6 +114,56 @@ class BacklogTest {
     var reply = new Reply.Whole(new Failure("overloaded", ""), OptionalLong.of(3_000));
     assertEquals(3, backlog.settle(take(0), reply, at(0)).waitMillis() / 1_000);
     assertFalse(backlog.hasReady());
+  }
+
+  @Test
+  void aCrowdThatWasRefusedTogetherReturnsSpreadOutAndEverLater() {
+    var reply = new Reply.Whole(new Failure("overloaded", ""), OptionalLong.of(1_000));
+    var random = new Random(1);
+    var waits = List.of(new ArrayList<Long>(), new ArrayList<Long>());
+    for (int publisher = 0; publisher < 100; publisher++) {
+      var own = new Backlog(new RetryBudget(), random, (event, result) -> {});
+      own.add("a/x", new Pending(new byte[10], at(DEADLINE)));
+      for (int attempt = 0; attempt < 5; attempt++) {
+        var hold = own.settle(own.take(at(0), 1_000), reply, at(0));
+        if (attempt % 4 == 0) waits.get(attempt / 4).add(hold.waitMillis());
+        own.resume(hold, at(0));
+      }
+    }
+    assertEquals(
+        List.of(10L, 11L, 12L, 13L, 14L),
+        waits.get(0).stream().map(millis -> millis / 100).distinct().sorted().toList());
+    assertEquals(
+        List.of(1L, 2L, 3L, 4L),
+        waits.get(1).stream().map(millis -> millis / 1_000).distinct().sorted().toList());
+  }
+
+  @Test
+  void retriesKeepToABudgetAndDrainSoonAfterTheOverload() {
+    record Waiting(long untilMillis, Backlog.Hold hold) {}
+    for (int i = 0; i < 20_000; i++) add("a/" + i, 10);
+    var waiting = new ArrayList<Waiting>();
+    int refused = 0;
+    long now = 0;
+    for (; !backlog.isEmpty(); now += 50) {
+      boolean overloaded = now < 20_000;
+      var holds = new ArrayList<Backlog.Hold>();
+      for (var one : List.copyOf(waiting)) {
+        if (one.untilMillis() <= now && waiting.remove(one))
+          holds.add(backlog.resume(one.hold(), at(now)));
+      }
+      while (backlog.hasReady()) {
+        var batch = take(now);
+        if (overloaded) refused += batch.events().size();
+        holds.add(backlog.settle(batch, store(batch, topic -> overloaded), at(now)));
+      }
+      for (var hold : holds) {
+        if (!hold.queues().isEmpty()) waiting.add(new Waiting(now + hold.waitMillis(), hold));
+      }
+    }
+    assertTrue(refused <= 20_000 + 4_000 + 20 * 500, refused + " were refused");
+    assertTrue(now < 26_000, "drained at " + now);
+    assertEquals(List.of("1"), describe(List.copyOf(topics.keySet())).stream().distinct().toList());
   }
 
   @ParameterizedTest

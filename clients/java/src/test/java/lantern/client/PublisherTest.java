@@ -128,14 +128,17 @@ class PublisherTest {
     }
   }
 
-  @Test
-  void givesUpAtOnceWhenRetryAfterIsPastTheDeadline() throws Exception {
-    try (var publisher = builder.build()) {
+  @ParameterizedTest
+  @ValueSource(strings = {"3600", "Fri, 31 Dec 2100 23:59:59 GMT"})
+  void givesUpAtOnceWhenRetryAfterIsPastTheDeadline(String retryAfter) throws Exception {
+    try (var publisher = builder.timeout(Duration.ofSeconds(20)).build()) {
       var receipt = publisher.publish("a/x", "1");
       var request = requests.take();
-      request.getResponseHeaders().add("Retry-After", "3600");
+      request.getResponseHeaders().add("Retry-After", retryAfter);
       answer(request, 429, "{\"error\":\"overloaded\"}");
       assertEquals("overloaded", failure(receipt).code());
+      assertEquals("overloaded", failure(publisher.publish("a/y", "2")).code());
+      assertEquals(0, requests.size(), "the wait holds for later events too");
     }
   }
 
