@@ -1,0 +1,23 @@
+// How long a rollout of two gateways leaves a viewer offline, behind each proxy. The goal is 2 s.
+// Run it on a quiet machine: npm run bench:rollout
+
+import { test } from 'node:test';
+import { PROXIES } from '../test/proxies.ts';
+import { Audience, behindProxy, restartInTurn } from '../test/rollout.ts';
+
+for (const program of PROXIES) {
+  test(`behind ${program}`, async (t) => {
+    const { gateways, url } = await behindProxy(t, program);
+    for (const signal of ['SIGTERM', 'SIGKILL'] as const) {
+      await t.test(signal, async (t) => {
+        const audience = await Audience.gather(t, url, `local/${program}/${signal}`);
+        await restartInTurn(gateways, audience, signal);
+        for (const kind of ['socket', 'stream']) {
+          const ofKind = audience.viewers.filter((viewer) => viewer.kind === kind);
+          const worstMs = Math.round(Math.max(...ofKind.map(({ offlineMs }) => offlineMs)));
+          t.diagnostic(`${kind}s were offline for up to ${worstMs} ms; the goal is 2000`);
+        }
+      });
+    }
+  });
+}
