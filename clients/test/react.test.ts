@@ -1,13 +1,11 @@
 // The hooks in Chromium, under StrictMode.
 
 import { deepEqual, equal } from 'node:assert/strict';
-import { after, before, type TestContext, test } from 'node:test';
-import { buildSync } from 'esbuild';
+import { after, before, test } from 'node:test';
 import { Publisher } from 'lantern-client';
 import { BACKUPS } from './backups.ts';
-import { ROOT } from './cluster.ts';
 import { Rig } from './outbox-rig.ts';
-import { launchChromium, serveSite } from './web.ts';
+import { HOOKS, render } from './react.ts';
 
 let rig: Rig;
 
@@ -15,44 +13,6 @@ before(async () => {
   rig = await Rig.start();
 });
 after(() => rig.stop());
-
-/** Renders the `App` in this JSX. The routes answer its own requests, with JSON. */
-async function render(t: TestContext, jsx: string, routes: Record<string, () => unknown>) {
-  const contents = `${jsx}
-    import { StrictMode, useCallback, useState } from 'react';
-    import { createRoot } from 'react-dom/client';
-    const addresses = ${JSON.stringify(rig.cluster.addresses('sydney'))};
-    const get = async (path) => (await fetch(path)).json();
-    createRoot(document.querySelector('main')).render(<StrictMode><App /></StrictMode>);`;
-  const { outputFiles } = buildSync({
-    stdin: { contents, loader: 'jsx', resolveDir: ROOT },
-    tsconfig: `${ROOT}/tsconfig.json`,
-    jsx: 'automatic',
-    bundle: true,
-    write: false,
-  });
-  const site = await serveSite(t, {
-    '/': () => '<main></main><script src="/app.js"></script>',
-    '/app.js': () => outputFiles[0]?.text ?? '',
-    ...Object.fromEntries(
-      Object.entries(routes).map(([path, answer]) => [
-        path,
-        async () => JSON.stringify(await answer()),
-      ]),
-    ),
-  });
-  const page = await (await launchChromium(t)).newPage();
-  const sockets: unknown[] = [];
-  page.on('websocket', (socket) => sockets.push(socket)).setDefaultTimeout(60_000);
-  await page.goto(site);
-  return {
-    page,
-    sockets,
-    shows: (text: string) => page.getByText(text, { exact: true }).waitFor(),
-  };
-}
-
-const HOOKS = `import { useBoard, useLantern, useStatus } from 'lantern-client/react';`;
 
 function publish(topic: string, data: unknown) {
   const addresses = rig.cluster.addresses('lisbon');
@@ -67,9 +27,10 @@ test("the docs' component shows the docs' fetchBoard, through a failing server a
   await move('Design');
   const { page, shows } = await render(
     t,
+    rig.cluster,
     `${rig.cluster.example('client.md', 'roadmap.jsx')}
     const token = () => get('/token');
-    const App = () => <Roadmap addresses={addresses} token={token} />;`,
+    const App = () => <Roadmap addresses={addresses} user="ann" token={token} />;`,
     {
       '/token': () => rig.cluster.token(600, ['lisbon/acme/*', 'lisbon/_outbox/*']),
       '/roadmap': () => (failures-- > 0 ? { error: 'down' } : rig.fetchBoard(topic).catch(String)),
@@ -104,6 +65,7 @@ for (const [index, [kind, token]] of Object.entries(TOKENS).entries()) {
     };
     const { page, sockets, shows } = await render(
       t,
+      rig.cluster,
       `${HOOKS}
       function Board({ lantern, topic }) {
         const { board = 'nothing', status, error } = useBoard(lantern, topic, {
@@ -114,7 +76,7 @@ for (const [index, [kind, token]] of Object.entries(TOKENS).entries()) {
       }
       function App() {
         const [session, signIn] = useState({ user: 'ann', token: '${tokens.ann()}' });
-        const lantern = useLantern({ addresses, token: ${token} });
+        const lantern = useLantern({ addresses, user: session.user, token: ${token} });
         window.signIn = signIn;
         return ${JSON.stringify([topic('ann'), topic('ann', 'new'), topic('bob')])}.map(
           (topic) => <Board key={topic} lantern={lantern} topic={topic} />);
@@ -137,7 +99,7 @@ for (const [index, [kind, token]] of Object.entries(TOKENS).entries()) {
 
     await signIn('bob');
     await shows(`${topic('bob')} loaded live`);
-    await page.getByText(new RegExp(`${topic('ann')} (nothing|loaded) forbidden`)).waitFor();
+    await shows(`${topic('ann')} nothing forbidden`);
   });
 }
 
@@ -146,9 +108,10 @@ test('a board whose apply throws is loaded again, and its badge says so meanwhil
   let answer = Promise.resolve({ board: ['a'], seq: 0 });
   const { shows } = await render(
     t,
+    rig.cluster,
     `${HOOKS}
     function App() {
-      const lantern = useLantern({ addresses, token: '${rig.cluster.token(600)}' });
+      const lantern = useLantern({ addresses, user: 'ann', token: '${rig.cluster.token(600)}' });
       const { board } = useBoard(lantern, '${topic}', {
         load: () => get('/board'),
         apply: (cards, { data }) => [...cards, data.card.name],

@@ -13,3 +13,7 @@ export const plus = (at: Moment, ms: number): Moment => ({
   steadyMs: at.steadyMs + ms,
   wallMs: at.wallMs + ms,
 });
+
+/** By whichever clock has run further. A step of the wall clock can only make it too old. */
+export const ageMs = (at: Moment): number =>
+  Math.max(steadyMs() - at.steadyMs, Date.now() - at.wallMs);

@@ -4,6 +4,7 @@ import { steadyMs } from './clock.ts';
 import { diagnose } from './diagnosis.ts';
 import { LanternError } from './error.ts';
 import type { Frame, Request } from './frames.ts';
+import { Lease } from './lease.ts';
 import { type Token, Tokens } from './tokens.ts';
 import { HIDDEN_HEARTBEAT_S, VISIBLE_HEARTBEAT_S, Watchdog } from './watchdog.ts';
 
@@ -36,22 +37,36 @@ export interface ConnectionOptions {
 interface Listener {
   state(state: ConnectionState): void;
   frame(frame: Frame, text: string): void;
+  /** The lease has run out, is still out, or is back. */
+  lease(): void;
   error(error: LanternError): void;
 }
 
+const CLOSE_TOO_LARGE = 1009;
 const CLOSE_BUSY = 1013;
 const CLOSE_UNAUTHORIZED = 4401;
+/** Every `unsubscribe` is answered, and no subscription can have this name. */
+const NO_TOPIC = '';
+const TOKEN_TOO_LARGE =
+  'the token is over 32 KiB; grant patterns, such as "lisbon/acme/*", not lists';
 
 /**
  * Keeps one authenticated socket open to some replica, and knows nothing of topics. A hidden tab's
  * timers may hardly run, but its frames arrive, so it is they that keep the token fresh.
  */
 export class Connection {
+  readonly lease = new Lease({
+    ask: () => this.send({ type: 'unsubscribe', topic: NO_TOPIC }),
+    changed: () => this.#listener.lease(),
+  });
   readonly #addresses: Addresses;
   readonly #tokens: Tokens;
   readonly #Socket: SocketClass;
   readonly #listener: Listener;
-  readonly #watchdog = new Watchdog(() => this.#failed('no answer'));
+  readonly #watchdog = new Watchdog(
+    () => this.#failed('no answer'),
+    () => this.lease.isHeld,
+  );
   readonly #page = new AbortController();
   /** The addresses whose failure the application has been told of, in this outage. */
   readonly #explained = new Set<string>();
@@ -84,6 +99,7 @@ export class Connection {
     globalThis.document?.addEventListener('visibilitychange', () => this.#shownOrHidden(), {
       signal,
     });
+    globalThis.document?.addEventListener('freeze', () => this.lease.revoke(), { signal });
     void this.#open();
   }
 
@@ -158,6 +174,7 @@ export class Connection {
       else socket.send(JSON.stringify({ type: 'auth', token } satisfies Request));
     });
     socket.addEventListener('message', ({ data }) => {
+      this.lease.check(); // The application may hear of it, and close the client.
       if (socket === this.#socket) this.#receive(String(data));
     });
     socket.addEventListener('error', (event) => {
@@ -165,9 +182,10 @@ export class Connection {
     });
     socket.addEventListener('close', ({ code, reason }) => {
       if (socket !== this.#socket) return;
-      if (code === CLOSE_UNAUTHORIZED) {
+      if (code === CLOSE_UNAUTHORIZED || code === CLOSE_TOO_LARGE) {
+        const cause = code === CLOSE_TOO_LARGE ? TOKEN_TOO_LARGE : reason;
         this.#tokens.refused();
-        this.drop(new LanternError('unauthorized', reason || 'the token was refused'));
+        this.drop(new LanternError('unauthorized', cause || 'the token was refused'));
       } else if (code === CLOSE_BUSY) {
         this.#failed(reason, async () => 'the replica is full or not ready');
       } else this.#failed(reason);
@@ -190,6 +208,7 @@ export class Connection {
   #connected(): void {
     this.#connectedAtMs = steadyMs();
     this.#watchdog.expect(this.#heartbeatS);
+    this.lease.start();
     this.#enter('connected');
     this.#sendToken(this.#unsentToken);
     this.#adjustHeartbeat();
@@ -212,7 +231,8 @@ export class Connection {
       if (this.#state === 'connected') this.#adjustHeartbeat();
       else this.#connected();
     }
-    this.#listener.frame(frame, text);
+    if (frame.type === 'unsubscribed' && frame.topic === NO_TOPIC) this.lease.answered();
+    else this.#listener.frame(frame, text);
   }
 
   #renew(): void {
@@ -251,6 +271,7 @@ export class Connection {
       else if (this.#socket && this.#watchdog.overdue) this.drop();
     }
     this.#adjustHeartbeat();
+    this.lease.review();
   }
 
   /** The socket is most likely dead, and would not say so. */
@@ -263,6 +284,7 @@ export class Connection {
     const socket = this.#socket;
     this.#socket = undefined;
     this.#watchdog.stop();
+    this.lease.stop();
     socket?.close();
   }
 

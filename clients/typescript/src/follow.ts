@@ -1,5 +1,5 @@
 import { backoffMs, reconnectMs, STABLE_MS } from './backoff.ts';
-import { steadyMs } from './clock.ts';
+import { type Moment, now, steadyMs } from './clock.ts';
 import type { Connection } from './connection.ts';
 import { LanternError, notify } from './error.ts';
 import { Heartbeats } from './heartbeat.ts';
@@ -31,6 +31,8 @@ export interface FollowOptions<T = unknown>
   onLag?(lagMs: number | null): void;
   /** The topic was refused. It is asked for again, unless the state is now `closed`. */
   onError?(error: LanternError): void;
+  /** `load` failed, and will be tried again. The client's `onError` hears of it too. */
+  onLoadError?(error: LanternError): void;
 }
 
 /** What a follower needs of its client. */
@@ -71,7 +73,7 @@ export class Follower {
   #failures = 0;
   #refusals = 0;
   #isRefused = false;
-  #isBlank = true;
+  #wantsPreview = true;
   #closed = false;
 
   constructor(topic: string, options: FollowOptions, host: FollowerHost) {
@@ -114,14 +116,14 @@ export class Follower {
         this.#show(state === 'connecting' || state === 'closed' ? state : 'catching_up'),
       onError: this.#refused,
     });
-    if (this.#isBlank) this.#timer = setTimeout(() => this.#preview(), PREVIEW_AFTER_MS);
+    if (this.#wantsPreview) this.#timer = setTimeout(() => this.#preview(), PREVIEW_AFTER_MS);
   }
 
   async #preview(): Promise<void> {
     const step = this.#step;
     try {
       await this.#loader.load({ topic: this.#topic, seq: 0, cursor: '0' });
-      this.#isBlank = false;
+      this.#wantsPreview = false;
     } catch (cause) {
       if (step !== this.#step) return;
       this.#timer = setTimeout(() => this.#preview(), reconnectMs(this.#failures++));
@@ -131,11 +133,11 @@ export class Follower {
 
   async #load(latest: Position): Promise<void> {
     const step = this.#leave();
-    const askedAtMs = steadyMs();
+    const askedAt = now();
     try {
       const snapshot = await this.#loader.load(latest);
-      this.#isBlank = false;
-      if (step === this.#step) this.#readAfter(snapshot, latest, askedAtMs);
+      this.#wantsPreview = false;
+      if (step === this.#step) this.#readAfter(snapshot, latest, askedAt);
     } catch (cause) {
       if (step !== this.#step) return;
       this.#startOver();
@@ -143,7 +145,7 @@ export class Follower {
     }
   }
 
-  #readAfter({ seq, generation }: Checked, latest: Position, askedAtMs: number): void {
+  #readAfter({ seq, generation }: Checked, latest: Position, askedAt: Moment): void {
     const cursorAt = (seq: number) => latest.cursor.replace(/\d+$/, `${seq}`);
     // Events up to the generation's number are of a history that the database may have lost. The
     // board's next edit comes as a reset, which takes it past them.
@@ -169,7 +171,7 @@ export class Follower {
       onError: this.#refused,
     });
     if (!generation) return;
-    this.#heartbeats = new Heartbeats(this.#topic, generation, askedAtMs, this.#host.subscribe, {
+    this.#heartbeats = new Heartbeats(this.#topic, generation, askedAt, this.#host.subscribe, {
       changed,
       doubted: (newGeneration) => {
         const waitMs = Math.random() * CROWD_MS;
@@ -213,6 +215,11 @@ export class Follower {
     if (error.code === 'forbidden' || error.code === 'unknown_home') {
       this.#leave();
       this.#isRefused = true;
+      if (error.code === 'forbidden') {
+        // No preview may bring back a board that this user must not see.
+        this.#wantsPreview = false;
+        this.#loader.abort();
+      }
       const refusals = this.#refusals++;
       const seekAnother = async () => {
         if (error.code === 'forbidden') await connection.renewToken().catch(this.#host.report);
@@ -239,7 +246,9 @@ export class Follower {
   }
 
   #loadFailed(cause: unknown): void {
-    this.#host.report(new LanternError('no_snapshot', `${this.#topic}: load failed: ${cause}`));
+    const error = new LanternError('no_snapshot', `${this.#topic}: load failed: ${cause}`);
+    notify(this.#options.onLoadError, error);
+    this.#host.report(error);
   }
 
   /** A subscription that is closed has not ended the board: only `end` does. */

@@ -1,4 +1,4 @@
-import { steadyMs } from './clock.ts';
+import { ageMs, type Moment, now, plus } from './clock.ts';
 import type { LanternError } from './error.ts';
 import type { LanternEvent, Subscribe, Subscription, TopicState } from './subscription.ts';
 
@@ -8,8 +8,8 @@ export interface Generation {
   readonly topic: string;
   /** Changes when the database may have lost history. Its own events are numbered above this. */
   readonly number: number;
-  /** Changes when the database restarts, or the heartbeats pause. */
-  readonly run: string;
+  /** Changes when the database restarts, or the heartbeats pause; `null` if no relay reads these tables. */
+  readonly run: string | null;
   /** The last heartbeat written. */
   readonly beat: number;
   /** Since a heartbeat of this run last reached Lantern; `null` if none has. */
@@ -54,6 +54,7 @@ export class Heartbeats {
   readonly #listener: Listener;
   readonly #subscription: Subscription;
   #state: TopicState = 'catching_up';
+  #heardAt: Moment | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
   /** A later heartbeat of the snapshot's run has come. Losing the snapshot would lose that too. */
   #confirmed = false;
@@ -61,20 +62,23 @@ export class Heartbeats {
   constructor(
     board: string,
     snapshot: Generation,
-    askedAtMs: number,
+    askedAt: Moment,
     subscribe: Subscribe,
     listener: Listener,
   ) {
     this.#boardHash = hash(board);
     this.#snapshot = snapshot;
     this.#listener = listener;
-    if (snapshot.ageMs === null) this.lagMs = null;
-    else this.#heardAt(askedAtMs - snapshot.ageMs);
+    if (snapshot.ageMs === null || snapshot.run === null) this.lagMs = null;
+    else this.#heard(plus(askedAt, -snapshot.ageMs));
+    const snapshotsWord = this.#heardAt;
     this.#subscription = subscribe(snapshot.topic, {
       onEvent: (event) => this.#receive(event as LanternEvent<Beat>),
       onReset() {}, // The next heartbeat says all that the missed ones did.
       onState: (state) => {
         this.#state = state;
+        if (this.#heardAt === snapshotsWord && this.#missedBeats()) this.#awaitBeat();
+        if (this.#heardAt) this.#heard(this.#heardAt); // The timer stands still in a sleeping machine.
         listener.changed();
       },
       onError: listener.refused,
@@ -90,9 +94,20 @@ export class Heartbeats {
     this.#subscription.close();
   }
 
+  /** A snapshot from a cache tells its age as it was long ago. One heartbeat may pass during a load. */
+  #missedBeats(): boolean {
+    return Number(this.#subscription.cursor?.split('-')[1]) > this.#snapshot.beat + 1;
+  }
+
+  #awaitBeat(): void {
+    clearTimeout(this.#timer);
+    this.#heardAt = undefined;
+    this.lagMs = null;
+  }
+
   #receive({ seq, data }: LanternEvent<Beat>): void {
     const newGeneration = data.generation !== this.#snapshot.number;
-    const decides = !this.#confirmed && seq > this.#snapshot.beat;
+    const decides = this.#snapshot.run === null || (!this.#confirmed && seq > this.#snapshot.beat);
     if (newGeneration || (decides && data.run !== this.#snapshot.run)) {
       this.#listener.doubted(newGeneration);
       return;
@@ -101,20 +116,21 @@ export class Heartbeats {
     // A replayed heartbeat may be of any age.
     if (this.#state === 'catching_up') return;
     this.lagMs = (data.late?.includes(this.#boardHash) ?? true) ? data.lag_ms : 0;
-    this.#heardAt(steadyMs());
+    this.#heard(now());
     this.#listener.changed();
   }
 
-  #heardAt(atMs: number): void {
-    const ageMs = Math.round(steadyMs() - atMs);
-    if (ageMs >= SILENCE_MS) this.lagMs = ageMs;
+  #heard(at: Moment): void {
+    const silentMs = Math.round(ageMs(at));
+    this.#heardAt = at;
+    if (silentMs >= SILENCE_MS) this.lagMs = silentMs;
     clearTimeout(this.#timer);
     this.#timer = setTimeout(
       () => {
-        this.#heardAt(atMs);
+        this.#heard(at);
         this.#listener.changed();
       },
-      ageMs < SILENCE_MS ? SILENCE_MS - ageMs : BEAT_EVERY_MS,
+      silentMs < SILENCE_MS ? SILENCE_MS - silentMs : BEAT_EVERY_MS,
     );
   }
 }

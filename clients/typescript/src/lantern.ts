@@ -21,6 +21,9 @@ export interface LanternOptions extends ConnectionOptions {
   onError?(error: LanternError): void;
 }
 
+/** The most lag that a replica calls `live`. */
+const LIVE_MS = 1_000;
+
 /** One connection, for up to 1,000 topics. It opens at once, and mends itself until closed. */
 export class Lantern {
   readonly state: ConnectionState = 'connecting';
@@ -29,7 +32,8 @@ export class Lantern {
   readonly #followerHost: FollowerHost;
   readonly #channels = new Map<string, Channel>();
   readonly #followers = new Set<Follower>();
-  readonly #homes = new Map<string, HomeState>();
+  /** What the replica last said of each home. */
+  readonly #homes = new Map<string, Status>();
   /** Unanswered unsubscribes. Until then, a topic's frames belong to its earlier stream. */
   readonly #leaving = new Map<string, number>();
 
@@ -38,11 +42,14 @@ export class Lantern {
     const connection = new Connection(options, {
       state: (state) => this.#entered(state),
       frame: (frame, text) => this.#receive(frame, text),
+      lease: () => {
+        for (const home of this.#homes.keys()) this.#tell(home);
+      },
       error: this.#report,
     });
     this.#host = {
       connection,
-      homeState: (topic) => this.#homes.get(homeOf(topic)),
+      homeState: (topic) => this.#status(homeOf(topic))?.state,
       unsubscribe: (topic) => {
         this.#leaving.set(topic, (this.#leaving.get(topic) ?? 0) + 1);
         connection.send({ type: 'unsubscribe', topic });
@@ -142,19 +149,27 @@ export class Lantern {
         break;
       }
       case 'status':
-        if (this.#homes.get(frame.home) !== frame.state) {
-          this.#homes.set(frame.home, frame.state);
-          for (const [topic, channel] of this.#channels) {
-            if (homeOf(topic) === frame.home) channel.settle();
-          }
-        }
-        notify(this.#options.onStatus, {
-          home: frame.home,
-          state: frame.state,
-          lagMs: frame.lag_ms,
-        });
+        this.#homes.set(frame.home, { home: frame.home, state: frame.state, lagMs: frame.lag_ms });
+        this.#tell(frame.home);
         break;
     }
+  }
+
+  /** The replica's word holds only while the lease shows that the page is keeping up with it. */
+  #status(home: string): Status | undefined {
+    const said = this.#homes.get(home);
+    const { lease } = this.#host.connection;
+    if (!said || lease.isHeld) return said;
+    if (said.state === 'live') return { home, state: 'lagging', lagMs: LIVE_MS + lease.lagMs };
+    return { ...said, lagMs: said.lagMs === null ? null : said.lagMs + lease.lagMs };
+  }
+
+  #tell(home: string): void {
+    for (const [topic, channel] of this.#channels) {
+      if (homeOf(topic) === home) channel.settle();
+    }
+    const status = this.#status(home);
+    if (status) notify(this.#options.onStatus, status);
   }
 
   #retryRefused(): void {

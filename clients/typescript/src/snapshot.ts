@@ -48,6 +48,10 @@ export class Loader {
 
   close(): void {
     this.#closed = true;
+    this.abort();
+  }
+
+  abort(): void {
     this.#running?.abort();
   }
 

@@ -21,7 +21,7 @@ export interface Reset extends Position {
   readonly reason: ResetReason | 'new_generation';
 }
 
-/** `live` means connected, caught up, and within a second of the home. */
+/** `live` means caught up, on a replica within a second of the home, as a recent round trip shows. */
 export type TopicState = 'connecting' | 'catching_up' | HomeState | 'closed';
 
 export interface SubscribeOptions<T = unknown> {

@@ -99,7 +99,10 @@ export class Tokens {
   }
 }
 
-export function claimsOf(token: string): { sub?: string; exp: number; iat: number } {
+/** Whom the server takes a token for: its `sub`, or the token itself if it has none. */
+export const holderOf = (token: string): string => claimsOf(token).sub ?? token;
+
+function claimsOf(token: string): { sub?: string; exp: number; iat: number } {
   const payload = token.split('.')[1];
   if (!payload) throw new TypeError('it did not return a JWT');
   return JSON.parse(atob(payload.replaceAll('-', '+').replaceAll('_', '/')));

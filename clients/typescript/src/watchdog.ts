@@ -18,6 +18,7 @@ const SECOND_LOOK_MS = 50;
  */
 export class Watchdog {
   readonly #expired: () => void;
+  readonly #keepsUp: () => boolean;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #timerAtMs = Number.POSITIVE_INFINITY;
   #startedAtMs = 0;
@@ -25,7 +26,8 @@ export class Watchdog {
   #allowedMs = 0;
   #timeouts = 0;
 
-  constructor(expired: () => void) {
+  constructor(expired: () => void, keepsUp: () => boolean) {
+    this.#keepsUp = keepsUp;
     this.#expired = expired;
   }
 
@@ -49,7 +51,8 @@ export class Watchdog {
     const nowMs = steadyMs();
     const heartbeatMs = heartbeatS * 1000;
     const silenceMs = heartbeatMs + Math.min(heartbeatMs, LONGEST_SLACK_MS);
-    const inTime = nowMs - this.#heardAtMs < silenceMs;
+    // On a slow link too, a small frame may come close behind a large one.
+    const inTime = nowMs - this.#heardAtMs < silenceMs && this.#keepsUp();
     if (inTime && nowMs - this.#startedAtMs >= STABLE_MS && !nextBytes) this.#timeouts = 0;
     this.#allow(silenceMs + nextBytes / SLOWEST_BYTES_PER_MS, nowMs);
   }

@@ -1,7 +1,7 @@
 import { deepEqual, equal, match, notEqual, ok, throws } from 'node:assert/strict';
-import { type TestContext, test } from 'node:test';
+import { test } from 'node:test';
 import { Lantern, type Status } from '../src/index.ts';
-import { FakeSocket, jwt, PING, scene, subscribe, TOPIC } from './fakes.ts';
+import { FakeSocket, fakePage, jwt, PING, scene, subscribe, TOPIC } from './fakes.ts';
 
 const AUTHED = { type: 'authed' };
 
@@ -113,6 +113,16 @@ test('passes on what is wrong with a token', async (t) => {
   const { accepted } = scene(t, { token: jwt(60), onError: ({ message }) => told.push(message) });
   (await accepted()).hangUp(4401, 'its aud is wrong');
   deepEqual(told, ['its aud is wrong']);
+});
+
+test('says that a token is too large, and blames no proxy', async (t) => {
+  const told: string[] = [];
+  const { accepted } = scene(t, { token: jwt(60), onError: ({ message }) => told.push(message) });
+  for (let i = 0; i < 3; i++) (await accepted()).hangUp(1009);
+  deepEqual(
+    told.map((message) => /over 32 KiB/.test(message)),
+    [true, true, true],
+  );
 });
 
 test('authenticates before it subscribes, and renews before the token expires', async (t) => {
@@ -236,16 +246,6 @@ test('acts on "offline" at once', async (t) => {
   page.dispatchEvent(new Event('offline'));
   deepEqual([lantern.state, errors], ['connecting', ['this device is offline']]);
 });
-
-function fakePage(t: TestContext) {
-  const page = Object.assign(new EventTarget(), { hidden: false });
-  const globals = { document: page, addEventListener: page.addEventListener.bind(page) };
-  Object.assign(globalThis, globals);
-  t.after(() => {
-    for (const name of Object.keys(globals)) Reflect.deleteProperty(globalThis, name);
-  });
-  return page;
-}
 
 for (const signal of ['visibilitychange', 'online']) {
   test(`"${signal}" cuts a long wait short, and finds a socket that died while no timer ran`, async (t) => {

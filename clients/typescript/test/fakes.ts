@@ -53,6 +53,11 @@ export class FakeSocket {
   readonly #listeners = new Map<string, (event: never) => void>();
   #sent: Record<string, string>[] = [];
   closed = false;
+  /** The client's round trips, which `requests` leaves out. */
+  roundTrips = 0;
+  /** Whether each is answered ahead of the next frame. If not, the test calls `answer`. */
+  keepsUp = true;
+  #unanswered = 0;
 
   constructor(readonly url: string) {}
 
@@ -61,7 +66,19 @@ export class FakeSocket {
   }
 
   send(text: string) {
-    this.#sent.push(JSON.parse(text));
+    const request = JSON.parse(text);
+    if (request.type !== 'unsubscribe' || request.topic !== '') this.#sent.push(request);
+    else {
+      this.roundTrips++;
+      this.#unanswered++;
+    }
+  }
+
+  /** Answers the oldest round trip that is waiting. */
+  answer() {
+    if (this.#unanswered === 0) return;
+    this.#unanswered--;
+    this.#listeners.get('message')?.({ data: '{"type":"unsubscribed","topic":""}' } as never);
   }
 
   close() {
@@ -78,6 +95,7 @@ export class FakeSocket {
   }
 
   say(...frames: (object | string)[]) {
+    if (this.keepsUp) this.answer();
     for (const frame of frames) {
       const data = typeof frame === 'string' ? frame : JSON.stringify(frame);
       this.#listeners.get('message')?.({ data } as never);
@@ -162,4 +180,14 @@ export function scene(t: TestContext, options: Partial<LanternOptions> = {}) {
     }
   };
   return { lantern, idle, pass, sockets, seen, errors, fetch, handlers, dialled, accepted };
+}
+
+export function fakePage(t: TestContext) {
+  const page = Object.assign(new EventTarget(), { hidden: false });
+  const globals = { document: page, addEventListener: page.addEventListener.bind(page) };
+  Object.assign(globalThis, globals);
+  t.after(() => {
+    for (const name of Object.keys(globals)) Reflect.deleteProperty(globalThis, name);
+  });
+  return page;
 }

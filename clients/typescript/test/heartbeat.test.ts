@@ -2,7 +2,7 @@
 
 import { deepEqual, equal } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
-import { event, scene, subscribe, subscribed, TOPIC, UNSUBSCRIBED } from './fakes.ts';
+import { event, PING, scene, subscribe, subscribed, TOPIC, UNSUBSCRIBED } from './fakes.ts';
 
 const BEATS = 'lisbon/_outbox/app';
 /** `"lisbon/board".hashCode()` in Java. */
@@ -75,4 +75,26 @@ test('applies no event of an earlier generation, whether it was there or comes l
   const { socket, seen, page, asked } = await open(t, 2, { number: 1_000 });
   socket.say(event(6));
   deepEqual([asked, seen, page.state], [subscribe('e-5'), [], 'live']);
+});
+
+test('heartbeats that stopped while the machine slept count as missing', async (t) => {
+  const { socket, page } = await open(t, 5);
+  const laterMs = Date.now() + 60_000;
+  t.mock.method(Date, 'now', () => laterMs);
+  for (let i = 0; i < 3; i++) socket.say(PING);
+  deepEqual(page, { state: 'lagging', lagMs: 60_000 });
+});
+
+test('no heartbeat vouches for tables that no relay reads', async (t) => {
+  const { page, beat } = await open(t, 5, { run: null, beat: 99 });
+  deepEqual(page, { state: 'lagging', lagMs: null });
+  beat();
+  equal(page.state, 'catching_up');
+});
+
+test('a snapshot that is two heartbeats old waits for the next, whatever age it claims', async (t) => {
+  const { page, beat } = await open(t, 5, { beat: 8 });
+  deepEqual(page, { state: 'lagging', lagMs: null });
+  beat();
+  deepEqual(page, { state: 'live', lagMs: 0 });
 });
