@@ -1,5 +1,5 @@
 # A home with no viewers feeds a region of gateways. Set viewers.count to 15,000 for each gateway.
-# Half the viewers return at once at 100 s; kill a replica then, to see a storm meet a failover.
+# Half the viewers return at once at 100 s, as a replica dies.
 region_weights: [200, 1]
 topics: 700000
 viewers: {count: 150000, topics_each: 6, skew: 0.6}
