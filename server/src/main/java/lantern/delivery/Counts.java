@@ -2,12 +2,32 @@ package lantern.delivery;
 
 /** The running figures behind a {@link Tally}. */
 final class Counts {
-  long subscriptions;
-  long laggards;
-  long deliveries;
-  long expiredResets;
-  long unknownResets;
-  long requestedResets;
+  private long subscriptions;
+  private long laggards;
+  private long deliveries;
+  private long expiredResets;
+  private long unknownResets;
+  private long requestedResets;
+
+  void addSubscriptions(int more) {
+    subscriptions += more;
+  }
+
+  void addLaggards(int more) {
+    laggards += more;
+  }
+
+  void addDelivery() {
+    deliveries++;
+  }
+
+  void addReset(Frame.Reason reason) {
+    switch (reason) {
+      case EXPIRED -> expiredResets++;
+      case UNKNOWN_CURSOR -> unknownResets++;
+      case REQUESTED -> requestedResets++;
+    }
+  }
 
   Tally tally() {
     return new Tally(

@@ -1,7 +1,6 @@
 package lantern.delivery;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,7 +11,7 @@ import lantern.topic.Freshness;
 import lantern.topic.Topics;
 
 /**
- * Gives the sessions of one thread their turns, first come first served.
+ * Gives the sessions of one thread their turns.
  *
  * <p>A session's frames are chosen only when its turn comes. So the busier the thread, the longer
  * the line, and the more frames share each write: load lowers the cost of a delivery.
@@ -21,16 +20,13 @@ public final class Delivery {
   /** The longest that the owner may go without calling {@link #work}. */
   public static final Duration TICK = Duration.ofMillis(100);
 
-  /** A cursor is judged within this of its arrival, so events must outlive retention by as much. */
+  /**
+   * A cursor is judged as of the moment that it is read from its socket. Events outlive retention
+   * by this much, for one that lay unread there.
+   */
   public static final Duration JUDGES_WITHIN = Duration.ofMillis(1500);
 
   private static final int TICKS_PER_REVIEW = 5;
-
-  // Live delivery goes first: while any of it waits, sessions that are catching up get a small
-  // share.
-  private static final int LIVE_TURNS = 128;
-  private static final int OTHER_TURNS_WHEN_IDLE = 32;
-  private static final int OTHER_TURNS_WHEN_BUSY = 16;
 
   final Counts counts = new Counts();
 
@@ -41,28 +37,26 @@ public final class Delivery {
   final Replays broadReplays;
 
   /** A subscription whose cursor came past the replica's head, and perhaps past the home's. */
-  record Ahead(Subscription subscription, Cursor presented) {}
+  private record Ahead(Subscription subscription, Cursor presented) {}
 
-  final List<Ahead> ahead = new ArrayList<>();
+  private final List<Ahead> ahead = new ArrayList<>();
+
+  private final List<Subscription> postponed = new ArrayList<>();
 
   /** How long the last event that was sent from a tail had waited there. */
-  long liveWaitNanos;
+  private long liveWaitNanos;
 
   /** One round is reviewed each tick. A session stays in its round, so its reviews keep time. */
   private final List<Bag<Session>> rounds =
       Stream.generate(Bag<Session>::new).limit(TICKS_PER_REVIEW).toList();
 
   private final Topics topics;
-  private final Runnable wake;
   private final Inbox inbox;
   private final Tails tails;
-  private final Linger linger = new Linger();
-  private final ArrayDeque<Session> live = new ArrayDeque<>();
-  private final ArrayDeque<Session> catchingUp = new ArrayDeque<>();
+  private final Lines lines;
   private long nowNanos;
   private long nextTickNanos;
   private int ticks;
-  private long liveTurns;
 
   /**
    * @param tailsBytes recent events kept for sessions that await a turn; the rest are read again
@@ -72,7 +66,7 @@ public final class Delivery {
   public Delivery(
       Topics topics, Freshness freshness, long tailsBytes, Runnable wake, long nowNanos) {
     this.topics = topics;
-    this.wake = wake;
+    this.lines = new Lines(wake);
     this.inbox = new Inbox(wake);
     this.tails = new Tails(tailsBytes);
     this.feeds = new Feeds(topics, freshness, inbox, tails);
@@ -98,17 +92,13 @@ public final class Delivery {
     this.nowNanos = nowNanos;
     if (nowNanos - nextTickNanos >= 0) tick();
     else takeNews();
-    linger.release(live, LIVE_TURNS, nowNanos);
-    liveTurns += Math.min(live.size(), LIVE_TURNS);
-    giveTurns(live, LIVE_TURNS);
-    int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
-    giveTurns(catchingUp, others);
-    feeds.setBusy(!live.isEmpty() && tails.isStrained(liveWaitNanos));
+    int others = lines.giveTurns(nowNanos);
+    feeds.setBusy(lines.hasLive() && tails.isStrained(liveWaitNanos));
     tails.fitBudget(nowNanos);
     narrowReplays.start(others);
     broadReplays.start(others);
-    return !isIdle()
-        || linger.hasDue(nowNanos)
+    return !lines.areEmpty()
+        || lines.linger.hasDue(nowNanos)
         || narrowReplays.canStart()
         || broadReplays.canStart();
   }
@@ -120,19 +110,17 @@ public final class Delivery {
    * @param turnNanos about how long one write takes
    */
   public void setLinger(long maxNanos, long turnNanos) {
-    linger.set(maxNanos, turnNanos);
+    lines.linger.set(maxNanos, turnNanos);
   }
 
   /** If so, the owner must call {@link #work} again within milliseconds. */
   public boolean isLingering() {
-    return !linger.isEmpty();
+    return !lines.linger.isEmpty();
   }
 
   /** How many turns sessions with only live events have had since the last call. */
   public long takeLiveTurns() {
-    long turns = liveTurns;
-    liveTurns = 0;
-    return turns;
+    return lines.takeLiveTurns();
   }
 
   public Tally tally() {
@@ -143,23 +131,25 @@ public final class Delivery {
     return nowNanos;
   }
 
-  void enqueue(Session session, boolean isLive) {
-    if (isIdle()) wake.run();
-    (isLive ? live : catchingUp).addLast(session);
+  /** See {@link Lines#add}. */
+  void enqueue(Session session, boolean mayLinger) {
+    lines.add(session, mayLinger, nowNanos);
   }
 
-  /** For a session that was up to date until this call to {@link #work}. */
-  void enqueueForNews(Session session) {
-    if (linger.isOn()) linger.add(session, nowNanos);
-    else enqueue(session, true);
+  /** For a read that brought nothing: asking again at once would only spin. */
+  void postpone(Subscription subscription) {
+    postponed.add(subscription);
   }
 
-  private boolean isIdle() {
-    return live.isEmpty() && catchingUp.isEmpty();
+  /** For a cursor that is past this replica's head. */
+  void judgeLater(Subscription subscription, Cursor presented) {
+    ahead.add(new Ahead(subscription, presented));
   }
 
-  private void giveTurns(ArrayDeque<Session> line, int turns) {
-    for (int i = 0; i < turns && !line.isEmpty(); i++) line.removeFirst().takeTurn(nowNanos);
+  /** Returns how long a frame that is being sent from a tail has waited there. */
+  long noteLiveWait(Frame.Published frame) {
+    liveWaitNanos = nowNanos - frame.arrivedNanos;
+    return liveWaitNanos;
   }
 
   private void takeNews() {
@@ -171,10 +161,11 @@ public final class Delivery {
     // Keeps to the grid, so that an owner who calls once a tick, a little early or late, misses
     // none.
     nextTickNanos += ((nowNanos - nextTickNanos) / TICK.toNanos() + 1) * TICK.toNanos();
-    boolean idle = isIdle() && linger.isEmpty();
+    boolean idle = lines.areEmpty() && !isLingering();
     if (idle || ticks == 0) tails.age(idle, nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
-    narrowReplays.retryPostponed();
+    postponed.forEach(Subscription::retry);
+    postponed.clear();
     ahead.removeIf(one -> one.subscription.judgeAhead(one.presented, topics));
     ticks = (ticks + 1) % TICKS_PER_REVIEW;
     // Good news waits for its round, so a lag that hovers at the limit cannot flood the sockets.

@@ -11,8 +11,9 @@ final class Paging {
   private final Session session;
   private final Delivery delivery;
 
-  /** Changes only while it has no pages. */
+  // Whose budget its pages count against. These change only while it has none.
   private Replays replays;
+  private String project = "";
 
   /** Absent while empty, as it is on nearly every connection. */
   private @Nullable ArrayDeque<Subscription> wanting;
@@ -60,7 +61,8 @@ final class Paging {
   private void joinLine() {
     if (isInLine || wanting == null || !session.canSend()) return;
     isInLine = true;
-    replays.enqueue(this);
+    if (pages == 0) project = session.project();
+    replays.enqueue(project, this);
   }
 
   void startReads() {
@@ -77,26 +79,14 @@ final class Paging {
     while (wanting != null && pages < window && session.canSend()) {
       Subscription subscription = wanting.removeFirst();
       if (wanting.isEmpty()) wanting = null;
-      read(subscription, Subscription.PAGE_MAX_EVENTS);
+      read(subscription);
     }
-  }
-
-  /**
-   * Reads one event for each new cursor that has waited long for its turn, whatever the window and
-   * the budget. That has it judged, so that it cannot expire while it waits.
-   */
-  void readForOverdueCursors(long nowNanos) {
-    if (wanting == null) return;
-    var overdue = wanting.stream().filter(one -> one.isOverdue(nowNanos)).toList();
-    wanting.removeIf(one -> one.isOverdue(nowNanos));
-    if (wanting.isEmpty()) wanting = null;
-    overdue.forEach(subscription -> read(subscription, 1));
   }
 
   /** Counts a page that has come. False if it had better be read again later. */
   boolean hold(Topics.Page page) {
     if (--onTheWay == 0) session.sendWhatIsDue();
-    boolean hasRoom = replays.hasRoom(isParked);
+    boolean hasRoom = replays.hasRoom(project, isParked);
     count(page, 1);
     return hasRoom;
   }
@@ -109,7 +99,7 @@ final class Paging {
 
   /** The session's socket is full. False if its pages had better be dropped. */
   boolean park() {
-    boolean hasRoom = heldBytes == 0 || replays.hasRoom(true);
+    boolean hasRoom = heldBytes == 0 || replays.hasRoom(project, true);
     setParked(true);
     return hasRoom;
   }
@@ -127,8 +117,8 @@ final class Paging {
     window = 1;
   }
 
-  private void read(Subscription subscription, int maxEvents) {
-    Topics.Read read = subscription.nextRead(maxEvents);
+  private void read(Subscription subscription) {
+    Topics.Read read = subscription.nextRead();
     if (read == null) return;
     pages++;
     onTheWay++;
@@ -140,12 +130,12 @@ final class Paging {
     int longBytes = bytes < Subscription.PAGE_MIN_BYTES ? 0 : bytes;
     heldBytes += sign * bytes;
     heldLongBytes += sign * longBytes;
-    replays.count(sign * (long) bytes, sign * (long) longBytes, isParked);
+    replays.count(project, sign * (long) bytes, sign * (long) longBytes, isParked);
   }
 
   private void setParked(boolean parked) {
-    replays.count(-heldBytes, -heldLongBytes, isParked);
+    replays.count(project, -heldBytes, -heldLongBytes, isParked);
     isParked = parked;
-    replays.count(heldBytes, heldLongBytes, isParked);
+    replays.count(project, heldBytes, heldLongBytes, isParked);
   }
 }

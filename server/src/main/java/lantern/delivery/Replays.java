@@ -1,24 +1,28 @@
 package lantern.delivery;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import lantern.topic.Topics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares out reads of the stored events among the sessions that are behind their feeds' tails. Any
  * number may wait at once, since reads that wait together share their work. What is bounded is the
- * pages that have come and are not yet sent. Those of sessions whose sockets are full are parked,
- * in a budget of their own, so that slow readers hold up nobody else's reads.
+ * pages that have come and are not yet sent.
+ *
+ * <p>Two kinds of page have budgets of their own, so that nobody is held up by another's replay:
+ * those of sessions whose sockets are full, which are parked, and those of projects that hold few.
  */
 final class Replays {
-
   private final Topics topics;
   private final Inbox inbox;
   private final long heldMaxBytes;
-  private final ArrayDeque<Paging> waiting = new ArrayDeque<>();
-  private List<Subscription> postponed = new ArrayList<>();
+  private final Rota<Paging> waiting = new Rota<>();
+  private final Object2LongOpenHashMap<String> heldByProject = new Object2LongOpenHashMap<>();
   private long heldBytes;
+
+  /** Of those, the bytes of projects that hold few. */
+  private long lightBytes;
+
   private long parkedBytes;
 
   Replays(Topics topics, Inbox inbox, long heldMaxBytes) {
@@ -27,18 +31,19 @@ final class Replays {
     this.inbox = inbox;
   }
 
-  void enqueue(Paging session) {
-    waiting.addLast(session);
+  void enqueue(String project, Paging session) {
+    waiting.add(project, session);
   }
 
-  /** Stops well short of the limit, to leave room for the reads that are under way. */
   boolean canStart() {
-    return !waiting.isEmpty() && heldBytes <= heldMaxBytes / 8;
+    return nextProject() != null;
   }
 
-  /** Lets that many sessions start their reads, the longest waiting first. */
+  /** Lets that many sessions start their reads. */
   void start(int sessions) {
-    for (int i = 0; i < sessions && canStart(); i++) waiting.removeFirst().startReads();
+    for (int i = 0; i < sessions && nextProject() instanceof String project; i++) {
+      waiting.take(project).startReads();
+    }
   }
 
   void read(Subscription subscription, Topics.Read read) {
@@ -46,8 +51,9 @@ final class Replays {
   }
 
   /** Whether another page may be kept. If not, it had better be read again later. */
-  boolean hasRoom(boolean isParked) {
-    return isParked ? parkedBytes < heldMaxBytes / 2 : heldBytes < heldMaxBytes;
+  boolean hasRoom(String project, boolean isParked) {
+    if (isParked) return parkedBytes < heldMaxBytes / 2;
+    return heldBytes < heldMaxBytes || (isLight(project) && lightBytes < heldMaxBytes / 4);
   }
 
   /**
@@ -56,24 +62,29 @@ final class Replays {
    * @param longBytes those in long pages. A short page may be waiting for its session's other
    *     pages, so it must not hold those back.
    */
-  void count(long bytes, long longBytes, boolean isParked) {
+  void count(String project, long bytes, long longBytes, boolean isParked) {
     if (isParked) {
       parkedBytes += bytes;
-    } else {
-      heldBytes += bytes;
-      if (longBytes != 0) topics.backlog(longBytes);
+      return;
     }
+    long before = heldByProject.addTo(project, bytes);
+    if (before + bytes == 0) heldByProject.removeLong(project);
+    heldBytes += bytes;
+    lightBytes += (isLight(before + bytes) ? before + bytes : 0) - (isLight(before) ? before : 0);
+    if (longBytes != 0) topics.backlog(longBytes);
   }
 
-  /** For a read that brought nothing: asking again at once would only spin. */
-  void postpone(Subscription subscription) {
-    postponed.add(subscription);
+  /** Reads stop well short of the limit, to leave room for those that are under way. */
+  private @Nullable String nextProject() {
+    if (waiting.isEmpty() || lightBytes > heldMaxBytes / 8) return null;
+    return waiting.next(project -> heldBytes <= heldMaxBytes / 8 || isLight(project));
   }
 
-  void retryPostponed() {
-    if (postponed.isEmpty()) return;
-    var due = postponed;
-    postponed = new ArrayList<>();
-    due.forEach(Subscription::retry);
+  private boolean isLight(String project) {
+    return isLight(heldByProject.getLong(project));
+  }
+
+  private boolean isLight(long projectBytes) {
+    return projectBytes <= heldMaxBytes / 64;
   }
 }

@@ -3,7 +3,6 @@ package lantern.delivery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -24,41 +23,57 @@ public final class Session extends Bag.Member {
   /** Reviews come every half second, so a ping goes at the one that is nearest to its time. */
   private static final long PING_EARLY_MILLIS = 450;
 
-  private sealed interface Request {
-    record Subscribe(Topic topic, Start start) implements Request {}
+  /** Whether frames can leave. */
+  private enum Flow {
+    OPEN,
+    /** The outlet holds bytes, so there is no turn until {@link Session#resume}. */
+    BLOCKED,
+    CLOSED
+  }
 
-    record Unsubscribe(Topic topic) implements Request {}
-
-    record Say(Frame frame) implements Request {}
+  /** Why a subscription has something to send, which decides how soon its session has a turn. */
+  enum Cause {
+    /** It was at its head until now. The turn may linger, for more events to share its write. */
+    NEWS,
+    /** It has a page, or more than fitted its last turn. */
+    BACKLOG,
+    /**
+     * It has all of a short replay. That waits for the session's other pages, for any other reason
+     * to write, or for the next review.
+     */
+    SHORT_REPLAY
   }
 
   final Paging paging;
+
+  // For the lines alone.
+  Lines.Place place = Lines.Place.NOWHERE;
   long lingersSinceNanos;
 
   private final Delivery delivery;
   private final Bag<Session> round;
   private final Outlet outlet;
   private final Map<Topic, Subscription> subscriptions = new Object2ObjectOpenHashMap<>(2);
+  private final Requests requests = new Requests();
   private final Statuses statuses = new Statuses();
   private Predicate<Topic> permitted = _ -> true;
 
-  /** Absent while empty, as it is on nearly every connection. */
-  private @Nullable ArrayDeque<Request> requests;
-
+  // The subscriptions that have something to send, linked in order.
   private @Nullable Subscription firstDue;
   private @Nullable Subscription lastDue;
 
   /** Whose turn its reads take. Sessions of no known user each count as one. */
   private Object user = this;
 
+  /** Whose turn it takes while catching up: that of the last topic which it asked for. */
+  private String project = "";
+
   private long lastSentNanos;
   private int heartbeatSeconds = MAX_HEARTBEAT_SECONDS;
-  private boolean awaitsTurn;
+  private Flow flow = Flow.OPEN;
 
-  private boolean awaitsHead;
+  /** Its next turn also looks for a status or a ping to send. */
   private boolean awaitsReview;
-  private boolean blocked;
-  private boolean closed;
 
   Session(Delivery delivery, Bag<Session> round, Outlet outlet, long nowNanos) {
     this.round = round;
@@ -71,17 +86,18 @@ public final class Session extends Bag.Member {
   /** The topic's home must exist. */
   public void subscribe(Topic topic, Start start) {
     // So that the heads of all the topics that it asks for are fetched together.
-    if (!closed && permitted.test(topic)) delivery.feeds.fetch(topic, () -> {});
-    ask(new Request.Subscribe(topic, start));
+    if (flow != Flow.CLOSED) fetchHead(topic);
+    project = topic.project();
+    ask(new Requests.Subscribe(topic, start, delivery.nowNanos()));
   }
 
   public void unsubscribe(Topic topic) {
-    ask(new Request.Unsubscribe(topic));
+    ask(new Requests.Unsubscribe(topic));
   }
 
   /** Sends a frame in its place among the answers to requests. */
   public void say(Frame frame) {
-    ask(new Request.Say(frame));
+    ask(new Requests.Say(frame));
   }
 
   public void setUser(String name) {
@@ -100,38 +116,37 @@ public final class Session extends Bag.Member {
       Topic topic = subscription.feed.topic;
       if (topics.test(topic)) continue;
       remove(subscription);
-      requests().addFirst(new Request.Say(forbidden(topic)));
+      requests.addFirst(new Requests.Say(forbidden(topic)));
       askForTurn();
     }
   }
 
   /** Requests not yet taken up. The caller bounds them, by reading no more from the client. */
   public int waitingRequests() {
-    return requests == null ? 0 : requests.size();
+    return requests.size();
   }
 
   /** The outlet has passed on all that it was holding. */
   public void resume() {
-    if (!blocked || closed) return;
-    blocked = false;
-    delivery.counts.laggards--;
+    if (flow != Flow.BLOCKED) return;
+    setFlow(Flow.OPEN);
     askForTurn();
     paging.unpark();
   }
 
   /** Nothing more is sent. */
   public void close() {
-    if (closed) return;
-    closed = true;
-    if (blocked) delivery.counts.laggards--;
+    if (flow == Flow.CLOSED) return;
+    setFlow(Flow.CLOSED);
     List.copyOf(subscriptions.values()).forEach(this::remove);
     round.remove(this);
   }
 
   /** Looks, twice a second, for a reason to send a status or a ping. */
   void review(long nowNanos) {
-    if (blocked) dropPages();
-    paging.readForOverdueCursors(nowNanos);
+    if (flow == Flow.BLOCKED) dropPages();
+    // A head that was fetched is kept only for as long as someone asks for it.
+    if (requests.size() > 0) requests.forEachSubscribe(this::fetchHead);
     boolean behind = firstDue != null || !paging.isIdle();
     if (behind || !statuses.areLive() || isPingDue(nowNanos)) {
       awaitsReview = true;
@@ -139,25 +154,33 @@ public final class Session extends Bag.Member {
     }
   }
 
-  void takeTurn(long nowNanos) {
-    if (canSend()) {
-      answerRequests(nowNanos);
-      while (firstDue != null && hasRoom()) nextDue(firstDue).serve(nowNanos);
-      if (awaitsReview) {
-        awaitsReview = false;
-        statuses.tell(subscriptions.values(), nowNanos, this::send);
-        if (isPingDue(nowNanos)) send(new Frame.Ping());
-      }
-      flush();
+  /** Returns whether it wants another. */
+  boolean takeTurn(long nowNanos) {
+    if (!canSend()) return false;
+    answerRequests(nowNanos);
+    while (firstDue != null && hasRoom()) nextDue(firstDue).serve(nowNanos);
+    if (awaitsReview) {
+      awaitsReview = false;
+      statuses.tell(subscriptions.values(), nowNanos, this::send);
+      if (isPingDue(nowNanos)) send(new Frame.Ping());
     }
-    awaitsTurn = false;
-    if (firstDue != null || (requests != null && !mustWait(requests.getFirst()))) askForTurn();
+    flush();
+    return canSend() && (firstDue != null || nextRequest() != null);
+  }
+
+  /** It has only live events to send. */
+  boolean isLive() {
+    return requests.size() == 0 && paging.isIdle();
+  }
+
+  String project() {
+    return project;
   }
 
   // What its subscriptions ask of it.
 
   boolean canSend() {
-    return !blocked && !closed;
+    return flow == Flow.OPEN;
   }
 
   boolean hasRoom() {
@@ -173,58 +196,36 @@ public final class Session extends Bag.Member {
   }
 
   void timeLiveEvents(Frame.Published first, long events) {
-    delivery.liveWaitNanos = delivery.nowNanos() - first.arrivedNanos;
-    outlet.timeLiveEvents(delivery.liveWaitNanos, events);
+    outlet.timeLiveEvents(delivery.noteLiveWait(first), events);
   }
 
   void deliver(Frame.Published frame) {
-    delivery.counts.deliveries++;
+    delivery.counts.addDelivery();
     lastSentNanos = delivery.nowNanos();
     outlet.send(frame);
   }
 
   void send(Frame frame) {
-    if (frame instanceof Frame.Reset reset) {
-      switch (reset.reason()) {
-        case EXPIRED -> delivery.counts.expiredResets++;
-        case UNKNOWN_CURSOR -> delivery.counts.unknownResets++;
-        case REQUESTED -> delivery.counts.requestedResets++;
-      }
-    }
+    if (frame instanceof Frame.Reset reset) delivery.counts.addReset(reset.reason());
     lastSentNanos = delivery.nowNanos();
     outlet.send(frame);
   }
 
   void flush() {
-    if (outlet.flush() || closed) {
+    if (outlet.flush() || flow == Flow.CLOSED) {
       paging.noteKeepingUp();
       return;
     }
-    blocked = true;
-    delivery.counts.laggards++;
+    setFlow(Flow.BLOCKED);
     if (!paging.park()) dropPages();
   }
 
-  void enqueueForNews(Subscription subscription) {
-    addDue(subscription);
-    if (awaitsTurn || !canSend()) return;
-    awaitsTurn = true;
-    if (isLive()) delivery.enqueueForNews(this);
-    else delivery.enqueue(this, false);
-  }
-
-  void enqueue(Subscription subscription) {
-    addDue(subscription);
-    askForTurn();
-  }
-
-  /**
-   * A returning client's short replays share a write: they wait for the rest of its pages, for any
-   * other reason to write, or for the next review.
-   */
-  void enqueueWithOtherPages(Subscription subscription) {
-    addDue(subscription);
-    if (!paging.hasPagesOnTheWay()) askForTurn();
+  void enqueue(Subscription subscription, Cause cause) {
+    if (lastDue == null) firstDue = subscription;
+    else lastDue.nextDue = subscription;
+    lastDue = subscription;
+    if (!canSend() || (cause == Cause.SHORT_REPLAY && paging.hasPagesOnTheWay())) return;
+    delivery.enqueue(this, cause == Cause.NEWS);
   }
 
   void sendWhatIsDue() {
@@ -237,7 +238,7 @@ public final class Session extends Bag.Member {
 
   void postpone(Subscription subscription) {
     awaitsReview = true;
-    delivery.narrowReplays.postpone(subscription);
+    delivery.postpone(subscription);
   }
 
   void giveUp(Subscription subscription) {
@@ -254,63 +255,60 @@ public final class Session extends Bag.Member {
 
   // Requests.
 
-  private void ask(Request request) {
-    if (closed) return;
-    requests().addLast(request);
+  private void ask(Requests.Request request) {
+    if (flow == Flow.CLOSED) return;
+    requests.addLast(request);
     askForTurn();
   }
 
-  private ArrayDeque<Request> requests() {
-    if (requests == null) requests = new ArrayDeque<>(4);
-    return requests;
+  private void fetchHead(Topic topic) {
+    if (permitted.test(topic)) delivery.feeds.fetch(topic, () -> {});
   }
 
   private void answerRequests(long nowNanos) {
-    while (requests != null && hasRoom() && !mustWait(requests.getFirst())) {
-      Request request = requests.removeFirst();
-      if (requests.isEmpty()) requests = null;
+    while (hasRoom() && nextRequest() instanceof Requests.Request request) {
+      requests.removeFirst();
       switch (request) {
-        case Request.Subscribe(Topic topic, Start start) -> open(topic, start, nowNanos);
-        case Request.Unsubscribe(Topic topic) -> {
+        case Requests.Subscribe subscribe -> open(subscribe, nowNanos);
+        case Requests.Unsubscribe(Topic topic) -> {
           Subscription subscription = subscriptions.get(topic);
           if (subscription != null) remove(subscription);
           send(new Frame.Unsubscribed(topic.name()));
         }
-        case Request.Say(Frame frame) -> send(frame);
+        case Requests.Say(Frame frame) -> send(frame);
       }
     }
   }
 
-  /** A topic's requests are answered in order, and the one before may be waiting for a read. */
-  private boolean mustWait(Request request) {
-    if (request instanceof Request.Subscribe subscribe && lacksHead(subscribe.topic)) return true;
-    Subscription earlier =
-        switch (request) {
-          case Request.Subscribe subscribe -> subscriptions.get(subscribe.topic);
-          case Request.Unsubscribe unsubscribe -> subscriptions.get(unsubscribe.topic);
-          case Request.Say _ -> null;
+  /** The first request, unless it has to wait. */
+  private Requests.@Nullable Request nextRequest() {
+    var first = requests.first();
+    boolean mustWait =
+        switch (first) {
+          case null -> false;
+          case Requests.Subscribe(Topic topic, _, _) -> lacksHead(topic) || owesAnswer(topic);
+          case Requests.Unsubscribe(Topic topic) -> owesAnswer(topic);
+          case Requests.Say _ -> false;
         };
-    return earlier != null && !earlier.isAnswered();
+    return mustWait ? null : first;
   }
 
   private boolean lacksHead(Topic topic) {
-    if (!awaitsHead && permitted.test(topic)) {
-      awaitsHead = !delivery.feeds.fetch(topic, this::headFetched);
-    }
-    return awaitsHead;
+    return permitted.test(topic) && requests.awaitsHead(topic, delivery.feeds, this::askForTurn);
   }
 
-  private void headFetched() {
-    awaitsHead = false;
-    askForTurn();
+  /** A topic's requests are answered in order, and the one before may be waiting for a read. */
+  private boolean owesAnswer(Topic topic) {
+    return subscriptions.get(topic) instanceof Subscription earlier && !earlier.isAnswered();
   }
 
-  private void open(Topic topic, Start start, long nowNanos) {
+  private void open(Requests.Subscribe request, long nowNanos) {
+    Topic topic = request.topic();
     if (subscriptions.containsKey(topic)) {
       refuse(topic, ErrorCode.ALREADY_SUBSCRIBED, "unsubscribe first to use another cursor");
     } else if (!permitted.test(topic)) {
       send(forbidden(topic));
-    } else if (start instanceof Start.Malformed) {
+    } else if (request.start() instanceof Start.Malformed) {
       refuse(topic, ErrorCode.BAD_CURSOR, Start.RULE);
     } else if (subscriptions.size() >= MAX_TOPICS) {
       refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
@@ -321,29 +319,29 @@ public final class Session extends Bag.Member {
           "no room for more subscriptions of this user or project; retry later, or on another replica");
     } else if (delivery.feeds.join(topic).orElse(null)
         instanceof Feeds.Joined(var feed, var head)) {
-      add(feed, start, head, nowNanos);
+      add(feed, request, head, nowNanos);
     } else {
       outlet.giveBackSubscription(topic);
       refuse(topic, ErrorCode.NOT_READY, "the replica has yet to hear from that home; retry");
     }
   }
 
-  private void add(Feed feed, Start start, Cursor head, long nowNanos) {
-    Cursor at = start.on(head);
-    var subscription = new Subscription(this, feed, at, start instanceof Start.First, nowNanos);
+  private void add(Feed feed, Requests.Subscribe request, Cursor head, long nowNanos) {
+    Cursor at = request.start().on(head);
+    var subscription = new Subscription(this, feed, at, request, nowNanos);
     subscriptions.put(feed.topic, subscription);
     feed.subscriptions.add(subscription);
-    delivery.counts.subscriptions++;
+    delivery.counts.addSubscriptions(1);
     subscription.open(head);
     if (at.epoch().equals(head.epoch()) && at.seq() > head.seq()) {
-      delivery.ahead.add(new Delivery.Ahead(subscription, at));
+      delivery.judgeLater(subscription, at);
     }
   }
 
   private void remove(Subscription subscription) {
     subscriptions.remove(subscription.feed.topic);
     delivery.feeds.leave(subscription.feed, subscription);
-    delivery.counts.subscriptions--;
+    delivery.counts.addSubscriptions(-1);
     outlet.giveBackSubscription(subscription.feed.topic);
     if (subscription.isAnswered()) statuses.unfollow(subscription.feed.home);
     subscription.end();
@@ -360,12 +358,6 @@ public final class Session extends Bag.Member {
 
   // Waiting in line.
 
-  private void addDue(Subscription subscription) {
-    if (lastDue == null) firstDue = subscription;
-    else lastDue.nextDue = subscription;
-    lastDue = subscription;
-  }
-
   private Subscription nextDue(Subscription first) {
     firstDue = first.nextDue;
     first.nextDue = null;
@@ -379,12 +371,12 @@ public final class Session extends Bag.Member {
   }
 
   private void askForTurn() {
-    if (awaitsTurn || !canSend()) return;
-    awaitsTurn = true;
-    delivery.enqueue(this, isLive());
+    if (canSend()) delivery.enqueue(this, false);
   }
 
-  private boolean isLive() {
-    return requests == null && paging.isIdle();
+  private void setFlow(Flow next) {
+    if (flow == Flow.BLOCKED) delivery.counts.addLaggards(-1);
+    if (next == Flow.BLOCKED) delivery.counts.addLaggards(1);
+    flow = next;
   }
 }

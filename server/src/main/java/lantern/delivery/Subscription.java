@@ -1,6 +1,5 @@
 package lantern.delivery;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static lantern.cluster.Invariants.check;
 
@@ -20,10 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Subscription extends Bag.Member {
   static final int PAGE_MIN_BYTES = 16 * 1024;
   private static final int PAGE_MAX_BYTES = 128 * 1024;
-  static final int PAGE_MAX_EVENTS = 1000;
-
-  /** The rest of {@link Delivery#JUDGES_WITHIN} is for the next review, and for the read to go. */
-  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(500);
+  private static final int PAGE_MAX_EVENTS = 1000;
 
   private static final long ANSWER_WITHIN_NANOS = SECONDS.toNanos(5);
 
@@ -43,6 +39,10 @@ final class Subscription extends Bag.Member {
   /** It asked for the first event, so it has no epoch of its own until it is answered. */
   private final boolean suitsAnyEpoch;
 
+  /** Its cursor is judged as of then, however long it waits for a head, a turn or a page. */
+  private final long arrivedNanos;
+
+  /** When its session took it up. */
   private long presentedNanos;
 
   /** The link of its session's queue of due subscriptions. */
@@ -52,9 +52,6 @@ final class Subscription extends Bag.Member {
   private Epoch epoch;
   private long seq;
   private boolean answered;
-
-  /** A read has found the cursor unexpired, even if that page then had to be dropped. */
-  private boolean vetted;
 
   private @Nullable Page page;
   private int pageBytes = 2 * PAGE_MIN_BYTES;
@@ -71,8 +68,9 @@ final class Subscription extends Bag.Member {
 
   private OptionalLong milestoneNanos = OptionalLong.empty();
 
-  Subscription(Session session, Feed feed, Cursor at, boolean suitsAnyEpoch, long nowNanos) {
-    this.suitsAnyEpoch = suitsAnyEpoch;
+  Subscription(Session session, Feed feed, Cursor at, Requests.Subscribe request, long nowNanos) {
+    this.suitsAnyEpoch = request.start() instanceof Start.First;
+    this.arrivedNanos = request.arrivedNanos();
     this.session = session;
     this.feed = feed;
     this.epoch = at.epoch().equals(feed.epoch()) ? feed.epoch() : at.epoch();
@@ -84,7 +82,8 @@ final class Subscription extends Bag.Member {
   void open(Cursor head) {
     if (!epoch.equals(head.epoch())) {
       reset(head, Frame.Reason.UNKNOWN_CURSOR);
-    } else if (seq >= head.seq() || feed.after(epoch, seq) != null) {
+    } else if (seq >= head.seq() || (head.seq() == feed.head() && feed.after(epoch, seq) != null)) {
+      // A tail that ends short of the head cannot show that no reset lies between.
       accept(head);
     }
     stir();
@@ -102,7 +101,7 @@ final class Subscription extends Bag.Member {
     milestoneSeq = seq;
     feed.behind++;
     state = State.DUE;
-    session.enqueueForNews(this);
+    session.enqueue(this, Session.Cause.NEWS);
   }
 
   /** Sends what the outlet has room for, and arranges for the rest. */
@@ -125,29 +124,24 @@ final class Subscription extends Bag.Member {
   }
 
   /** The read that would move it on, or null if it has ended while waiting. */
-  Topics.@Nullable Read nextRead(int maxEvents) {
+  Topics.@Nullable Read nextRead() {
     if (state == State.ENDED) return null;
     return new Topics.Read(
         feed.topic,
         new Cursor(epoch, seq),
-        maxEvents,
+        PAGE_MAX_EVENTS,
         pageBytes,
-        answered || vetted,
-        session.asker());
-  }
-
-  /** Whether its cursor has waited too long for the read that tells if it has expired. */
-  boolean isOverdue(long nowNanos) {
-    return !answered && !vetted && nowNanos - presentedNanos >= OVERDUE_NANOS;
+        answered,
+        session.asker(),
+        OptionalLong.of(arrivedNanos));
   }
 
   void receive(Page received) {
     page = received;
-    vetted |= received instanceof Page.Events;
     if (!session.paging.hold(received) || state == State.ENDED) dropPage();
     if (state == State.READING && !answered && isShortAndLast(received)) {
       state = State.DUE;
-      session.enqueueWithOtherPages(this);
+      session.enqueue(this, Session.Cause.SHORT_REPLAY);
     } else {
       retry();
     }
@@ -211,7 +205,7 @@ final class Subscription extends Bag.Member {
 
   private void becomeDue() {
     state = State.DUE;
-    session.enqueue(this);
+    session.enqueue(this, Session.Cause.BACKLOG);
   }
 
   private void sendTail() {
@@ -243,10 +237,7 @@ final class Subscription extends Bag.Member {
       }
       case Page.Expired(Cursor head) -> reset(head, Frame.Reason.EXPIRED);
       case Page.Requested(Cursor head) -> reset(head, Frame.Reason.REQUESTED);
-      case Page.OtherEpoch(Cursor head) when suitsAnyEpoch && !answered -> {
-        epoch = head.epoch();
-        vetted = false;
-      }
+      case Page.OtherEpoch(Cursor head) when suitsAnyEpoch && !answered -> epoch = head.epoch();
       case Page.OtherEpoch(Cursor head) -> reset(head, Frame.Reason.UNKNOWN_CURSOR);
       case Page.Unavailable() -> {
         return postpone(nowNanos);

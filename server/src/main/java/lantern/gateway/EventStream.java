@@ -93,16 +93,41 @@ final class EventStream extends Subscriber {
     Verdict.Accepted token = authenticate(request, query);
     if (!admit(token, session)) return;
     List<Topic> named = topics(query, token.grant());
-    List<String> given =
-        cursors(lastId.isEmpty() ? query.single("cursor").orElse("") : lastId, named);
+    String joined = lastId.isEmpty() ? query.single("cursor").orElse("") : lastId;
+    if (joined.isEmpty()) startAtHeads(named, session);
+    else start(named, cursors(joined, named), session);
+    // Said now, so that browsers also spread their return after a crash.
+    if (!closing) putRetry(Retry.PROMPT);
+  }
+
+  /** Every topic needs its head before any is subscribed, since the first frame's id is whole. */
+  private void startAtHeads(List<Topic> named, Session session) {
+    var source = shard.parts.topics();
+    named.forEach(topic -> source.fetch(topic, () -> {}));
+    var heads = new ArrayList<String>();
+    for (Topic topic : named) {
+      if (!source.fetch(topic, () -> shard.loop.execute(() -> headFetched(named)))) return;
+      Optional<Cursor> head = source.head(topic);
+      if (head.isEmpty()) {
+        refuse(Subscriber.homeNotHeard());
+        return;
+      }
+      heads.add(head.get().toString());
+    }
+    start(named, heads, session);
+  }
+
+  private void headFetched(List<Topic> named) {
+    if (session() instanceof Session open) startAtHeads(named, open);
+  }
+
+  private void start(List<Topic> named, List<String> given, Session session) {
     topics = List.copyOf(named);
     cursors = given.stream().map(cursor -> cursor.getBytes(ISO_8859_1)).toArray(byte[][]::new);
     epochs = new String[cursors.length];
     for (int i = 0; i < cursors.length; i++) {
       session.subscribe(topics.get(i), Start.parse(given.get(i)));
     }
-    // Said now, so that browsers also spread their return after a crash.
-    putRetry(Retry.PROMPT);
   }
 
   @Override
@@ -191,16 +216,7 @@ final class EventStream extends Subscriber {
     return named;
   }
 
-  /** A cursor for every topic, given or not, because the first frame's id must be whole. */
-  private List<String> cursors(String joined, List<Topic> named) throws Refusal {
-    if (joined.isEmpty()) {
-      var heads = new ArrayList<String>();
-      for (Topic topic : named) {
-        heads.add(
-            shard.parts.topics().head(topic).orElseThrow(Subscriber::homeNotHeard).toString());
-      }
-      return heads;
-    }
+  private static List<String> cursors(String joined, List<Topic> named) throws Refusal {
     List<String> given = List.of(joined.split(",", -1));
     if (given.size() != named.size()
         || given.stream().anyMatch(cursor -> Start.parse(cursor) instanceof Start.Malformed)) {

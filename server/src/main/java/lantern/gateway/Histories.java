@@ -44,6 +44,8 @@ record Histories(
     }
   }
 
+  private record Asked(Topic topic, Start start, int limit, Reader reader, long arrivedNanos) {}
+
   private record Call(
       Topics.Read read, HeldPages.Claim claim, long askedNanos, Exchange exchange) {}
 
@@ -54,28 +56,30 @@ record Histories(
     if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
     Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
     if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
-    fetch(topic, start, limit(query), reader, exchange);
+    fetch(new Asked(topic, start, limit(query), reader, System.nanoTime()), exchange);
   }
 
-  private void fetch(Topic topic, Start start, int limit, Reader reader, Exchange exchange) {
-    if (!topics.fetch(
-        topic, () -> loop.execute(() -> fetch(topic, start, limit, reader, exchange)))) return;
+  private void fetch(Asked asked, Exchange exchange) {
+    if (!topics.fetch(asked.topic, () -> loop.execute(() -> fetch(asked, exchange)))) return;
     try {
-      begin(topic, start, limit, reader, exchange);
+      begin(asked, exchange);
     } catch (Refusal refusal) {
       exchange.answer(Reply.of(refusal));
     }
   }
 
-  private void begin(Topic topic, Start start, int limit, Reader reader, Exchange exchange)
-      throws Refusal {
+  private void begin(Asked asked, Exchange exchange) throws Refusal {
+    Topic topic = asked.topic;
+    Reader reader = asked.reader;
     Standing standing = freshness.of(topic.home());
     Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
-    Cursor after = start.on(head);
+    Cursor after = asked.start.on(head);
     if (after.equals(head)) {
       exchange.answer(page(List.of(), after, head, standing));
     } else {
-      var read = new Topics.Read(topic, after, limit, PAGE_MAX_BYTES, false, reader.asker());
+      var read =
+          new Topics.Read(topic, after, asked.limit, PAGE_MAX_BYTES, false, reader.asker())
+              .arrivedAt(asked.arrivedNanos);
       var claim =
           new HeldPages.Claim(
               new Owner(reader.user, topic.project()),

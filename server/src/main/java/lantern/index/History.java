@@ -151,7 +151,8 @@ final class History implements AutoCloseable {
     if (!isServing() || !isInUse()) return Optional.empty();
     var newest = last;
     long expiredThrough = Math.max(newest.expiredThrough(), lostThrough);
-    return Optional.of(new AppliedLane.Tip(newest.logId(), expiredThrough));
+    return Optional.of(
+        new AppliedLane.Tip(newest.logId(), expiredThrough, runs.timeline().epochBeganByNanos()));
   }
 
   /** See {@link AppliedLane#head}. */
@@ -192,7 +193,8 @@ final class History implements AutoCloseable {
         if (head.isEmpty() || reset.isEmpty()) continue;
         var at = new Cursor(last.epoch(), head.getAsLong());
         long expiredThrough = Math.max(last.expiredThrough(), lostThrough);
-        var view = new View(at, reset.getAsLong(), expiredThrough, last.clockMillis(), runs);
+        var view =
+            new View(at, reset.getAsLong(), expiredThrough, lostThrough, last.clockMillis(), runs);
         action.accept(view);
         return Optional.of(view);
       }

@@ -91,7 +91,16 @@ public final class Indexes implements AutoCloseable {
       var store = new HeadsStore(files, filterBytesLeft);
       boolean isHome = lane.home().equals(ownRegion);
       boolean isOnlyCopy = isHome && topology.replicas(ownRegion).size() == 1;
-      var shelf = new Shelf(lane, files, store, logs.apply(lane), isHome, isOnlyCopy, retention);
+      var shelf =
+          new Shelf(
+              lane,
+              files,
+              store,
+              logs.apply(lane),
+              isHome,
+              isOnlyCopy,
+              retention,
+              workers::nanoTime);
       var reader = readers.get(lanes.size() % READ_THREADS);
       var transfers = new Transfers(reader, wakeCore, this::topicsInMemory);
       var indexer =

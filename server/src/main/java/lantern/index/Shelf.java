@@ -1,6 +1,7 @@
 package lantern.index;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import lantern.cluster.LaneId;
 import lantern.disk.LaneReader;
 import lantern.disk.Volume;
@@ -15,9 +16,10 @@ record Shelf(
     LaneReader log,
     boolean isHome,
     boolean isOnlyCopy,
-    Duration retention) {
+    Duration retention,
+    LongSupplier nanoTime) {
   Runs newRuns() {
-    return new Runs(folder, log, retention);
+    return new Runs(folder, log, retention, nanoTime);
   }
 
   @Nullable Keys newKeys() {

@@ -12,9 +12,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's position in one lane, from which any replica can resume it, and its lag there. */
 final class Checkpoint {
+  /** An age that another clock has measured is cut by one part in this many, for its drift. */
+  private static final int DRIFT = 1000;
+
   final LaneId lane;
   private @Nullable LogId at;
-  private long epochSeenNanos;
+
+  /** By the word of the replica that brought the epoch, which may have been in it for long. */
+  private long epochBeganByNanos;
+
+  /** The newest position that has come, whether or not it has been taken. */
+  private @Nullable LogId received;
+
+  /** Positions that have come and are yet to be taken, which restart the lane or take it back. */
+  private int setbacks;
 
   /** All that the home acknowledged before this lies at or before the position. */
   private OptionalLong positionAsOfNanos = OptionalLong.empty();
@@ -37,8 +48,21 @@ final class Checkpoint {
     return requireNonNull(at, "a lane's position comes before its heads").epoch();
   }
 
+  /** Starts on another replica. What came from the last one and was not taken is lost. */
   Request.Follow follow(long nowNanos) {
-    return new Request.Follow(lane, at, at == null ? 0 : nowNanos - epochSeenNanos);
+    received = at;
+    setbacks = 0;
+    return new Request.Follow(lane, at, at == null ? 0 : nowNanos - epochBeganByNanos);
+  }
+
+  void receive(Reply.Position position) {
+    if (isSetback(position, received)) setbacks++;
+    received = position.at();
+  }
+
+  /** If not, a head that comes now is in the epoch of the position, and not from before it. */
+  boolean awaitsSetback() {
+    return setbacks > 0;
   }
 
   void countStaleHeads(int more) {
@@ -51,7 +75,8 @@ final class Checkpoint {
     var next = position.at();
     boolean isNewEpoch = at == null || !at.epoch().equals(next.epoch());
     check(position.isRestart() || !isNewEpoch, "only a restart changes a lane's epoch");
-    if (isNewEpoch) epochSeenNanos = nowNanos;
+    if (isNewEpoch) epochBeganByNanos = nowNanos - position.epochAgeNanos() / DRIFT * (DRIFT - 1);
+    if (isSetback(position, at)) setbacks--;
     if (position.asOfNanos().isPresent()) {
       positionAsOfNanos = OptionalLong.of(from.toLocalNanos(position.asOfNanos().getAsLong()));
     } else if (isNewEpoch || (at != null && next.position() < at.position())) {
@@ -59,6 +84,10 @@ final class Checkpoint {
     }
     at = next;
     asOfNanos = staleHeads == 0 ? positionAsOfNanos : earlier(asOfNanos, positionAsOfNanos);
+  }
+
+  private static boolean isSetback(Reply.Position position, @Nullable LogId before) {
+    return position.isRestart() || (before != null && position.at().position() < before.position());
   }
 
   /** Empty stands for "never", which is earlier than any time. */

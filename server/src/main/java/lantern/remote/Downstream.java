@@ -24,7 +24,9 @@ final class Downstream {
   /** Pages wait for this, so that slices never queue behind many of them. */
   private static final int CLEAR_BYTES = 512 << 10;
 
-  /** Only small answers are sent without credit, so this gateway asks and does not listen. */
+  /**
+   * Only a few MiB of answers are sent without credit, so this gateway asks and does not listen.
+   */
   private static final int HOPELESS_BYTES = 64 << 20;
 
   /** Each takes some 200 bytes. A gateway with 15,000 viewers sends a twentieth in a storm. */
@@ -43,7 +45,11 @@ final class Downstream {
   private final Inbox inbox;
   private final Topics.Reader reader;
 
+  /** Changes to the filter, and urgent reads. */
   private final ArrayDeque<Request.Chore> chores = new ArrayDeque<>();
+
+  /** Other reads, which wait for those. */
+  private final ArrayDeque<Request.Chore> reads = new ArrayDeque<>();
 
   /** The reader bounds these. */
   private final ArrayDeque<Reply.Paged> pages = new ArrayDeque<>();
@@ -83,8 +89,9 @@ final class Downstream {
       case Request.Filter filter when filter.verb() == Request.Verb.RESUME ->
           filter(filter, nowNanos);
       case Request.Chore chore -> {
-        if (chores.size() == MAX_CHORES) throw new WireReader.Malformed("too many requests wait");
-        chores.add(chore);
+        if (chores.size() + reads.size() == MAX_CHORES)
+          throw new WireReader.Malformed("too many requests wait");
+        (chore instanceof Request.Read read && !read.isUrgent() ? reads : chores).add(chore);
       }
       case Request.Credit(long sliceBytes, long pageBytes) -> {
         sliceCreditBytes += sliceBytes;
@@ -95,8 +102,8 @@ final class Downstream {
 
   /** Takes up watches and reads for about that many topics. Returns whether more wait. */
   boolean work(int topics, long nowNanos) {
-    for (int done = 0; done < topics && !chores.isEmpty(); ) {
-      switch (chores.removeFirst()) {
+    for (int done = 0; done < topics && hasChores(); ) {
+      switch ((chores.isEmpty() ? reads : chores).removeFirst()) {
         case Request.Filter filter -> {
           filter(filter, nowNanos);
           done += filter.topics().size();
@@ -107,7 +114,7 @@ final class Downstream {
         }
       }
     }
-    return !chores.isEmpty();
+    return hasChores();
   }
 
   /** Whether it may be sent its slices of another entry. */
@@ -122,12 +129,8 @@ final class Downstream {
 
   /** Ends a turn. Returns whether pages wait only for the link to take what it has. */
   boolean flush(long nowNanos) {
-    while (hasPageToSend() && link.queuedBytes() < CLEAR_BYTES) {
-      var paged = pages.removeFirst();
-      pageCreditBytes -= paged.creditBytes();
-      outbox.add(paged, nowNanos);
-      reader.release(paged.page());
-    }
+    while (hasPageToSend() && link.queuedBytes() < CLEAR_BYTES)
+      sendPage(pages.removeFirst(), nowNanos);
     outbox.flush(nowNanos);
     return hasPageToSend();
   }
@@ -154,6 +157,16 @@ final class Downstream {
     return Optional.of(new GatewayService.Attached(name, census, topics));
   }
 
+  private boolean hasChores() {
+    return !chores.isEmpty() || !reads.isEmpty();
+  }
+
+  private void sendPage(Reply.Paged paged, long nowNanos) {
+    pageCreditBytes -= paged.creditBytes();
+    outbox.add(paged, nowNanos);
+    reader.release(paged.page());
+  }
+
   private boolean hasPageToSend() {
     return !pages.isEmpty() && pageCreditBytes > 0 && !hasLeft;
   }
@@ -163,13 +176,19 @@ final class Downstream {
     hasLeft = true;
     census = null;
     chores.clear();
+    reads.clear();
     pages.clear();
   }
 
   private void read(Request.Read request) {
-    Consumer<Topics.Answer> answer =
-        page -> inbox.add(_ -> pages.add(new Reply.Paged(request.id(), page)));
+    Consumer<Topics.Answer> answer = page -> inbox.add(nowNanos -> take(request, page, nowNanos));
     request.parse().ifPresentOrElse(read -> reader.read(read, answer), link::close);
+  }
+
+  private void take(Request.Read request, Topics.Answer page, long nowNanos) {
+    var paged = new Reply.Paged(request.id(), page);
+    if (request.isUrgent()) sendPage(paged, nowNanos);
+    else pages.add(paged);
   }
 
   private void filter(Request.Filter request, long nowNanos) {

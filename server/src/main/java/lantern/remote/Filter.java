@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import lantern.batch.PartUnpacker;
 import lantern.batch.TopicDigest;
@@ -54,7 +53,6 @@ final class Filter {
 
   private final Topology topology;
   private final Mirror mirror;
-  private final Consumer<Topic> jumped;
   private final Map<LaneId, Checkpoint> lanes = new LinkedHashMap<>();
   private final Map<Region, List<Checkpoint>> homes = new HashMap<>();
   private final Map<TopicDigest, Watch> watches = new Object2ObjectOpenHashMap<>();
@@ -62,13 +60,9 @@ final class Filter {
   private final List<Watch> refused = new ArrayList<>();
   private final List<Watch> dropped = new ArrayList<>();
 
-  /**
-   * @param jumped is told of a head that has moved with no event passing
-   */
-  Filter(Topology topology, Mirror mirror, Consumer<Topic> jumped) {
+  Filter(Topology topology, Mirror mirror) {
     this.topology = topology;
     this.mirror = mirror;
-    this.jumped = jumped;
     topology.lanes().forEach(lane -> lanes.put(lane, new Checkpoint(lane)));
     for (var home : topology.regions()) {
       homes.put(home, topology.lanes(home).stream().map(lanes::get).toList());
@@ -114,6 +108,23 @@ final class Filter {
     unasked.clear();
   }
 
+  /**
+   * Looks at each reply as it comes, and says whether it may be taken before those that wait. A
+   * head covers every slice of its topic that was sent before it, so a new client need not wait for
+   * a stream that others keep behind.
+   */
+  boolean mayOvertake(Reply.Streamed reply) {
+    return switch (reply) {
+      case Reply.Slice _ -> false;
+      case Reply.Position position -> {
+        laneOf(position).receive(position);
+        yield false;
+      }
+      case Reply.Head(TopicDigest topic, _) -> !answered(topic).lane.awaitsSetback();
+      case Reply.NoHead _ -> true;
+    };
+  }
+
   /** Returns how many bytes it has unpacked. */
   long take(Reply.Streamed reply, PartUnpacker unpacker, Link from, long nowNanos) {
     switch (reply) {
@@ -125,7 +136,7 @@ final class Filter {
         var watch = answered(topic);
         if (watch.item.hasHead()) watch.lane.countStaleHeads(-1);
         watch.state = State.CURRENT;
-        jump(watch, seq);
+        mirror.jump(watch.item, new Cursor(watch.lane.epoch(), seq));
       }
       case Reply.NoHead(TopicDigest topic) -> {
         var watch = answered(topic);
@@ -157,7 +168,7 @@ final class Filter {
         event -> {
           bytes[0] += event.data().length;
           boolean isReset = event.data().length == 0;
-          if (isReset) jump(watch, event.seq());
+          if (isReset) mirror.reset(item, new Cursor(watch.lane.epoch(), event.seq()));
           else mirror.publish(item, watch.lane.epoch(), event);
           return true;
         });
@@ -165,8 +176,7 @@ final class Filter {
   }
 
   private void take(Reply.Position position, Link from, long nowNanos) {
-    var lane =
-        requireNonNull(lanes.get(position.lane()), "a replica streams only what is followed");
+    var lane = laneOf(position);
     if (position.isRestart()) {
       for (var watch : watches.values()) {
         if (watch.state != State.CURRENT || !watch.lane.equals(lane)) continue;
@@ -184,9 +194,8 @@ final class Filter {
     return watch;
   }
 
-  private void jump(Watch watch, long seq) {
-    if (mirror.jump(watch.item, new Cursor(watch.lane.epoch(), seq)))
-      jumped.accept(watch.item.topic);
+  private Checkpoint laneOf(Reply.Position position) {
+    return requireNonNull(lanes.get(position.lane()), "a replica streams only what is followed");
   }
 
   private void ask(Watch watch) {

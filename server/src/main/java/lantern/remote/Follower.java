@@ -21,7 +21,7 @@ final class Follower {
   private @Nullable LogId at;
 
   /** The epoch of {@link #at} had begun by then. */
-  private long epochSeenNanos;
+  private long epochBeganByNanos;
 
   /** It cannot be sent all that follows its position. */
   private boolean isLost;
@@ -36,7 +36,7 @@ final class Follower {
     if (isFollowing) throw new WireReader.Malformed("a lane is followed twice");
     isFollowing = true;
     at = request.after();
-    epochSeenNanos = nowNanos - request.epochAgeNanos();
+    epochBeganByNanos = nowNanos - request.epochAgeNanos();
   }
 
   boolean isFollowing() {
@@ -70,7 +70,7 @@ final class Follower {
    *
    * <p>Epochs have no order, and a replica that is behind, or is fetching a lane again, may be in
    * an older one. So a gateway is taken to another epoch only by a replica that has heard the home
-   * since the gateway first saw its own.
+   * since the gateway's own began.
    */
   void restartIfLost(LaneId lane, AppliedLane.Tip tip, Watermarks marks, long nowNanos) {
     if (!isFollowing) return;
@@ -78,21 +78,23 @@ final class Follower {
       boolean isForeign = at.position() == tip.id().position() && !at.equals(tip.id());
       if (!isLost && !isForeign && at.position() >= tip.expiredThrough()) return;
     } else if (at == null
-        || marks.asOfNanos(tip.id()).orElse(epochSeenNanos) - epochSeenNanos > 0) {
-      epochSeenNanos = nowNanos;
+        || marks.asOfNanos(tip.id()).orElse(epochBeganByNanos) - epochBeganByNanos > 0) {
+      epochBeganByNanos = tip.epochBeganByNanos();
     } else {
       return;
     }
     isLost = false;
     at = tip.id();
-    told = new Reply.Position(lane, at, marks.asOfNanos(at), true);
+    told =
+        new Reply.Position(
+            lane, at, marks.asOfNanos(at), true, Math.max(0, nowNanos - tip.epochBeganByNanos()));
     gateway.send(told, nowNanos);
   }
 
   /** Sends its position and lag, if they have changed. */
   void tell(LaneId lane, Watermarks marks, long nowNanos) {
     if (!isFollowing || isLost || at == null) return;
-    var position = new Reply.Position(lane, at, marks.asOfNanos(at), false);
+    var position = new Reply.Position(lane, at, marks.asOfNanos(at), false, 0);
     if (!position.equals(told)) gateway.send(position, nowNanos);
     told = position;
   }

@@ -16,6 +16,11 @@ final class Inflow {
 
   private final ArrayDeque<Reply.Streamed> stream = new ArrayDeque<>();
   private final ArrayDeque<Reply.Paged> pages = new ArrayDeque<>();
+
+  /** Heads, and urgent pages. They are taken however busy the client port is. */
+  private final ArrayDeque<Reply.Streamed> heads = new ArrayDeque<>();
+
+  private final ArrayDeque<Reply.Paged> urgentPages = new ArrayDeque<>();
   private final int windowBytes;
 
   // Credit that the replica has yet to be given.
@@ -31,16 +36,16 @@ final class Inflow {
     this.pageBytes = windowBytes;
   }
 
-  void add(Reply.Streamed reply) {
-    stream.add(reply);
+  void add(Reply.Streamed reply, boolean overtakes) {
+    (overtakes ? heads : stream).add(reply);
   }
 
-  void add(Reply.Paged page) {
-    pages.add(page);
+  void add(Reply.Paged page, boolean isUrgent) {
+    (isUrgent ? urgentPages : pages).add(page);
   }
 
   boolean isEmpty() {
-    return stream.isEmpty() && pages.isEmpty();
+    return stream.isEmpty() && heads.isEmpty() && pages.isEmpty() && urgentPages.isEmpty();
   }
 
   /** Whether the gateway has yet to take some of its stream. */
@@ -49,8 +54,9 @@ final class Inflow {
   }
 
   /** {@code take} returns how many bytes it has unpacked. */
-  void takeStream(ToLongFunction<Reply.Streamed> take) {
-    for (long bytes = 0; bytes < UNPACK_BYTES_PER_TURN && !stream.isEmpty(); ) {
+  void takeStream(boolean portHasRoom, ToLongFunction<Reply.Streamed> take) {
+    while (!heads.isEmpty()) take.applyAsLong(heads.removeFirst());
+    for (long bytes = 0; portHasRoom && bytes < UNPACK_BYTES_PER_TURN && !stream.isEmpty(); ) {
       var reply = stream.removeFirst();
       if (reply instanceof Reply.Slice slice) sliceBytes += slice.creditBytes();
       bytes += MESSAGE_BYTES + take.applyAsLong(reply);
@@ -58,9 +64,10 @@ final class Inflow {
   }
 
   /** Likewise. */
-  void takePages(ToLongFunction<Reply.Paged> take) {
-    for (long bytes = 0; bytes < UNPACK_BYTES_PER_TURN && !pages.isEmpty(); ) {
-      var page = pages.removeFirst();
+  void takePages(boolean portHasRoom, ToLongFunction<Reply.Paged> take) {
+    for (long bytes = 0; bytes < UNPACK_BYTES_PER_TURN; ) {
+      var page = urgentPages.isEmpty() && portHasRoom ? pages.poll() : urgentPages.poll();
+      if (page == null) return;
       pageBytes += page.creditBytes();
       bytes += MESSAGE_BYTES + take.applyAsLong(page);
     }

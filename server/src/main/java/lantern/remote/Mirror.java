@@ -45,6 +45,11 @@ final class Mirror {
     private @Nullable Epoch epoch;
 
     private long seq;
+
+    // See KnownHead.
+    private long resetSeq;
+    private long unbrokenAfterSeq;
+
     private boolean isUsed = true;
 
     /** Those who wait for the first answer. Null once there is one. */
@@ -109,6 +114,13 @@ final class Mirror {
     return item.head();
   }
 
+  synchronized @Nullable KnownHead known(Topic topic) {
+    var item = items.get(topic);
+    if (item == null || item.epoch == null) return null;
+    item.isUsed = true;
+    return new KnownHead(new Cursor(item.epoch, item.seq), item.resetSeq, item.unbrokenAfterSeq);
+  }
+
   Topics.Tap tap(Consumer<List<Change>> sink) {
     var tap = new Tap(sink);
     taps.add(tap);
@@ -129,14 +141,21 @@ final class Mirror {
     return taken;
   }
 
-  /** Moves a head with no event passing. False if it was there or further already. */
-  synchronized boolean jump(Item item, Cursor head) {
-    if (head.epoch().equals(item.epoch) && head.seq() <= item.seq) return false;
+  /** Moves a head with no event passing, unless it is there or further already. */
+  synchronized void jump(Item item, Cursor head) {
+    if (!head.epoch().equals(item.epoch)) item.resetSeq = 0;
+    else if (head.seq() <= item.seq) return;
     item.epoch = head.epoch();
     item.seq = head.seq();
+    item.unbrokenAfterSeq = head.seq();
     tell(item, new Change.Jumped(item.topic, head));
     release(item);
-    return true;
+  }
+
+  /** Takes a publisher's reset, which is past the head. */
+  synchronized void reset(Item item, Cursor at) {
+    jump(item, at);
+    item.resetSeq = at.seq();
   }
 
   synchronized void publish(Item item, Epoch epoch, Event event) {

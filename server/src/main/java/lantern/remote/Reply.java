@@ -47,8 +47,10 @@ sealed interface Reply extends Message {
    *     before that entry.
    * @param isRestart the gateway's last position was of no use, so this holds only for topics whose
    *     heads are sent from here on
+   * @param epochAgeNanos on a restart: the entry's epoch began at least this long ago
    */
-  record Position(LaneId lane, LogId at, OptionalLong asOfNanos, boolean isRestart)
+  record Position(
+      LaneId lane, LogId at, OptionalLong asOfNanos, boolean isRestart, long epochAgeNanos)
       implements Streamed {}
 
   /** Answers a watch, in the epoch of the lane's position and as of that position or later. */
@@ -81,10 +83,15 @@ sealed interface Reply extends Message {
           parts.write(part, Message.write(topic, out.number(0)).number(firstSeq));
       case Head(TopicDigest topic, long seq) -> Message.write(topic, out.number(1)).number(seq);
       case NoHead(TopicDigest topic) -> Message.write(topic, out.number(2));
-      case Position(LaneId lane, LogId at, OptionalLong asOfNanos, boolean isRestart) -> {
+      case Position(
+              LaneId lane,
+              LogId at,
+              OptionalLong asOfNanos,
+              boolean isRestart,
+              long epochAgeNanos) -> {
         Message.write(lane, out.number(3)).logId(at).flag(asOfNanos.isPresent());
         asOfNanos.ifPresent(out::int64);
-        out.flag(isRestart);
+        out.flag(isRestart).number(epochAgeNanos);
       }
       case Paged(long id, Topics.Answer page) -> write(page, out.number(4).number(id), parts);
       case Outcomes(long id, List<Outcome> outcomes) ->
@@ -107,7 +114,8 @@ sealed interface Reply extends Message {
               Message.readLane(in),
               in.logId(),
               in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
-              in.flag());
+              in.flag(),
+              in.hasMore() ? in.count() : 0);
       case 4 -> new Paged(in.count(), readPage(in, parts));
       case 5 -> new Outcomes(in.count(), in.list(() -> Codec.readOutcome(in)));
       default ->

@@ -2,6 +2,7 @@ package lantern.remote;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import lantern.batch.TopicDigest;
 import lantern.cluster.LaneId;
 import lantern.log.LogId;
@@ -40,7 +41,7 @@ sealed interface Request extends Message {
    * Starts a lane's stream.
    *
    * @param after the gateway's position. Null to start at the replica's.
-   * @param epochAgeNanos how long ago the gateway first saw that position's epoch
+   * @param epochAgeNanos that position's epoch began at least this long ago
    */
   record Follow(LaneId lane, @Nullable LogId after, long epochAgeNanos) implements Request {}
 
@@ -49,7 +50,12 @@ sealed interface Request extends Message {
    */
   record Credit(long sliceBytes, long pageBytes) implements Request {}
 
-  /** A {@link Topics.Read}, whose topic is checked and hashed only when its turn comes. */
+  /**
+   * A {@link Topics.Read}, whose topic is checked and hashed only when its turn comes.
+   *
+   * @param isUrgent it passes other reads, and its page needs no credit
+   * @param arrivedNanos on the replica's clock
+   */
   record Read(
       long id,
       String topic,
@@ -58,9 +64,11 @@ sealed interface Request extends Message {
       int maxBytes,
       boolean underWay,
       int user,
-      int connection)
+      int connection,
+      boolean isUrgent,
+      OptionalLong arrivedNanos)
       implements Chore {
-    Read(long id, Topics.Read read) {
+    Read(long id, Topics.Read read, boolean isUrgent) {
       this(
           id,
           read.topic().name(),
@@ -69,13 +77,16 @@ sealed interface Request extends Message {
           read.maxBytes(),
           read.underWay(),
           read.asker().user().hashCode(),
-          read.asker().connection().hashCode());
+          read.asker().connection().hashCode(),
+          isUrgent,
+          read.arrivedNanos());
     }
 
     Optional<Topics.Read> parse() {
       var asker = new Topics.Asker(user, connection);
       return Topic.parse(topic)
-          .map(it -> new Topics.Read(it, after, maxEvents, maxBytes, underWay, asker));
+          .map(
+              it -> new Topics.Read(it, after, maxEvents, maxBytes, underWay, asker, arrivedNanos));
     }
   }
 
@@ -106,7 +117,8 @@ sealed interface Request extends Message {
       case Read read -> {
         Message.write(read.after, out.number(5).number(read.id).text(read.topic));
         out.number(read.maxEvents).number(read.maxBytes).flag(read.underWay);
-        out.int32(read.user).int32(read.connection);
+        out.int32(read.user).int32(read.connection).flag(read.isUrgent);
+        read.arrivedNanos.ifPresent(out::int64);
       }
       case Publish(long id, long askedAtNanos, List<Draft> drafts) ->
           out.number(6).number(id).int64(askedAtNanos).list(drafts, one -> Codec.write(one, out));
@@ -160,6 +172,8 @@ sealed interface Request extends Message {
         Math.clamp(in.count(), 1, PAGE_MAX_BYTES),
         in.flag(),
         in.int32(),
-        in.int32());
+        in.int32(),
+        in.hasMore() && in.flag(),
+        in.hasMore() ? OptionalLong.of(in.int64()) : OptionalLong.empty());
   }
 }

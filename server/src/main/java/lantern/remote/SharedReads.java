@@ -6,274 +6,258 @@ import static lantern.cluster.Invariants.check;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import lantern.batch.PartUnpacker;
-import lantern.topic.Cursor;
 import lantern.topic.Event;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Page;
 import lantern.topic.Topics.Read;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's reads. Clients that replay the same stretch of a topic share one page of it. */
+/**
+ * Answers a gateway's reads as a replica would. Clients that replay the same stretch of a topic
+ * share one page of it, but each is judged by its own cursor and by when that arrived.
+ */
 final class SharedReads {
-  /** How long a page is kept, and how long it shows that a cursor has not expired. */
-  private static final long FRESH_NANOS = SECONDS.toNanos(2);
+  private static final long KEEP_NANOS = SECONDS.toNanos(2);
+
+  /** A cursor that had not expired vouches for later ones that arrive up to this long after it. */
+  private static final long VOUCH_NANOS = SECONDS.toNanos(1);
 
   /** A read waits for a page that starts at most this far before its cursor. */
   private static final int NEAR_EVENTS = 64;
 
   private static final int CROWD = 8;
   private static final int SHARED_PAGE_BYTES = 128 << 10;
-  private static final int MAX_PAGES_PER_TOPIC = 64;
+  private static final int MAX_STRETCHES_PER_TOPIC = 64;
   private static final int MAX_KEPT_BYTES = 8 << 20;
 
-  private record Reader(Read read, Consumer<Page> answer, long askedAtNanos) {}
+  /** The read says when its cursor arrived. */
+  private record Reader(Read read, Consumer<Page> answer) {}
 
-  /** The pages of one topic that are on their way, or kept. */
-  private static final class Stretches {
+  /** A page of a topic, from one reader's cursor on. */
+  private sealed interface Stretch {
+    Read read();
+  }
+
+  /** A replica has been asked for it. Like {@link Kept}, it equals only itself. */
+  private static final class Coming implements Stretch {
+    final Read read;
+    final KnownHead knownWhenAsked;
+    final List<Reader> readers = new ArrayList<>(1);
+
+    Coming(Read read, KnownHead knownWhenAsked) {
+      this.read = read;
+      this.knownWhenAsked = knownWhenAsked;
+    }
+
+    @Override
+    public Read read() {
+      return read;
+    }
+  }
+
+  /** It has come, and a crowd may yet want it. */
+  private static final class Kept implements Stretch {
+    final Read read;
+    final long sinceNanos;
+
+    /** Null once dropped: in the old generation, even a dead holder would keep the page alive. */
+    Page.@Nullable Events page;
+
+    Kept(Read read, Page.Events page, long sinceNanos) {
+      this.read = read;
+      this.page = page;
+      this.sinceNanos = sinceNanos;
+    }
+
+    @Override
+    public Read read() {
+      return read;
+    }
+  }
+
+  /** All that is under way for one topic. */
+  private static final class TopicReads {
     /** Those that a new reader may use, the oldest first. */
     final ArrayDeque<Stretch> open = new ArrayDeque<>(2);
 
-    int alive;
+    /** Includes those that newer ones have pushed out of {@link #open}. */
+    int stretches;
 
     /** A crowd has waited for it. Keeping the pages of other topics would be waste. */
-    boolean isShared;
-  }
-
-  private static final class Stretch {
-    final Stretches of;
-    final Read read;
-    final long askedAtNanos;
-    final List<Reader> readers = new ArrayList<>(1);
-    Page.@Nullable Events page;
-    long keptAtNanos;
-
-    Stretch(Stretches of, Read read, long askedAtNanos) {
-      this.of = of;
-      this.read = read;
-      this.askedAtNanos = askedAtNanos;
-    }
-
-    /** Whether it has the reader's next event or, until it has come, is likely to. */
-    boolean suits(Reader reader) {
-      long offset = reader.read.after().seq() - read.after().seq();
-      boolean isVetted = !read.underWay() && reader.askedAtNanos - askedAtNanos < FRESH_NANOS;
-      return offset >= 0
-          && offset < (page == null ? NEAR_EVENTS : page.events().size())
-          && reader.read.after().epoch().equals(read.after().epoch())
-          && (reader.read.underWay() || isVetted);
-    }
+    boolean isCrowded;
   }
 
   private final Mirror mirror;
-  private final Map<Topic, Stretches> topics = new HashMap<>();
-  private final ArrayDeque<Stretch> unsent = new ArrayDeque<>();
-  private final Map<Long, Stretch> sent = new LinkedHashMap<>();
-  private final ArrayDeque<Stretch> kept = new ArrayDeque<>();
-  private long keptBytes;
-  private long lastId;
+  private final PageRequests requests;
+  private final Map<Topic, TopicReads> topics = new HashMap<>();
 
-  SharedReads(Mirror mirror) {
+  /** The oldest first. */
+  private final ArrayDeque<Kept> kept = new ArrayDeque<>();
+
+  private long keptBytes;
+  private long nowNanos;
+
+  SharedReads(Mirror mirror, PageRequests requests) {
     this.mirror = mirror;
+    this.requests = requests;
   }
 
   void read(Read read, Consumer<Page> answer, long nowNanos) {
-    serve(new Reader(read, answer, nowNanos));
-  }
-
-  void send(Outbox<Request> outbox, long nowNanos) {
-    for (Stretch stretch; (stretch = unsent.poll()) != null; ) {
-      sent.put(++lastId, stretch);
-      outbox.add(new Request.Read(lastId, stretch.read), nowNanos);
-    }
-  }
-
-  /** Returns how many bytes it has unpacked. */
-  long take(Reply.Paged reply, PartUnpacker unpacker, long nowNanos) {
-    var stretch = sent.remove(reply.readId());
-    if (stretch == null) return 0;
-    var page =
-        switch (reply.page()) {
-          case Page.Packed packed -> unpacker.unpack(packed, widened(stretch.read));
-          case Page plain -> plain;
-        };
-    var head = mirror.head(stretch.read.topic()).orElse(null);
-    switch (head == null ? new Page.Unavailable() : withHead(page, head)) {
-      case Page.Events events when !events.events().isEmpty() -> share(stretch, events, nowNanos);
-      case Page.Events _, Page.Unavailable _ -> fail(stretch);
-      case Page reset -> reset(stretch, reset);
-    }
-    return page.heapBytes();
-  }
-
-  /** The topic may have been reset, so earlier pages no longer answer new readers. */
-  void jumped(Topic topic) {
-    if (topics.get(topic) instanceof Stretches stretches) stretches.open.clear();
-  }
-
-  /** Another replica is the active one. */
-  void startOver() {
-    unsent.addAll(sent.values());
-    sent.clear();
-  }
-
-  /** There is no replica to ask. */
-  void giveUp() {
-    startOver();
-    while (!unsent.isEmpty()) fail(unsent.removeFirst());
+    this.nowNanos = nowNanos;
+    serve(new Reader(read.arrivedNanos().isEmpty() ? read.arrivedAt(nowNanos) : read, answer));
   }
 
   boolean isReading(Topic topic) {
     return topics.containsKey(topic);
   }
 
-  int waiting() {
-    return unsent.size() + sent.size();
-  }
-
   void dropOldPages(long nowNanos) {
+    this.nowNanos = nowNanos;
     while (!kept.isEmpty()
-        && (keptBytes > MAX_KEPT_BYTES || nowNanos - kept.getFirst().keptAtNanos > FRESH_NANOS)) {
+        && (keptBytes > MAX_KEPT_BYTES || nowNanos - kept.getFirst().sinceNanos > KEEP_NANOS)) {
       var oldest = kept.removeFirst();
       if (oldest.page != null) keptBytes -= oldest.page.heapBytes();
+      oldest.page = null;
       end(oldest);
     }
   }
 
-  /** The replica may be behind the one before it, in its heads or even in its epoch. */
-  private static Page withHead(Page page, Cursor ours) {
-    return switch (page) {
-      case Page.Events(var events, var head) ->
-          withLater(head, ours, it -> new Page.Events(events, it));
-      case Page.Expired(var head) -> withLater(head, ours, Page.Expired::new);
-      case Page.Requested(var head) -> withLater(head, ours, Page.Requested::new);
-      case Page.OtherEpoch(var head) -> withLater(head, ours, Page.OtherEpoch::new);
-      case Page.Unavailable _ -> page;
-    };
-  }
-
-  private static Page withLater(Cursor theirs, Cursor ours, Function<Cursor, Page> page) {
-    if (!theirs.epoch().equals(ours.epoch())) return new Page.Unavailable();
-    return page.apply(theirs.seq() > ours.seq() ? theirs : ours);
-  }
-
-  /** Readers with later cursors may fare better. */
-  private void reset(Stretch stretch, Page page) {
-    end(stretch);
-    for (var reader : stretch.readers) {
-      boolean askedTheSame =
-          reader.read.after().equals(stretch.read.after())
-              && reader.read.underWay() == stretch.read.underWay();
-      if (askedTheSame) reader.answer.accept(page);
-      else serve(reader);
-    }
-  }
-
   private void serve(Reader reader) {
-    var read = reader.read;
-    var head = mirror.head(read.topic()).orElse(null);
-    if (head == null) reader.answer.accept(new Page.Unavailable());
-    else if (!head.epoch().equals(read.after().epoch()))
-      reader.answer.accept(new Page.OtherEpoch(head));
-    else if (read.after().seq() >= head.seq())
-      reader.answer.accept(new Page.Events(List.of(), head));
-    else {
-      var stretch = stretchFor(reader);
-      if (stretch.page == null) stretch.readers.add(reader);
-      else reader.answer.accept(slice(stretch.page, read, head));
+    var known = mirror.known(reader.read.topic());
+    if (known == null) {
+      reader.answer.accept(new Page.Unavailable());
+      return;
     }
+    known
+        .answerWithoutEvents(reader.read)
+        .ifPresentOrElse(reader.answer, () -> share(reader, known));
   }
 
-  private Stretch stretchFor(Reader reader) {
-    var read = reader.read;
-    var stretches = topics.computeIfAbsent(read.topic(), _ -> new Stretches());
-    Stretch coming = null;
+  /** Answers from a page that is kept, or else waits for one that is coming, or asks for one. */
+  private void share(Reader reader, KnownHead known) {
+    var reads = topics.computeIfAbsent(reader.read.topic(), _ -> new TopicReads());
+    Coming likely = null;
     int waiting = 1;
-    for (var stretch : stretches.open) {
-      waiting += stretch.readers.size();
-      if (!stretch.suits(reader)) continue;
-      if (stretch.page != null) return stretch;
-      coming = stretch;
+    for (var stretch : reads.open) {
+      switch (stretch) {
+        case Kept it -> {
+          if (it.page != null
+              && has(it.read, it.page.events().size(), reader)
+              && known.update(it.page) instanceof Page.Events page) {
+            reader.answer.accept(slice(page, reader.read));
+            return;
+          }
+        }
+        case Coming it -> {
+          waiting += it.readers.size();
+          if (has(it.read, NEAR_EVENTS, reader)) likely = it;
+        }
+      }
     }
-    stretches.isShared |= waiting >= CROWD;
-    if (coming != null) return coming;
-    if (stretches.isShared) {
-      int bytes = Math.max(read.maxBytes(), SHARED_PAGE_BYTES);
-      read =
-          new Read(
-              read.topic(),
-              read.after(),
-              Message.PAGE_MAX_EVENTS,
-              bytes,
-              read.underWay(),
-              read.asker());
-    }
-    var stretch = new Stretch(stretches, read, reader.askedAtNanos);
-    if (stretches.open.size() == MAX_PAGES_PER_TOPIC) stretches.open.removeFirst();
-    stretches.open.add(stretch);
-    stretches.alive++;
-    unsent.add(stretch);
+    reads.isCrowded |= waiting >= CROWD;
+    (likely == null ? ask(reader.read, known, reads) : likely).readers.add(reader);
+  }
+
+  private Coming ask(Read first, KnownHead known, TopicReads reads) {
+    int sharedBytes = Math.max(first.maxBytes(), SHARED_PAGE_BYTES);
+    var read = reads.isCrowded ? first.withLimits(Message.PAGE_MAX_EVENTS, sharedBytes) : first;
+    var stretch = new Coming(read, known);
+    begin(stretch, reads);
+    requests.add(read, page -> take(stretch, page, reads));
     return stretch;
   }
 
-  private void share(Stretch stretch, Page.Events page, long nowNanos) {
+  private void take(Coming stretch, Page theirs, TopicReads reads) {
+    reads.open.remove(stretch);
+    var known = mirror.known(stretch.read.topic());
+    var page = known == null ? new Page.Unavailable() : known.update(theirs);
+    switch (page) {
+      case Page.Events events when !events.events().isEmpty() -> deal(stretch, events, reads);
+      case Page.Events _, Page.Unavailable _ -> {
+        // A page that the stream has overtaken is asked for again. Otherwise that would only spin.
+        boolean wasOvertaken = known != null && !known.continues(stretch.knownWhenAsked.head());
+        for (var reader : stretch.readers) {
+          if (wasOvertaken) serve(reader);
+          else reader.answer.accept(new Page.Unavailable());
+        }
+      }
+      case Page.Expired _, Page.Requested _, Page.OtherEpoch _ -> {
+        for (var reader : stretch.readers) {
+          if (faresNoBetter(reader.read, stretch.read)) reader.answer.accept(page);
+          else serve(reader);
+        }
+      }
+    }
+    end(stretch);
+  }
+
+  private void deal(Coming stretch, Page.Events page, TopicReads reads) {
     check(
         page.events().getFirst().seq() == stretch.read.after().seq() + 1,
         "a page starts at its cursor");
-    stretch.page = page;
-    stretch.keptAtNanos = nowNanos;
     for (var reader : stretch.readers) {
-      if (stretch.suits(reader)) reader.answer.accept(slice(page, reader.read, page.head()));
-      else serve(reader);
+      if (has(stretch.read, page.events().size(), reader)) {
+        reader.answer.accept(slice(page, reader.read));
+      } else {
+        serve(reader);
+      }
     }
-    stretch.readers.clear();
-    if (stretch.of.isShared) {
-      kept.add(stretch);
-      keptBytes += page.heapBytes();
-      dropOldPages(nowNanos);
-    } else {
-      end(stretch);
-    }
+    if (!reads.isCrowded) return;
+    kept.add(new Kept(stretch.read, page, nowNanos));
+    begin(kept.getLast(), reads);
+    keptBytes += page.heapBytes();
+    dropOldPages(nowNanos);
   }
 
-  /**
-   * A replica can only guess at what a page unpacks to. Events that were cut off here would have to
-   * be sent again, so a page may run over by this much.
-   */
-  private static Read widened(Read read) {
-    int bytes = Math.max(read.maxBytes(), Math.min(3 * read.maxBytes(), Message.PAGE_MAX_BYTES));
-    return new Read(
-        read.topic(), read.after(), read.maxEvents(), bytes, read.underWay(), read.asker());
+  private static void begin(Stretch stretch, TopicReads reads) {
+    if (reads.open.size() == MAX_STRETCHES_PER_TOPIC) reads.open.removeFirst();
+    reads.open.add(stretch);
+    reads.stretches++;
+  }
+
+  private void end(Stretch stretch) {
+    topics.computeIfPresent(
+        stretch.read().topic(),
+        (_, reads) -> {
+          reads.open.remove(stretch);
+          return --reads.stretches == 0 ? null : reads;
+        });
+  }
+
+  /** Whether so many events from that read's cursor on have the next one that a reader may get. */
+  private static boolean has(Read read, int events, Reader reader) {
+    long offset = reader.read.after().seq() - read.after().seq();
+    boolean isVouchedFor = !read.underWay() && nanosBetween(read, reader.read) < VOUCH_NANOS;
+    return offset >= 0
+        && offset < events
+        && reader.read.after().epoch().equals(read.after().epoch())
+        && (reader.read.underWay() || isVouchedFor);
+  }
+
+  /** A later cursor, an earlier arrival or a replay under way may escape another's reset. */
+  private static boolean faresNoBetter(Read read, Read reset) {
+    return read.after().equals(reset.after())
+        && (reset.underWay() || (!read.underWay() && nanosBetween(reset, read) >= 0));
+  }
+
+  private static long nanosBetween(Read first, Read second) {
+    return second.arrivedNanos().orElseThrow() - first.arrivedNanos().orElseThrow();
   }
 
   /** As much as the read allows, and at least one event. */
-  private static Page slice(Page.Events page, Read read, Cursor head) {
+  private static Page slice(Page.Events page, Read read) {
     var events = page.events();
     int from = (int) (read.after().seq() + 1 - events.getFirst().seq());
-    int maxBytes = widened(read).maxBytes();
+    int maxBytes = PageRequests.mostBytes(read);
     int to = from;
     for (long bytes = 0; to < events.size() && to - from < read.maxEvents(); to++) {
       bytes += events.get(to).data().length;
       if (bytes > maxBytes && to > from) break;
     }
     List<Event> part = to - from == events.size() ? events : List.copyOf(events.subList(from, to));
-    return new Page.Events(part, head.seq() > page.head().seq() ? head : page.head());
-  }
-
-  private void fail(Stretch stretch) {
-    end(stretch);
-    stretch.readers.forEach(reader -> reader.answer.accept(new Page.Unavailable()));
-  }
-
-  private void end(Stretch stretch) {
-    // One that waited long is in the old generation, where even dead it would keep its page alive.
-    stretch.page = null;
-    stretch.of.open.remove(stretch);
-    if (--stretch.of.alive == 0) topics.remove(stretch.read.topic());
+    return new Page.Events(part, page.head());
   }
 }

@@ -56,6 +56,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private final Inbox inbox;
   private final Failover failover;
   private final Mirror mirror;
+  private final PageRequests pages = new PageRequests();
   private final SharedReads reads;
   private final Filter filter;
   private final PartUnpacker unpacker = new PartUnpacker();
@@ -97,8 +98,8 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     this.inbox = new Inbox(wake, BATCH_NANOS);
     this.failover = new Failover(topology.replicas(region), network, random, nowNanos);
     this.mirror = new Mirror(maxTopics, inbox::nudge);
-    this.reads = new SharedReads(mirror);
-    this.filter = new Filter(topology, mirror, reads::jumped);
+    this.reads = new SharedReads(mirror, pages);
+    this.filter = new Filter(topology, mirror);
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
     for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
@@ -161,10 +162,10 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     if (active != null && active.link.isUp()) {
       inflow.giveCredit(active.outbox, nowNanos);
       filter.send(active.outbox, nowNanos);
-      reads.send(active.outbox, nowNanos);
+      pages.send(active.link, active.outbox, nowNanos);
       forwarder.send(active, nowNanos);
     } else if (!ready) {
-      reads.giveUp();
+      pages.giveUp();
     }
     if (!ready) forwarder.refuseHeld();
     if (!inflow.isEmpty()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
@@ -187,15 +188,16 @@ public final class Upstream implements Endpoint, Topics, Freshness {
         Optional.ofNullable(failover.active()).filter(_ -> ready).map(one -> one.link.peer()),
         failover.spares(nowNanos).stream().map(spare -> spare.link.peer()).toList(),
         mirror.size(),
-        reads.waiting(),
+        pages.size(),
         new TreeMap<>(moves));
   }
 
   private void take(Contact from, Reply reply) {
     boolean isActive = from.equals(failover.active());
     switch (reply) {
-      case Reply.Streamed streamed when isActive -> inflow.add(streamed);
-      case Reply.Paged page when isActive -> inflow.add(page);
+      case Reply.Streamed streamed when isActive ->
+          inflow.add(streamed, filter.mayOvertake(streamed));
+      case Reply.Paged page when isActive -> inflow.add(page, pages.isUrgent(page));
       case Reply.Streamed _, Reply.Paged _ -> {}
       case Reply.Outcomes outcomes -> forwarder.take(from, outcomes);
       case Reply.Status status -> {
@@ -206,14 +208,10 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   }
 
   private void unpack(Contact from, long nowNanos) {
-    if (mirror.hasRoom()) {
-      inflow.takeStream(reply -> filter.take(reply, unpacker, from.link, nowNanos));
-      mirror.flush();
-    }
+    inflow.takeStream(mirror.hasRoom(), reply -> filter.take(reply, unpacker, from.link, nowNanos));
+    mirror.flush();
     if (inflow.isStreamWaiting()) heldBackAtNanos = nowNanos;
-    if (backlogBytes.get() < BACKLOG_MAX_BYTES) {
-      inflow.takePages(page -> reads.take(page, unpacker, nowNanos));
-    }
+    inflow.takePages(backlogBytes.get() < BACKLOG_MAX_BYTES, page -> pages.take(page, unpacker));
   }
 
   private void tick(long nowNanos) {
@@ -225,7 +223,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
       return;
     }
     var before = failover.active();
-    boolean isCalm = reads.waiting() < STORM_READS;
+    boolean isCalm = pages.size() < STORM_READS;
     var move = failover.review(home -> lagNanos(before, home, nowNanos), isCalm, nowNanos);
     if (move.isPresent()) moved(before, move.get(), nowNanos);
     var active = failover.active();
@@ -256,7 +254,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
 
   private void moved(@Nullable Contact from, Failover.Move move, long nowNanos) {
     filter.resume(move.to().outbox, nowNanos);
-    reads.startOver();
+    pages.startOver();
     inflow = new Inflow(windowBytes);
     heldBackAtNanos = nowNanos;
     homes = move.to().status.homes();

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import lantern.fairness.Shares;
-import lantern.topic.Topics.Asker;
+import lantern.topic.Topics.Read;
 
 /**
  * What one reader has asked for and been given. A reader is a gateway, or the replica's own client
@@ -23,6 +23,11 @@ final class Account {
 
   private static final int CONNECTION_RANKS = 8;
 
+  /** A project with this many reads waiting is busy, and ranks just behind a quiet one. */
+  private static final int BUSY_PROJECT_READS = 32;
+
+  private static final int PROJECT_RANKS = 2;
+
   /** Reads that come in greater numbers than this are a crowd. */
   private static final int LONE_READS = 64;
 
@@ -37,10 +42,11 @@ final class Account {
   private final long budgetBytes;
   private final AtomicLong unreleasedBytes = new AtomicLong();
   private final Object2IntOpenHashMap<Object> readsByUser = new Object2IntOpenHashMap<>();
+  private final Object2IntOpenHashMap<Object> readsByProject = new Object2IntOpenHashMap<>();
   private final Object2IntOpenHashMap<Object> readsByConnection = new Object2IntOpenHashMap<>();
 
   /** For each rank, the reads of that rank or a better one that came in this period. */
-  private final int[] arrivals = new int[USER_RANKS * CONNECTION_RANKS];
+  private final int[] arrivals = new int[USER_RANKS * CONNECTION_RANKS * PROJECT_RANKS];
 
   private final int[] arrivalsBefore = new int[arrivals.length];
   private long period;
@@ -53,26 +59,28 @@ final class Account {
   }
 
   /**
-   * Counts a read as waiting, and returns its rank: 0 for a user and a connection that have few
-   * others, or {@link #REFUSED} for a user who has too many of the places.
+   * Counts a read as waiting, and returns its rank: 0 for a user, a project and a connection that
+   * have few others, or {@link #REFUSED} for a user who has too many of the places.
    */
-  synchronized int admit(Asker asker, long placesLeft) {
+  synchronized int admit(Read read, long placesLeft) {
+    var asker = read.asker();
     if (!Shares.admits(readsByUser.getInt(asker.user()), placesLeft)) return REFUSED;
     int userRank = rankOf(readsByUser.addTo(asker.user(), 1), USER_RANKS);
     int connectionRank = rankOf(readsByConnection.addTo(asker.connection(), 1), CONNECTION_RANKS);
-    return userRank * CONNECTION_RANKS + connectionRank;
+    boolean isBusy = readsByProject.addTo(read.topic().project(), 1) >= BUSY_PROJECT_READS;
+    return (userRank * CONNECTION_RANKS + connectionRank) * PROJECT_RANKS + (isBusy ? 1 : 0);
   }
 
-  synchronized void leave(Asker asker) {
-    if (readsByUser.addTo(asker.user(), -1) == 1) readsByUser.removeInt(asker.user());
-    if (readsByConnection.addTo(asker.connection(), -1) == 1) {
-      readsByConnection.removeInt(asker.connection());
-    }
+  synchronized void leave(Read read) {
+    countDown(readsByUser, read.asker().user());
+    countDown(readsByProject, read.topic().project());
+    countDown(readsByConnection, read.asker().connection());
   }
 
   /**
    * Notes that a read has come, and says whether it is alone: few others that rank as well have
-   * just come. A crowd keeps the budget spent, so a quiet connection's first page may overdraw it.
+   * just come. A crowd keeps the budget spent, so a quiet connection's first page may overdraw it,
+   * and further if its project is quiet too.
    */
   synchronized boolean arrivesAlone(int rank, boolean isFirstPage, long nowNanos) {
     long passed = Math.floorDiv(nowNanos, LONE_PERIOD_NANOS) - period;
@@ -83,8 +91,9 @@ final class Account {
     }
     for (int i = rank; i < arrivals.length && arrivals[i] <= LONE_READS; i++) arrivals[i]++;
     if (arrivals[rank] + arrivalsBefore[rank] > LONE_READS) return false;
-    boolean mayOverdraw = isFirstPage && rank % CONNECTION_RANKS == 0;
-    return mayOverdraw ? unreleasedBytes.get() < 2 * budgetBytes : isReady();
+    if (!isFirstPage || rank / PROJECT_RANKS % CONNECTION_RANKS != 0) return isReady();
+    boolean isProjectQuiet = rank % PROJECT_RANKS == 0;
+    return unreleasedBytes.get() < (isProjectQuiet ? 3 : 2) * budgetBytes;
   }
 
   /** Counts bytes as given or, if negative, as released. True if it has just become ready. */
@@ -119,6 +128,10 @@ final class Account {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  private static void countDown(Object2IntOpenHashMap<Object> reads, Object party) {
+    if (reads.addTo(party, -1) == 1) reads.removeInt(party);
   }
 
   private static int rankOf(int otherReads, int ranks) {

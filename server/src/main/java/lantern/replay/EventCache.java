@@ -1,5 +1,6 @@
 package lantern.replay;
 
+import java.util.Arrays;
 import lantern.batch.TopicDigest;
 import lantern.topic.Event;
 import org.jspecify.annotations.Nullable;
@@ -7,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decompressed events of the topics that several reads ask for, so that their viewers share the
  * work. Most topics have one viewer, and keeping their events would cost more than reading them.
+ *
+ * <p>All replay threads share it. A slot holds an immutable record that is checked before it is
+ * used, so looking needs no lock.
  */
 final class EventCache {
-  private static final int MAX_BYTES = 8 << 20;
   private static final int SLOTS = 1 << 15;
 
   /** What the heap spends on an event besides its data. */
@@ -19,8 +22,26 @@ final class EventCache {
 
   private final long[] askedFor = new long[SLOTS];
   private final @Nullable Cached[] slots = new Cached[SLOTS];
+  private final long maxBytes;
+  private int users;
   private int evictionHand;
   private long bytes;
+
+  EventCache(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  synchronized void addUser() {
+    users++;
+  }
+
+  /** The last to leave empties it. */
+  synchronized void removeUser() {
+    if (--users > 0) return;
+    Arrays.fill(slots, null);
+    Arrays.fill(askedFor, 0);
+    bytes = 0;
+  }
 
   /** Notes a read of a topic, and says whether there was another a short while ago. */
   boolean isShared(TopicDigest topic) {
@@ -44,14 +65,18 @@ final class EventCache {
 
   void put(OpenPage reader, Event event, long position) {
     if (!reader.isShared) return;
-    bytes += weight(event);
-    while (bytes > MAX_BYTES) {
+    var cached = new Cached(reader.view.runs().identity(), event, position);
+    put(slotOf(reader.topic, event.seq()), cached);
+  }
+
+  private synchronized void put(int slot, Cached cached) {
+    bytes += weight(cached.event);
+    while (bytes > maxBytes) {
       evict(evictionHand);
       evictionHand = (evictionHand + 1) % SLOTS;
     }
-    int slot = slotOf(reader.topic, event.seq());
     evict(slot);
-    slots[slot] = new Cached(reader.view.runs().identity(), event, position);
+    slots[slot] = cached;
   }
 
   private static int weight(Event event) {

@@ -23,11 +23,13 @@ final class Fetcher implements AutoCloseable {
   private final Unpacker unpacker = new Unpacker();
   private final Dictionaries dictionaries = new Dictionaries();
   private final ByteBuffer part = ByteBuffer.allocate(Batch.MAX_GROUP_BYTES);
-  private final EventCache cache = new EventCache();
+  private final EventCache cache;
   private final Mappings mappings;
   private final LongAdder bytesRead;
 
-  Fetcher(Mappings mappings, LongAdder bytesRead) {
+  Fetcher(Mappings mappings, EventCache cache, LongAdder bytesRead) {
+    this.cache = cache;
+    cache.addUser();
     this.mappings = mappings;
     this.bytesRead = bytesRead;
   }
@@ -48,6 +50,7 @@ final class Fetcher implements AutoCloseable {
 
   @Override
   public void close() {
+    cache.removeUser();
     dictionaries.close();
     unpacker.close();
   }

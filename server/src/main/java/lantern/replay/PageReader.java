@@ -28,6 +28,7 @@ final class PageReader implements AutoCloseable {
       Function<Topic, Optional<View>> views,
       Duration reach,
       Consumer<WaitingRead> older,
+      EventCache cache,
       LongAdder bytesRead) {}
 
   private final Source source;
@@ -51,7 +52,7 @@ final class PageReader implements AutoCloseable {
   List<WaitingRead> answer(
       List<WaitingRead> reads, Mappings.Demand demand, Predicate<Account> hasRoom) {
     wasUsed = true;
-    if (fetcher == null) fetcher = new Fetcher(mappings, source.bytesRead);
+    if (fetcher == null) fetcher = new Fetcher(mappings, source.cache, source.bytesRead);
     mappings.expect(demand);
     var pages = new ArrayDeque<OpenPage>(reads.size());
     var left = new ArrayList<WaitingRead>();

@@ -42,6 +42,7 @@ public final class Replayer implements AutoCloseable {
   private static final int MAX_LONE_READS = 128;
 
   private static final long OWN_BUDGET_BYTES = 16 << 20;
+  private static final long CACHE_BYTES_PER_THREAD = 8 << 20;
 
   /** An answer with no event takes memory too. */
   private static final long ANSWER_BYTES = 64;
@@ -71,6 +72,7 @@ public final class Replayer implements AutoCloseable {
   private final ColdCursors coldCursors = new ColdCursors();
   private final LongAdder bytesRead = new LongAdder();
   private final List<Runnable> closers = new ArrayList<>();
+  private final EventCache cache;
   private final Lone loneRecent;
   private final Lone loneOld;
 
@@ -83,6 +85,7 @@ public final class Replayer implements AutoCloseable {
     this.workers = workers;
     this.topology = topology;
     this.views = views;
+    this.cache = new EventCache((sweepers + 1) * CACHE_BYTES_PER_THREAD);
     this.loneOld = new Lone("replay-old", ANY_AGE, old::add, old::add);
     this.loneRecent = new Lone("replay", RECENT, loneOld::add, this::addToRecent);
     for (int i = 0; i < sweepers; i++) {
@@ -165,7 +168,7 @@ public final class Replayer implements AutoCloseable {
     int rank =
         atOnce.isPresent()
             ? Account.REFUSED
-            : account.admit(read.asker(), MAX_WAITING_READS - waiting.get());
+            : account.admit(read, MAX_WAITING_READS - waiting.get());
     if (rank == Account.REFUSED) {
       callback.accept(atOnce.orElseGet(Page.Unavailable::new));
       return;
@@ -207,7 +210,7 @@ public final class Replayer implements AutoCloseable {
   }
 
   private PageReader readerOn(SerialExecutor thread, Duration reach, Consumer<WaitingRead> older) {
-    var source = new PageReader.Source(views, reach, older, bytesRead);
+    var source = new PageReader.Source(views, reach, older, cache, bytesRead);
     var reader = new PageReader(source, workers.nanoTime());
     closers.add(
         () -> {

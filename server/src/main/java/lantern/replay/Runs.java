@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import lantern.batch.Batch;
 import lantern.batch.Dictionary;
 import lantern.disk.LaneReader;
@@ -37,13 +38,16 @@ public final class Runs {
   private final Volume folder;
   private final LaneReader log;
   private final long maxRunMillis;
+  private final LongSupplier nanoTime;
+  private final Timeline timeline = new Timeline();
   private final Object identity = new Object();
   private volatile List<Run> runs = List.of();
   private volatile @Nullable OpenRun growing;
   private volatile boolean isRetired;
   private long restoredThrough;
 
-  public Runs(Volume folder, LaneReader log, Duration retention) {
+  public Runs(Volume folder, LaneReader log, Duration retention, LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
     this.folder = folder;
     this.log = log;
     long millis = retention.toMillis();
@@ -80,6 +84,7 @@ public final class Runs {
 
   /** Takes the lane's next entry, unless a restored run has it. */
   public void add(Entry entry, @Nullable Batch batch) {
+    timeline.add(entry, nanoTime.getAsLong());
     if (entry.position() <= restoredThrough) return;
     var run = growing;
     if (run == null || !run.hasRoomFor(entry, maxRunMillis)) {
@@ -153,6 +158,10 @@ public final class Runs {
   /** Tells this history from others in a cache, and keeps none of it in memory. */
   public Object identity() {
     return identity;
+  }
+
+  public Timeline timeline() {
+    return timeline;
   }
 
   List<Run> all() {

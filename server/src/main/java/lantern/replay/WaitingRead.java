@@ -1,6 +1,5 @@
 package lantern.replay;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -33,11 +32,7 @@ record WaitingRead(
   /** The answer, if it takes no event to give it. */
   static Optional<Page> answerWithoutEvents(Read read, Optional<View> view) {
     if (view.isEmpty()) return Optional.of(new Page.Unavailable());
-    var head = view.get().head();
-    if (!head.epoch().equals(read.after().epoch())) return Optional.of(new Page.OtherEpoch(head));
-    if (read.after().seq() >= head.seq()) return Optional.of(new Page.Events(List.of(), head));
-    if (read.after().seq() < view.get().resetSeq()) return Optional.of(new Page.Requested(head));
-    return Optional.empty();
+    return read.answerWithoutEvents(view.get().head(), view.get().resetSeq());
   }
 
   /** The most events that its page may have. */
@@ -50,7 +45,11 @@ record WaitingRead(
   /** This read may not use events at or before this position. */
   long expiredThrough(View now) {
     if (read.underWay()) return 0;
-    return now.runs().equals(asked.runs()) ? asked.expiredThrough() : now.expiredThrough();
+    var judge = now.runs().equals(asked.runs()) ? asked : now;
+    var arrivedNanos = read.arrivedNanos();
+    return arrivedNanos.isEmpty()
+        ? judge.expiredThrough()
+        : judge.expiredThroughAt(arrivedNanos.getAsLong());
   }
 
   /** The same read, with something to do before its callback. */
@@ -65,7 +64,7 @@ record WaitingRead(
   }
 
   void drop() {
-    account.leave(read.asker());
+    account.leave(read);
     waiting.decrementAndGet();
   }
 }

@@ -2,6 +2,7 @@ package lantern.topic;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ public interface Topics {
 
   /** Reads for one gateway, which is given {@link Page.Packed} in place of events. Any thread. */
   interface Reader {
-    /** As {@link Topics#read}. The cursor is judged now, however long the read then waits. */
+    /** As {@link Topics#read}. */
     void read(Read read, Consumer<Answer> answer);
 
     /** Call it once for each answer. While too many bytes are unreleased, further reads wait. */
@@ -52,11 +53,44 @@ public interface Topics {
 
   /**
    * @param underWay this continues a replay, which may finish on events that have just expired
+   * @param arrivedNanos when the client brought the cursor, if that was before now. It has expired
+   *     only if it had then, so no wait or retry ages it.
    */
   record Read(
-      Topic topic, Cursor after, int maxEvents, int maxBytes, boolean underWay, Asker asker) {
+      Topic topic,
+      Cursor after,
+      int maxEvents,
+      int maxBytes,
+      boolean underWay,
+      Asker asker,
+      OptionalLong arrivedNanos) {
+    public Read(
+        Topic topic, Cursor after, int maxEvents, int maxBytes, boolean underWay, Asker asker) {
+      this(topic, after, maxEvents, maxBytes, underWay, asker, OptionalLong.empty());
+    }
+
     public Read(Topic topic, Cursor after, int maxEvents, int maxBytes, boolean underWay) {
       this(topic, after, maxEvents, maxBytes, underWay, Asker.ANYONE);
+    }
+
+    public Read withLimits(int events, int bytes) {
+      return new Read(topic, after, events, bytes, underWay, asker, arrivedNanos);
+    }
+
+    public Read arrivedAt(long nanos) {
+      return new Read(topic, after, maxEvents, maxBytes, underWay, asker, OptionalLong.of(nanos));
+    }
+
+    /**
+     * The answer, if it takes no event to give it.
+     *
+     * @param resetSeq the number of the topic's last reset at or before that head, or 0
+     */
+    public Optional<Page> answerWithoutEvents(Cursor head, long resetSeq) {
+      if (!head.epoch().equals(after.epoch())) return Optional.of(new Page.OtherEpoch(head));
+      if (after.seq() >= head.seq()) return Optional.of(new Page.Events(List.of(), head));
+      if (after.seq() < resetSeq) return Optional.of(new Page.Requested(head));
+      return Optional.empty();
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import lantern.topic.Cursor;
 import lantern.topic.Freshness.Standing;
 import lantern.topic.Topic;
@@ -13,7 +14,7 @@ import lantern.topic.Topic;
 final class Scene {
   private static final int FRAMES_PER_WRITE = 10;
 
-  final StoredTopics topics = new StoredTopics();
+  final StoredTopics topics = new StoredTopics(() -> this.nowNanos);
   final Delivery delivery;
 
   /** How far the replica is behind every home. Null for never heard. */
@@ -36,6 +37,10 @@ final class Scene {
 
   static Topic topic(String name) {
     return Topic.parse("lisbon/" + name).orElseThrow();
+  }
+
+  static List<String> numbers(int first, int last) {
+    return IntStream.rangeClosed(first, last).mapToObj(Integer::toString).toList();
   }
 
   Start after(Topic topic, long seq) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import lantern.topic.Cursor;
 import lantern.topic.Epoch;
 import lantern.topic.Event;
@@ -20,8 +21,12 @@ import lantern.topic.Topics;
 public final class StoredTopics implements Topics {
   private record Watcher(Set<Topic> topics, Consumer<List<Change>> sink) {}
 
+  private record Expiry(long atNanos, int throughSeq) {}
+
   private final Map<Topic, List<Event>> events = new HashMap<>();
-  private final Map<Topic, Integer> expiredThrough = new HashMap<>();
+  private final Map<Topic, List<Expiry>> expiries = new HashMap<>();
+  private final Map<Topic, Long> resets = new HashMap<>();
+  private final LongSupplier clock;
   private final List<Watcher> watchers = new ArrayList<>();
   private final List<Runnable> heldReads = new ArrayList<>();
   private Epoch epoch = new Epoch(Long.parseLong("k3x9", Character.MAX_RADIX));
@@ -33,11 +38,20 @@ public final class StoredTopics implements Topics {
   private int headsLagBy;
 
   /** Heads are on disk until they are fetched. */
-  boolean headsAreIdle;
+  public volatile boolean headsAreIdle;
 
   long backlogBytes;
   boolean isTapBusy;
   private final List<Read> reads = new ArrayList<>();
+
+  /** For tests in which no cursor waits: whatever has expired did so before any arrived. */
+  public StoredTopics() {
+    this(null);
+  }
+
+  public StoredTopics(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   public synchronized Cursor publish(Topic topic, byte[] data) {
     Event event = store(topic, data);
@@ -62,10 +76,16 @@ public final class StoredTopics implements Topics {
     headsLagBy += count;
   }
 
+  /** A reset that the heads have, and that is still on its way to the taps. */
+  synchronized void storeUnannouncedReset(Topic topic) {
+    resets.put(topic, store(topic, new byte[0]).seq());
+  }
+
   public synchronized void loseHistory() {
     epoch = new Epoch(epoch.value() + 1);
     events.clear();
-    expiredThrough.clear();
+    expiries.clear();
+    resets.clear();
     for (Watcher watcher : watchers) {
       for (Topic topic : watcher.topics) {
         watcher.sink.accept(List.of(new Change.Jumped(topic, headOf(topic))));
@@ -74,7 +94,8 @@ public final class StoredTopics implements Topics {
   }
 
   public synchronized void expireAll(Topic topic) {
-    expiredThrough.put(topic, eventsOf(topic).size());
+    var expiry = new Expiry(clock == null ? 0 : clock.getAsLong(), eventsOf(topic).size());
+    expiries.computeIfAbsent(topic, _ -> new ArrayList<>()).add(expiry);
   }
 
   public synchronized void setAvailable(boolean isAvailable) {
@@ -97,10 +118,6 @@ public final class StoredTopics implements Topics {
 
   public synchronized int reads() {
     return reads.size();
-  }
-
-  synchronized Read lastRead() {
-    return reads.getLast();
   }
 
   synchronized int watched() {
@@ -170,8 +187,10 @@ public final class StoredTopics implements Topics {
     Cursor head = headOf(read.topic());
     if (!available || refusesReads) return new Page.Unavailable();
     if (!read.after().epoch().equals(epoch)) return new Page.OtherEpoch(head);
-    if (read.after().seq() < expiredThrough.getOrDefault(read.topic(), 0)) {
-      return new Page.Expired(head);
+    if (read.after().seq() < resets.getOrDefault(read.topic(), 0L)) return new Page.Requested(head);
+    for (var expiry : expiries.getOrDefault(read.topic(), List.of())) {
+      if (read.after().seq() < expiry.throughSeq && !cameBefore(read, expiry))
+        return new Page.Expired(head);
     }
     var page = new ArrayList<Event>();
     int bytes = 0;
@@ -181,6 +200,12 @@ public final class StoredTopics implements Topics {
       bytes += page.getLast().data().length;
     }
     return new Page.Events(page, head);
+  }
+
+  private boolean cameBefore(Read read, Expiry expiry) {
+    return clock != null
+        && !read.underWay()
+        && read.arrivedNanos().orElse(expiry.atNanos) - expiry.atNanos < 0;
   }
 
   private byte[] nextData(Topic topic) {

@@ -36,6 +36,15 @@ class EventStreamTest {
   }
 
   @Test
+  void withNoCursorItWaitsForHeadsThatHaveToBeFetched() throws IOException {
+    port.topics.publish(BOARD, 9);
+    port.topics.headsAreIdle = true;
+    Caller stream = port.connect().request(TWO_TOPICS).expect(200, "");
+    assertTrue(stream.line().startsWith("retry: "));
+    expect(stream, "k3x9-9,k3x9-0", "'subscribed'");
+  }
+
+  @Test
   void theLastEventIdWinsOverTheUrl() throws IOException {
     port.topics.publish(BOARD, 2);
     Caller stream = port.connect();

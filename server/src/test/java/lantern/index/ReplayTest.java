@@ -122,16 +122,17 @@ final class ReplayTest {
   }
 
   @Test
-  void manyViewersOfOneTopicShareTheirReadsOfTheLog() {
+  void manyViewersOfOneTopicReadNoMoreOfTheLogThanOne() {
     for (int i = 0; i < 40; i++) rig.publish(BOARD, "\"" + i + "\"");
     assertEquals(40, eventsAfter(0).size());
     long bytesForOne = rig.indexes.report().replayBytesRead();
+    // A topic's events are kept from its second read on.
+    assertEquals(40, eventsAfter(0).size());
 
     var read = new Topics.Read(BOARD, new Cursor(rig.epoch, 0), 100, 100_000, false);
     var pages = IntStream.range(0, 2_000).mapToObj(_ -> rig.ask(read)).toList();
     for (var page : pages) assertEquals(40, ((Page.Events) page.join()).events().size());
-    // A thread keeps a topic's events from its second read on, and two threads take part.
-    assertTrue(rig.indexes.report().replayBytesRead() <= 4 * bytesForOne);
+    assertEquals(bytesForOne, rig.indexes.report().replayBytesRead() - bytesForOne);
   }
 
   @Test

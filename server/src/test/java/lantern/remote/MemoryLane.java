@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import lantern.batch.AppliedLane;
 import lantern.batch.Batch;
 import lantern.batch.Packer;
@@ -31,10 +32,13 @@ final class MemoryLane implements AppliedLane {
   private final Packer packer = new Packer(_ -> {});
   private final List<Entry> log = new ArrayList<>();
   private final Map<TopicDigest, Long> heads = new HashMap<>();
+  private final LongSupplier clock;
+  private long epochBeganNanos;
   private long expiredThrough;
   private boolean isAvailable = true;
 
-  MemoryLane() {
+  MemoryLane(LongSupplier clock) {
+    this.clock = clock;
     start();
   }
 
@@ -81,7 +85,8 @@ final class MemoryLane implements AppliedLane {
 
   @Override
   public Optional<Tip> tip() {
-    return Optional.of(new Tip(log.getLast().logId(), expiredThrough)).filter(_ -> isAvailable);
+    return Optional.of(new Tip(log.getLast().logId(), expiredThrough, epochBeganNanos))
+        .filter(_ -> isAvailable);
   }
 
   @Override
@@ -118,6 +123,7 @@ final class MemoryLane implements AppliedLane {
   }
 
   private void start() {
+    epochBeganNanos = clock.getAsLong();
     log.clear();
     heads.clear();
     expiredThrough = 0;

@@ -131,7 +131,7 @@ final class Rig {
 
   final class Replica {
     final ReplicaId id;
-    final MemoryLane topics = new MemoryLane();
+    final MemoryLane topics = new MemoryLane(() -> nowNanos);
     final GatewayService service;
     Fitness fitness = Fitness.WELL;
     final WatchLimit watches = new WatchLimit(MAX_TOPICS);

@@ -1,40 +1,24 @@
 package lantern.remote;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import lantern.publish.Outcome;
 import lantern.topic.Cursor;
-import lantern.topic.Event;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Change;
 import lantern.topic.Topics.Page;
 import org.junit.jupiter.api.Test;
 
-class UpstreamTest {
-  private static final Topic BOARD = Topic.parse("lisbon/board").orElseThrow();
-
-  private static final Topic QUIET = Topic.parse("lisbon/quiet").orElseThrow();
-
-  private final Rig rig = new Rig();
-  private final Rig.Replica first = rig.first;
-  private final Rig.Replica second = rig.second;
-  private final Cursor start = rig.watch(BOARD);
-
+/** A gateway's stream: its heads, positions, epochs and lag. */
+class UpstreamTest extends WatchingGateway {
   @Test
   void aReplicaThatIsBehindRepeatsNothingAndLowersNoHead() {
     second.stalledAtNanos = OptionalLong.of(rig.nowNanos);
@@ -229,85 +213,6 @@ class UpstreamTest {
   }
 
   @Test
-  void aStalledSickOrDrainingReplicaIsLeft() {
-    first.stalledAtNanos = OptionalLong.of(rig.nowNanos);
-    rig.run(550);
-    assertSame(second, rig.used());
-
-    first.stalledAtNanos = OptionalLong.empty();
-    second.fitness = Fitness.SICK;
-    rig.run(4000);
-    assertSame(first, rig.used());
-
-    first.fitness = Fitness.NOT_READY;
-    rig.run(110);
-    assertSame(second, rig.used());
-  }
-
-  @Test
-  void eachMoveForLagMakesTheNextWaitLonger() {
-    var waits = new ArrayList<Long>();
-    for (int i = 0; i < 3; i++) {
-      var used = rig.used();
-      long stalledAtNanos = rig.nowNanos;
-      used.stalledAtNanos = OptionalLong.of(stalledAtNanos);
-      while (used.equals(rig.used())) rig.run(1);
-      waits.add((rig.nowNanos - stalledAtNanos) / 400_000_000);
-      used.stalledAtNanos = OptionalLong.empty();
-      rig.run(1000);
-    }
-    assertEquals(List.of(1L, 2L, 4L), waits);
-
-    var frozen = rig.used();
-    frozen.isFrozen = true;
-    for (int millis = 0; millis < 1200; millis++) {
-      rig.run(1);
-      assertTrue(rig.gateway.isReady());
-    }
-    assertNotSame(frozen, rig.used(), "however patient, it leaves a silent replica");
-  }
-
-  @Test
-  void aSickReplicaIsNotLeftWhileItHasAStormsReads() {
-    first.topics.publish(BOARD, 40_000);
-    rig.gateway.backlog(9 << 20);
-    rig.run(100);
-    for (int seq = 0; seq < 40_000; seq += 64) rig.read(BOARD, at(seq), false);
-    rig.run(10);
-    first.fitness = Fitness.SICK;
-    rig.run(8000);
-    assertSame(first, rig.used());
-    rig.gateway.backlog(-9 << 20);
-    rig.run(4000);
-    assertSame(second, rig.used());
-  }
-
-  @Test
-  void aReplicaThatCannotPublishIsLeftOnlyForOneThatCan() {
-    first.canPublish = false;
-    rig.run(500);
-    second.canPublish = false;
-    rig.run(5000);
-    assertSame(first, rig.used());
-    second.canPublish = true;
-    rig.run(1200);
-    assertSame(second, rig.used());
-  }
-
-  @Test
-  void aFreshReplicaWhoseLinkIsTooSlowIsLeft() {
-    first.bytesPerMilli = 100;
-    for (int i = 0; i < 20; i++) {
-      byte[] data = noise(20_000);
-      first.topics.publish(BOARD, data);
-      second.topics.publish(BOARD, data);
-      rig.run(50);
-    }
-    assertSame(second, rig.used());
-    assertEquals(20, liveNumbers().size());
-  }
-
-  @Test
   void aReplicaThatIsFullForNewTopicsTakesThoseThatAGatewayBrings() {
     second.watches.count(Rig.MAX_TOPICS / 3);
     second.topics.publish(BOARD, 1);
@@ -352,39 +257,6 @@ class UpstreamTest {
   }
 
   @Test
-  void aPublishThatHasLeftIsNeverSentAgainAndOneThatHasNotIs() {
-    first.isFrozen = true;
-    var left = rig.publish(BOARD);
-    second.fitness = Fitness.NOT_READY;
-    rig.run(450);
-    var held = rig.publish(BOARD);
-    second.fitness = Fitness.WELL;
-    rig.run(1000);
-
-    assertEquals(List.of(new Outcome.Unknown()), left);
-    assertEquals(List.of(new Outcome.Stored(at(1), false)), held);
-    assertEquals(1, second.publishes);
-  }
-
-  @Test
-  void withNoReplicaItIsCutOffAndRefusesAtOnce() {
-    first.isFrozen = true;
-    second.isFrozen = true;
-    first.topics.publish(BOARD, 1);
-    var fetched = new boolean[1];
-    rig.gateway.fetch(Topic.parse("lisbon/other").orElseThrow(), () -> fetched[0] = true);
-    rig.run(1700);
-    var outcomes = rig.publish(BOARD);
-    rig.run(1);
-
-    assertFalse(rig.gateway.isReady());
-    assertTrue(rig.gateway.of(Rig.HOME).cutOff());
-    assertEquals(List.of(Outcome.Refused.HOME_UNREACHABLE), outcomes);
-    rig.run(1500);
-    assertTrue(fetched[0], "a client that waits for a head is let go");
-  }
-
-  @Test
   void aSlowLinkHoldsNoBacklogAtTheReplicaAndHidesNoLag() {
     second.kill();
     first.bytesPerMilli = 5000;
@@ -407,52 +279,6 @@ class UpstreamTest {
   }
 
   @Test
-  void readersOfOneStretchShareOneRead() {
-    first.topics.publish(BOARD, 100);
-    rig.run(10);
-    var together = IntStream.range(0, 50).mapToObj(seq -> rig.read(BOARD, at(seq), false)).toList();
-    rig.run(10);
-    var later = rig.read(BOARD, at(90), false);
-    rig.run(10);
-
-    assertEquals(1, first.topics.reads());
-    for (int seq = 0; seq < 50; seq++) assertEquals(seq + 1, firstNumber(together.get(seq)));
-    assertEquals(91, firstNumber(later));
-  }
-
-  @Test
-  void aSharedPageLetsNoExpiredCursorIn() {
-    first.topics.publish(BOARD, 10);
-    rig.run(10);
-    for (int seq = 0; seq < 10; seq++) rig.read(BOARD, at(seq), true);
-    rig.run(10);
-    first.topics.expireAll(BOARD);
-    var newcomer = rig.read(BOARD, at(2), false);
-    var underWay = rig.read(BOARD, at(2), true);
-    rig.run(10);
-
-    assertEquals(List.of(new Page.Expired(at(10))), newcomer);
-    assertEquals(3, firstNumber(underWay));
-    assertEquals(2, first.topics.reads());
-  }
-
-  @Test
-  void pagesWaitWhileThePortHasManyToSendAndLiveEventsDoNot() {
-    first.topics.publish(BOARD, 1);
-    rig.gateway.backlog(9 << 20);
-    rig.run(10);
-    var pages = rig.read(BOARD, at(0), false);
-    first.topics.publish(BOARD, 1);
-    rig.run(100);
-
-    assertEquals(List.of(), pages);
-    assertEquals(List.of(1L, 2L), liveNumbers());
-    rig.gateway.backlog(-9 << 20);
-    rig.run(10);
-    assertEquals(1, firstNumber(pages));
-  }
-
-  @Test
   void liveEventsOvertakeAStormOfWatches() {
     first.watches.count(-100_000);
     int[] answered = {0};
@@ -469,34 +295,6 @@ class UpstreamTest {
   }
 
   @Test
-  void aReadIsAskedAgainOfTheNextReplica() {
-    first.topics.publish(BOARD, 2);
-    second.topics.publish(BOARD, 2);
-    rig.run(10);
-    first.isFrozen = true;
-    var pages = rig.read(BOARD, at(0), false);
-    rig.run(1000);
-
-    assertEquals(1, firstNumber(pages));
-  }
-
-  @Test
-  void theOnlyReplicaKeepsItsReadsThroughAPause() {
-    second.kill();
-    first.topics.publish(BOARD, 1);
-    rig.run(10);
-    first.isFrozen = true;
-    var pages = rig.read(BOARD, at(0), false);
-    rig.run(3000);
-    first.isFrozen = false;
-    rig.run(500);
-    assertEquals(1, firstNumber(pages));
-    var report = rig.gateway.report(rig.nowNanos);
-    assertEquals(List.of(), report.spares());
-    assertEquals(Set.of(0L), Set.copyOf(report.moves().values()));
-  }
-
-  @Test
   void aTopicThatNobodyWatchesStopsComing() {
     rig.unwatch(BOARD);
     rig.run(2100);
@@ -508,32 +306,17 @@ class UpstreamTest {
     assertEquals(at(1), rig.watch(BOARD));
   }
 
-  private Cursor at(long seq) {
-    return new Cursor(start.epoch(), seq);
-  }
-
-  /** Data that does not compress. */
-  private static byte[] noise(int bytes) {
-    byte[] data = new byte[bytes];
-    new SplittableRandom(bytes).nextBytes(data);
-    return data;
-  }
-
-  private long asOfNanos() {
-    return rig.gateway.of(Rig.HOME).asOfNanos().orElseThrow();
-  }
-
-  private List<Long> liveNumbers() {
-    return rig.changes.stream()
-        .map(change -> ((Change.Published) change).event())
-        .map(Event::seq)
-        .toList();
-  }
-
-  private static long firstNumber(List<Page> answers) {
-    assertEquals(1, answers.size());
-    var event = assertInstanceOf(Page.Events.class, answers.getFirst()).events().getFirst();
-    assertEquals(Long.toString(event.seq()), new String(event.data(), UTF_8));
-    return event.seq();
+  @Test
+  void aHeadDoesNotOvertakeTheNewsOfItsEpoch() {
+    rig.setPortBusy(true);
+    first.topics.loseHistory();
+    first.topics.publish(QUIET, 1);
+    rig.run(200);
+    rig.gateway.fetch(QUIET, () -> {});
+    rig.run(100);
+    assertEquals(Optional.empty(), rig.gateway.head(QUIET));
+    rig.setPortBusy(false);
+    rig.run(10);
+    assertEquals(Optional.of(first.topics.headOf(QUIET)), rig.gateway.head(QUIET));
   }
 }

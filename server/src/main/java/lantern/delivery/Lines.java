@@ -1,0 +1,109 @@
+package lantern.delivery;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two lines in which sessions wait for a turn. Those that have only live events to send go
+ * first, in the order that they came. Those with requests or replays go project by project.
+ */
+final class Lines {
+  // While any live delivery waits, sessions that are catching up get a small share.
+  private static final int LIVE_TURNS = 128;
+  private static final int OTHER_TURNS_WHEN_IDLE = 32;
+  private static final int OTHER_TURNS_WHEN_BUSY = 16;
+
+  /** Where a session waits. A turn from either line does all that it has to do. */
+  enum Place {
+    NOWHERE,
+    LIVE,
+    CATCHING_UP,
+    /** It made a request while in the live line, which a flood can make seconds long. */
+    BOTH
+  }
+
+  /** The way into the live line while writes are dear. */
+  final Linger linger = new Linger();
+
+  private final Runnable wake;
+  private final ArrayDeque<Session> live = new ArrayDeque<>();
+  private final Rota<Session> catchingUp = new Rota<>();
+  private @Nullable Session served;
+  private long liveTurns;
+
+  Lines(Runnable wake) {
+    this.wake = wake;
+  }
+
+  /**
+   * Sees that a session will have a turn, unless it is having one.
+   *
+   * @param mayLinger it has only just fallen behind, in this call to {@link Delivery#work}
+   */
+  void add(Session session, boolean mayLinger, long nowNanos) {
+    if (session.equals(served)) return;
+    switch (session.place) {
+      case NOWHERE -> {
+        if (session.isLive()) joinLive(session, mayLinger, nowNanos);
+        else joinCatchingUp(session, Place.CATCHING_UP);
+      }
+      case LIVE -> {
+        if (!session.isLive()) joinCatchingUp(session, Place.BOTH);
+      }
+      case CATCHING_UP, BOTH -> {}
+    }
+  }
+
+  /** Gives a bounded number of turns. Returns how many were on offer to those catching up. */
+  int giveTurns(long nowNanos) {
+    linger.release(live, LIVE_TURNS, nowNanos);
+    liveTurns += Math.min(live.size(), LIVE_TURNS);
+    for (int i = 0; i < LIVE_TURNS && !live.isEmpty(); i++) {
+      serve(live.removeFirst(), Place.CATCHING_UP, nowNanos);
+    }
+    int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
+    for (int i = 0; i < others && catchingUp.next(_ -> true) instanceof String project; i++) {
+      serve(catchingUp.take(project), Place.LIVE, nowNanos);
+    }
+    return others;
+  }
+
+  /** Sessions that linger do not count. */
+  boolean areEmpty() {
+    return live.isEmpty() && catchingUp.isEmpty();
+  }
+
+  boolean hasLive() {
+    return !live.isEmpty();
+  }
+
+  long takeLiveTurns() {
+    long turns = liveTurns;
+    liveTurns = 0;
+    return turns;
+  }
+
+  private void joinLive(Session session, boolean mayLinger, long nowNanos) {
+    session.place = Place.LIVE;
+    if (mayLinger && linger.isOn()) {
+      linger.add(session, nowNanos);
+    } else {
+      if (areEmpty()) wake.run();
+      live.addLast(session);
+    }
+  }
+
+  private void joinCatchingUp(Session session, Place place) {
+    session.place = place;
+    if (areEmpty()) wake.run();
+    catchingUp.add(session.project(), session);
+  }
+
+  private void serve(Session session, Place otherLine, long nowNanos) {
+    session.place = session.place == Place.BOTH ? otherLine : Place.NOWHERE;
+    served = session;
+    boolean wantsAnother = session.takeTurn(nowNanos);
+    served = null;
+    if (wantsAnother) add(session, false, nowNanos);
+  }
+}

@@ -1,0 +1,77 @@
+package lantern.sim;
+
+import java.time.Duration;
+import lantern.delivery.Frame;
+import lantern.delivery.Outlet;
+import lantern.delivery.Session;
+import lantern.delivery.Start;
+import lantern.topic.Cursor;
+import lantern.topic.Topic;
+
+/** A client that brings one cursor, notes how it is answered, and leaves. */
+final class Visitor implements Outlet {
+  /**
+   * @param kind {@code SUBSCRIBED}, a reset's reason, or an error's code
+   * @param head null with an error
+   */
+  record Answer(String kind, Cursor head) {}
+
+  /** Null until it has come. */
+  Answer answer;
+
+  private final Program process;
+  private final Session session;
+  private boolean isStalled;
+
+  Visitor(Host host) {
+    this.process = host.running();
+    this.session = process.delivery().open(this, process.nowNanos());
+  }
+
+  Visitor ask(Topic topic, Start start) {
+    process.input(() -> session.subscribe(topic, start));
+    return this;
+  }
+
+  /** Its socket fills, so that its session has no turn until {@link #resume}. */
+  Visitor stall() {
+    isStalled = true;
+    process.input(() -> session.say(new Frame.Ping()));
+    process.world.runFor(Duration.ofMillis(1));
+    return this;
+  }
+
+  void resume() {
+    isStalled = false;
+    process.input(session::resume);
+  }
+
+  Answer awaitAnswer() {
+    process.world.runUntil("a cursor is answered", () -> answer != null);
+    return answer;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public boolean flush() {
+    return !isStalled;
+  }
+
+  @Override
+  public void send(Frame frame) {
+    if (answer != null) return;
+    answer =
+        switch (frame) {
+          case Frame.Subscribed(_, var at, long head) ->
+              new Answer("SUBSCRIBED", new Cursor(at.epoch(), head));
+          case Frame.Reset(_, var at, var reason) -> new Answer(reason.name(), at);
+          case Frame.Failure failure -> new Answer(failure.code().name(), null);
+          default -> null;
+        };
+    if (answer != null) process.world.time.after(0, () -> process.input(session::close));
+  }
+}
