@@ -33,3 +33,10 @@ the server exited, publishes too: nginx had kept those of ended streams. Over TL
 Behind HAProxy one stream was offline for 3.1 s, which is Chromium's default wait. It had arrived as
 the second gateway stopped, most likely before a check had seen the first one back, and got the
 empty 200. That answer now carries a `retry:`.
+
+## Publishes behind nginx
+
+nginx sends no POST to a second server, so it passed on a stopping server's 503. `non_idempotent` lifts that, but for
+errors and timeouts too, after which the event may be stored twice. So the first try keeps nginx's rule, and a 503 alone
+goes to a second location that retries nothing but 503s. That second try gets a 502 if it meets a server that is down.
+In one run, a restart failed none of 785 publishes, and a frozen server cost 4 of 296 a 504 after 6 s.

@@ -45,3 +45,27 @@ that they had just left. An entry counts only while the keys that checked it are
 
 Saving the secret file as other editors would showed that a Windows line end left a carriage return
 in the secret, silently. A text secret now loses both bytes.
+
+## Replacing the HMAC secret
+
+With one secret, a change refused every publisher until it had a new token.
+
+| Option, none timed | Verdict |
+|---|---|
+| Keep the old secret for a while after the file changes | A leaked secret would outlive its replacement, a restart would forget it, and a new token would still fail where the file is late |
+| One secret a line | A secret may hold a newline, so released files would change their meaning |
+| A list of files in the config | Each rotation would cost two rolling restarts |
+| **Accept `FILE.next` while it exists** | Chosen. It needs no restart, and one `mv` ends the overlap |
+
+## A key set with no usable key
+
+It used to replace the good keys, and so took every replica out of its load balancer within a minute. It now counts as
+an outage of the key server. The price: emptying the set no longer withdraws the last key. Listing another does.
+
+## Who may skip numbers
+
+Any publish token could move a topic to 2^48 with a reset, and numbers never go back. Only the lane's leader knows
+whether a number skips. Refusing every numbered reset at the client port would have been simplest, but would break
+programs that name the next number. Asking the home first would take two round trips of the 5 s allowed. So the grant
+travels with the draft, and in an array the refusal is that topic's result, not the whole request's. A peer that sends
+no flag may skip, so the rule holds fully only once a rolling upgrade has ended.

@@ -88,6 +88,7 @@ final class Diagnosis {
     for (Answer answer : region.replicas()) {
       ReplicaState state = answer.state();
       if (state == null) note(region.region(), answer.id(), String.valueOf(answer.error()));
+      else if (state.disk().refusesWrites()) checkDisk(state);
       else if (state.notReady() != null && troubles(state).noneMatch(state.notReady()::equals))
         note(state, "not ready: " + state.notReady());
     }
@@ -145,6 +146,7 @@ final class Diagnosis {
   /** Everyone is cut off from a home that cannot publish, and that has been said already. */
   private void checkHomes(RegionView region, List<RegionView> homes) {
     for (ReplicaState state : region.states()) {
+      if (state.disk().room().equals("full")) continue; // That is the cause, and has been said.
       for (ReplicaState.Home standing : state.homes()) {
         homes.stream()
             .filter(home -> home.region().equals(standing.home()) && !isStalled(home))

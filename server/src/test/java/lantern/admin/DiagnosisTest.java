@@ -49,6 +49,7 @@ class DiagnosisTest {
   void aDiskThatRefusesWritesIsCalledNeitherFullNorHung() {
     sydney.disk = new ReplicaState.Disk("full", 0, 50_000_000_000L, true);
     sydney.secondIsSick = "its disk hangs; check the device";
+    sydney.homes = List.of(new Home("sydney", "cut_off", 9000L, 0, 0, 0, 0));
     assertProblems(
         "the disk refuses writes; its log says why. Check its space, inodes (df -i), quota and mount options");
   }
