@@ -2,6 +2,7 @@ package lantern.cluster;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The regions and replicas that this process was started with. While a new config file is rolled
@@ -25,8 +27,14 @@ public final class Topology {
   private final Map<ReplicaId, Region> regionOf = new HashMap<>();
   private final List<Region> regions;
   private final int lanesPerHome;
+  private final Layout layout;
 
   public Topology(SequencedMap<Region, List<ReplicaId>> replicas, int lanesPerHome) {
+    this(replicas, lanesPerHome, Layout.DEFAULT);
+  }
+
+  public Topology(SequencedMap<Region, List<ReplicaId>> replicas, int lanesPerHome, Layout layout) {
+    this.layout = layout;
     this.regions = List.copyOf(replicas.keySet());
     this.lanesPerHome = lanesPerHome;
     replicas.forEach(
@@ -73,16 +81,64 @@ public final class Topology {
     return regions.stream().flatMap(home -> lanes(home).stream()).toList();
   }
 
-  /** The order in which a region's replicas take charge of a lane, as its leader or its puller. */
+  public Layout layout() {
+    return layout;
+  }
+
+  /** With no other home there is nothing to share out. */
+  public List<Column> columns(Region region) {
+    return Column.all(regions.size() == 1 ? 1 : layout.columns(replicas(region).size()));
+  }
+
+  /**
+   * The number that a new folder stores, below {@link Column#MAX_COUNT}. The dealing shifts by one
+   * in each round, so that a list which takes two or four zones in turn puts no column in one zone.
+   */
+  public int columnForNewFolder(ReplicaId id) {
+    int place = replicas(regionOf(id)).indexOf(id);
+    return (place + place / Column.MAX_COUNT) % Column.MAX_COUNT;
+  }
+
+  /** Only a hint of whom to ask first: the replica's folder may be older than this config file. */
+  public Column presumedColumn(ReplicaId id) {
+    var columns = columns(regionOf(id));
+    return columns.get(columnForNewFolder(id) % columns.size());
+  }
+
+  /**
+   * The order in which a region's replicas take charge of a lane, as its leader or its puller. For
+   * another home's lane, its presumed keepers come first.
+   */
   public List<ReplicaId> preferenceOrder(Region region, LaneId lane) {
-    return preferenceOrder(replicas(region), lane);
+    var all = preferenceOrder(replicas(region), lane);
+    if (lane.home().equals(region) || columns(region).size() == 1) return all;
+    var keepers = keepersInOrder(region, lane);
+    return Stream.concat(keepers.stream(), all.stream()).distinct().toList();
+  }
+
+  /** A column's lanes are dealt first to those of its members that lead none. */
+  private List<ReplicaId> keepersInOrder(Region region, LaneId lane) {
+    var columns = columns(region);
+    var column = columns.get(lane.number() % columns.size());
+    var leaders =
+        lanes(region).stream().map(own -> preferenceOrder(region, own).getFirst()).toList();
+    var members =
+        replicas(region).stream()
+            .filter(id -> presumedColumn(id).equals(column))
+            .sorted(Comparator.comparing(leaders::contains))
+            .toList();
+    var kept =
+        lanes().stream().filter(it -> !it.home().equals(region) && column.keeps(it.number()));
+    return deal(members, kept.toList().indexOf(lane));
   }
 
   /** Deals the lanes out evenly, and gives one replica's lanes different heirs. */
   public List<ReplicaId> preferenceOrder(List<ReplicaId> among, LaneId lane) {
-    int slot = slot(lane);
+    return deal(among.stream().sorted().toList(), slot(lane));
+  }
+
+  private List<ReplicaId> deal(List<ReplicaId> among, int slot) {
     var order = new ArrayList<>(among);
-    Collections.sort(order);
     Collections.rotate(order, -slot);
     Collections.rotate(order.subList(1, order.size()), -(slot / order.size()) - lanesPerHome + 1);
     return order;

@@ -18,6 +18,16 @@ public final class Lane {
   /** Expired entries stay at least this long, so that a replay under way can finish. */
   private static final long GRACE_MILLIS = 15_000;
 
+  /** Whether this replica holds the lane at all. It can only come to hold less while it runs. */
+  public enum Keeping {
+    /** A lane of its home, or of its column. */
+    OWN,
+    /** Another column's, from before the region had so many. It is copied until it is deleted. */
+    SURPLUS,
+    /** Another column's. It stays empty, so its index answers for no topic. */
+    NONE
+  }
+
   private final LaneId id;
   private final LaneLog log;
   private final LaneIndex index;
@@ -29,6 +39,7 @@ public final class Lane {
   private List<Entry> applying = List.of();
   private long eventsApplied;
   private boolean isInstalling;
+  private Keeping keeping = Keeping.OWN;
 
   public Lane(LaneId id, LaneLog log, LaneIndex index) {
     this.id = id;
@@ -40,6 +51,28 @@ public final class Lane {
 
   public LaneId id() {
     return id;
+  }
+
+  public Keeping keeping() {
+    return keeping;
+  }
+
+  public boolean isKept() {
+    return keeping != Keeping.NONE;
+  }
+
+  /** Says, before the first turn, that the lane is another column's. */
+  public void disown() {
+    keeping = Keeping.SURPLUS;
+    if (log.last().position() == 0) letGo();
+  }
+
+  /** Deletes a surplus lane. The index goes first, or a replay would find its events expired. */
+  public void letGo() {
+    check(keeping == Keeping.SURPLUS, "only another column's lane is given up");
+    keeping = Keeping.NONE;
+    index.clear();
+    if (log.last().position() > 0) dropLog();
   }
 
   /** For reading. */
@@ -78,6 +111,7 @@ public final class Lane {
 
   /** Stores an entry whose predecessor is here, in place of an uncommitted tail that differs. */
   public void put(Entry entry) {
+    check(isKept(), "a lane that is not kept stays empty");
     if (holds(entry)) return;
     if (log.recent(entry.position()).isPresent()) log.truncateAfter(entry.position() - 1);
     log.append(entry);
@@ -108,6 +142,7 @@ public final class Lane {
   /** Replaces the lane with another replica's heads and the oldest entry that it holds. */
   public void install(
       LaneIndex.Import heads, long wholeAtPosition, Entry first, Entry configuration) {
+    check(isKept(), "a lane that is not kept stays empty");
     isInstalling = false;
     if (isVoter() && holds(first)) {
       // It may have helped to commit that entry and those after it, so it keeps them.

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import lantern.cluster.Column;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
@@ -61,6 +62,9 @@ public final class Replica {
   private final Consensus consensus;
   private final Publishing publishing;
   private final Relay relay;
+  private final Column column;
+  private final Keepers keepers;
+  private final ForeignLanes foreignLanes;
   private Phase phase = new Phase.Starting();
 
   /**
@@ -69,6 +73,7 @@ public final class Replica {
   public Replica(
       ReplicaId self,
       Topology topology,
+      Column column,
       Retention.Policy retention,
       List<Lane> lanes,
       Network network,
@@ -84,7 +89,11 @@ public final class Replica {
     var byId = new LinkedHashMap<LaneId, Lane>();
     lanes.forEach(lane -> byId.put(lane.id(), lane));
     var homeLanes = topology.lanes(region).stream().map(byId::get).toList();
+    var foreign = lanes.stream().filter(lane -> !homeLanes.contains(lane)).toList();
+    for (var lane : foreign) if (!column.keeps(lane.id().number())) lane.disown();
+    this.column = column;
     health = new Health(self, topology, lanes, network, nowNanos);
+    keepers = new Keepers(self, topology, column, health);
     wan = new Wan(self, topology, datagrams, random, nowNanos);
     witnesses = new Witnesses(region, topology, lanes, network, random);
     consensus =
@@ -103,6 +112,7 @@ public final class Replica {
         new Publishing(self, topology, homeLanes, consensus, wan, health, room, random, nowNanos);
     relay =
         new Relay(self, topology, byId, consensus, network, wan, health, room, random, nowNanos);
+    foreignLanes = new ForeignLanes(column, foreign, keepers, relay, nowNanos);
     health.consensus().deliverTo(consensus);
     health.publishes().deliverTo(publishing);
     health.copies().deliverTo(relay);
@@ -154,6 +164,7 @@ public final class Replica {
     next = Math.min(next, consensus.turn(nowNanos));
     next = Math.min(next, witnesses.turn(nowNanos));
     next = Math.min(next, relay.turn(nowNanos));
+    foreignLanes.turn(isStaying(), nowNanos);
     next = Math.min(next, wan.flush(nowNanos));
     return moreToApply ? nowNanos : next;
   }
@@ -165,6 +176,33 @@ public final class Replica {
       case Phase.Draining _ -> Optional.of("stopping");
       case Phase.Serving _ -> diskTrouble(nowNanos);
     };
+  }
+
+  public Column column() {
+    return column;
+  }
+
+  /**
+   * Whether gateways and neighbours may take slices of a lane here. Those of another home need no
+   * readiness, which waits on this region's own leaders.
+   */
+  public boolean serves(LaneId lane, long nowNanos) {
+    if (lane.home().equals(region)) return notReady(nowNanos).isEmpty();
+    return isStaying() && foreignLanes.serves(lane, nowNanos);
+  }
+
+  /** Whether it is of use to a gateway that knows of no columns. */
+  public boolean keepsAll(long nowNanos) {
+    return column.equals(Column.ALL) || foreignLanes.servesAll(nowNanos);
+  }
+
+  /** While such a gateway uses any replica, none of the region's deletes a lane. */
+  public void noteOldGateways(boolean isAnyAttached) {
+    foreignLanes.noteOldGateways(isAnyAttached);
+  }
+
+  private boolean isStaying() {
+    return !(phase instanceof Phase.Draining) && !health.isDiskHung();
   }
 
   public boolean isSick(long nowNanos) {
@@ -190,7 +228,7 @@ public final class Replica {
     return done ? Optional.empty() : Optional.of(doing);
   }
 
-  /** A home is as fresh as its stalest lane. */
+  /** A home is as fresh as the stalest of its lanes that are kept here. */
   public Standing standing(Region home, long nowNanos) {
     boolean cutOff =
         home.equals(region)
@@ -198,7 +236,7 @@ public final class Replica {
             : relay.isCutOff(home, !canPublish(home, nowNanos), nowNanos);
     long asOfNanos = nowNanos;
     for (var lane : lanes) {
-      if (!lane.id().home().equals(home)) continue;
+      if (!lane.id().home().equals(home) || !lane.isKept()) continue;
       if (lane.asOfNanos().isEmpty()) return new Standing(OptionalLong.empty(), cutOff);
       asOfNanos = Math.min(asOfNanos, lane.asOfNanos().getAsLong());
     }
@@ -209,7 +247,10 @@ public final class Replica {
   public Optional<String> change(Controls.Change change, long nowNanos) {
     return switch (change) {
       case Controls.Change.Add(var id) -> consensus.addVoter(id, nowNanos);
-      case Controls.Change.Remove(var id) -> consensus.removeVoter(id, nowNanos);
+      case Controls.Change.Remove(var id) ->
+          keepers
+              .objectToRemoving(id, consensus.voters())
+              .or(() -> consensus.removeVoter(id, nowNanos));
       case Controls.Change.Vouch(var gone) -> consensus.vouch(gone, nowNanos);
     };
   }
@@ -240,6 +281,7 @@ public final class Replica {
         consensus.report(publishing::leaderOutOfReach, nowNanos),
         publishing.detouredHomes(nowNanos),
         relay.report(),
+        foreignLanes.report(),
         applied);
   }
 }

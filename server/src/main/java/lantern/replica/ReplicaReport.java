@@ -27,6 +27,7 @@ public record ReplicaReport(
     List<GroupReport> groups,
     List<Region> detouredHomes,
     RelayReport relay,
+    ColumnReport column,
     Map<Region, Long> eventsApplied) {
 
   /** Why a rolling restart should not yet go on from this replica to the next. */

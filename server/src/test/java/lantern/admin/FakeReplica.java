@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import lantern.access.Security;
+import lantern.cluster.Column;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
@@ -27,6 +28,7 @@ import lantern.meter.Usage;
 import lantern.net.NetworkReport;
 import lantern.plan.Plan;
 import lantern.relay.RelayReport;
+import lantern.replica.ColumnReport;
 import lantern.replica.Controls;
 import lantern.replica.ReplicaReport;
 import lantern.topic.Freshness;
@@ -40,6 +42,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
   final Meters meters = new Meters();
   final Admin admin;
   volatile Stall sickness = Stall.NONE;
+  volatile ColumnReport column = new ColumnReport(Column.ALL, true, 0, List.of(1), false);
   volatile String notReady;
   volatile String refusal;
   volatile boolean dead;
@@ -94,7 +97,8 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             List.of(SYDNEY),
             List.of(new Plan.Bottleneck(SYDNEY, null, 500, 600, true)));
     return CompletableFuture.completedFuture(
-        new ReplicaReport(ID, notReady, sickness, Room.PLENTY, groups, List.of(), relay, Map.of()));
+        new ReplicaReport(
+            ID, notReady, sickness, Room.PLENTY, groups, List.of(), relay, column, Map.of()));
   }
 
   @Override

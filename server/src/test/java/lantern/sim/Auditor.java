@@ -30,7 +30,11 @@ final class Auditor {
   static void readEverything(World world) {
     var auditors =
         world.machines.stream()
-            .flatMap(machine -> world.topics.stream().map(topic -> new Auditor(machine, topic)))
+            .flatMap(
+                machine ->
+                    world.topics.stream()
+                        .filter(topic -> world.isServed(topic, machine))
+                        .map(topic -> new Auditor(machine, topic)))
             .toList();
     auditors.forEach(Auditor::readOn);
     for (var auditor : auditors) {

@@ -64,6 +64,7 @@ final class Instance extends Program {
         new Replica(
             machine.id,
             world.topology,
+            disk.column(),
             world.settings.retention(),
             lanes,
             (peer, service) -> world.wires.dial(this, peer, service),

@@ -9,11 +9,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
+import java.util.random.RandomGenerator;
 import lantern.index.IndexLimits;
 
 /** Runs worlds with random faults. {@code scripts/simulate} starts it. */
@@ -25,8 +27,12 @@ public final class Seeds {
 
   /** Throws if a promise breaks, and otherwise says what happened. Every fourth has gateways. */
   static Map<String, Long> run(long seed, boolean large) {
+    return run(seed, large ? random -> Settings.draw(List.of(40, 3), random) : Settings::draw);
+  }
+
+  static Map<String, Long> run(long seed, Function<RandomGenerator, Settings> draw) {
     var random = new SplittableRandom(seed);
-    var settings = large ? Settings.draw(List.of(40, 3), random) : Settings.draw(random);
+    var settings = draw.apply(random);
     var world = new World(settings, random.nextLong());
     // Heads go to disk once most topics have one, but no new topic is refused.
     int topicsInMemory = world.topics.size() * (random.nextBoolean() ? 6 : 60) / 5;
@@ -37,9 +43,18 @@ public final class Seeds {
     showProductLog(world);
     try {
       world.machines.forEach(Machine::start);
-      for (int i = 0; seed % 4 == 0 && i < 3; i++)
+      boolean hasColumns =
+          world.topology.regions().stream().anyMatch(it -> world.topology.columns(it).size() > 1);
+      for (int i = 0; seed % 4 == 0 && !hasColumns && i < 3; i++)
         world.addGateway(world.any(world.topology.regions()));
       for (int i = 0; i < 3 + world.gateways.size(); i++) {
+        if (hasColumns) {
+          var topic = world.any(world.topics);
+          world.view(
+              List.of(topic),
+              world.machines.stream().filter(it -> world.isServed(topic, it)).toList());
+          continue;
+        }
         world.view(
             world.topics.stream().filter(_ -> world.random.nextBoolean()).toList(),
             i < 3 ? world.hosts() : world.gateways);
@@ -87,6 +102,7 @@ public final class Seeds {
         switch (args.length > 2 ? args[2] : "faults") {
           case "faults" -> seed -> run(seed, false);
           case "large" -> seed -> run(seed, true);
+          case "columns" -> seed -> run(seed, Settings::drawInColumns);
           case "recovery" -> seed -> Recovery.run(seed, false);
           case "tight" -> seed -> Recovery.run(seed, true);
           default -> throw new IllegalArgumentException("no such kind of world: " + args[2]);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import lantern.cluster.Layout;
 import lantern.consensus.Retention;
 
 /**
@@ -19,10 +20,21 @@ record Settings(
     Retention.Policy retention,
     boolean tinyDisks,
     boolean steadyClocks,
-    boolean changesVoters) {
+    boolean changesVoters,
+    Layout layout) {
   static final List<String> REGIONS = List.of("lisbon", "virginia", "oregon", "mumbai", "sydney");
 
   private static final Duration LONG = Duration.ofMinutes(30);
+
+  Settings(
+      List<Integer> replicas,
+      int lanesPerHome,
+      Retention.Policy retention,
+      boolean tinyDisks,
+      boolean steadyClocks,
+      boolean changesVoters) {
+    this(replicas, lanesPerHome, retention, tinyDisks, steadyClocks, changesVoters, Layout.DEFAULT);
+  }
 
   /** Default settings, with regions of these sizes. */
   static Settings of(Integer... replicas) {
@@ -41,6 +53,15 @@ record Settings(
     int regions = new int[] {1, 1, 1, 2, 2, 3, 3, 5}[random.nextInt(8)];
     return draw(
         Stream.generate(() -> sizes[random.nextInt(sizes.length)]).limit(regions).toList(), random);
+  }
+
+  /** Two or three regions of 2 to 5, which share out their work as large ones do. */
+  static Settings drawInColumns(RandomGenerator random) {
+    var replicas = random.ints(random.nextInt(2, 4), 2, 6).boxed().toList();
+    return draw(replicas, random)
+        .withLanes(random.nextInt(4) == 0 ? 4 : 2)
+        .inColumns()
+        .passingOn(random.nextInt(1, 3));
   }
 
   static Settings draw(List<Integer> replicas, RandomGenerator random) {
@@ -72,15 +93,37 @@ record Settings(
         new Retention.Policy(retention, maxHold),
         tinyDisks,
         steadyClocks,
-        changesVoters);
+        changesVoters,
+        layout);
   }
 
   Settings withLanes(int lanes) {
-    return new Settings(replicas, lanes, retention, tinyDisks, steadyClocks, changesVoters);
+    return new Settings(replicas, lanes, retention, tinyDisks, steadyClocks, changesVoters, layout);
   }
 
   Settings changingVoters() {
-    return new Settings(replicas, lanesPerHome, retention, tinyDisks, steadyClocks, true);
+    return new Settings(replicas, lanesPerHome, retention, tinyDisks, steadyClocks, true, layout);
+  }
+
+  /** Regions of 2 to 4 stand in two columns, and larger ones in four. One whole keeper will do. */
+  Settings inColumns() {
+    return with(new Layout(2, 5, 1, layout.forwardingFrom(), layout.forwarders()));
+  }
+
+  /** From 3 replicas on, a leader sends to so many followers, who pass its entries on. */
+  Settings passingOn(int forwarders) {
+    return with(
+        new Layout(
+            layout.twoColumnsFrom(),
+            layout.fourColumnsFrom(),
+            layout.wholeKeepers(),
+            3,
+            forwarders));
+  }
+
+  Settings with(Layout other) {
+    return new Settings(
+        replicas, lanesPerHome, retention, tinyDisks, steadyClocks, changesVoters, other);
   }
 
   /** No region of a run is ever away for long enough to stop counting. */

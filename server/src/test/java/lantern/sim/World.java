@@ -68,7 +68,7 @@ final class World implements AutoCloseable {
           new Region(name),
           IntStream.rangeClosed(1, count).mapToObj(i -> new ReplicaId(name + "-" + i)).toList());
     }
-    this.topology = new Topology(regions, settings.lanesPerHome());
+    this.topology = new Topology(regions, settings.lanesPerHome(), settings.layout());
     regions
         .values()
         .forEach(ids -> ids.forEach(id -> machines.add(new Machine(this, machines.size(), id))));
@@ -155,6 +155,12 @@ final class World implements AutoCloseable {
     }
     gateways.add(gateway);
     return gateway.start();
+  }
+
+  /** Whether a replica's client port answers for a topic, which it must keep for that. */
+  boolean isServed(Topic topic, Machine machine) {
+    return topic.home().equals(machine.region)
+        || topology.presumedColumn(machine.id).keeps(topic.lane(topology).number());
   }
 
   /** Where clients may connect. */
