@@ -9,6 +9,8 @@ import lantern.consensus.Message.Ack;
 import lantern.consensus.Message.Append;
 import lantern.consensus.Message.Committed;
 import lantern.consensus.Message.Dispute;
+import lantern.consensus.Message.Forward;
+import lantern.consensus.Message.Forwarded;
 import lantern.consensus.Message.RequestVote;
 import lantern.consensus.Message.RequestVoteReply;
 import lantern.consensus.Message.TimeoutNow;
@@ -51,7 +53,14 @@ final class Group {
     refresh(nowNanos);
     switch (message) {
       case Append append when append.term() < term() -> send(link.peer(), refusal(), nowNanos);
-      case Append append -> follow(append.term(), nowNanos).receive(link, append, nowNanos);
+      case Append append ->
+          follow(append.term(), nowNanos)
+              .receive(link, append.translated(link::toLocalNanos), nowNanos);
+      case Forward forward -> {
+        passOn(link, forward, nowNanos);
+        receive(link, forward.append(), nowNanos);
+      }
+      case Forwarded forwarded -> take(link, forwarded, nowNanos);
       case Ack ack when ack.term() > term() -> follow(ack.term(), nowNanos);
       case Ack ack -> {
         if (ack.term() == term() && role instanceof Leader leader) {
@@ -73,6 +82,31 @@ final class Group {
       case Dispute dispute -> {
         if (role instanceof Leader leader) leader.dispute(dispute.theirs());
       }
+    }
+  }
+
+  /** What is dropped here is sent again by the leader, which misses its acknowledgement. */
+  private void passOn(Link leader, Forward forward, long nowNanos) {
+    var forwarded = new Forwarded(leader.peer(), forward.append().translated(leader::toLocalNanos));
+    for (var id : forward.to()) {
+      var link = host.mesh.link(id);
+      if (link != null && link.queuedBytes() <= FollowerStream.QUEUED_MAX_BYTES) {
+        send(id, forwarded, nowNanos);
+      }
+    }
+  }
+
+  /**
+   * Times cross by the links that the append took. This replica's own link to the leader may be to
+   * a later process, with another clock.
+   */
+  private void take(Link forwarder, Forwarded forwarded, long nowNanos) {
+    var append = forwarded.append();
+    var leader = host.mesh.link(forwarded.leader());
+    if (leader == null || append.term() < term()) return;
+    var follower = follow(append.term(), nowNanos);
+    if (!follower.hasGonePast(append)) {
+      follower.receive(leader, append.translated(forwarder::toLocalNanos), nowNanos);
     }
   }
 
@@ -252,6 +286,6 @@ final class Group {
 
   /** Tells a leader of an earlier term that it is over. */
   private Ack refusal() {
-    return new Ack(term(), incarnation(), false, 1, 0, host.room.get(), false);
+    return new Ack(term(), incarnation(), false, 1, 0, host.room.get(), false, true);
   }
 }

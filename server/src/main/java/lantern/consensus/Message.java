@@ -2,6 +2,8 @@ package lantern.consensus;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
+import lantern.cluster.ReplicaId;
 import lantern.log.Entry;
 import lantern.log.LogId;
 import lantern.log.Room;
@@ -29,7 +31,49 @@ sealed interface Message {
       boolean catchUp,
       int others,
       long lastPosition)
-      implements Message {}
+      implements Message {
+
+    /** The same, with its time on another clock. */
+    Append translated(LongUnaryOperator toOtherNanos) {
+      var asOf = asOfNanos.stream().map(toOtherNanos).findAny();
+      return new Append(
+          term,
+          previousPosition,
+          previousChain,
+          entries,
+          committedThrough,
+          asOf,
+          catchUp,
+          others,
+          lastPosition);
+    }
+
+    private void write(WireWriter out) {
+      out.number(term).number(previousPosition).int64(previousChain);
+      out.packed(entries, out::entry).number(committedThrough).flag(asOfNanos.isPresent());
+      asOfNanos.ifPresent(out::int64);
+      out.flag(catchUp).number(others).number(lastPosition);
+    }
+
+    private static Append read(WireReader in) {
+      return new Append(
+          in.count(),
+          in.count(),
+          in.int64(),
+          in.packed(in::entry),
+          in.count(),
+          in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
+          in.flag(),
+          in.below(Integer.MAX_VALUE),
+          in.count());
+    }
+  }
+
+  /** From the leader to a forwarder: an append for it, and for these others. */
+  record Forward(List<ReplicaId> to, Append append) implements Message {}
+
+  /** From a forwarder: the leader's append, with its time on the forwarder's clock. */
+  record Forwarded(ReplicaId leader, Append append) implements Message {}
 
   /**
    * From a follower: its whole state, which replaces what it said before.
@@ -37,6 +81,7 @@ sealed interface Message {
    * @param inStep the latest append fitted its log. If not, it needs those from {@code
    *     nextPosition}.
    * @param syncedThrough it has this leader's entries on disk through here
+   * @param knowsForwarding false from a release that has no {@link Forward} or {@link Forwarded}
    */
   record Ack(
       long term,
@@ -45,7 +90,8 @@ sealed interface Message {
       long nextPosition,
       long syncedThrough,
       Room room,
-      boolean willingToLead)
+      boolean willingToLead,
+      boolean knowsForwarding)
       implements Message {}
 
   /**
@@ -83,16 +129,11 @@ sealed interface Message {
   default byte[] encode(int lane) {
     var out = new WireWriter().number(lane);
     switch (this) {
-      case Append m -> {
-        out.number(0).number(m.term).number(m.previousPosition).int64(m.previousChain);
-        out.packed(m.entries, out::entry).number(m.committedThrough).flag(m.asOfNanos.isPresent());
-        m.asOfNanos.ifPresent(out::int64);
-        out.flag(m.catchUp).number(m.others).number(m.lastPosition);
-      }
+      case Append m -> m.write(out.number(0));
       case Ack m -> {
         m.incarnation.write(out.number(1).number(m.term));
         out.flag(m.inStep).number(m.nextPosition).number(m.syncedThrough);
-        out.choice(m.room).flag(m.willingToLead);
+        out.choice(m.room).flag(m.willingToLead).flag(m.knowsForwarding);
       }
       case RequestVote m -> {
         out.number(2).number(m.term).flag(m.preVote).int64(m.round);
@@ -105,24 +146,16 @@ sealed interface Message {
       case TimeoutNow m -> out.number(4).number(m.term);
       case Dispute(LogId logId) -> out.number(5).logId(logId);
       case Committed m -> out.number(6).number(m.term).logId(m.logId);
+      case Forward m -> m.append.write(out.number(7).packed(m.to, id -> out.text(id.name())));
+      case Forwarded m -> m.append.write(out.number(8).text(m.leader.name()));
     }
     return out.toBytes();
   }
 
   /** Reads what follows the lane's number. */
   static Message decode(WireReader in) {
-    return switch (in.kind(7)) {
-      case 0 ->
-          new Append(
-              in.count(),
-              in.count(),
-              in.int64(),
-              in.packed(in::entry),
-              in.count(),
-              in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
-              in.flag(),
-              in.below(Integer.MAX_VALUE),
-              in.count());
+    return switch (in.kind(9)) {
+      case 0 -> Append.read(in);
       case 1 ->
           new Ack(
               in.count(),
@@ -131,13 +164,16 @@ sealed interface Message {
               in.count(),
               in.count(),
               in.choice(Room.values()),
-              in.flag());
+              in.flag(),
+              in.hasMore() && in.flag());
       case 2 ->
           new RequestVote(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
       case 3 -> new RequestVoteReply(in.count(), in.int64(), Incarnation.read(in), in.flag());
       case 4 -> new TimeoutNow(in.count());
       case 5 -> new Dispute(in.logId());
-      default -> new Committed(in.count(), in.logId());
+      case 6 -> new Committed(in.count(), in.logId());
+      case 7 -> new Forward(in.packed(() -> new ReplicaId(in.text())), Append.read(in));
+      default -> new Forwarded(new ReplicaId(in.text()), Append.read(in));
     };
   }
 }

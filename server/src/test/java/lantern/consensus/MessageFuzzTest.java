@@ -6,6 +6,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import lantern.cluster.ReplicaId;
 import lantern.log.Entry;
 import lantern.log.Room;
 import lantern.peer.WireReader;
@@ -17,9 +18,12 @@ class MessageFuzzTest {
     var entry =
         Entry.NONE.next(
             Entry.Kind.BATCH, new Entry.Stamp(new Epoch(5), 1, 2, 0, 0, 0), 1, new byte[9]);
+    var append = new Message.Append(1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2, 1);
     return Stream.<Message>of(
-            new Message.Append(1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2, 1),
-            new Message.Ack(1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true),
+            append,
+            new Message.Forward(List.of(new ReplicaId("b"), new ReplicaId("c")), append),
+            new Message.Forwarded(new ReplicaId("a"), append),
+            new Message.Ack(1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true, true),
             new Message.Committed(2, entry.logId()),
             new Message.RequestVote(2, true, -9, 1, 300, 2),
             new Message.RequestVoteReply(2, -9, new Incarnation(2, 0), true),
