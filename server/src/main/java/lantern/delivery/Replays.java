@@ -1,6 +1,7 @@
 package lantern.delivery;
 
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ final class Replays {
   private final Inbox inbox;
   private final long heldMaxBytes;
   private final Rota<Paging> waiting = new Rota<>();
-  private final Object2LongOpenHashMap<String> heldByProject = new Object2LongOpenHashMap<>();
+  private final Map<String, Long> heldByProject = new HashMap<>();
   private long heldBytes;
 
   /** Of those, the bytes of projects that hold few. */
@@ -67,8 +68,8 @@ final class Replays {
       parkedBytes += bytes;
       return;
     }
-    long before = heldByProject.addTo(project, bytes);
-    if (before + bytes == 0) heldByProject.removeLong(project);
+    long before = heldByProject.getOrDefault(project, 0L);
+    heldByProject.compute(project, (_, _) -> before + bytes == 0 ? null : before + bytes);
     heldBytes += bytes;
     lightBytes += (isLight(before + bytes) ? before + bytes : 0) - (isLight(before) ? before : 0);
     if (longBytes != 0) topics.backlog(longBytes);
@@ -81,7 +82,7 @@ final class Replays {
   }
 
   private boolean isLight(String project) {
-    return isLight(heldByProject.getLong(project));
+    return isLight(heldByProject.getOrDefault(project, 0L));
   }
 
   private boolean isLight(long projectBytes) {

@@ -33,6 +33,9 @@ final class Checkpoint {
   /** Heads from before a restart, of which the position says nothing until they are given again. */
   private int staleHeads;
 
+  /** As {@link #positionAsOfNanos}, for the newest position that has come. */
+  private OptionalLong receivedAsOfNanos = OptionalLong.empty();
+
   private volatile OptionalLong asOfNanos = OptionalLong.empty();
 
   Checkpoint(LaneId lane) {
@@ -44,6 +47,13 @@ final class Checkpoint {
     return asOfNanos;
   }
 
+  /**
+   * How fresh it would be if the client port took all that has come. Replicas are judged by this.
+   */
+  OptionalLong offeredAsOfNanos() {
+    return staleHeads > 0 ? asOfNanos : receivedAsOfNanos;
+  }
+
   Epoch epoch() {
     return requireNonNull(at, "a lane's position comes before its heads").epoch();
   }
@@ -51,13 +61,17 @@ final class Checkpoint {
   /** Starts on another replica. What came from the last one and was not taken is lost. */
   Request.Follow follow(long nowNanos) {
     received = at;
+    receivedAsOfNanos = asOfNanos;
     setbacks = 0;
     return new Request.Follow(lane, at, at == null ? 0 : nowNanos - epochBeganByNanos);
   }
 
-  void receive(Reply.Position position) {
+  void receive(Reply.Position position, Link from) {
     if (isSetback(position, received)) setbacks++;
     received = position.at();
+    if (position.asOfNanos().isPresent()) {
+      receivedAsOfNanos = OptionalLong.of(from.toLocalNanos(position.asOfNanos().getAsLong()));
+    }
   }
 
   /** If not, a head that comes now is in the epoch of the position, and not from before it. */

@@ -7,7 +7,7 @@ import java.util.function.ToLongFunction;
 import lantern.cluster.Region;
 import lantern.peer.Link;
 
-/** A gateway's link to one replica, and what that replica last said of itself. */
+/** A taker's link to one replica, and what that replica last said of itself. */
 final class Contact {
   /** Several of its reports in a row are missing. */
   private static final long QUIET_NANOS = MILLISECONDS.toNanos(400);
@@ -16,6 +16,7 @@ final class Contact {
   final Outbox<Request> outbox;
   final PartCodec parts = new PartCodec();
   final long dialledAtNanos;
+  private final Share share;
 
   /** When it is next due to be told whether it is in use. */
   long remindAtNanos;
@@ -26,29 +27,43 @@ final class Contact {
   /** Such a link is kept only for those answers, so that no two streams ever share one. */
   boolean wasLeft;
 
-  Reply.Status status = new Reply.Status(Fitness.NOT_READY, 0, Map.of());
+  private Reply.Status status = new Reply.Status(Fitness.NOT_READY, 0, Map.of());
+  private boolean servesShare;
 
-  Contact(Link link, long nowNanos) {
+  Contact(Link link, Share share, long nowNanos) {
     this.link = link;
+    this.share = share;
     this.outbox = new Outbox<>(link, Request::writeTo);
     this.dialledAtNanos = nowNanos;
     this.remindAtNanos = nowNanos;
+  }
+
+  Reply.Status status() {
+    return status;
+  }
+
+  void take(Reply.Status latest) {
+    status = latest;
+    servesShare = latest.serves(share.lanes());
   }
 
   boolean isAnswering(long nowNanos) {
     return link.isUp() && link.silenceNanos(nowNanos) < QUIET_NANOS;
   }
 
+  /** Neighbours do not wait for each other to be ready, or none would ever be. */
   boolean isReady() {
-    return status.fitness() != Fitness.NOT_READY && link.isUp();
+    boolean isFit = share.taker().isReplica() || status.fitness() != Fitness.NOT_READY;
+    return servesShare && isFit && link.isUp();
   }
 
   boolean isSick() {
     return status.fitness() == Fitness.SICK;
   }
 
-  /** To how many homes it can publish. */
+  /** To how many homes it can publish for the taker. A replica does that for itself. */
   long reach() {
+    if (share.taker().isReplica()) return 0;
     return status.homes().values().stream().filter(Reply.Home::canPublish).count();
   }
 
@@ -65,7 +80,8 @@ final class Contact {
   long leadNanos(ToLongFunction<Region> otherLagNanos, long nowNanos) {
     long ours = 0;
     long theirs = 0;
-    for (var home : status.homes().keySet()) {
+    for (var home : share.homes()) {
+      if (!status.homes().containsKey(home)) continue;
       long lead = otherLagNanos.applyAsLong(home) - lagNanos(home, nowNanos);
       ours = Math.max(ours, lead);
       theirs = Math.max(theirs, -lead);

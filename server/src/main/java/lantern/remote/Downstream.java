@@ -60,6 +60,7 @@ final class Downstream {
   /** Null unless it uses this replica. */
   private @Nullable Census census;
 
+  private Taker taker = Taker.OF_ALL_LANES;
   private boolean hasLeft;
 
   Downstream(
@@ -77,8 +78,12 @@ final class Downstream {
 
   void receive(Request request, long nowNanos) {
     switch (request) {
-      case Request.Attach(Census latest) -> census = latest;
-      case Request.StandBy() -> {
+      case Request.Attach(Census latest, Taker who) -> {
+        census = latest;
+        taker = who;
+      }
+      case Request.StandBy(Taker who) -> {
+        taker = who;
         if (census != null) leave();
       }
       case Request.Publish publish -> publish(publish, nowNanos);
@@ -141,9 +146,15 @@ final class Downstream {
       link.close();
     }
     if (!link.isClosed()) return false;
-    if (census != null) departures.add(new Departures.Departed(name, census, nowNanos));
+    if (census != null && !taker.isReplica())
+      departures.add(new Departures.Departed(name, census, nowNanos));
     leave();
     return true;
+  }
+
+  /** Whether it knows of no columns, and so needs a replica that serves every lane. */
+  boolean takesAllLanes() {
+    return taker.columns() == 1;
   }
 
   /** Its filter is to be dropped. */
@@ -154,7 +165,7 @@ final class Downstream {
   Optional<GatewayService.Attached> attached() {
     if (census == null) return Optional.empty();
     int topics = slicers.values().stream().mapToInt(lane -> lane.topicsOf(this)).sum();
-    return Optional.of(new GatewayService.Attached(name, census, topics));
+    return Optional.of(new GatewayService.Attached(name, taker, census, topics));
   }
 
   private boolean hasChores() {

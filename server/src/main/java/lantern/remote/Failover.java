@@ -3,7 +3,6 @@ package lantern.remote;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -16,8 +15,8 @@ import lantern.peer.Service;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the replica that a gateway uses, and keeps spares ready. The spares rotate through the
- * region, so a gateway comes to see every replica's load without a link to each.
+ * Picks the replica that a column's lanes are taken from, and keeps spares ready. The spares rotate
+ * through the column, so a taker comes to see every keeper's load without a link to each.
  */
 final class Failover {
   /** A replica that is silent for this long is dialled again. Until then, nobody is cut off. */
@@ -62,7 +61,8 @@ final class Failover {
 
   record Move(Contact to, Reason reason) {}
 
-  private final List<ReplicaId> rotation;
+  private final Share share;
+  private final Candidates candidates;
   private final Network network;
   private final RandomGenerator random;
 
@@ -76,12 +76,17 @@ final class Failover {
   /** When no spare last reached more homes than the active replica. */
   private long reachedAsManyAtNanos;
 
+  /** When the active replica was last fit for use. */
+  private long servedAtNanos;
+
   private long dialAtNanos;
   private long reviewAtNanos;
 
-  Failover(List<ReplicaId> replicas, Network network, RandomGenerator random, long nowNanos) {
-    this.rotation = new ArrayList<>(replicas);
-    Collections.shuffle(rotation, random);
+  Failover(
+      Share share, Candidates candidates, Network network, RandomGenerator random, long nowNanos) {
+    this.share = share;
+    this.candidates = candidates;
+    this.servedAtNanos = nowNanos;
     this.network = network;
     this.random = random;
     this.dialAtNanos = nowNanos;
@@ -103,6 +108,12 @@ final class Failover {
     return null;
   }
 
+  void take(Contact from, Reply.Status status) {
+    from.take(status);
+    // One that is starting or stopping says nothing of what it keeps.
+    if (status.fitness() != Fitness.NOT_READY) candidates.note(from.link.peer(), from.isReady());
+  }
+
   List<Contact> spares(long nowNanos) {
     return contacts.stream()
         .filter(one -> !one.equals(active) && !one.wasLeft)
@@ -122,7 +133,7 @@ final class Failover {
     if (nowNanos - forgetAtNanos >= 0) setPatience(patienceNanos / 2, nowNanos);
     hangUp(nowNanos);
     var spares = spares(nowNanos);
-    if (isDue || (spares.isEmpty() && nowNanos - dialAtNanos >= 0)) dialNext(nowNanos);
+    findSpares(spares.size(), isDue, nowNanos);
     var best = spares.stream().reduce((one, other) -> better(one, other, nowNanos)).orElse(null);
     if (best == null || active == null || best.reach() <= active.reach()) {
       reachedAsManyAtNanos = nowNanos;
@@ -148,7 +159,7 @@ final class Failover {
       return Optional.of(Reason.CANNOT_PUBLISH);
     if (!mayShop || spare.isSick() || spare.reach() < active.reach()) return Optional.empty();
     if (active.isSick()) return Optional.of(Reason.SICK);
-    boolean evens = spare.status.gateways() + 1 < active.status.gateways();
+    boolean evens = spare.status().gateways() + 1 < active.status().gateways();
     return evens ? Optional.of(Reason.CROWDED) : Optional.empty();
   }
 
@@ -163,7 +174,7 @@ final class Failover {
     if (Math.abs(leadNanos) > BEHIND_NANOS / 2) return leadNanos > 0 ? one : other;
     if (one.reach() != other.reach()) return one.reach() > other.reach() ? one : other;
     if (one.isSick() != other.isSick()) return one.isSick() ? other : one;
-    return one.status.gateways() <= other.status.gateways() ? one : other;
+    return one.status().gateways() <= other.status().gateways() ? one : other;
   }
 
   private void hangUp(long nowNanos) {
@@ -191,15 +202,30 @@ final class Failover {
         && active.isAnswering(nowNanos);
   }
 
-  private void dialNext(long nowNanos) {
-    dialAtNanos = nowNanos + REDIAL_NANOS;
-    for (var id : rotation) {
-      var links = contacts.stream().map(one -> one.link).filter(link -> link.peer().equals(id));
-      if (links.anyMatch(link -> link.silenceNanos(nowNanos) <= GIVE_UP_NANOS)) continue;
-      contacts.add(new Contact(network.dial(id, Service.GATEWAY), nowNanos));
-      rotation.remove(id);
-      rotation.add(id);
-      return;
+  private void findSpares(int spares, boolean isDue, long nowNanos) {
+    boolean isServed = active != null && active.isReady() && active.isAnswering(nowNanos);
+    if (isServed) servedAtNanos = nowNanos;
+    if (spares == 0) {
+      // Many replicas may have died at once, so at first each review tries another.
+      boolean isUrgent = active != null && !isServed && nowNanos - servedAtNanos < GIVE_UP_NANOS;
+      if (isDue || isUrgent || nowNanos - dialAtNanos >= 0) dialNext(isDue || !isServed, nowNanos);
+    } else if (isDue && (spares < SPARES || random.nextInt(share.column().count()) == 0)) {
+      // However many columns there are, a taker trades spares as often in all.
+      dialNext(spares < SPARES, nowNanos);
     }
+  }
+
+  private void dialNext(boolean looksFurther, long nowNanos) {
+    dialAtNanos = nowNanos + REDIAL_NANOS;
+    candidates
+        .next(id -> !isLinked(id, nowNanos), looksFurther)
+        .ifPresent(
+            id -> contacts.add(new Contact(network.dial(id, Service.GATEWAY), share, nowNanos)));
+  }
+
+  private boolean isLinked(ReplicaId id, long nowNanos) {
+    return contacts.stream()
+        .map(one -> one.link)
+        .anyMatch(link -> link.peer().equals(id) && link.silenceNanos(nowNanos) <= GIVE_UP_NANOS);
   }
 }

@@ -10,18 +10,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import lantern.batch.PartUnpacker;
 import lantern.batch.TopicDigest;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
-import lantern.cluster.Topology;
 import lantern.peer.Link;
 import lantern.topic.Cursor;
 import lantern.topic.Topic;
 
 /**
- * A gateway's side of its stream: the topics that it has asked for, and its position in each lane.
+ * A taker's side of one stream: the topics that it has asked for, and its position in each lane.
  * That is all that another replica needs to go on where this one stopped.
  */
 final class Filter {
@@ -51,7 +50,6 @@ final class Filter {
     }
   }
 
-  private final Topology topology;
   private final Mirror mirror;
   private final Map<LaneId, Checkpoint> lanes = new LinkedHashMap<>();
   private final Map<Region, List<Checkpoint>> homes = new HashMap<>();
@@ -60,27 +58,29 @@ final class Filter {
   private final List<Watch> refused = new ArrayList<>();
   private final List<Watch> dropped = new ArrayList<>();
 
-  Filter(Topology topology, Mirror mirror) {
-    this.topology = topology;
+  Filter(Share share, Mirror mirror) {
     this.mirror = mirror;
-    topology.lanes().forEach(lane -> lanes.put(lane, new Checkpoint(lane)));
-    for (var home : topology.regions()) {
-      homes.put(home, topology.lanes(home).stream().map(lanes::get).toList());
+    for (var id : share.lanes()) {
+      var lane = new Checkpoint(id);
+      lanes.put(id, lane);
+      homes.computeIfAbsent(id.home(), _ -> new ArrayList<>()).add(lane);
     }
-  }
-
-  /** A replica with a newer config file may know of more homes. */
-  boolean knows(Region home) {
-    return homes.containsKey(home);
   }
 
   /** The taps have all that the home acknowledged before this. Safe on any thread. */
   OptionalLong asOfNanos(Region home) {
-    var ofHome = homes.get(home);
-    if (ofHome == null) return OptionalLong.empty();
-    var asOfNanos = ofHome.getFirst().asOfNanos();
-    for (var lane : ofHome) asOfNanos = Checkpoint.earlier(asOfNanos, lane.asOfNanos());
-    return asOfNanos;
+    return earliest(home, Checkpoint::asOfNanos);
+  }
+
+  /** See {@link Checkpoint#offeredAsOfNanos}. */
+  OptionalLong offeredAsOfNanos(Region home) {
+    return earliest(home, Checkpoint::offeredAsOfNanos);
+  }
+
+  void add(Mirror.Item item, LaneId lane) {
+    var watch = new Watch(item, requireNonNull(lanes.get(lane)));
+    check(watches.put(watch.digest, watch) == null, "a topic is in the filter once");
+    ask(watch);
   }
 
   /** Starts the stream on a replica. A position may advance only once its whole filter is there. */
@@ -96,11 +96,6 @@ final class Filter {
 
   /** Sends what has changed in the filter. */
   void send(Outbox<Request> outbox, long nowNanos) {
-    for (var item : mirror.takeAdded()) {
-      var watch = new Watch(item, requireNonNull(lanes.get(item.topic.lane(topology))));
-      check(watches.put(watch.digest, watch) == null, "a topic is in the filter once");
-      ask(watch);
-    }
     send(Request.Verb.UNWATCH, dropped, outbox, nowNanos);
     send(Request.Verb.WATCH, unasked, outbox, nowNanos);
     for (var watch : unasked) watch.state = State.ASKED;
@@ -113,11 +108,11 @@ final class Filter {
    * head covers every slice of its topic that was sent before it, so a new client need not wait for
    * a stream that others keep behind.
    */
-  boolean mayOvertake(Reply.Streamed reply) {
+  boolean mayOvertake(Reply.Streamed reply, Link from) {
     return switch (reply) {
       case Reply.Slice _ -> false;
       case Reply.Position position -> {
-        laneOf(position).receive(position);
+        laneOf(position).receive(position, from);
         yield false;
       }
       case Reply.Head(TopicDigest topic, _) -> !answered(topic).lane.awaitsSetback();
@@ -148,9 +143,8 @@ final class Filter {
     return 0;
   }
 
-  /** Drops the topics that nobody uses, and asks again for those that were refused. */
-  void sweep(Predicate<Topic> isBeingRead) {
-    mirror.sweep(topic -> !isBeingRead.test(topic) && tryDrop(topic));
+  /** Asks again for the topics that were refused. */
+  void retry() {
     for (var watch : refused) if (watch.equals(watches.get(watch.digest))) ask(watch);
     refused.clear();
   }
@@ -194,6 +188,14 @@ final class Filter {
     return watch;
   }
 
+  private OptionalLong earliest(Region home, Function<Checkpoint, OptionalLong> time) {
+    var ofHome = homes.get(home);
+    if (ofHome == null) return OptionalLong.empty();
+    var nanos = time.apply(ofHome.getFirst());
+    for (var lane : ofHome) nanos = Checkpoint.earlier(nanos, time.apply(lane));
+    return nanos;
+  }
+
   private Checkpoint laneOf(Reply.Position position) {
     return requireNonNull(lanes.get(position.lane()), "a replica streams only what is followed");
   }
@@ -204,7 +206,7 @@ final class Filter {
   }
 
   /** Not while an answer is owed, which could be taken for that of a later watch. */
-  private boolean tryDrop(Topic topic) {
+  boolean tryDrop(Topic topic) {
     var watch = watches.get(TopicDigest.of(topic));
     if (watch == null || watch.state == State.UNASKED || watch.state == State.ASKED) return false;
     if (watch.state == State.REFUSED && watch.item.hasHead()) watch.lane.countStaleHeads(-1);

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import lantern.batch.AppliedLane;
@@ -25,7 +24,10 @@ import lantern.publish.Outcome;
 import lantern.topic.Freshness;
 import lantern.topic.Topics;
 
-/** Serves some of a replica's gateways. Like the client port, it needs nothing of consensus. */
+/**
+ * Serves some of a replica's takers: gateways, and neighbours of other columns. Like the client
+ * port, it needs nothing of consensus.
+ */
 public final class GatewayService implements Endpoint {
   static final int MAX_LINKS = 500;
 
@@ -48,7 +50,10 @@ public final class GatewayService implements Endpoint {
    * The replica. All of it is safe on any thread.
    *
    * @param readers gives a new one for each gateway
-   * @param gateways how many use the replica, through this service and any others
+   * @param freshness of the lanes that it keeps
+   * @param serves whether slices may be taken of a lane
+   * @param takers all that use the replica, through this service and any others
+   * @param noteTakersOfAll is told whether any of those needs a replica that has every lane
    */
   public record Source(
       Topology topology,
@@ -59,15 +64,17 @@ public final class GatewayService implements Endpoint {
       TimedPublisher publisher,
       Predicate<Region> canPublish,
       Supplier<Fitness> fitness,
-      IntSupplier gateways) {}
+      Predicate<LaneId> serves,
+      Supplier<List<Attached>> takers,
+      Consumer<Boolean> noteTakersOfAll) {}
 
   /** A {@link lantern.publish.Publisher} whose time limits began before it was called. */
   public interface TimedPublisher {
     void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer);
   }
 
-  /** A gateway that uses this replica. */
-  public record Attached(String name, Census census, int topics) {}
+  /** A gateway, or a neighbour, that uses this replica. */
+  public record Attached(String name, Taker taker, Census census, int topics) {}
 
   private final Source source;
   private final Inbox inbox;
@@ -155,9 +162,18 @@ public final class GatewayService implements Endpoint {
     attached = gateways.values().stream().flatMap(one -> one.attached().stream()).toList();
     var homes = new LinkedHashMap<Region, Reply.Home>();
     source.topology.regions().forEach(home -> homes.put(home, standingWith(home, nowNanos)));
-    var status = new Reply.Status(source.fitness.get(), source.gateways.getAsInt(), homes);
+    var takers = source.takers.get();
+    source.noteTakersOfAll.accept(takers.stream().anyMatch(one -> one.taker.columns() == 1));
+    var status = new Reply.Status(source.fitness.get(), takers.size(), homes);
+    // An older gateway does not read which lanes are served.
+    var toTakersOfAll =
+        status.serves(source.topology.lanes())
+            ? status
+            : new Reply.Status(Fitness.NOT_READY, takers.size(), homes);
     for (var slicer : rotation) slicer.tell(nowNanos);
-    for (var gateway : gateways.values()) gateway.send(status, nowNanos);
+    for (var gateway : gateways.values()) {
+      gateway.send(gateway.takesAllLanes() ? toTakersOfAll : status, nowNanos);
+    }
     reportAtNanos = nowNanos + (gateways.isEmpty() ? IDLE_NANOS : REPORT_EVERY_NANOS);
   }
 
@@ -181,9 +197,14 @@ public final class GatewayService implements Endpoint {
 
   private Reply.Home standingWith(Region home, long nowNanos) {
     var standing = source.freshness.of(home);
+    int servedLanes = 0;
+    for (var lane : source.topology.lanes(home)) {
+      if (source.serves.test(lane)) servedLanes |= 1 << lane.number();
+    }
     return new Reply.Home(
         Reply.Home.lagNanos(standing.asOfNanos(), nowNanos),
         standing.cutOff(),
-        source.canPublish.test(home));
+        source.canPublish.test(home),
+        servedLanes);
   }
 }

@@ -23,6 +23,9 @@ final class Inflow {
   private final ArrayDeque<Reply.Paged> urgentPages = new ArrayDeque<>();
   private final int windowBytes;
 
+  /** Of the slices in the stream. */
+  private long waitingBytes;
+
   // Credit that the replica has yet to be given.
   private long sliceBytes;
   private long pageBytes;
@@ -38,6 +41,7 @@ final class Inflow {
 
   void add(Reply.Streamed reply, boolean overtakes) {
     (overtakes ? heads : stream).add(reply);
+    if (reply instanceof Reply.Slice slice) waitingBytes += slice.creditBytes();
   }
 
   void add(Reply.Paged page, boolean isUrgent) {
@@ -48,9 +52,9 @@ final class Inflow {
     return stream.isEmpty() && heads.isEmpty() && pages.isEmpty() && urgentPages.isEmpty();
   }
 
-  /** Whether the gateway has yet to take some of its stream. */
-  boolean isStreamWaiting() {
-    return !stream.isEmpty();
+  /** Whether so much of the stream waits here that its replica may be short of credit. */
+  boolean isBackedUp() {
+    return waitingBytes > windowBytes / 2;
   }
 
   /** {@code take} returns how many bytes it has unpacked. */
@@ -58,7 +62,10 @@ final class Inflow {
     while (!heads.isEmpty()) take.applyAsLong(heads.removeFirst());
     for (long bytes = 0; portHasRoom && bytes < UNPACK_BYTES_PER_TURN && !stream.isEmpty(); ) {
       var reply = stream.removeFirst();
-      if (reply instanceof Reply.Slice slice) sliceBytes += slice.creditBytes();
+      if (reply instanceof Reply.Slice slice) {
+        sliceBytes += slice.creditBytes();
+        waitingBytes -= slice.creditBytes();
+      }
       bytes += MESSAGE_BYTES + take.applyAsLong(reply);
     }
   }

@@ -75,6 +75,7 @@ final class Mirror {
   }
 
   private final long maxTopics;
+  private final Predicate<Topic> isReachable;
   private final Runnable wake;
   private final Map<Topic, Item> items = new Object2ObjectOpenHashMap<>();
   private final List<Tap> taps = new CopyOnWriteArrayList<>();
@@ -84,7 +85,11 @@ final class Mirror {
 
   private List<Item> added = new ArrayList<>();
 
-  Mirror(long maxTopics, Runnable wake) {
+  /**
+   * @param isReachable while it is not, a topic's watchers stay and no new client is given its head
+   */
+  Mirror(long maxTopics, Predicate<Topic> isReachable, Runnable wake) {
+    this.isReachable = isReachable;
     this.maxTopics = maxTopics;
     this.wake = wake;
   }
@@ -109,7 +114,7 @@ final class Mirror {
 
   synchronized Optional<Cursor> head(Topic topic) {
     var item = items.get(topic);
-    if (item == null) return Optional.empty();
+    if (item == null || !isReachable.test(topic)) return Optional.empty();
     item.isUsed = true;
     return item.head();
   }
@@ -173,10 +178,16 @@ final class Mirror {
     item.waiting = null;
   }
 
-  /** Whether every tap can use more events now. Any that it dropped would each cost a read. */
+  /** Whether every tap has taken nearly all that it was given. */
   boolean hasRoom() {
-    for (var tap : taps) if (tap.isBusy || tap.changes.untakenBytes() > UNTAKEN_BYTES) return false;
+    for (var tap : taps) if (tap.changes.untakenBytes() > UNTAKEN_BYTES) return false;
     return true;
+  }
+
+  /** Whether some tap would drop more events, each of which would then cost a read. */
+  boolean isBusy() {
+    for (var tap : taps) if (tap.isBusy) return true;
+    return false;
   }
 
   /** Hands the taps what has changed. */
@@ -225,7 +236,7 @@ final class Mirror {
     public Optional<Cursor> watch(Topic topic) {
       synchronized (Mirror.this) {
         var item = items.get(topic);
-        if (item == null || item.epoch == null) return Optional.empty();
+        if (item == null || item.epoch == null || !isReachable.test(topic)) return Optional.empty();
         if (!item.taps.contains(this)) item.taps.add(this);
         idle.remove(item);
         return item.head();

@@ -1,7 +1,7 @@
 package lantern.remote;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -24,7 +24,7 @@ final class PageRequests {
 
   private final ArrayDeque<Wanted> unsent = new ArrayDeque<>();
   private final Map<Long, Wanted> sent = new LinkedHashMap<>();
-  private final Object2IntOpenHashMap<String> readsByProject = new Object2IntOpenHashMap<>();
+  private final Map<String, Integer> readsByProject = new HashMap<>();
   private long urgentBytes;
   private long lastId;
 
@@ -37,7 +37,8 @@ final class PageRequests {
   }
 
   void add(Read read, Consumer<Page> answer) {
-    boolean isQuiet = readsByProject.addTo(read.topic().project(), 1) < QUIET_PROJECT_READS;
+    boolean isQuiet =
+        readsByProject.merge(read.topic().project(), 1, Integer::sum) <= QUIET_PROJECT_READS;
     boolean isUrgent = isQuiet && !read.underWay() && urgentBytes < MAX_URGENT_BYTES;
     if (isUrgent) urgentBytes += read.maxBytes();
     unsent.add(new Wanted(read, isUrgent, answer));
@@ -91,7 +92,7 @@ final class PageRequests {
 
   private void answer(Wanted wanted, Page page) {
     String project = wanted.read.topic().project();
-    if (readsByProject.addTo(project, -1) == 1) readsByProject.removeInt(project);
+    readsByProject.computeIfPresent(project, (_, reads) -> reads == 1 ? null : reads - 1);
     if (wanted.isUrgent) urgentBytes -= wanted.read.maxBytes();
     wanted.answer.accept(page);
   }

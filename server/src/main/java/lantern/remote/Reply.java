@@ -24,13 +24,30 @@ sealed interface Reply extends Message {
   /**
    * The replica's own state, by which gateways choose among replicas.
    *
-   * @param gateways how many use it
+   * @param gateways how many use it, neighbours that take slices included
    */
-  record Status(Fitness fitness, int gateways, Map<Region, Home> homes) implements Reply {}
+  record Status(Fitness fitness, int gateways, Map<Region, Home> homes) implements Reply {
+    /** A taker with a newer config file may know of more homes, which nobody serves yet. */
+    boolean serves(List<LaneId> lanes) {
+      for (var lane : lanes) {
+        if (homes.get(lane.home()) instanceof Home home && !home.serves(lane)) return false;
+      }
+      return !homes.isEmpty();
+    }
+  }
 
-  /** How a replica stands with one home. */
-  record Home(long lagNanos, boolean isCutOff, boolean canPublish) {
-    static final Home NEVER_HEARD = new Home(HOURS.toNanos(1), false, false);
+  /**
+   * How a replica stands with one home.
+   *
+   * @param lagNanos of the lanes that it keeps
+   * @param servedLanes a bit for each lane number that slices may be taken of
+   */
+  record Home(long lagNanos, boolean isCutOff, boolean canPublish, int servedLanes) {
+    static final Home NEVER_HEARD = new Home(HOURS.toNanos(1), false, false, 0);
+
+    boolean serves(LaneId lane) {
+      return (servedLanes >> lane.number() & 1) == 1;
+    }
 
     static long lagNanos(OptionalLong asOfNanos, long nowNanos) {
       return Math.max(0, nowNanos - asOfNanos.orElse(nowNanos - NEVER_HEARD.lagNanos));
@@ -118,8 +135,7 @@ sealed interface Reply extends Message {
               in.hasMore() ? in.count() : 0);
       case 4 -> new Paged(in.count(), readPage(in, parts));
       case 5 -> new Outcomes(in.count(), in.list(() -> Codec.readOutcome(in)));
-      default ->
-          new Status(in.choice(Fitness.values()), in.below(Integer.MAX_VALUE), readHomes(in));
+      default -> readStatus(in);
     };
   }
 
@@ -150,12 +166,21 @@ sealed interface Reply extends Message {
   private static void write(Map.Entry<Region, Home> named, WireWriter out) {
     var home = named.getValue();
     out.text(named.getKey().name()).number(home.lagNanos).flag(home.isCutOff).flag(home.canPublish);
+    out.int32(home.servedLanes);
   }
 
-  private static Map<Region, Home> readHomes(WireReader in) {
+  private static Status readStatus(WireReader in) {
+    var fitness = in.choice(Fitness.values());
+    int gateways = in.below(Integer.MAX_VALUE);
     var homes = new LinkedHashMap<Region, Home>();
-    in.list(() -> Map.entry(new Region(in.text()), new Home(in.count(), in.flag(), in.flag())))
+    in.list(() -> Map.entry(new Region(in.text()), readHome(in, fitness)))
         .forEach(named -> homes.put(named.getKey(), named.getValue()));
-    return homes;
+    return new Status(fitness, gateways, homes);
+  }
+
+  /** A replica that names no lanes knows of no columns, and serves them all while it is ready. */
+  private static Home readHome(WireReader in, Fitness fitness) {
+    int unnamed = fitness == Fitness.NOT_READY ? 0 : -1;
+    return new Home(in.count(), in.flag(), in.flag(), in.hasMore() ? in.int32() : unnamed);
   }
 }

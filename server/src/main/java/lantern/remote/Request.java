@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** What a gateway says to a replica. It never returns to a link that it has stopped using. */
 sealed interface Request extends Message {
   /** This is the replica that the gateway uses. Repeated, to keep the link alive. */
-  record Attach(Census census) implements Request {}
+  record Attach(Census census, Taker taker) implements Request {}
 
   /** This replica is a spare, or has been left and can drop the gateway's filter. Also repeated. */
-  record StandBy() implements Request {}
+  record StandBy(Taker taker) implements Request {}
 
   /** A storm brings these by the thousand, so they wait their turn behind the slices. */
   sealed interface Chore extends Request {}
@@ -97,13 +97,14 @@ sealed interface Request extends Message {
 
   default void writeTo(WireWriter out) {
     switch (this) {
-      case Attach(Census c) -> {
+      case Attach(Census c, Taker taker) -> {
         out.number(0).text(c.version()).text(c.configId()).number(c.uptimeMillis());
         out.number(c.connections()).number(c.subscriptions());
         out.number(c.publishes()).number(c.deliveries()).number(c.resets());
         out.int64(c.atEpochMillis()).flag(c.stopping());
+        taker.writeTo(out);
       }
-      case StandBy() -> out.number(1);
+      case StandBy(Taker taker) -> taker.writeTo(out.number(1));
       case Filter(Verb verb, LaneId lane, List<TopicDigest> topics) ->
           Message.write(lane, out.number(2).choice(verb))
               .packed(topics, it -> Message.write(it, out));
@@ -127,8 +128,8 @@ sealed interface Request extends Message {
 
   static Request readFrom(WireReader in) {
     return switch (in.kind(7)) {
-      case 0 -> new Attach(readCensus(in));
-      case 1 -> new StandBy();
+      case 0 -> new Attach(readCensus(in), Taker.readFrom(in));
+      case 1 -> new StandBy(Taker.readFrom(in));
       case 2 ->
           new Filter(
               in.choice(Verb.values()),

@@ -1,7 +1,12 @@
 package lantern.remote;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,7 +16,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.batch.PartUnpacker;
+import lantern.cluster.Column;
+import lantern.cluster.LaneId;
 import lantern.cluster.Region;
+import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.peer.Endpoint;
 import lantern.peer.Link;
@@ -21,104 +29,147 @@ import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.topic.Cursor;
 import lantern.topic.Freshness;
-import lantern.topic.Freshness.Standing;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
-import lantern.topic.Topics.Change;
-import lantern.topic.Topics.Page;
-import lantern.topic.Topics.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's view of its region, through one replica at a time. {@link Topics}, {@link Freshness}
- * and {@link #isReady} are safe on any thread; the rest is for the thread that owns the links.
+ * The lanes that a process does not keep, each column's through one replica at a time. A gateway
+ * takes all lanes so, and a replica those of the other columns.
+ *
+ * <p>{@link Topics}, {@link Freshness} and the methods that say so are safe on any thread. The rest
+ * is for the thread that owns the links.
  */
 public final class Upstream implements Endpoint, Topics, Freshness {
-  private static final System.Logger LOG = System.getLogger(Upstream.class.getName());
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
-  private static final long REMIND_NANOS = MILLISECONDS.toNanos(500);
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(500);
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(1000);
   private static final long BATCH_NANOS = MILLISECONDS.toNanos(1);
 
   /** Pages that wait longer outlive a collection, and then cost more to keep than to send. */
   private static final int BACKLOG_MAX_BYTES = 8 << 20;
 
-  /** With this many reads unanswered, the gateway is in a storm. */
-  private static final int STORM_READS = 500;
-
   /**
-   * A replica has this long to bring the gateway level, and is then judged by the gateway's lag.
+   * What the process gives it.
+   *
+   * @param maxTopics past this many, clients of another are told to retry
+   * @param windowBytes how much may be on its way from one replica or wait to be unpacked: of
+   *     slices, and of pages
+   * @param wake asks, from any thread, for a turn soon
    */
-  private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(3000);
+  public record Parts(
+      Topology topology,
+      Network network,
+      long maxTopics,
+      int windowBytes,
+      Runnable wake,
+      RandomGenerator random) {}
 
-  private final Supplier<Census> census;
-  private final int windowBytes;
+  private final Topology topology;
+  private final Taker taker;
   private final Inbox inbox;
-  private final Failover failover;
   private final Mirror mirror;
-  private final PageRequests pages = new PageRequests();
-  private final SharedReads reads;
-  private final Filter filter;
+  private final List<Source> sources = new ArrayList<>();
+  private final Map<LaneId, Source> byLane = new HashMap<>();
   private final PartUnpacker unpacker = new PartUnpacker();
   private final Forwarder forwarder = new Forwarder();
   private final Map<String, Long> moves = new TreeMap<>();
   private final AtomicLong backlogBytes = new AtomicLong();
 
-  /** From the active replica. */
-  private Inflow inflow;
+  /** The replica that takes a gateway's publishes, which is one of those in use. */
+  private @Nullable Contact publisher;
 
   private long tickAtNanos;
   private long sweepAtNanos;
-  private long heardAtNanos;
+  private volatile boolean hasEverySource;
 
-  /** When the gateway last had a reason of its own to lag: a move, a pause, or a full port. */
-  private long heldBackAtNanos;
-
-  private volatile Map<Region, Reply.Home> homes = Map.of();
-  private volatile boolean ready;
-
-  /**
-   * @param maxTopics past this many, clients of another are told to retry
-   * @param windowBytes how much may be on its way or wait to be unpacked: of slices, and of pages
-   * @param wake asks, from any thread, for a turn soon
-   */
-  public Upstream(
-      Topology topology,
-      Region region,
-      Network network,
+  private Upstream(
+      Parts parts,
+      Taker taker,
+      List<LaneId> lanes,
+      List<ReplicaId> replicas,
       Supplier<Census> census,
-      long maxTopics,
-      int windowBytes,
-      Runnable wake,
-      RandomGenerator random,
       long nowNanos) {
-    this.census = census;
-    this.windowBytes = windowBytes;
-    this.inflow = new Inflow(windowBytes);
-    this.inbox = new Inbox(wake, BATCH_NANOS);
-    this.failover = new Failover(topology.replicas(region), network, random, nowNanos);
-    this.mirror = new Mirror(maxTopics, inbox::nudge);
-    this.reads = new SharedReads(mirror, pages);
-    this.filter = new Filter(topology, mirror);
+    this.topology = parts.topology;
+    this.taker = taker;
+    this.inbox = new Inbox(parts.wake, BATCH_NANOS);
+    this.mirror = new Mirror(parts.maxTopics, this::isReachable, inbox::nudge);
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
     for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
+    for (var column : Column.all(taker.columns())) {
+      var share =
+          new Share(taker, column, lanes.stream().filter(it -> column.keeps(it.number())).toList());
+      if (share.lanes().isEmpty()) continue;
+      var candidates =
+          new Candidates(replicas, id -> topology.presumedColumn(id).equals(column), parts.random);
+      var failover = new Failover(share, candidates, parts.network, parts.random, nowNanos);
+      sources.add(new Source(share, failover, mirror, census, parts.windowBytes));
+      share.lanes().forEach(lane -> byLane.put(lane, sources.getLast()));
+    }
   }
 
-  /** It reaches a replica, or did so a moment ago. */
+  public static Upstream ofGateway(
+      Parts parts, Region region, Supplier<Census> census, long nowNanos) {
+    var topology = parts.topology;
+    var taker = new Taker(false, topology.columns(region).size());
+    return new Upstream(
+        parts, taker, topology.lanes(), topology.replicas(region), census, nowNanos);
+  }
+
+  /** Takes the other homes' lanes that this column does not keep. */
+  public static Upstream ofReplica(Parts parts, ReplicaId self, Column own, long nowNanos) {
+    var topology = parts.topology;
+    var region = topology.regionOf(self);
+    var lanes =
+        topology.lanes().stream()
+            .filter(lane -> !lane.home().equals(region) && !own.keeps(lane.number()))
+            .toList();
+    var taker = new Taker(true, own.count());
+    return new Upstream(
+        parts, taker, lanes, topology.neighbours(self), () -> Census.NONE, nowNanos);
+  }
+
+  /** It reaches some replica, or did so a moment ago. Safe on any thread. */
   public boolean isReady() {
-    return ready;
+    for (var source : sources) if (source.isReachable()) return true;
+    return false;
   }
 
+  /** It reaches a replica for each column. Safe on any thread. */
+  public boolean hasEverySource() {
+    return hasEverySource;
+  }
+
+  /** Safe on any thread. */
+  public boolean takes(Topic topic) {
+    return byLane.containsKey(topic.lane(topology));
+  }
+
+  /** A gateway that reaches no replica is cut off. One that has lost only a column lags. */
   @Override
   public Standing of(Region home) {
-    boolean isCutOff = !ready || homes.getOrDefault(home, Reply.Home.NEVER_HEARD).isCutOff();
-    return new Standing(filter.asOfNanos(home), isCutOff);
+    var first = sources.getFirst().filter.asOfNanos(home);
+    return worstOf(new Standing(first, !isReady()), home);
+  }
+
+  /** The worse of that standing and those of the home's lanes that are taken. Any thread. */
+  Standing worstOf(Standing standing, Region home) {
+    var worst = standing;
+    for (var source : sources) {
+      if (!source.share.homes().contains(home)) continue;
+      var next = source.standing(home);
+      worst =
+          new Standing(
+              Checkpoint.earlier(worst.asOfNanos(), next.asOfNanos()),
+              worst.cutOff() || next.cutOff());
+    }
+    return worst;
   }
 
   @Override
   public boolean fetch(Topic topic, Runnable then) {
-    return !ready || mirror.fetch(topic, then);
+    return !sourceOf(topic).isReachable() || mirror.fetch(topic, then);
   }
 
   @Override
@@ -128,7 +179,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
 
   @Override
   public void read(Read read, Consumer<Page> answer) {
-    inbox.add(nowNanos -> reads.read(read, answer, nowNanos));
+    inbox.add(nowNanos -> sourceOf(read.topic()).reads.read(read, answer, nowNanos));
   }
 
   @Override
@@ -146,134 +197,111 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     inbox.add(_ -> forwarder.add(drafts, askedAtNanos, answer));
   }
 
+  /** Tells the replicas how the gateway stands, without waiting until that is due. Any thread. */
+  public void sendCensus() {
+    inbox.add(
+        nowNanos -> {
+          for (var source : sources) {
+            if (source.failover.active() instanceof Contact active) source.remind(active, nowNanos);
+          }
+        });
+  }
+
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
-    var from = failover.on(link);
-    if (from != null) in.forEachMessage(message -> take(from, Reply.readFrom(message, from.parts)));
+    for (var source : sources) {
+      if (!(source.failover.on(link) instanceof Contact from)) continue;
+      in.forEachMessage(message -> take(source, from, Reply.readFrom(message, from.parts)));
+      return;
+    }
   }
 
   @Override
   public long turn(long nowNanos) {
     long waitNanos = inbox.drain(nowNanos);
-    var before = failover.active();
-    if (before != null) unpack(before, nowNanos);
-    if (nowNanos - tickAtNanos >= 0) tick(nowNanos);
-    var active = failover.active();
-    if (active != null && active.link.isUp()) {
-      inflow.giveCredit(active.outbox, nowNanos);
-      filter.send(active.outbox, nowNanos);
-      pages.send(active.link, active.outbox, nowNanos);
-      forwarder.send(active, nowNanos);
-    } else if (!ready) {
-      pages.giveUp();
+    boolean isTick = nowNanos - tickAtNanos >= 0;
+    unpack(isTick, nowNanos);
+    if (isTick) tick(nowNanos);
+    for (var item : mirror.takeAdded()) {
+      sourceOf(item.topic).filter.add(item, item.topic.lane(topology));
     }
-    if (!ready) forwarder.refuseHeld();
-    if (!inflow.isEmpty()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
-    for (var contact : failover.contacts()) contact.outbox.flush(nowNanos);
+    for (var source : sources) source.ask(nowNanos);
+    if (publisher != null && publisher.link.isUp()) forwarder.send(publisher, nowNanos);
+    if (!isReady()) forwarder.refuseHeld();
+    for (var source : sources) {
+      source.flush(nowNanos);
+      if (source.hasBacklog()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
+    }
     return nowNanos + Math.min(waitNanos, tickAtNanos - nowNanos);
-  }
-
-  /** Tells the replica how the gateway stands, without waiting for the next time that is due. */
-  public void sendCensus() {
-    inbox.add(
-        nowNanos -> {
-          if (failover.active() instanceof Contact active && active.link.isUp()) {
-            active.outbox.add(new Request.Attach(census.get()), nowNanos);
-          }
-        });
   }
 
   public UpstreamReport report(long nowNanos) {
     return new UpstreamReport(
-        Optional.ofNullable(failover.active()).filter(_ -> ready).map(one -> one.link.peer()),
-        failover.spares(nowNanos).stream().map(spare -> spare.link.peer()).toList(),
+        sources.stream().map(source -> source.report(nowNanos)).toList(),
         mirror.size(),
-        pages.size(),
+        sources.stream().mapToLong(Source::readsWaiting).sum(),
         new TreeMap<>(moves));
   }
 
-  private void take(Contact from, Reply reply) {
-    boolean isActive = from.equals(failover.active());
+  private Source sourceOf(Topic topic) {
+    return requireNonNull(
+        byLane.get(topic.lane(topology)), "only lanes that are taken are asked for");
+  }
+
+  /** The only source is not lost alone: the whole process then says that it is cut off. */
+  private boolean isReachable(Topic topic) {
+    return taker.columns() == 1 || sourceOf(topic).isReachable();
+  }
+
+  private void take(Source source, Contact from, Reply reply) {
     switch (reply) {
-      case Reply.Streamed streamed when isActive ->
-          inflow.add(streamed, filter.mayOvertake(streamed));
-      case Reply.Paged page when isActive -> inflow.add(page, pages.isUrgent(page));
-      case Reply.Streamed _, Reply.Paged _ -> {}
+      case Reply.Streamed streamed -> source.receive(from, streamed);
+      case Reply.Paged page -> source.receive(from, page);
+      case Reply.Status status -> source.receive(from, status);
       case Reply.Outcomes outcomes -> forwarder.take(from, outcomes);
-      case Reply.Status status -> {
-        from.status = status;
-        if (isActive) homes = status.homes();
-      }
     }
   }
 
-  private void unpack(Contact from, long nowNanos) {
-    inflow.takeStream(mirror.hasRoom(), reply -> filter.take(reply, unpacker, from.link, nowNanos));
+  private void unpack(boolean isTick, long nowNanos) {
+    // A replica's own lanes may keep its port busy for ever, so the others get a turn each tick.
+    boolean hasRoom = mirror.hasRoom() && (!mirror.isBusy() || (taker.isReplica() && isTick));
+    for (var source : sources) source.takeStream(hasRoom, unpacker, nowNanos);
     mirror.flush();
-    if (inflow.isStreamWaiting()) heldBackAtNanos = nowNanos;
-    inflow.takePages(backlogBytes.get() < BACKLOG_MAX_BYTES, page -> pages.take(page, unpacker));
+    boolean takesPages = backlogBytes.get() < BACKLOG_MAX_BYTES;
+    for (var source : sources) source.takePages(takesPages, unpacker);
   }
 
   private void tick(long nowNanos) {
-    boolean hasSlept = nowNanos - tickAtNanos > REMIND_NANOS;
+    boolean hasSlept = nowNanos - tickAtNanos > PAUSE_NANOS;
     tickAtNanos = nowNanos + TICK_NANOS;
     // After a pause of its own every link seems silent, until the sockets have been read.
     if (hasSlept) {
-      heldBackAtNanos = nowNanos;
+      sources.forEach(source -> source.notePause(nowNanos));
       return;
     }
-    var before = failover.active();
-    boolean isCalm = pages.size() < STORM_READS;
-    var move = failover.review(home -> lagNanos(before, home, nowNanos), isCalm, nowNanos);
-    if (move.isPresent()) moved(before, move.get(), nowNanos);
-    var active = failover.active();
-    if (active != null && active.link.isUp()) {
-      heardAtNanos = nowNanos - active.link.silenceNanos(nowNanos);
+    for (var source : sources) {
+      source.review(nowNanos).ifPresent(reason -> moves.merge(reason.label, 1L, Long::sum));
     }
-    setReady(active != null && nowNanos - heardAtNanos <= Failover.GIVE_UP_NANOS);
-    for (var contact : failover.contacts()) {
-      if (!contact.link.isUp() || nowNanos - contact.remindAtNanos < 0) continue;
-      contact.remindAtNanos = nowNanos + REMIND_NANOS;
-      var role = contact.equals(active) ? new Request.Attach(census.get()) : new Request.StandBy();
-      contact.outbox.add(role, nowNanos);
-    }
-    forwarder.expire(active, nowNanos);
-    reads.dropOldPages(nowNanos);
+    hasEverySource = sources.stream().allMatch(source -> source.isSettled(nowNanos));
+    if (!taker.isReplica()) choosePublisher(nowNanos);
+    forwarder.expire(publisher, nowNanos);
     if (nowNanos - sweepAtNanos < 0) return;
     sweepAtNanos = nowNanos + SWEEP_NANOS;
-    filter.sweep(reads::isReading);
+    mirror.sweep(topic -> sourceOf(topic).tryDrop(topic));
+    sources.forEach(source -> source.filter.retry());
   }
 
-  /** A replica that is fresh but leaves the gateway behind is no better than a stale one. */
-  private long lagNanos(@Nullable Contact active, Region home, long nowNanos) {
-    if (active == null) return 0;
-    long itsOwn = active.lagNanos(home, nowNanos);
-    if (nowNanos - heldBackAtNanos < CATCH_UP_NANOS || !filter.knows(home)) return itsOwn;
-    return Math.max(itsOwn, Reply.Home.lagNanos(filter.asOfNanos(home), nowNanos));
-  }
-
-  private void moved(@Nullable Contact from, Failover.Move move, long nowNanos) {
-    filter.resume(move.to().outbox, nowNanos);
-    pages.startOver();
-    inflow = new Inflow(windowBytes);
-    heldBackAtNanos = nowNanos;
-    homes = move.to().status.homes();
-    move.to().remindAtNanos = nowNanos;
-    if (from == null) return;
-    from.remindAtNanos = nowNanos;
-    moves.merge(move.reason().label, 1L, Long::sum);
-    LOG.log(
-        System.Logger.Level.INFO,
-        "moved to {0} from {1}: {2}",
-        move.to().link.peer(),
-        from.link.peer(),
-        move.reason().label);
-  }
-
-  private void setReady(boolean now) {
-    if (ready != now) {
-      LOG.log(System.Logger.Level.INFO, now ? "ready" : "not ready: it reaches no replica");
-    }
-    ready = now;
+  /** It stays with the one that it has, unless another is better. */
+  private void choosePublisher(long nowNanos) {
+    var inUse = new ArrayList<Contact>();
+    for (var source : sources) if (source.failover.active() instanceof Contact it) inUse.add(it);
+    if (inUse.isEmpty()) return;
+    publisher =
+        Collections.max(
+            inUse,
+            Comparator.comparing((Contact one) -> one.isAnswering(nowNanos))
+                .thenComparing(Contact::isReady)
+                .thenComparingLong(Contact::reach)
+                .thenComparing(one -> one.equals(publisher)));
   }
 }

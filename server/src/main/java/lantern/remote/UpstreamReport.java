@@ -3,18 +3,31 @@ package lantern.remote;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import lantern.cluster.Column;
 import lantern.cluster.ReplicaId;
 
 /**
- * A gateway's links at one moment, for operators.
+ * A taker's links at one moment, for operators.
  *
- * @param replica the one that it uses; empty while it reaches none
  * @param topics those whose heads it follows
  * @param moves to another replica since it started, by the reason for leaving
  */
 public record UpstreamReport(
-    Optional<ReplicaId> replica,
-    List<ReplicaId> spares,
-    long topics,
-    long readsWaiting,
-    Map<String, Long> moves) {}
+    List<Source> sources, long topics, long readsWaiting, Map<String, Long> moves) {
+  /**
+   * Where one column's lanes come from.
+   *
+   * @param replica the one in use; empty while it reaches none
+   */
+  public record Source(Column column, Optional<ReplicaId> replica, List<ReplicaId> spares) {}
+
+  /** That of the first column which has one. */
+  public Optional<ReplicaId> replica() {
+    return sources.stream().flatMap(source -> source.replica.stream()).findFirst();
+  }
+
+  /** Of all columns. */
+  public List<ReplicaId> spares() {
+    return sources.stream().flatMap(source -> source.spares.stream()).toList();
+  }
+}

@@ -5,7 +5,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Supplier;
 import lantern.access.Origins;
@@ -18,20 +17,18 @@ import lantern.config.Notation;
 import lantern.gateway.Gateway;
 import lantern.meter.Meters;
 import lantern.remote.Census;
+import lantern.remote.FirstSearch;
 import lantern.remote.Upstream;
 
 /** Builds a gateway: a replica's client port, over links to replicas in place of a log. */
 public final class GatewayServer {
   private static final System.Logger LOG = System.getLogger(GatewayServer.class.getName());
-  private static final int HEAP_BYTES_PER_TOPIC = 1536;
-
-  /** Over half a second of the slices for 15,000 viewers at the full load. */
-  private static final int WINDOW_BYTES = 2 << 20;
 
   private final Config config;
   private final Meters meters = new Meters();
   private final Security security;
   private final LinkThread<Upstream> links;
+  private final FirstSearch search;
   private final Gateway port;
   private final GatewayAdmin admin;
   private volatile boolean stopping;
@@ -45,6 +42,7 @@ public final class GatewayServer {
     String name = Notation.hostAndPort(adminAddress);
     links = linksOf(config, region, name, security, this::census);
     var upstream = links.core;
+    search = new FirstSearch(upstream);
     port =
         Gateway.start(
             Binding.AS_LISTED.of(client),
@@ -100,23 +98,11 @@ public final class GatewayServer {
 
   private static LinkThread<Upstream> linksOf(
       Config config, Region region, String name, Security security, Supplier<Census> census) {
-    long maxTopics = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC;
-    return new LinkThread<>(
-        "upstream",
+    return LinkThread.ofUpstream(
         config,
         new ReplicaId(name),
         security.peerTls(),
-        (network, wake) ->
-            new Upstream(
-                config.topology(),
-                region,
-                network,
-                census,
-                maxTopics,
-                WINDOW_BYTES,
-                wake,
-                new SplittableRandom(),
-                System.nanoTime()));
+        parts -> Upstream.ofGateway(parts, region, census, System.nanoTime()));
   }
 
   private Census census() {
@@ -139,7 +125,7 @@ public final class GatewayServer {
                           + "their peer ports, and peer_tls"));
     }
     if (!security.hasKeys()) return Optional.of("it has no token keys; check auth.jwks_url");
-    return Optional.empty();
+    return search.notReady(System.nanoTime());
   }
 
   private void stop() {

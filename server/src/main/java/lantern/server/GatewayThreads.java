@@ -14,7 +14,10 @@ import lantern.remote.Departures;
 import lantern.remote.GatewayService;
 import lantern.remote.WatchLimit;
 
-/** The threads on which a replica serves gateways, so that none of that work delays consensus. */
+/**
+ * The threads on which a replica serves gateways and other columns, so that none of that work
+ * delays consensus.
+ */
 final class GatewayThreads {
   /** A topic takes 36 to 72 bytes of a watch table. */
   private static final int HEAP_BYTES_PER_TOPIC = 256;
@@ -23,6 +26,7 @@ final class GatewayThreads {
   private static final int PAGE_BUDGET_BYTES = 8 << 20;
 
   private final List<LinkThread<GatewayService>> threads = new ArrayList<>();
+  private boolean hasTakersOfAll;
 
   GatewayThreads(
       Config config,
@@ -43,7 +47,9 @@ final class GatewayThreads {
                     .publish(drafts, answer),
             replica::canPublish,
             replica::fitness,
-            () -> attached().size());
+            replica::serves,
+            this::takers,
+            isAny -> noteTakersOfAll(isAny, replica));
     // Each thread reads every batch, so more of them cost more when all is calm.
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     for (int i = 0; i < count; i++) {
@@ -64,8 +70,8 @@ final class GatewayThreads {
   }
 
   /** Safe on any thread. */
-  List<GatewayService.Attached> attached() {
-    return threads.stream().flatMap(thread -> thread.core.attached().stream()).toList();
+  List<GatewayService.Attached> gateways() {
+    return takers().stream().filter(one -> !one.taker().isReplica()).toList();
   }
 
   /** Safe on any thread. */
@@ -78,5 +84,14 @@ final class GatewayThreads {
   /** Sends the answers that are owed, and closes the links. */
   void stop() {
     threads.forEach(LinkThread::stop);
+  }
+
+  private List<GatewayService.Attached> takers() {
+    return threads.stream().flatMap(thread -> thread.core.attached().stream()).toList();
+  }
+
+  private synchronized void noteTakersOfAll(boolean isAny, RunningReplica replica) {
+    if (hasTakersOfAll != isAny) replica.noteOldGateways(isAny);
+    hasTakersOfAll = isAny;
   }
 }

@@ -1,9 +1,11 @@
 package lantern.server;
 
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import lantern.access.PeerTls;
 import lantern.cluster.ReplicaId;
@@ -13,9 +15,15 @@ import lantern.peer.Endpoint;
 import lantern.peer.Link;
 import lantern.peer.Network;
 import lantern.peer.Service;
+import lantern.remote.Upstream;
 
 /** Runs one end of the links between gateways and replicas, on a thread and network of its own. */
 final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
+  private static final int HEAP_BYTES_PER_TOPIC = 1536;
+
+  /** Over half a second of the slices for 15,000 viewers at the full load. */
+  private static final int WINDOW_BYTES = 2 << 20;
+
   final PeerNetwork network;
   final E core;
   final LongAdder receivedBytes = new LongAdder();
@@ -33,6 +41,29 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
     this.thread = new CoreThread(name);
     this.network = new PeerNetwork(thread.loop(), config, self, tls, this);
     this.core = newCore.apply(network, thread::wake);
+  }
+
+  /** The end that takes slices. */
+  static LinkThread<Upstream> ofUpstream(
+      Config config,
+      ReplicaId self,
+      Optional<PeerTls> tls,
+      Function<Upstream.Parts, Upstream> newCore) {
+    long maxTopics = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC;
+    return new LinkThread<>(
+        "upstream",
+        config,
+        self,
+        tls,
+        (network, wake) ->
+            newCore.apply(
+                new Upstream.Parts(
+                    config.topology(),
+                    network,
+                    maxTopics,
+                    WINDOW_BYTES,
+                    wake,
+                    new SplittableRandom())));
   }
 
   void start() {

@@ -16,6 +16,8 @@ import lantern.index.IndexLimits;
 import lantern.index.Indexes;
 import lantern.log.Room;
 import lantern.meter.Meters;
+import lantern.topic.Freshness;
+import lantern.topic.Topics;
 
 /** Builds one replica from its parts, and takes it down in order. */
 public final class Server {
@@ -52,15 +54,19 @@ public final class Server {
             core::wake);
     meters.watch(indexes::keys);
     meters.watch(indexes::topicsInMemory);
-    replica = new RunningReplica(core, config, self, disk, indexes, security.peerTls());
+    var others = OtherColumns.start(config, self, disk.column(), security.peerTls());
+    replica = new RunningReplica(core, config, self, disk, indexes, others, security.peerTls());
+    var routed = others.map(it -> it.beside(indexes.topics(), replica));
+    Topics topics = routed.isPresent() ? routed.get() : indexes.topics();
+    Freshness freshness = routed.isPresent() ? routed.get() : replica;
     gateway =
         Gateway.start(
             binding.of(listed.client()),
             new Gateway.Parts(
                 topology,
                 listed.region(),
-                indexes.topics(),
-                replica,
+                topics,
+                freshness,
                 replica,
                 () -> replica.isReady() && security.hasKeys(),
                 security.access(),
@@ -81,12 +87,12 @@ public final class Server {
             self,
             security,
             replica,
-            replica,
+            freshness,
             gateway::report,
             disk::report,
             indexes::report,
             replica::network,
-            gateways::attached,
+            gateways::gateways,
             gateways::departed,
             meters));
   }

@@ -33,12 +33,14 @@ class MessageFuzzTest {
     var position = new LogId(cursor.epoch(), 9, -2);
     var part = new Part(new byte[5], 1, new byte[9]);
     return Stream.<Message>of(
-            new Request.Attach(new Census("1.0", "c0ffee", 1, 2, 3, 4, 5, 6, 7, true)),
+            new Request.Attach(
+                new Census("1.0", "c0ffee", 1, 2, 3, 4, 5, 6, 7, true), new Taker(true, 4)),
             new Request.Filter(Request.Verb.WATCH, lane, List.of(digest)),
             new Request.Follow(lane, position, 4),
             new Request.Read(1, new Topics.Read(topic, cursor, 10, 100, true).arrivedAt(-4), true),
             new Request.Publish(1, -4, List.of(Draft.reset(topic, null, OptionalLong.of(7)))),
-            new Reply.Status(Fitness.SICK, 3, Map.of(topic.home(), new Reply.Home(4, true, true))),
+            new Reply.Status(
+                Fitness.SICK, 3, Map.of(topic.home(), new Reply.Home(4, true, true, 0x11))),
             new Reply.Position(lane, position, OptionalLong.of(-4), true, 5),
             new Reply.Head(digest, 7),
             new Reply.Slice(digest, 8, part),

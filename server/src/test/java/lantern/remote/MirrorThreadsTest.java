@@ -19,7 +19,7 @@ class MirrorThreadsTest {
   private static final Topic BOARD = Topic.parse("lisbon/board").orElseThrow();
   private static final Epoch EPOCH = new Epoch(1);
 
-  private final Mirror mirror = new Mirror(10, () -> {});
+  private final Mirror mirror = new Mirror(10, _ -> true, () -> {});
 
   @Test
   void aWatcherGetsTheEventAfterTheHeadThatItWasGiven() {

@@ -58,15 +58,16 @@ final class Rig {
     var topology = new Topology(regions, 1);
     replicas = ids.stream().map(id -> new Replica(id, topology)).toList();
     gateway =
-        new Upstream(
-            topology,
+        Upstream.ofGateway(
+            new Upstream.Parts(
+                topology,
+                (id, _) -> dial(replicas.get(ids.indexOf(id))),
+                100_000,
+                2 << 20,
+                () -> {},
+                new SplittableRandom(1)),
             HOME,
-            (id, _) -> dial(replicas.get(ids.indexOf(id))),
             () -> census,
-            100_000,
-            2 << 20,
-            () -> {},
-            new SplittableRandom(1),
             nowNanos);
     tap = gateway.tap(untaken::add);
     run(3000);
@@ -160,7 +161,9 @@ final class Rig {
               this::publish,
               _ -> canPublish,
               () -> fitness,
-              () -> 1);
+              _ -> fitness != Fitness.NOT_READY,
+              List::of,
+              _ -> {});
       this.service = new GatewayService(source, () -> {}, nowNanos);
     }
 

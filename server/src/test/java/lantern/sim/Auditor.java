@@ -2,6 +2,7 @@ package lantern.sim;
 
 import static lantern.sim.Judge.require;
 
+import lantern.remote.Upstream;
 import lantern.topic.Cursor;
 import lantern.topic.Topic;
 import lantern.topic.Topics.Page;
@@ -30,11 +31,7 @@ final class Auditor {
   static void readEverything(World world) {
     var auditors =
         world.machines.stream()
-            .flatMap(
-                machine ->
-                    world.topics.stream()
-                        .filter(topic -> world.isServed(topic, machine))
-                        .map(topic -> new Auditor(machine, topic)))
+            .flatMap(machine -> world.topics.stream().map(topic -> new Auditor(machine, topic)))
             .toList();
     auditors.forEach(Auditor::readOn);
     for (var auditor : auditors) {
@@ -49,7 +46,10 @@ final class Auditor {
     while (truth.hasExpired(topic, seq + 1)) seq++;
     if (seq >= throughSeq) return;
     var read = new Read(topic, new Cursor(truth.last().epoch(), seq), 50, 64 << 10, false);
-    machine.process.topics.read(read, page -> world.time.after(0, () -> take(page)));
+    var topics = machine.process.topics();
+    boolean isTaken = machine.process.upstream() instanceof Upstream it && it.takes(topic);
+    if (isTaken && !topics.fetch(topic, () -> world.time.after(0, this::readOn))) return;
+    topics.read(read, page -> world.time.after(0, () -> take(page)));
   }
 
   private void take(Page page) {

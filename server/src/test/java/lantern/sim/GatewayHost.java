@@ -63,17 +63,7 @@ final class GatewayHost extends Host {
 
     Run(GatewayHost host) {
       super(host);
-      upstream =
-          new Upstream(
-              world.topology,
-              host.region,
-              (peer, service) -> world.wires.dial(this, peer, service),
-              () -> Census.NONE,
-              1000,
-              world.any(List.of(1, 1000, 2 << 20)),
-              this::wake,
-              world.random.split(),
-              nowNanos());
+      upstream = Upstream.ofGateway(upstreamParts(), host.region, () -> Census.NONE, nowNanos());
       wake();
     }
 
@@ -107,22 +97,18 @@ final class GatewayHost extends Host {
     }
 
     @Override
+    Upstream upstream() {
+      return upstream;
+    }
+
+    @Override
     long work(long nowNanos) {
       return upstream.turn(nowNanos);
     }
 
     @Override
     void turned() {
-      for (var viewer : world.viewers) {
-        for (var topic : viewer.topicsOn(this)) {
-          var asOfNanos = standing(topic.home()).asOfNanos();
-          if (asOfNanos.isEmpty()) continue;
-          long seq = upstream.head(topic).orElseThrow().seq();
-          Judge.require(
-              world.judge.isComplete(topic, seq, host.toTrueNanos(asOfNanos.getAsLong())),
-              "a gateway never claims less lag than it has");
-        }
-      }
+      judgeSlices();
     }
   }
 }

@@ -14,8 +14,11 @@ import lantern.peer.Endpoint;
 import lantern.peer.Service;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
+import lantern.remote.FirstSearch;
 import lantern.remote.Fitness;
 import lantern.remote.GatewayService;
+import lantern.remote.RoutedTopics;
+import lantern.remote.Upstream;
 import lantern.remote.WatchLimit;
 import lantern.replica.Controls.Change;
 import lantern.replica.Replica;
@@ -30,8 +33,16 @@ final class Instance extends Program {
   final DatagramSocket socket;
   final Disk disk;
   final Indexes indexes;
+
+  /** Of the lanes that it keeps. */
   final Topics topics;
+
   final List<Lane> lanes = new ArrayList<>();
+
+  // These three are null in a region of one column.
+  private Upstream upstream;
+  private RoutedTopics routed;
+  private FirstSearch search;
 
   /** Started when the first gateway calls. */
   private GatewayService gateways;
@@ -73,6 +84,11 @@ final class Instance extends Program {
             world.random.split(),
             () -> world.time.nowNanos() / 1_000_000,
             nowNanos());
+    if (disk.column().count() > 1) {
+      upstream = Upstream.ofReplica(upstreamParts(), machine.id, disk.column(), nowNanos());
+      routed = new RoutedTopics(topics, this::keptStanding, upstream);
+      search = new FirstSearch(upstream);
+    }
     noteDisk();
     workers.isOpen = true;
   }
@@ -111,6 +127,10 @@ final class Instance extends Program {
 
   @Override
   Freshness.Standing standing(Region home) {
+    return routed == null ? keptStanding(home) : routed.of(home);
+  }
+
+  Freshness.Standing keptStanding(Region home) {
     return replica.standing(home, nowNanos());
   }
 
@@ -122,12 +142,18 @@ final class Instance extends Program {
 
   @Override
   Topics topics() {
-    return topics;
+    return routed == null ? topics : routed;
+  }
+
+  @Override
+  Upstream upstream() {
+    return upstream;
   }
 
   @Override
   boolean isReady() {
-    return replica.notReady(nowNanos()).isEmpty();
+    return replica.notReady(nowNanos()).isEmpty()
+        && (search == null || search.notReady(nowNanos()).isEmpty());
   }
 
   @Override
@@ -145,11 +171,13 @@ final class Instance extends Program {
               indexes::applied,
               () -> indexes.packedReader(2000),
               new WatchLimit(3000),
-              this::standing,
+              this::keptStanding,
               this::publish,
               home -> replica.canPublish(home, nowNanos()),
               () -> Fitness.of(isReady(), replica.isSick(nowNanos())),
-              () -> gateways.attached().size());
+              lane -> replica.serves(lane, nowNanos()),
+              () -> gateways.attached(),
+              replica::noteOldGateways);
       gateways = new GatewayService(source, this::wake, nowNanos());
       indexes.whenApplied(gateways::noteApplied);
     }
@@ -161,6 +189,7 @@ final class Instance extends Program {
     long nextNanos = replica.turn(nowNanos);
     disk.flush();
     indexes.flush();
+    if (upstream != null) nextNanos = Math.min(nextNanos, upstream.turn(nowNanos));
     return gateways == null ? nextNanos : Math.min(nextNanos, gateways.turn(nowNanos));
   }
 
@@ -169,6 +198,7 @@ final class Instance extends Program {
     for (var watcher : world.watchers) {
       if (!ended) watcher.turned(this);
     }
+    if (upstream != null && !ended) judgeSlices();
   }
 
   private void noteDisk() {

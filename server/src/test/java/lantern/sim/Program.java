@@ -13,6 +13,7 @@ import lantern.peer.Endpoint;
 import lantern.peer.Service;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
+import lantern.remote.Upstream;
 import lantern.topic.Freshness;
 import lantern.topic.Topics;
 
@@ -41,6 +42,7 @@ abstract class Program {
 
   abstract Topics topics();
 
+  /** As its clients are told. */
   abstract Freshness.Standing standing(Region home);
 
   abstract boolean isReady();
@@ -49,11 +51,40 @@ abstract class Program {
 
   abstract Endpoint endpoint(Service service);
 
+  /** Its end of the links over which it takes slices, or null. */
+  abstract Upstream upstream();
+
   /** Gives its cores a turn, and returns the latest time for the next. */
   abstract long work(long nowNanos);
 
   /** Lets the judges look. */
   abstract void turned();
+
+  Upstream.Parts upstreamParts() {
+    return new Upstream.Parts(
+        world.topology,
+        (peer, service) -> world.wires.dial(this, peer, service),
+        1000,
+        world.any(List.of(1, 1000, 2 << 20)),
+        this::wake,
+        world.random.split());
+  }
+
+  /** Holds what it says of its lag against the heads of the topics that it takes. */
+  void judgeSlices() {
+    for (var viewer : world.viewers) {
+      for (var topic : viewer.topicsOn(this)) {
+        var asOfNanos = standing(topic.home()).asOfNanos();
+        if (asOfNanos.isEmpty() || !upstream().takes(topic)) continue;
+        var head = upstream().head(topic);
+        Judge.require(
+            head.isEmpty()
+                || world.judge.isComplete(
+                    topic, head.get().seq(), host.toTrueNanos(asOfNanos.getAsLong())),
+            "a taker of slices never claims less lag than it has");
+      }
+    }
+  }
 
   long nowNanos() {
     return host.nowNanos();

@@ -43,18 +43,9 @@ public final class Seeds {
     showProductLog(world);
     try {
       world.machines.forEach(Machine::start);
-      boolean hasColumns =
-          world.topology.regions().stream().anyMatch(it -> world.topology.columns(it).size() > 1);
-      for (int i = 0; seed % 4 == 0 && !hasColumns && i < 3; i++)
+      for (int i = 0; seed % 4 == 0 && i < 3; i++)
         world.addGateway(world.any(world.topology.regions()));
       for (int i = 0; i < 3 + world.gateways.size(); i++) {
-        if (hasColumns) {
-          var topic = world.any(world.topics);
-          world.view(
-              List.of(topic),
-              world.machines.stream().filter(it -> world.isServed(topic, it)).toList());
-          continue;
-        }
         world.view(
             world.topics.stream().filter(_ -> world.random.nextBoolean()).toList(),
             i < 3 ? world.hosts() : world.gateways);

@@ -79,6 +79,7 @@ final class Wires {
 
   Link dial(Program from, ReplicaId peer, Service service) {
     var end = new End(from, world.machine(peer), service);
+    end.hasDialled = true;
     long handshakeNanos = 2 * path(from.host, end.remote).delayNanos;
     world.time.after(handshakeNanos, () -> end.connect(BACK_OFF_NANOS * 5));
     return end.link;
@@ -97,6 +98,7 @@ final class Wires {
     private long outgoingBytes;
     private long heardAtNanos;
     private long backOffNanos = BACK_OFF_NANOS;
+    private boolean hasDialled;
     private boolean closed;
 
     End(Program process, Host remote, Service service) {
@@ -192,7 +194,9 @@ final class Wires {
       heardAtNanos = process.nowNanos();
       if (remote instanceof Machine from && process.host instanceof Machine to)
         world.watchers.forEach(watcher -> watcher.received(from, to, service, frame));
-      link.deliver(frame, process.endpoint(service), heardAtNanos);
+      boolean takesSlices = service == Service.GATEWAY && hasDialled;
+      link.deliver(
+          frame, takesSlices ? process.upstream() : process.endpoint(service), heardAtNanos);
     }
 
     @Override

@@ -157,12 +157,6 @@ final class World implements AutoCloseable {
     return gateway.start();
   }
 
-  /** Whether a replica's client port answers for a topic, which it must keep for that. */
-  boolean isServed(Topic topic, Machine machine) {
-    return topic.home().equals(machine.region)
-        || topology.presumedColumn(machine.id).keeps(topic.lane(topology).number());
-  }
-
   /** Where clients may connect. */
   List<Host> hosts() {
     return Stream.<Host>concat(machines.stream(), gateways.stream()).toList();
