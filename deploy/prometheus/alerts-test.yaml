@@ -40,6 +40,20 @@ tests:
           - exp_labels: {severity: page, region: lisbon}
             exp_annotations: {summary: lisbon has no replica to spare}
 
+  - name: a column is short only if no replica hears three of its keepers
+    interval: 1m
+    input_series:
+      - {series: 'lantern_whole_keepers{region="lisbon",instance="a",column="0"}', values: 1x10}
+      - {series: 'lantern_whole_keepers{region="lisbon",instance="b",column="0"}', values: 3x10}
+      - {series: 'lantern_whole_keepers{region="lisbon",instance="a",column="1"}', values: 0x10}
+      - {series: 'lantern_whole_keepers{region="lisbon",instance="b",column="1"}', values: 2x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: LanternColumnShort
+        exp_alerts:
+          - exp_labels: {severity: page, region: lisbon, column: "1"}
+            exp_annotations: {summary: Column 1 of lisbon has 2 whole keepers}
+
   - name: a region that is cut off does not page for its lag as well
     interval: 1m
     input_series:

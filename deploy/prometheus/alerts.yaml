@@ -53,6 +53,13 @@ groups:
         annotations:
           summary: "Over 1% of publishes through {{ $labels.region }} fail"
 
+      - alert: LanternColumnShort
+        expr: max by (region, column) (lantern_whole_keepers) < 3
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Column {{ $labels.column }} of {{ $labels.region }} has {{ $value }} whole keepers"
+
       - alert: LanternDiskShort
         expr: count by (region) (lantern_disk_pressure > 0)
         for: 1m

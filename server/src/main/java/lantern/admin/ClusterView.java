@@ -3,6 +3,7 @@ package lantern.admin;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,17 @@ public record ClusterView(
     List<RegionView> regions,
     List<BottleneckView> bottlenecks,
     List<Problem> problems) {
-  public record RegionView(String region, List<Answer> replicas, List<GatewayView> gateways) {
+  /**
+   * @param wholeKeepers for each column; empty if the region has only one
+   */
+  public record RegionView(
+      String region,
+      List<Answer> replicas,
+      List<GatewayView> gateways,
+      List<Integer> wholeKeepers) {
     public RegionView(String region, List<Answer> replicas) {
-      this(region, replicas, GatewayView.of(statesOf(replicas)));
+      this(
+          region, replicas, GatewayView.of(statesOf(replicas)), wholeKeepersOf(statesOf(replicas)));
     }
 
     /** Of the replicas that answered. */
@@ -26,6 +35,20 @@ public record ClusterView(
 
     public long count(GatewayView.Standing standing) {
       return gateways.stream().filter(gateway -> gateway.standing() == standing).count();
+    }
+
+    /** The most that any replica hears, since one that is cut off hears too few. */
+    private static List<Integer> wholeKeepersOf(List<ReplicaState> states) {
+      var views = states.stream().map(ReplicaState::column).filter(Objects::nonNull).toList();
+      int count = views.stream().mapToInt(ReplicaState.Column::count).max().orElse(0);
+      return IntStream.range(0, count)
+          .mapToObj(
+              number ->
+                  views.stream()
+                      .filter(view -> view.count() == count)
+                      .map(view -> view.wholeKeepers().get(number))
+                      .reduce(0, Math::max))
+          .toList();
     }
 
     private static List<ReplicaState> statesOf(List<Answer> replicas) {

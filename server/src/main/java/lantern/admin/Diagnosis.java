@@ -23,6 +23,7 @@ import lantern.admin.ClusterView.Problem;
 import lantern.admin.ClusterView.RegionView;
 import lantern.admin.GatewayView.Standing;
 import lantern.admin.ReplicaState.Lane;
+import lantern.cluster.Layout;
 import lantern.net.NetworkReport;
 
 /** Says what is wrong and what to do. A region's replicas that say the same share one line. */
@@ -46,6 +47,7 @@ final class Diagnosis {
     var diagnosis = new Diagnosis();
     everyone.forEach(diagnosis::checkLanes);
     everyone.forEach(diagnosis::checkNames);
+    regions.forEach(diagnosis::checkColumns);
     regions.forEach(diagnosis::checkAnswers);
     regions.forEach(diagnosis::checkLostGateways);
     everyone.forEach(diagnosis::checkHealth);
@@ -81,6 +83,18 @@ final class Diagnosis {
             state,
             "does not vote until it has caught up; restart no other replica of this region yet");
       }
+    }
+  }
+
+  private void checkColumns(RegionView region) {
+    for (int column = 0; column < region.wholeKeepers().size(); column++) {
+      int keepers = region.wholeKeepers().get(column);
+      if (keepers >= Layout.DEFAULT.wholeKeepers()) continue;
+      String what =
+          keepers == 0
+              ? "has no whole keeper in column %d, so its share of other homes' topics waits; start that column's replicas, on empty folders if need be"
+              : "has too few whole keepers in column %d; start that column's other replicas, and stop none of it";
+      note(region.region(), region.region(), what.formatted(column));
     }
   }
 

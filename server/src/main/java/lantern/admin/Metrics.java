@@ -27,6 +27,7 @@ final class Metrics {
     metrics.out.clients(now.gateway());
     metrics.lanes();
     metrics.homes();
+    metrics.columns();
     metrics.storage();
     metrics.out.meters(now.meters());
     return metrics.out.toReply();
@@ -97,6 +98,18 @@ final class Metrics {
     out.gauge("relay_capacity_bytes_per_second", "Of links and egresses seen full.", capacities);
     out.gauge("relay_load_bytes_per_second", "What the trees send through those.", loads);
     out.gauge("relay_full", "1 while one of those holds bytes back.", full);
+  }
+
+  private void columns() {
+    if (!(now.column() instanceof ReplicaState.Column own)) return;
+    var keepers = new HashMap<Labels, Integer>();
+    for (int number = 0; number < own.count(); number++) {
+      keepers.put(Labels.of("column", String.valueOf(number)), own.wholeKeepers().get(number));
+    }
+    out.gauge("column", "Its column's number.", own.number());
+    out.gauge("whole_keepers", "Replicas that it hears hold all of a column's lanes.", keepers);
+    out.gauge(
+        "surplus_lanes", "Other columns' lanes that it has yet to delete.", own.surplusLanes());
   }
 
   private void storage() {

@@ -124,7 +124,19 @@ record Reading(
             .map(one -> gateway(one.name(), one.census(), one.topics(), null))
             .toList(),
         departedGateways,
-        bottlenecks());
+        bottlenecks(),
+        column());
+  }
+
+  ReplicaState.@Nullable Column column() {
+    var its = replica.column();
+    if (its.column().count() == 1) return null;
+    return new ReplicaState.Column(
+        its.column().number(),
+        its.column().count(),
+        its.isWhole(),
+        its.surplusLanes(),
+        its.wholeKeepers());
   }
 
   List<ReplicaState.Bottleneck> bottlenecks() {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param gateways those that use this replica
  * @param departedGateways those whose links ended while they used it, in the last day
  * @param bottlenecks the links and egresses that have been seen full, in any region
+ * @param column null if its region has only one, or its release has none
  */
 public record ReplicaState(
     String replica,
@@ -47,7 +48,8 @@ public record ReplicaState(
     List<Refusals.Refused> refused,
     List<Gateway> gateways,
     List<Gateway> departedGateways,
-    List<Bottleneck> bottlenecks) {
+    List<Bottleneck> bottlenecks,
+    @Nullable Column column) {
 
   /** Older releases report none of these lists. */
   public ReplicaState {
@@ -78,6 +80,16 @@ public record ReplicaState(
       long atEpochMs,
       boolean stopping,
       @Nullable Long goneMs) {}
+
+  /**
+   * It keeps the other homes' lanes whose numbers are {@code number}, modulo {@code count}.
+   *
+   * @param whole it has caught up on all of those
+   * @param surplusLanes how many of other columns it has yet to delete
+   * @param wholeKeepers how many it hears in each column, itself included
+   */
+  public record Column(
+      int number, int count, boolean whole, int surplusLanes, List<Integer> wholeKeepers) {}
 
   public record Feed(String home, int lane, String parent) {}
 

@@ -50,10 +50,11 @@ final class Routes implements Guard.Router {
                   .map(why -> Reply.text(503, why))
                   .orElse(Reply.text(200, "ok"));
           case "GET /stopz" ->
-              probe.report().isNeeded()
-                  ? Reply.text(
-                      409, "its region needs its vote; bring the other replicas back first")
-                  : Reply.text(200, "ok");
+              probe
+                  .report()
+                  .whyNeeded()
+                  .map(why -> Reply.text(409, why + "; bring the other replicas back first"))
+                  .orElse(Reply.text(200, "ok"));
           case "GET /metrics" -> Metrics.of(probe.read());
           case "GET /v1/state" -> Reply.json(200, probe.read().state());
           case "GET /v1/cluster" -> cluster(Guard.bearer(exchange.getRequestHeaders()));

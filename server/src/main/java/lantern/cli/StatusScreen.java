@@ -26,7 +26,11 @@ final class StatusScreen {
 
   static String of(ClusterView view) {
     return Stream.of(
-            regions(view), lags(view), bottlenecks(view.bottlenecks()), problems(view.problems()))
+            regions(view),
+            columns(view),
+            lags(view),
+            bottlenecks(view.bottlenecks()),
+            problems(view.problems()))
         .filter(part -> !part.isEmpty())
         .collect(joining("\n\n"));
   }
@@ -60,6 +64,22 @@ final class StatusScreen {
   private static long connections(ReplicaState state) {
     return state.clients().connections()
         + state.gateways().stream().mapToLong(gateway -> gateway.clients().connections()).sum();
+  }
+
+  private static String columns(ClusterView view) {
+    int most = view.regions().stream().mapToInt(it -> it.wholeKeepers().size()).max().orElse(0);
+    if (most == 0) return "";
+    return table(
+        row("WHOLE KEEPERS", IntStream.range(0, most).mapToObj(number -> "column " + number)),
+        view.regions().stream()
+            .filter(region -> !region.wholeKeepers().isEmpty())
+            .map(region -> columnsRow(region, most)));
+  }
+
+  private static List<String> columnsRow(RegionView region, int width) {
+    var counts = region.wholeKeepers().stream().map(String::valueOf);
+    return row(
+        "in " + region.region(), Stream.concat(counts, Stream.generate(() -> "-")).limit(width));
   }
 
   /** One row for each region, one column for each home. */

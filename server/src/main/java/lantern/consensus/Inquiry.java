@@ -5,20 +5,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import lantern.cluster.Column;
+import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
+import lantern.cluster.Topology;
 import lantern.log.LogId;
 import lantern.peer.Link;
 import lantern.peer.Network;
 import lantern.peer.Service;
 import lantern.peer.WireWriter;
 
-/** Asks a few replicas of one other region how far they hold this home's lanes. */
+/** Asks a few replicas in one column of another region how far they hold this home's lanes. */
 final class Inquiry {
   /** Time for a handshake and an answer over the longest link. */
   static final long PATIENCE_NANOS = SECONDS.toNanos(3);
@@ -28,6 +34,18 @@ final class Inquiry {
 
   private static final long REDIAL_NANOS = MILLISECONDS.toNanos(200);
 
+  /**
+   * @param logIds each lane's newest committed entry, by its number
+   * @param unkeptLanes a bit for each lane that the replica does not keep, and so knows nothing of
+   */
+  record Answer(List<LogId> logIds, int unkeptLanes) {
+    boolean covers(Column column) {
+      return IntStream.range(0, logIds.size())
+          .noneMatch(lane -> column.keeps(lane) && (unkeptLanes >> lane & 1) == 1);
+    }
+  }
+
+  private final Column column;
   private final Network network;
   private final long startedAtNanos;
   private final int answersWanted;
@@ -40,34 +58,46 @@ final class Inquiry {
   /** Each open link, and whether the question has been sent on it. */
   private final Map<Link, Boolean> links = new LinkedHashMap<>();
 
-  private final List<List<LogId>> answers = new ArrayList<>();
+  private final List<Answer> answers = new ArrayList<>();
+  private int keepersAnswered;
   private long redialAtNanos;
 
-  Inquiry(List<ReplicaId> replicas, Network network, RandomGenerator random, long nowNanos) {
+  Inquiry(
+      Topology topology,
+      Region region,
+      Column column,
+      Network network,
+      RandomGenerator random,
+      long nowNanos) {
+    var replicas = topology.replicas(region);
+    Predicate<ReplicaId> isPresumed = id -> topology.presumedColumn(id).equals(column);
+    this.column = column;
     this.network = network;
     this.startedAtNanos = nowNanos;
     this.redialAtNanos = nowNanos;
-    this.answersWanted = Math.min(ANSWERS_WANTED, replicas.size());
+    this.answersWanted =
+        (int) Math.min(ANSWERS_WANTED, replicas.stream().filter(isPresumed).count());
     this.untried = new HashSet<>(replicas);
     this.waiting = new ArrayList<>(replicas);
     Collections.shuffle(waiting, random);
+    waiting.sort(Comparator.comparing(isPresumed.negate()::test));
   }
 
   /** The region has answered, or cannot be reached. It is still asked in that case. */
   boolean isDone(long nowNanos) {
-    return answers.size() == answersWanted
+    return keepersAnswered == answersWanted
         || untried.isEmpty()
         || nowNanos - startedAtNanos > PATIENCE_NANOS;
   }
 
-  /** Each has a log id for every lane, by its number. */
-  List<List<LogId>> answers() {
+  List<Answer> answers() {
     return answers;
   }
 
-  void receive(Link link, List<LogId> logIds) {
+  void receive(Link link, Answer answer) {
     if (links.remove(link) == null) return;
-    answers.add(logIds);
+    answers.add(answer);
+    if (answer.covers(column)) keepersAnswered++;
     untried.remove(link.peer());
     link.close();
   }
@@ -85,7 +115,7 @@ final class Inquiry {
     }
     if (nowNanos < redialAtNanos) return;
     redialAtNanos = nowNanos + REDIAL_NANOS;
-    while (links.size() + answers.size() < answersWanted) {
+    while (links.size() + keepersAnswered < answersWanted && !waiting.isEmpty()) {
       links.put(network.dial(waiting.removeFirst(), Service.RECOVERY), false);
     }
   }

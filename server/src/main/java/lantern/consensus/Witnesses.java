@@ -50,7 +50,9 @@ public final class Witnesses implements Endpoint {
     if (inquiries.isEmpty()) {
       for (var region : topology.regions()) {
         if (region.equals(home)) continue;
-        inquiries.add(new Inquiry(topology.replicas(region), network, random, nowNanos));
+        for (var column : topology.columns(region)) {
+          inquiries.add(new Inquiry(topology, region, column, network, random, nowNanos));
+        }
       }
     }
     return inquiries.stream().allMatch(inquiry -> inquiry.isDone(nowNanos));
@@ -60,7 +62,7 @@ public final class Witnesses implements Endpoint {
   List<LogId> logIds(int lane) {
     return inquiries.stream()
         .flatMap(inquiry -> inquiry.answers().stream())
-        .map(logIds -> logIds.get(lane))
+        .map(answer -> answer.logIds().get(lane))
         .toList();
   }
 
@@ -75,7 +77,8 @@ public final class Witnesses implements Endpoint {
     if (logIds.size() != topology.lanesPerHome()) {
       throw new WireReader.Malformed("an answer does not fit the lanes");
     }
-    inquiries.forEach(inquiry -> inquiry.receive(link, logIds));
+    var answer = new Inquiry.Answer(logIds, in.hasMore() ? in.int32() : 0);
+    inquiries.forEach(inquiry -> inquiry.receive(link, answer));
   }
 
   private void answer(Link link, long nowNanos) {
@@ -85,8 +88,11 @@ public final class Witnesses implements Endpoint {
     }
     var theirHome = topology.regionOf(link.peer());
     var theirs = lanes.stream().filter(lane -> lane.id().home().equals(theirHome)).toList();
+    int unkeptLanes = 0;
+    for (var lane : theirs) if (!lane.isKept()) unkeptLanes |= 1 << lane.id().number();
     var out = new WireWriter().flag(false);
-    link.send(out.list(theirs, lane -> out.logId(lane.committed().logId())).toBytes(), nowNanos);
+    out.list(theirs, lane -> out.logId(lane.committed().logId())).int32(unkeptLanes);
+    link.send(out.toBytes(), nowNanos);
     askers.add(link);
   }
 

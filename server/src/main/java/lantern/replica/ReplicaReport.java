@@ -43,6 +43,14 @@ public record ReplicaReport(
     return Optional.empty();
   }
 
+  /** Why it should not be stopped now. */
+  public Optional<String> whyNeeded() {
+    if (isNeeded()) return Optional.of("its region needs its vote");
+    return column.isNeeded()
+        ? Optional.of("its column has too few other whole keepers")
+        : Optional.empty();
+  }
+
   /** Whether its region would lose its majority, or find it harder to get back, without it. */
   public boolean isNeeded() {
     return groups.stream().anyMatch(GroupReport::isNeeded);

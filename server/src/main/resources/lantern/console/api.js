@@ -14,6 +14,7 @@ import { byId } from './dom.js';
  * @property {{home: string, state: HomeState, lag_ms: number | null, events_applied: number}[]} homes
  * @property {Clients} clients
  * @property {string | null} sick
+ * @property {{number: number, count: number, whole: boolean, surplus_lanes: number} | null} [column]
  * @property {{used_bytes: number, free_bytes: number}} disk
  *
  * @typedef {{id: string, state: ReplicaState | null, error: string | null}} Replica Neither, if nobody could be asked.
@@ -21,7 +22,7 @@ import { byId } from './dom.js';
  * @typedef {{gateway: string, version: string, uptime_ms: number, gone_ms: number | null, topics: number, clients: Clients}} GatewayState
  * @typedef {{standing: 'ready' | 'stopping' | 'lost', replica: string, state: GatewayState}} GatewayView
  * @typedef {{name: string, from: string, to: string | null, capacity: number, load: number, full: boolean, lanes: Record<string, number>}} Bottleneck An egress has no `to`.
- * @typedef {{region: string, replicas: Replica[], gateways: GatewayView[]}} RegionView
+ * @typedef {{region: string, replicas: Replica[], gateways: GatewayView[], whole_keepers?: number[]}} RegionView
  * @typedef {{regions: RegionView[], bottlenecks: Bottleneck[], problems: Problem[]}} ClusterView
  *
  * @typedef {{a: string, b: string, cut: boolean, delay_ms: number, usual_delay_ms: number, cap_mbit: number, loss_percent: number}} Link

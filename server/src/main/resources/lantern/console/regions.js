@@ -5,12 +5,14 @@ import { bytes, duration, hue, plural } from './format.js';
 import { gatewayDuties, gatewayFacts } from './gateways.js';
 import { health } from './timeline.js';
 
-/** @import { Replica } from './api.js' */
+/** @import { Replica, ReplicaState } from './api.js' */
 /** @import { Region } from './timeline.js' */
 /** @typedef {{id: string, look: string, duties: string, facts: string[]}} Tile */
 
 /** Past this many of a kind in a region, a tile is a numbered square. */
 const ROOMY_TILES = 5;
+
+const ENOUGH_KEEPERS = 3;
 
 /**
  * @param {Region[]} regions
@@ -59,6 +61,7 @@ export function regionsPanel(regions, chosenId, choose, controls) {
         { class: 'members' },
         group('replicas', replicas, roomyReplicas),
         group('gateways', gateways, roomyGateways),
+        keepers(region.wholeKeepers),
         chosen && details(chosen, controls(chosen.id)),
       ),
       [...region.feeds].map(([home, { state, lagMs }]) =>
@@ -89,6 +92,27 @@ export function regionsPanel(regions, chosenId, choose, controls) {
       ),
       h('tbody', {}, regions.map(rows)),
     ),
+  ];
+}
+
+/** @param {number[]} counts for each column */
+const keepers = (counts) =>
+  counts.length > 0 &&
+  h(
+    'p',
+    { class: 'keepers' },
+    'whole keepers',
+    counts.map((count, column) =>
+      h('span', { class: count < ENOUGH_KEEPERS ? 'few' : '' }, `column ${column}: ${count}`),
+    ),
+  );
+
+/** @param {ReplicaState} state */
+function columnFacts({ column }) {
+  if (!column) return [];
+  return [
+    `${column.whole ? 'whole' : 'not whole'} in column ${column.number}`,
+    ...(column.surplus_lanes ? [`has ${plural(column.surplus_lanes, 'lane')} to delete`] : []),
   ];
 }
 
@@ -123,6 +147,7 @@ function replicaTile(replica, { gateways }) {
         ? `leads ${leads.length > 1 ? 'lanes' : 'lane'} ${leads.join(', ')}`
         : 'leads no lane',
       `pulls ${plural(feeds.length, 'lane')}`,
+      ...columnFacts(state),
       `${plural(clients.connections, 'connection')}, ${plural(clients.subscriptions, 'subscription')}`,
       ...(served ? [`serves ${plural(served, 'gateway')}`] : []),
       `${bytes(disk.used_bytes)} on disk, ${bytes(disk.free_bytes)} free`,

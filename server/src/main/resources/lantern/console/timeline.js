@@ -17,6 +17,7 @@ import { gatewaysOf, nameOf } from './gateways.js';
  * @property {Replica[]} replicas
  * @property {Map<string, Feed>} feeds by home
  * @property {Gateway[]} gateways
+ * @property {number[]} wholeKeepers for each column; empty if it has only one
  * @property {number | null} connections null if no replica answers
  * @property {number | null} eventsPerS published to it; null until there are two views
  * @property {number | null} deliveriesPerS
@@ -123,17 +124,18 @@ export class Timeline {
 /** @type {(views: RegionView[], before: Region[], processes: Process[]) => Region[]} */
 function summariseAll(views, before, processes) {
   const homes = views.map(({ region }) => region);
-  return views.map(({ region: name, replicas, gateways }) => {
+  return views.map(({ region: name, replicas, gateways, whole_keepers: wholeKeepers = [] }) => {
     const own = processes.filter(({ region }) => region === name);
     const members = { replicas, gateways: gatewaysOf(gateways, own) };
     const old = before.find((region) => region.name === name);
-    return summarise(name, members, homes, old ?? { replicas: [], gateways: [] });
+    const summary = summarise(name, members, homes, old ?? { replicas: [], gateways: [] });
+    return { ...summary, wholeKeepers };
   });
 }
 
 /** @typedef {Pick<Region, 'replicas' | 'gateways'>} Members */
 
-/** @type {(name: string, members: Members, homes: string[], before: Members) => Region} */
+/** @type {(name: string, members: Members, homes: string[], before: Members) => Omit<Region, 'wholeKeepers'>} */
 function summarise(name, members, homes, before) {
   const states = members.replicas.flatMap(({ state }) => state ?? []);
   const [old, now] = [counters(before), counters(members)];
@@ -148,7 +150,7 @@ function summarise(name, members, homes, before) {
     ...members,
     feeds: new Map(homes.map((home) => [home, feed(states, home)])),
     connections: now.size ? sum([...now.values()].map(({ clients }) => clients.connections)) : null,
-    // Each replica applies every event, but one that is catching up does so faster.
+    // Each replica applies every event of its own home, but one that is catching up does so faster.
     eventsPerS: events.toSorted((a, b) => a - b)[(events.length - 1) >> 1] ?? null,
     deliveriesPerS: deliveries.length ? sum(deliveries) : null,
   };

@@ -23,11 +23,13 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import lantern.access.Grant;
 import lantern.access.Mint;
+import lantern.cluster.Column;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.config.Config;
 import lantern.health.Stall;
 import lantern.outbox.Report;
+import lantern.replica.ColumnReport;
 import lantern.replica.Controls.Change;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +98,17 @@ class AdminTest {
   }
 
   @Test
+  void oneOfAColumnsLastThreeKeepersIsNotToBeStopped() throws Exception {
+    replica.column = new ColumnReport(new Column(1, 2), true, 0, List.of(8, 3), true);
+
+    var answer = send(request("/stopz"));
+
+    assertEquals(409, answer.statusCode());
+    assertTrue(answer.body().contains("too few other whole keepers"));
+    assertTrue(send(request("/metrics")).body().contains("lantern_whole_keepers{column=\"1\"} 3"));
+  }
+
+  @Test
   void aCoreThatDoesNotAnswerIsUnhealthy() throws Exception {
     replica.dead = true;
 
@@ -158,6 +171,7 @@ class AdminTest {
   void theManualListsEveryMetricAndTheAlertsUseNoOther() throws Exception {
     String manual = Files.readString(Path.of("../docs/monitoring.md"));
     String alerts = Files.readString(Path.of("../deploy/prometheus/alerts.yaml"));
+    replica.column = new ColumnReport(new Column(1, 2), true, 0, List.of(8, 8), false);
 
     List<String> served = metricNames(send(request("/metrics")).body());
     List<String> ofRelays = outboxMetricNames();

@@ -22,6 +22,7 @@ public final class States {
   public List<ReplicaState.Gateway> departedFromSecond = List.of();
   public List<ReplicaState.Bottleneck> bottlenecks = List.of();
   public List<String> detouredHomes = List.of();
+  public ReplicaState.Column column;
   public String configId = "same";
   public List<Home> homes = List.of();
   public List<ReplicaState.Feed> feeds = List.of();
@@ -68,7 +69,8 @@ public final class States {
         refused,
         number == 1 ? gateways : List.of(),
         number == 2 ? departedFromSecond : List.of(),
-        bottlenecks);
+        bottlenecks,
+        column);
   }
 
   /** The last {@code down} replicas do not answer. */

@@ -51,6 +51,33 @@ class StatusScreenTest {
   }
 
   @Test
+  void showsEachColumnsWholeKeepersAndNamesThoseWithTooFew() {
+    var lisbon = new States("lisbon", 16);
+    lisbon.column = new ReplicaState.Column(0, 2, true, 0, List.of(8, 8));
+    var sydney = new States("sydney", 40);
+    sydney.column = new ReplicaState.Column(0, 4, true, 0, List.of(10, 0, 3, 2));
+    var regions = List.of(lisbon.view(0), new States("oregon", 3).view(0), sydney.view(0));
+
+    String[] parts = StatusScreen.of(ClusterView.of(Instant.EPOCH, regions)).split("\n\n");
+
+    assertEquals(
+        """
+        WHOLE KEEPERS   column 0   column 1   column 2   column 3
+        in lisbon       8          8          -          -
+        in sydney       10         0          3          2\
+        """,
+        parts[1]);
+    assertEquals(
+        """
+        ! sydney: has no whole keeper in column 1, so its share of other homes' topics waits; \
+        start that column's replicas, on empty folders if need be
+        ! sydney: has too few whole keepers in column 3; \
+        start that column's other replicas, and stop none of it\
+        """,
+        parts[3]);
+  }
+
+  @Test
   void twoHundredTroubledReplicasFitOneScreen() {
     var regions =
         IntStream.range(0, 5)

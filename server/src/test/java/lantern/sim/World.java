@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.cluster.LaneId;
+import lantern.cluster.Layout;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
@@ -33,7 +34,6 @@ final class World implements AutoCloseable {
 
   final Settings settings;
   final SplittableRandom random;
-  final Topology topology;
   final Timeline time = new Timeline();
   final Judge judge = new Judge(this);
   final Author author = new Author(this);
@@ -45,6 +45,9 @@ final class World implements AutoCloseable {
 
   /** For the processes that start from now on. */
   IndexLimits indexLimits = new IndexLimits(1 << 20, 1 << 20, 1 << 20, 1 << 20, 1);
+
+  /** The same. Only its layout ever changes. */
+  Topology topology;
 
   final List<Viewer> viewers = new ArrayList<>();
   final List<Watcher> watchers = new ArrayList<>();
@@ -100,6 +103,13 @@ final class World implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Stands for a release, or a size of region, with another layout. */
+  void layOut(Layout layout) {
+    var regions = new LinkedHashMap<Region, List<ReplicaId>>();
+    topology.regions().forEach(region -> regions.put(region, topology.replicas(region)));
+    topology = new Topology(regions, topology.lanesPerHome(), layout);
   }
 
   List<Topic> topicsOf(LaneId lane) {
