@@ -17,7 +17,7 @@ final class Duty {
     STANDBY,
     READY,
     PULLER,
-    /** Still the puller, until what it asked for has arrived. */
+    /** Still the puller, until its sources have passed all that it asked for. */
     RESIGNING
   }
 
@@ -59,7 +59,7 @@ final class Duty {
 
   /**
    * @param hasSource it could feed the region now
-   * @param isPulling entries from another region may still arrive
+   * @param isPulling another region still owes it something
    */
   void review(Peer.Rank own, Peers peers, boolean hasSource, boolean isPulling, long nowNanos) {
     boolean isNext = !peers.any(peer -> !peer.isPuller() && peer.rank().beats(own));

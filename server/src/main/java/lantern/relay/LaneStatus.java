@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param puller the fit puller that it hears directly, if any
  * @param disputed its mark is not in the home's history
  * @param bulletins in the lane's home, news of the other regions
+ * @param piecesWith if it holds pieces that it has not stored, the neighbour that it has sent them
+ *     to, or else itself
  */
 record LaneStatus(
     LaneId lane,
@@ -24,7 +26,8 @@ record LaneStatus(
     Claim claim,
     @Nullable ReplicaId puller,
     boolean disputed,
-    List<Bulletin> bulletins) {
+    List<Bulletin> bulletins,
+    @Nullable ReplicaId piecesWith) {
 
   /** How good a puller it would make, best first. The order is part of the peer format. */
   enum Fitness {

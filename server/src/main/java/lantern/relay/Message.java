@@ -6,6 +6,8 @@ import lantern.log.Entry;
 import lantern.log.LogId;
 import lantern.log.Room;
 import lantern.peer.Link;
+import lantern.relay.WanMessage.Piece;
+import lantern.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +69,14 @@ sealed interface Message {
    * @param disputed the home has lost the subscriber's mark, and has not changed its epoch
    */
   record End(LaneId lane, long id, boolean disputed) implements Flow {}
+
+  /**
+   * A piece that has reached the sender and is not stored there, for the lane's puller.
+   *
+   * @param epoch of the sender's copy of the lane
+   * @param guard how far the sender's subscriptions had got. See {@link Reassembly}
+   */
+  record Held(LaneId lane, Epoch epoch, long guard, Piece piece) implements OfLane {}
 
   /** Asks for entries to replace damaged ones. */
   record Fetch(LaneId lane, LogId newest, long position) implements OfLane {}

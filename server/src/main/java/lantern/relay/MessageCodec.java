@@ -18,10 +18,12 @@ import lantern.relay.Message.Entries;
 import lantern.relay.Message.Fetch;
 import lantern.relay.Message.Fetched;
 import lantern.relay.Message.Heads;
+import lantern.relay.Message.Held;
 import lantern.relay.Message.Install;
 import lantern.relay.Message.Pull;
 import lantern.relay.Message.Status;
 import lantern.relay.Message.Stop;
+import lantern.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
 /** The format of the relay's messages over streams. */
@@ -38,7 +40,8 @@ final class MessageCodec {
     INSTALL,
     END,
     FETCH,
-    FETCHED
+    FETCHED,
+    HELD
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -81,6 +84,9 @@ final class MessageCodec {
           case Fetch m -> start(out, Tag.FETCH, m).logId(m.newest()).number(m.position());
           case Fetched m ->
               start(out, Tag.FETCHED, m).number(m.position()).list(m.entries(), out::entry);
+          case Held m ->
+              WanCodec.write(
+                  start(out, Tag.HELD, m).int64(m.epoch().value()).number(m.guard()), m.piece());
         })
         .toBytes();
   }
@@ -103,6 +109,8 @@ final class MessageCodec {
       case END -> new End(lane(in), in.number(), in.flag());
       case FETCH -> new Fetch(lane(in), in.logId(), in.count());
       case FETCHED -> new Fetched(lane(in), in.count(), in.list(in::entry));
+      case HELD ->
+          new Held(lane(in), new Epoch(in.int64()), WanCodec.offset(in), WanCodec.piece(in));
     };
   }
 
@@ -125,6 +133,7 @@ final class MessageCodec {
         .flag(status.hasSource());
     out.number(status.turn()).choice(status.claim());
     write(write(out, status.puller()).flag(status.disputed()), status.bulletins());
+    write(out, status.piecesWith());
   }
 
   private static LaneStatus laneStatus(WireReader in) {
@@ -137,7 +146,8 @@ final class MessageCodec {
         in.choice(CLAIMS),
         optionalReplica(in),
         in.flag(),
-        bulletins(in));
+        bulletins(in),
+        in.hasMore() ? optionalReplica(in) : null);
   }
 
   static WireWriter write(WireWriter out, List<Bulletin> bulletins) {

@@ -4,7 +4,6 @@ import java.util.List;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Link;
-import lantern.relay.RoutePolicy.Move;
 import lantern.relay.RoutePolicy.Reason;
 import lantern.relay.WanMessage.Advert;
 import lantern.relay.WanMessage.Downstream;
@@ -26,7 +25,22 @@ import org.jspecify.annotations.Nullable;
  * that one's link loses. No link owns data: a sender never sends anything again by itself.
  */
 final class Puller {
-  private static final System.Logger LOG = System.getLogger(Puller.class.getName());
+  /** Where the lane is coming from. */
+  private sealed interface State {}
+
+  /** No subscription has the rest of the lane. */
+  private record Unattached() implements State {}
+
+  /** If the parent ends the subscription itself, as after a pause, it is asked again. */
+  private record Following(Source parent) implements State {}
+
+  /**
+   * The parent has been told to stop. From its fence the lane comes from the successor, or from the
+   * best there is by then.
+   */
+  private record Leaving(Source parent, @Nullable Source successor) implements State {}
+
+  private record Snapshotting(SnapshotPull pull) implements State {}
 
   /**
    * What a replica's pullers may hold out of order or for a slow disk, if each has its usual lanes.
@@ -44,57 +58,54 @@ final class Puller {
   private final Sources sources;
   private final RoutePolicy policy;
   private final Repairs repairs;
+  private final Reassembly reassembly;
+  private final RouteChanges changes;
   private final long windowBytes;
 
-  private Reassembly reassembly;
-  private @Nullable SnapshotPull snapshot;
-
-  /** Holds the newest subscription. */
-  private @Nullable Source parent;
-
-  private @Nullable Move move;
-  private @Nullable Region lastParent;
-  private Reason reason = Reason.GONE;
+  private State state = new Unattached();
   private boolean mayPull;
   private long reportedAtNanos;
 
-  /** When it last might pull, or was sent a piece. */
-  private long activeAtNanos;
-
-  Puller(Context context, Supply supply, Bulletins bulletins, Tally tally, long nowNanos) {
+  Puller(
+      Context context,
+      Supply supply,
+      Reassembly reassembly,
+      Bulletins bulletins,
+      Tally tally,
+      long nowNanos) {
     this.context = context;
     this.supply = supply;
+    this.reassembly = reassembly;
     this.bulletins = bulletins;
     this.tally = tally;
     this.codec = new WanCodec(supply.id());
     this.sources = new Sources(context, supply.id(), codec);
     this.policy = new RoutePolicy(context, supply, sources);
     this.repairs = new Repairs(context.routing(), supply, sources, nowNanos);
-    var topology = context.topology();
-    long lanes = (topology.regions().size() - 1L) * topology.lanesPerHome();
-    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / lanes;
-    this.windowBytes = Math.clamp(share, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-    this.reassembly = newReassembly();
+    this.changes = new RouteChanges(supply.id(), tally);
+    this.windowBytes = windowBytes(context);
     this.reportedAtNanos = nowNanos;
-    this.activeAtNanos = nowNanos;
   }
 
-  /** Whether entries from another region may still be stored. */
-  boolean isPulling(long nowNanos) {
-    if (snapshot != null) return true;
+  /** How far one lane's parent may be ahead of its log. */
+  static long windowBytes(Context context) {
+    var topology = context.topology();
+    long lanes = Math.max(1, topology.regions().size() - 1L) * topology.lanesPerHome();
+    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / lanes;
+    return Math.clamp(share, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  }
+
+  /** Whether another region still owes it anything. */
+  boolean isPulling() {
+    if (state instanceof Snapshotting) return true;
     for (var source : sources.all()) if (source.owesAnything()) return true;
-    return reassembly.isUnfinished()
-        && (reassembly.hasNextEntry() || repairs.canProgress(parent, nowNanos));
+    return false;
   }
 
   /** The replica that feeds this one, once it has accepted. */
   @Nullable ReplicaId parent() {
+    var parent = presentParent();
     return parent != null && isAcceptedBy(parent) ? parent.link().peer() : null;
-  }
-
-  /** Whether some region that the home is feeding would serve this one. */
-  boolean hasSource(long nowNanos) {
-    return homeEpoch(nowNanos) != null;
   }
 
   @Nullable Epoch homeEpoch(long nowNanos) {
@@ -112,7 +123,7 @@ final class Puller {
   }
 
   void receive(Link link, Message.Flow flow, long nowNanos) {
-    if (snapshot != null) snapshot.receive(link, flow, nowNanos);
+    if (state instanceof Snapshotting(var pull)) pull.receive(link, flow, nowNanos);
   }
 
   void receive(WanLink link, Downstream message, boolean late, long nowNanos) {
@@ -121,9 +132,6 @@ final class Puller {
     var subscription = source == null || late ? null : source.subscription();
     switch (message) {
       case Piece piece -> {
-        context.routing().received(link.region(), piece.length());
-        activeAtNanos = nowNanos;
-        if (mayPull || isPulling(nowNanos)) reassembly.add(piece);
         if (subscription != null) subscription.receive(piece, reassembly, nowNanos);
       }
       case Progress progress -> {
@@ -153,30 +161,29 @@ final class Puller {
    */
   void tend(boolean mayPull, long nowNanos) {
     this.mayPull = mayPull;
-    if (mayPull) activeAtNanos = nowNanos;
-    // Its holes may have been trimmed everywhere, and only a subscription would be told so.
-    if (nowNanos - activeAtNanos > Beats.FORGET_NANOS && isPulling(nowNanos)) startOver(nowNanos);
     var added = sources.tend(mayPull, nowNanos);
     boolean isDue = Beats.isPollDue(reportedAtNanos, nowNanos);
     for (var source : isDue ? sources.all() : added) report(source, nowNanos);
     reportedAtNanos = nowNanos;
-    if (snapshot != null && (!mayPull || snapshot.tend(nowNanos))) {
-      snapshot.close();
-      snapshot = null;
-    }
+    if (state instanceof Snapshotting(var pull) && (!mayPull || pull.tend(nowNanos)))
+      detach(nowNanos);
     startOverIfNeeded(nowNanos);
     sources.allowFor(context.neighbourhood().health().graceNanos(nowNanos));
     policy.observe(nowNanos);
     steer(nowNanos);
   }
 
-  /** Acts on what has arrived, and returns the latest time for the next turn. */
-  long turn(long nowNanos) {
+  /**
+   * Acts on what has arrived, and returns the latest time for the next turn.
+   *
+   * @param hasDuty false while it only stands by, and so takes its entries from the puller
+   */
+  long turn(boolean hasDuty, long nowNanos) {
     startOverIfNeeded(nowNanos);
-    reassembly.store();
+    if (hasDuty) reassembly.store();
     sources.allowFor(context.neighbourhood().health().graceNanos(nowNanos));
     if (needsSteering(nowNanos)) steer(nowNanos);
-    long nextNanos = repairs.ask(reassembly, nextParent(), nowNanos);
+    long nextNanos = mayPull ? repairs.ask(reassembly, nextParent(), nowNanos) : Long.MAX_VALUE;
     for (var source : sources.all()) {
       source.dropSubscriptionIfDone();
       nextNanos = Math.min(nextNanos, source.repeatRequest(reassembly, nowNanos));
@@ -190,39 +197,67 @@ final class Puller {
     return nextNanos;
   }
 
-  void close(long nowNanos) {
-    if (snapshot != null) snapshot.close();
+  /** Expects nothing more from any source. What has arrived stays with the lane. */
+  void detach(long nowNanos) {
+    if (state instanceof Snapshotting(var pull)) pull.close();
     for (var source : sources.all()) if (source.owesAnything()) writeOff(source, nowNanos);
+    state = new Unattached();
+  }
+
+  /** The one that holds the newest subscription. */
+  private @Nullable Source presentParent() {
+    return switch (state) {
+      case Unattached _, Snapshotting _ -> null;
+      case Following(var parent) -> parent;
+      case Leaving(var parent, _) -> parent;
+    };
   }
 
   private @Nullable Source nextParent() {
-    return move != null && move.to() != null ? move.to() : parent;
+    return state instanceof Leaving(_, var successor) && successor != null
+        ? successor
+        : presentParent();
   }
 
   /** Calm turns are many, and leave the routes to {@link #tend}. */
   private boolean needsSteering(long nowNanos) {
-    if (!mayPull || snapshot != null) return false;
+    if (!mayPull || state instanceof Snapshotting) return false;
+    var parent = presentParent();
     return parent == null || reassembly.wantsTail() || !sources.isHeard(parent, nowNanos);
   }
 
   private void steer(long nowNanos) {
     for (var source : sources.all()) if (source.owesAnything()) review(source, nowNanos);
-    if (parent != null && isAcceptedBy(parent)) accepted(parent.region());
-    var former = parent;
-    if (reassembly.wantsTail()) parent = null;
-    if (!mayPull) move = null;
-    if (parent != null || !mayPull || snapshot != null) return;
+    if (presentParent() instanceof Source parent && isAcceptedBy(parent)) {
+      supply.setDisputed(false);
+      changes.acceptedBy(parent.region());
+    }
+    boolean isFenced = reassembly.wantsTail();
+    switch (state) {
+      case Snapshotting _ -> {}
+      case Unattached _ -> attach(null, nowNanos);
+      case Following(var parent) -> {
+        if (isFenced) attach(parent, nowNanos);
+      }
+      case Leaving(var parent, var successor) -> {
+        if (isFenced) attach(successor, nowNanos);
+        else if (!mayPull) state = new Following(parent);
+      }
+    }
+  }
 
-    // A parent that ended the subscription itself, as after a pause, is asked again.
-    var chosen = move == null ? former : move.to();
-    boolean stands =
-        chosen != null && chosen.equals(sources.on(chosen.link())) && chosen.subscription() == null;
-    parent =
-        chosen != null && stands && policy.isUsable(chosen, nowNanos)
-            ? chosen
-            : policy.chooseFirst(nowNanos);
-    move = null;
+  /** Gives the rest of the lane to this source if it will still do, and otherwise to the best. */
+  private void attach(@Nullable Source preferred, long nowNanos) {
+    state = new Unattached();
+    if (!mayPull) return;
+    boolean willDo =
+        preferred != null
+            && preferred.equals(sources.on(preferred.link()))
+            && preferred.subscription() == null
+            && policy.isUsable(preferred, nowNanos);
+    var parent = willDo ? preferred : policy.chooseFirst(nowNanos);
     if (parent == null) return;
+    state = new Following(parent);
     report(parent, nowNanos); // The sender must know which side of the region is asking.
     int id = context.random().nextInt(1, Integer.MAX_VALUE);
     parent.subscribe(id, reassembly.takeTail(), nowNanos);
@@ -231,34 +266,46 @@ final class Puller {
   /** Decides whether a source should go on with what it owes. */
   private void review(Source source, long nowNanos) {
     source.dropSubscriptionIfDone();
-    var subscription = source.subscription();
-    boolean isOpen = subscription != null && mayPull && !subscription.isStopping();
-    if (isOpen) {
-      move = policy.review(source, nowNanos);
-      if (move != null) reason = move.reason();
+    boolean isOpen = mayPull && source.isSubscribed();
+    var move = isOpen ? policy.review(source, nowNanos) : null;
+    if (move != null) {
+      state = new Leaving(source, move.to());
+      changes.leaving(move.reason());
     }
-    // An only parent keeps what it has in flight, in case its link has just grown longer. While no
-    // other region offers the lane it is kept for longer, so that it starts as soon as a cut heals.
-    boolean mayAnswer =
-        source.link().silenceNanos(nowNanos) < Beats.FORGET_NANOS
-            || !policy.allHaveAnswered(nowNanos);
-    boolean isWaitedFor = isOpen && move == null && mayAnswer;
-    if (!sources.isHeard(source, nowNanos) && !isWaitedFor) {
-      if (isOpen) reason = Reason.SILENT;
+    boolean stays = isOpen && move == null;
+    if (!sources.isHeard(source, nowNanos) && !(stays && mayYetAnswer(source, nowNanos))) {
+      if (isOpen) changes.leaving(Reason.SILENT);
       source.fellSilent();
       writeOff(source, nowNanos);
-    } else if (subscription == null) {
-      return;
-    } else if (subscription.verdict() == Verdict.NEEDS_SNAPSHOT) {
-      startOver(nowNanos);
-      if (mayPull) snapshot = new SnapshotPull(context, source, supply, tally, nowNanos);
-    } else if (!isOpen || move != null) {
-      boolean isCalm =
-          mayPull
-              && sources.behindNanos(source, nowNanos) == 0
-              && !source.link().inbound().limited();
-      subscription.stop(isCalm && reason == Reason.PLANNED ? Stop.SOON : Stop.NOW);
+    } else if (source.subscription() instanceof Subscription subscription) {
+      if (subscription.verdict() == Verdict.NEEDS_SNAPSHOT) startAfresh(source, nowNanos);
+      else if (!stays) subscription.stop(mayStopSoon(source, nowNanos) ? Stop.SOON : Stop.NOW);
     }
+  }
+
+  /**
+   * An only parent keeps what it has in flight, in case its link has just grown longer. While no
+   * other region offers the lane it is kept for longer, so that it starts as soon as a cut heals.
+   */
+  private boolean mayYetAnswer(Source parent, long nowNanos) {
+    return parent.link().silenceNanos(nowNanos) < Beats.FORGET_NANOS
+        || !policy.allHaveAnswered(nowNanos);
+  }
+
+  private boolean mayStopSoon(Source parent, long nowNanos) {
+    return mayPull
+        && changes.reason() == Reason.PLANNED
+        && sources.behindNanos(parent, nowNanos) == 0
+        && !parent.link().inbound().limited();
+  }
+
+  /** What is held past the snapshot is still of use, unless the lane's history is replaced. */
+  private void startAfresh(Source source, long nowNanos) {
+    boolean isReplaced = !source.isOfEpoch(supply.mark().epoch());
+    detach(nowNanos);
+    if (isReplaced) reassembly.clear();
+    if (!mayPull) return;
+    state = new Snapshotting(new SnapshotPull(context, source, supply, tally, nowNanos));
   }
 
   private void order(Source source, Subscription subscription, long nowNanos) {
@@ -276,19 +323,10 @@ final class Puller {
   }
 
   private void startOverIfNeeded(long nowNanos) {
-    if (reassembly.fitsLane()) return;
-    startOver(nowNanos);
+    if (reassembly.followLane()) return;
+    if (!(state instanceof Snapshotting)) detach(nowNanos);
+    reassembly.clear();
     mayPull = false; // Until it is known again that no neighbour has more.
-  }
-
-  private void startOver(long nowNanos) {
-    for (var source : sources.all()) if (source.owesAnything()) writeOff(source, nowNanos);
-    reassembly = newReassembly();
-    parent = null;
-  }
-
-  private Reassembly newReassembly() {
-    return new Reassembly(supply, tally, 3 * windowBytes);
   }
 
   /**
@@ -296,7 +334,7 @@ final class Puller {
    * other, so there the time in transit counts, and their word cannot keep itself fresh.
    */
   private void noteFed(WanLink link, long unfedNanos, long nowNanos) {
-    var source = snapshot == null ? parent : snapshot.source();
+    var source = state instanceof Snapshotting(var pull) ? pull.source() : presentParent();
     if (source == null || !source.link().equals(link)) return;
     boolean isRooted = source.isHome() || isAcceptedBy(source);
     supply.fedAt(nowNanos - unfedNanos - (isRooted ? 0 : link.roundTripNanos()));
@@ -307,24 +345,10 @@ final class Puller {
     return subscription != null && subscription.verdict() == Verdict.ACCEPTED;
   }
 
-  private void accepted(Region region) {
-    supply.setDisputed(false);
-    if (lastParent != null && !region.equals(lastParent)) {
-      tally.routeChanged();
-      LOG.log(
-          System.Logger.Level.INFO,
-          "lane {0} now comes from {1}, not {2}: {3}",
-          supply.id(),
-          region,
-          lastParent,
-          reason.text);
-    }
-    lastParent = region;
-  }
-
   private void report(Source source, long nowNanos) {
     var subscription = source.subscription();
     if (subscription != null) subscription.repeatOrder(nowNanos);
+    var parent = presentParent();
     boolean isFedWhole = parent() != null && context.neighbourhood().side().isMajority();
     List<Bulletin> news =
         source.equals(parent)

@@ -61,6 +61,18 @@ final class Ranges {
     return gaps;
   }
 
+  /** The parts of a range that are in the set, in order. */
+  List<Range> within(long from, long until) {
+    var parts = new ArrayList<Range>(1);
+    long at = from;
+    for (var gap : gaps(from, until)) {
+      if (gap.from() > at) parts.add(new Range(at, gap.from()));
+      at = gap.until();
+    }
+    if (at < until) parts.add(new Range(at, until));
+    return parts;
+  }
+
   void clear() {
     ends.clear();
   }

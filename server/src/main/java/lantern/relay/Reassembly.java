@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.TreeMap;
 import lantern.log.Entry;
 import lantern.log.LogId;
+import lantern.relay.Message.Held;
 import lantern.relay.Ranges.Range;
 import lantern.relay.WanMessage.Piece;
 import lantern.relay.WanMessage.Watermark;
@@ -14,6 +15,9 @@ import lantern.relay.WanMessage.Watermark;
  * Puts entries together from the pieces that any region sends, and stores them in order. Every byte
  * past the lane's mark is in just one of three states: held here, owed by one source, or wanted. So
  * none is asked for twice unless a source has let go of it.
+ *
+ * <p>It belongs to the lane, and outlives the puller's duty. A byte stays held until the lane has
+ * it, by whatever way, or until it proves to be of another history.
  */
 final class Reassembly {
   record Holes(List<Range> ranges, long bytes) {}
@@ -45,22 +49,74 @@ final class Reassembly {
     this.tally = tally;
     this.maxBytes = maxBytes;
     this.mark = supply.mark();
-    this.guard = start();
+    clear();
+  }
+
+  /** Only for when the lane, or the pieces, are of a history that has been lost. */
+  void clear() {
+    mark = supply.mark();
+    guard = start();
+    bytes = 0;
+    broken = false;
+    entries.clear();
+    watermarks.clear();
+    held.clear();
+    wanted.clear();
     wanted.add(start(), Offsets.END);
   }
 
-  /** False once the lane has changed some other way, or the pieces were of another history. */
-  boolean fitsLane() {
-    return !broken && mark.equals(supply.mark());
+  /**
+   * Lets go of what the lane has been given some other way. False if the rest may be of another
+   * history than the lane, and must be cleared.
+   */
+  boolean followLane() {
+    var present = supply.mark();
+    boolean isSameHistory = mark.position() == 0 || present.epoch().equals(mark.epoch());
+    if (present.position() > mark.position() && isSameHistory) {
+      mark = present;
+      var passed = entries.headMap(mark.position(), true);
+      for (byte[] entry : passed.values()) bytes -= entry.length;
+      passed.clear();
+      watermarks.clear();
+      held.remove(0, start());
+      wanted.remove(0, start());
+      reached(start());
+    }
+    return !broken && mark.equals(present);
   }
 
-  /** Whether something before the guard is still to be stored. */
-  boolean isUnfinished() {
-    return Offsets.position(guard) > mark.position() + 1;
+  boolean isEmpty() {
+    return entries.isEmpty();
   }
 
-  boolean hasNextEntry() {
-    return isWhole(mark.position() + 1);
+  /** All that is held, for the neighbour that takes over. */
+  List<Held> copy() {
+    var copy = new ArrayList<Held>();
+    entries.forEach(
+        (position, entry) -> {
+          long start = Offsets.startOf(position);
+          for (var range : held.within(start, start + entry.length)) {
+            int length = (int) (range.until() - range.from());
+            int inEntry = Offsets.inEntry(range.from());
+            copy.add(asHeld(new Piece(0, range.from(), entry.length, entry, inEntry, length)));
+          }
+        });
+    return copy;
+  }
+
+  Held asHeld(Piece piece) {
+    return new Held(supply.id(), mark.epoch(), guard, piece);
+  }
+
+  /** Takes a piece from a neighbour, and returns whether any of it is new here. */
+  boolean inherit(Held given) {
+    if (!followLane()) return false;
+    // Positions mean nothing across epochs. An empty lane has none yet.
+    boolean isEitherEmpty = mark.position() == 0 || given.epoch().equals(Entry.NONE.epoch());
+    if (!isEitherEmpty && !given.epoch().equals(mark.epoch())) return false;
+    // Under an open subscription, only its parent may raise the guard.
+    if (wantsTail()) reached(given.guard());
+    return freshBytes(given.piece()) > 0 && put(given.piece());
   }
 
   /** Leaves out the entry that is next and not yet whole, so that no size of entry can block it. */
@@ -73,20 +129,29 @@ final class Reassembly {
     return next == null || isWhole(mark.position() + 1) ? sum : Math.max(0, sum - next.length);
   }
 
-  void add(Piece piece) {
-    long position = Offsets.position(piece.offset());
-    int from = Offsets.inEntry(piece.offset());
+  /** Takes a piece from another region, and returns whether any of it is new here. */
+  boolean add(Piece piece) {
+    int fresh = freshBytes(piece);
+    tally.receivedPiece(piece.length(), piece.length() - fresh);
+    if (fresh == 0 && Offsets.inEntry(piece.offset()) == 0) {
+      tally.receivedAgain(Entry.eventCountOf(piece.source()));
+    }
+    return fresh > 0 && put(piece);
+  }
+
+  private int freshBytes(Piece piece) {
     int fresh = 0;
-    for (var gap : held.gaps(Math.max(piece.offset(), start()), piece.offset() + piece.length())) {
+    for (var gap : missing(piece.offset(), piece.offset() + piece.length())) {
       fresh += (int) (gap.until() - gap.from());
     }
-    tally.receivedPiece(piece.length(), piece.length() - fresh);
-    if (from == 0 && fresh == 0) tally.receivedAgain(Entry.eventCountOf(piece.source()));
-    if (fresh == 0) return;
+    return fresh;
+  }
 
+  private boolean put(Piece piece) {
+    long position = Offsets.position(piece.offset());
     byte[] entry = entries.get(position);
     if (entry == null) {
-      if (bytes > maxBytes && position > mark.position() + 1) return; // As good as lost.
+      if (bytes > maxBytes && position > mark.position() + 1) return false; // As good as lost.
       entry = new byte[piece.entryBytes()];
       entries.put(position, entry);
       bytes += entry.length;
@@ -95,9 +160,11 @@ final class Reassembly {
       hold(Offsets.startOf(position) + entry.length, Offsets.startOf(position + 1));
     }
     broken |= entry.length != piece.entryBytes();
-    if (broken) return;
+    if (broken) return false;
+    int from = Offsets.inEntry(piece.offset());
     System.arraycopy(piece.source(), piece.start(), entry, from, piece.length());
     hold(piece.offset(), piece.offset() + piece.length());
+    return true;
   }
 
   /** A source owes these no longer. Those that have not arrived are wanted again. */

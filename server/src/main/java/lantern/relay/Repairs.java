@@ -68,11 +68,6 @@ final class Repairs {
     return reassembly.firstHole() == Offsets.END ? Long.MAX_VALUE : nowNanos + Beats.FAST_NANOS;
   }
 
-  /** Whether some source has more than the lane, and so could fill its first hole. */
-  boolean canProgress(@Nullable Source parent, long nowNanos) {
-    return helpers(parent, nowNanos).stream().anyMatch(it -> it.position() > supply.position());
-  }
-
   /**
    * The room that other regions' links have for what the parent's has none for. A backlog that is
    * shrinking anyway is spread only over those that the plan leaves free.

@@ -11,6 +11,7 @@ import lantern.relay.WanMessage.Advert;
 import lantern.relay.WanMessage.Head;
 import lantern.relay.WanMessage.Request;
 import lantern.relay.WanMessage.Served;
+import lantern.topic.Epoch;
 import lantern.wan.Grant;
 import lantern.wan.WanLink;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +141,10 @@ final class Source {
     return advert != null
         && position() > mark.position()
         && (mark.position() == 0 || advert.epoch().equals(mark.epoch()));
+  }
+
+  boolean isOfEpoch(Epoch epoch) {
+    return advert != null && advert.epoch().equals(epoch);
   }
 
   /** Whether its link cannot keep up with what it is asked for. */

@@ -78,20 +78,43 @@ final class Sources {
    */
   long silentAtNanos(Source source, long nowNanos) {
     if (source.advert() == null) return nowNanos;
-    long dueAtNanos = source.dueAtNanos(nowNanos) + graceNanos;
-    if (!source.owesAnything()) return dueAtNanos + PATIENCE_NANOS;
-    long atNanos = dueAtNanos + Beats.PAUSE_NANOS;
-    for (var witness : polled.values()) {
-      if (witness.equals(source) || !witness.region().equals(source.region())) continue;
-      long overdueAtNanos = witness.dueAtNanos(nowNanos) + graceNanos + PATIENCE_NANOS;
-      if (witness.advert() == null || overdueAtNanos < dueAtNanos) continue; // It went first.
-      // A sender that has asked for much slack may outlast its neighbours' patience, and not know.
-      boolean isSteady = source.link().peerSlackNanos() < Beats.PAUSE_NANOS / 3;
-      if (isSteady && witness.hasGivenUp(source)) return dueAtNanos + PATIENCE_NANOS;
-      long regionAtNanos = context.wan().heardAtNanos(source.region()) + PATIENCE_NANOS;
-      atNanos = Math.min(atNanos, Math.max(overdueAtNanos, regionAtNanos));
+    long dueAtNanos = dueAtNanos(source, nowNanos);
+    long overdueAtNanos = dueAtNanos + PATIENCE_NANOS;
+    if (!source.owesAnything() || isReportedGone(source, nowNanos)) return overdueAtNanos;
+    long pauseOverAtNanos = dueAtNanos + Beats.PAUSE_NANOS;
+    return Math.clamp(regionQuietAtNanos(source, nowNanos), overdueAtNanos, pauseOverAtNanos);
+  }
+
+  private boolean isReportedGone(Source source, long nowNanos) {
+    // A sender that has asked for much slack may outlast its neighbours' patience, and not know.
+    if (source.link().peerSlackNanos() >= Beats.PAUSE_NANOS / 3) return false;
+    for (var other : polled.values()) {
+      if (isWitness(other, source, nowNanos) && other.hasGivenUp(source)) return true;
     }
-    return Math.max(atNanos, dueAtNanos + PATIENCE_NANOS);
+    return false;
+  }
+
+  /** When a witness will be overdue too, with nothing heard from anyone in their region. */
+  private long regionQuietAtNanos(Source source, long nowNanos) {
+    long witnessDueAtNanos = Long.MAX_VALUE - PATIENCE_NANOS;
+    for (var other : polled.values()) {
+      if (!isWitness(other, source, nowNanos)) continue;
+      witnessDueAtNanos = Math.min(witnessDueAtNanos, dueAtNanos(other, nowNanos));
+    }
+    long regionHeardAtNanos = context.wan().heardAtNanos(source.region());
+    return Math.max(witnessDueAtNanos, regionHeardAtNanos) + PATIENCE_NANOS;
+  }
+
+  /** A witness is a neighbour of the source that did not fall silent before it. */
+  private boolean isWitness(Source other, Source source, long nowNanos) {
+    return !other.equals(source)
+        && other.region().equals(source.region())
+        && other.advert() != null
+        && dueAtNanos(other, nowNanos) + PATIENCE_NANOS >= dueAtNanos(source, nowNanos);
+  }
+
+  private long dueAtNanos(Source source, long nowNanos) {
+    return source.dueAtNanos(nowNanos) + graceNanos;
   }
 
   boolean isHeard(Source source, long nowNanos) {

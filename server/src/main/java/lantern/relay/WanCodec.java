@@ -86,12 +86,7 @@ final class WanCodec {
           case Request m ->
               write(out.choice(Tag.REQUEST).number(m.series()).number(m.number()), m.ranges());
           case Advert m -> write(out.choice(Tag.ADVERT), m);
-          case Piece m ->
-              out.choice(Tag.PIECE)
-                  .number(m.tag())
-                  .number(m.offset())
-                  .number(m.entryBytes())
-                  .bytes(m.source(), m.start(), m.length());
+          case Piece m -> write(out.choice(Tag.PIECE), m);
           case Progress m -> write(out.choice(Tag.PROGRESS), m);
           case Head m -> write(out.choice(Tag.HEAD), m);
           case Served m -> out.choice(Tag.SERVED).number(m.series()).number(m.throughNumber());
@@ -182,7 +177,12 @@ final class WanCodec {
     return ranges;
   }
 
-  private static Piece piece(WireReader in) {
+  static WireWriter write(WireWriter out, Piece m) {
+    out.number(m.tag()).number(m.offset()).number(m.entryBytes());
+    return out.bytes(m.source(), m.start(), m.length());
+  }
+
+  static Piece piece(WireReader in) {
     int tag = id(in);
     long offset = offset(in);
     int entryBytes = in.below(Entry.MAX_BYTES + 1);
@@ -197,7 +197,7 @@ final class WanCodec {
     return in.below(Integer.MAX_VALUE);
   }
 
-  private static long offset(WireReader in) {
+  static long offset(WireReader in) {
     return Math.min(in.count(), Offsets.END);
   }
 

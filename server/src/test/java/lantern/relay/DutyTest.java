@@ -32,7 +32,16 @@ class DutyTest {
     var lane = new LaneId(new Region("lisbon"), 0);
     var status =
         new LaneStatus(
-            lane, Entry.NONE.logId(), Fitness.FIT, true, 1, neighbours, null, false, List.of());
+            lane,
+            Entry.NONE.logId(),
+            Fitness.FIT,
+            true,
+            1,
+            neighbours,
+            null,
+            false,
+            List.of(),
+            null);
     var neighbour =
         new Peer(null, new Peer.Rank(true, Fitness.FIT, 1, new ReplicaId("sydney-2")), status);
     duty.review(

@@ -36,7 +36,18 @@ class MessageCodecTest {
               Room.FULL,
               List.of(
                   new LaneStatus(
-                      LANE, ENTRY.logId(), Fitness.BEHIND, true, 4, Claim.READY, ID, false, SEEN))),
+                      LANE,
+                      ENTRY.logId(),
+                      Fitness.BEHIND,
+                      true,
+                      4,
+                      Claim.READY,
+                      ID,
+                      false,
+                      SEEN,
+                      ID))),
+          new Message.Held(
+              LANE, ENTRY.epoch(), 9, new WanMessage.Piece(0, 3, 8, new byte[] {1, 2}, 0, 2)),
           new Message.Pull(LANE, 1, ENTRY.logId(), 2, 1),
           new Message.Credit(LANE, 1, 2, 3),
           new Message.Stop(LANE, 1),
