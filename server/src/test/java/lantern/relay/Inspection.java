@@ -3,6 +3,7 @@ package lantern.relay;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import lantern.cluster.LaneId;
 import lantern.cluster.ReplicaId;
 import lantern.wan.Datagram;
@@ -45,13 +46,24 @@ public final class Inspection {
     }
   }
 
-  public static void forEachSlice(byte[] datagram, Consumer<Slice> action) {
+  /** Whether a replica has these bytes of a lane, in its log or among its pieces. */
+  public static boolean holds(Relay relay, LaneId lane, Slice slice) {
+    long from = Offsets.startOf(slice.position) + slice.from;
+    var reassembly = relay.lane(lane).intake().reassembly();
+    return relay.lane(lane).supply().position() >= slice.position
+        || reassembly.missing(from, from + slice.bytes.length).isEmpty();
+  }
+
+  /** Gives the lane's key for each message to a puller, and then each piece. */
+  public static void readDownstream(byte[] datagram, IntConsumer lanes, Consumer<Slice> slices) {
     for (var in : Datagram.messages(datagram, Wan.User.RELAY)) {
       int laneKey = in.int32();
-      if (WanCodec.read(in) instanceof WanMessage.Piece piece) {
+      var message = WanCodec.read(in);
+      if (message instanceof WanMessage.Downstream) lanes.accept(laneKey);
+      if (message instanceof WanMessage.Piece piece) {
         long position = Offsets.position(piece.offset());
         int from = Offsets.inEntry(piece.offset());
-        action.accept(new Slice(laneKey, position, piece.entryBytes(), from, piece.source()));
+        slices.accept(new Slice(laneKey, position, piece.entryBytes(), from, piece.source()));
       }
     }
   }

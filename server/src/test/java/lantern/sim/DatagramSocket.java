@@ -76,7 +76,7 @@ final class DatagramSocket implements Datagrams {
         delayNanos,
         () -> {
           if (path.cuts > 0 || peer.socket.unread >= BUFFERED_DATAGRAMS) return;
-          world.relayJudge.arrived(process.machine, remote, datagram, sentAtNanos);
+          world.relayJudge.arrived(process.machine, peer, datagram, sentAtNanos);
           peer.socket.unread++;
           peer.input(() -> peer.socket.read(process.machine, datagram));
         });

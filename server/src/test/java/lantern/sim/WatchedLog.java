@@ -60,7 +60,7 @@ final class WatchedLog implements LaneLog {
   @Override
   public void clear() {
     machine.world.trace(machine + " clears " + lane + " at " + log.last().position());
-    machine.world.relayJudge.noteLoss(machine);
+    machine.world.relayJudge.noteLoss(machine, lane);
     wasDropped |= log.last().position() > 0;
     shownSyncedThrough = 0;
     log.clear();

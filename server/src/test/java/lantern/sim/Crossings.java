@@ -1,0 +1,185 @@
+package lantern.sim;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static lantern.sim.Judge.require;
+import static lantern.sim.Silences.LEASE_NANOS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.cluster.LaneId;
+import lantern.cluster.Region;
+import lantern.log.Entry;
+import lantern.relay.Inspection;
+import lantern.relay.Inspection.Slice;
+
+/**
+ * Follows every piece that crosses into a region, and judges a second copy by what became of the
+ * first. That must have been lost, or in flight on a path that fell silent, or held by a replica
+ * that failed or was cut off. No fault of a link excuses a piece that was held and then dropped.
+ */
+final class Crossings {
+  private static final long REORDER_NANOS = MILLISECONDS.toNanos(15);
+
+  private record Place(Region region, int laneKey, long position, int entryBytes) {}
+
+  private record LaneCopy(Machine machine, int laneKey) {}
+
+  private sealed interface Fate {}
+
+  /** Its process has yet to take it. */
+  private record InFlight() implements Fate {}
+
+  /**
+   * @param cameInSilence its path had fallen silent by then, so another may have been asked for it
+   */
+  private record Held(Instance by, long atNanos, boolean cameInSilence) implements Fate {}
+
+  private static final class Copy {
+    final Slice slice;
+    final Machine from;
+    final Machine to;
+    final long sentAtNanos;
+
+    /** Later datagrams overtook it by so much that it had to be taken for lost. */
+    final boolean wasLost;
+
+    Fate fate = new InFlight();
+
+    Copy(Slice slice, Machine from, Machine to, long sentAtNanos, boolean wasLost) {
+      this.slice = slice;
+      this.from = from;
+      this.to = to;
+      this.sentAtNanos = sentAtNanos;
+      this.wasLost = wasLost;
+    }
+
+    @Override
+    public String toString() {
+      return "bytes from %d of %d in entry %d, sent by %s to %s at %d ms"
+          .formatted(
+              slice.from(),
+              slice.entryBytes(),
+              slice.position(),
+              from,
+              to,
+              sentAtNanos / 1_000_000);
+    }
+  }
+
+  private final World world;
+  private final Silences silences;
+  private final Map<Integer, LaneId> lanes = new HashMap<>();
+  private final Map<Place, List<Copy>> copies = new HashMap<>();
+  private final Map<LaneCopy, Long> droppedAtNanos = new HashMap<>();
+  private final Map<Instance, List<Copy>> inFlight = new HashMap<>();
+
+  /** By the numbers of the sender and the receiver. */
+  private final long[][] newestSentAtNanos;
+
+  private long secondCopies;
+
+  Crossings(World world, Silences silences) {
+    this.world = world;
+    this.silences = silences;
+    this.newestSentAtNanos = new long[world.machines.size()][world.machines.size()];
+    world.topology.lanes().forEach(lane -> lanes.put(Inspection.keyOf(lane), lane));
+  }
+
+  long secondCopies() {
+    return secondCopies;
+  }
+
+  void noteDropped(Machine machine, LaneId lane) {
+    droppedAtNanos.put(new LaneCopy(machine, Inspection.keyOf(lane)), world.time.nowNanos());
+  }
+
+  void arrived(Machine from, Instance process, byte[] datagram, long sentAtNanos) {
+    var to = process.machine;
+    long newestNanos = Math.max(newestSentAtNanos[from.number][to.number], sentAtNanos);
+    newestSentAtNanos[from.number][to.number] = newestNanos;
+    boolean wasLost = newestNanos - sentAtNanos > REORDER_NANOS;
+    Inspection.readDownstream(
+        datagram,
+        laneKey -> silences.heardLane(from, to, laneKey),
+        slice -> {
+          var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
+          requireOneCopy(copy);
+          if (process.hasEnded()) return;
+          inFlight.computeIfAbsent(process, _ -> new ArrayList<>()).add(copy);
+        });
+  }
+
+  /** Notes which of the pieces that have reached a process it has now taken. */
+  void turned(Instance process) {
+    var waiting = inFlight.get(process);
+    if (waiting == null) return;
+    for (var copy : waiting) {
+      if (holds(process, copy)) {
+        copy.fate = new Held(process, world.time.nowNanos(), wasOnSilentPath(copy));
+      }
+    }
+    long longAgoNanos = world.time.nowNanos() - 3 * LEASE_NANOS;
+    waiting.removeIf(copy -> copy.fate instanceof Held || copy.sentAtNanos < longAgoNanos);
+    if (waiting.isEmpty()) inFlight.remove(process);
+  }
+
+  private void requireOneCopy(Copy second) {
+    var slice = second.slice;
+    var place = new Place(second.to.region, slice.laneKey(), slice.position(), slice.entryBytes());
+    var earlier = copies.computeIfAbsent(place, _ -> new ArrayList<>(1));
+    var same = earlier.stream().filter(it -> it.slice.repeats(slice)).toList();
+    earlier.add(second);
+    if (same.isEmpty()) return;
+    if (world.settings.steadyClocks()) same.forEach(first -> judge(first, second));
+    if (slice.entryBytes() == Entry.HEADER_BYTES) return;
+    secondCopies++;
+    world.count("pieces that reached a region again after a failure");
+  }
+
+  private void judge(Copy first, Copy second) {
+    boolean wasDropped = first.fate instanceof Held held && wasDropped(first, held);
+    if (!wasDropped && isExcused(first, second)) return;
+    world.trace(
+        "%s: %s came again as %s".formatted(lanes.get(first.slice.laneKey()), first, second));
+    require(!wasDropped, "a running replica that keeps its lane drops no piece of it");
+    require(false, "no piece reaches a region twice without a failure to explain it");
+  }
+
+  private boolean wasDropped(Copy copy, Held held) {
+    var laneCopy = new LaneCopy(copy.to, copy.slice.laneKey());
+    boolean keptLane = droppedAtNanos.getOrDefault(laneCopy, -1L) < held.atNanos;
+    return !held.by.hasEnded() && keptLane && !holds(held.by, copy);
+  }
+
+  private boolean isExcused(Copy first, Copy second) {
+    boolean firstCameInSilence =
+        switch (first.fate) {
+          case InFlight _ -> wasOnSilentPath(first);
+          case Held held -> held.cameInSilence;
+        };
+    return first.wasLost
+        || second.wasLost
+        || firstCameInSilence
+        || wasOnSilentPath(second)
+        || wasHeldApart(first, second.to)
+        || wasHeldApart(second, first.to);
+  }
+
+  private boolean wasOnSilentPath(Copy copy) {
+    return silences.wasSilentSince(copy.sentAtNanos, copy.from, copy.to, copy.slice.laneKey());
+  }
+
+  /** Whether the replica that it was sent to has failed, or could not pass it to this neighbour. */
+  private boolean wasHeldApart(Copy copy, Machine neighbour) {
+    var back = world.wires.path(copy.to, copy.from);
+    long askedAtNanos = copy.sentAtNanos - 2 * LEASE_NANOS - back.delayNanos - back.extraNanos;
+    return silences.wasApartSince(askedAtNanos, copy.to, neighbour);
+  }
+
+  private boolean holds(Instance process, Copy copy) {
+    return Inspection.holds(
+        RelayJudge.relay(process.machine), lanes.get(copy.slice.laneKey()), copy.slice);
+  }
+}

@@ -1,0 +1,94 @@
+package lantern.sim;
+
+import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.VIRGINIA;
+import static lantern.sim.RoutingTest.assertBelow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import lantern.relay.Inspection;
+import org.junit.jupiter.api.Test;
+
+/** What has reached a region does not cross again, whoever pulls next. */
+class HandoffTest {
+  /** Its link drops all but the small last piece of each entry, so it can store nothing. */
+  @Test
+  void aPullerThatResignsPassesOnThePiecesBehindAHole() {
+    var feeds = new Feeds(Settings.of(1, 2).withLanes(1)).load(30_000);
+    var puller = pullerOf(feeds);
+    feeds.world.wires.path(feeds.world.in(LISBON).getFirst(), puller).carriedBytes = 600;
+    feeds.run(1);
+
+    drain(puller);
+
+    assertFedOnce(feeds.run(10), puller);
+  }
+
+  @Test
+  void soDoesOneWhoseDiskHasStopped() {
+    var usual = Settings.of(1, 3);
+    var feeds = new Feeds(new Settings(usual.replicas(), 1, usual.retention(), true, true, false));
+    var puller = pullerOf(feeds.load(40_000));
+
+    puller.hangDisk();
+
+    assertFedOnce(feeds.run(10), puller);
+  }
+
+  /** Parents hand over too, so a resigning puller soon knows of nobody who could fill its holes. */
+  @Test
+  void pullersOfEveryRegionHandOverBehindAFullEgress() {
+    var feeds = new Feeds(Settings.of(3, 3, 3).withLanes(3));
+    var world = feeds.world;
+    feeds.loadLanes(LISBON, 300_000, 1, 2, 3);
+    Bottleneck.capEgress(world, world.in(LISBON), 280_000);
+    for (int index = 0; index < 3; index++) {
+      int place = index;
+      var leavers = List.of(0, 1, 2).stream().map(it -> world.in(it).get(place)).toList();
+      leavers.forEach(HandoffTest::drain);
+      feeds.run(4);
+      leavers.forEach(machine -> machine.kill().start());
+      feeds.run(3);
+    }
+
+    assertTrue(feeds.bytesReceived(VIRGINIA) > 0);
+  }
+
+  /** It is given up on that word after 120 ms, and what was on its way then comes twice. */
+  @Test
+  void aParentThatItsNeighboursHaveLostHasFallenSilent() {
+    var feeds = new Feeds(Settings.of(3, 1).withLanes(1)).load(40_000);
+    var world = feeds.world;
+    var lane = world.topology.lanes(feeds.home).getFirst();
+    var child = world.in(VIRGINIA).getFirst();
+    var parent = world.machine(Inspection.parent(RelayJudge.relay(child), lane));
+    var others = world.in(LISBON).stream().filter(it -> !it.equals(parent)).toList();
+    others.forEach(other -> world.wires.path(parent, other).cuts++);
+    for (int step = 0; step < 8; step++) {
+      world.wires.path(parent, child).extraNanos += Duration.ofMillis(250).toNanos();
+      world.runFor(Duration.ofMillis(280));
+    }
+
+    assertBelow(1000, feeds.run(5).worstLagMillis(List.of(child), 1));
+  }
+
+  private static Machine pullerOf(Feeds feeds) {
+    return feeds.world.in(VIRGINIA).stream()
+        .filter(it -> !it.process.report().relay().feeds().isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void drain(Machine machine) {
+    var process = machine.process;
+    process.input(() -> process.replica.drain(process.nowNanos()));
+  }
+
+  private static void assertFedOnce(Feeds feeds, Machine former) {
+    var others = feeds.world.in(VIRGINIA).stream().filter(it -> !it.equals(former)).toList();
+    assertBelow(1000, feeds.worstLagMillis(others, 2));
+    assertEquals(0, feeds.world.relayJudge.secondCopies());
+  }
+}

@@ -1,0 +1,179 @@
+package lantern.sim;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.cluster.Region;
+
+/**
+ * Knows which paths have fallen silent, and which replicas have failed. A path is silent when what
+ * was due on it is 300 ms late, or 120 ms if its sender's whole region is quiet or a neighbour has
+ * lost the sender. Between regions only the network's silence counts, so a pause excuses nothing.
+ */
+final class Silences {
+  /** A sender that cannot be told to stop goes on for this long, and a trip's time. */
+  static final long LEASE_NANOS = SECONDS.toNanos(1);
+
+  /** As often as the shortest fault lasts. */
+  private static final long SURVEY_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(300);
+  private static final long WITNESSED_SILENCE_NANOS = MILLISECONDS.toNanos(120) - SURVEY_NANOS;
+
+  /** A choked link may bring other lanes, and none of one lane's four adverts a second. */
+  private static final long LANE_SILENCE_NANOS = MILLISECONDS.toNanos(3900);
+
+  /** Pullers that were apart have this long to agree which of them stays. */
+  private static final long REUNION_NANOS = SECONDS.toNanos(6);
+
+  private record LanePath(Machine from, Machine to, int laneKey) {}
+
+  private final World world;
+  private final List<Region> regions;
+  private final int[] regionOf;
+  private final Instance[] processes;
+  private final Map<LanePath, Long> laneHeardAtNanos = new HashMap<>();
+  private final Map<LanePath, Long> laneSilentUntilNanos = new HashMap<>();
+
+  // By the numbers of machines, the sender's first, and of regions.
+  private final long[][] heardAtNanos;
+  private final long[][] regionHeardAtNanos;
+  private final long[][] faultUntilNanos;
+  private final long[][] silentUntilNanos;
+  private final long[] lostToNeighbourAtNanos;
+  private final long[] failedAtNanos;
+  private final long[] diedAtNanos;
+  private final long[] troubledAtNanos;
+
+  Silences(World world) {
+    int machines = world.machines.size();
+    this.world = world;
+    this.regions = world.topology.regions();
+    this.regionOf = world.machines.stream().mapToInt(it -> regions.indexOf(it.region)).toArray();
+    this.processes = new Instance[machines];
+    this.heardAtNanos = new long[machines][machines];
+    this.regionHeardAtNanos = new long[regions.size()][machines];
+    this.faultUntilNanos = new long[machines][machines];
+    this.silentUntilNanos = new long[machines][machines];
+    this.lostToNeighbourAtNanos = new long[machines];
+    this.failedAtNanos = new long[machines];
+    this.diedAtNanos = new long[machines];
+    this.troubledAtNanos = new long[regions.size()];
+    if (regions.size() > 1) survey();
+  }
+
+  void noteFailure(Machine machine) {
+    failedAtNanos[machine.number] = world.time.nowNanos();
+    troubledAtNanos[regionOf[machine.number]] = world.time.nowNanos();
+  }
+
+  void heardNeighbour(Machine from, Machine to) {
+    heardAtNanos[from.number][to.number] = world.time.nowNanos();
+  }
+
+  void heardDatagram(Machine from, Machine to) {
+    noteSilence(from, to);
+    heardAtNanos[from.number][to.number] = world.time.nowNanos();
+    regionHeardAtNanos[regionOf[from.number]][to.number] = world.time.nowNanos();
+  }
+
+  /** A datagram has brought something that a lane's source says to a puller. */
+  void heardLane(Machine from, Machine to, int laneKey) {
+    var path = new LanePath(from, to, laneKey);
+    Long lastNanos = laneHeardAtNanos.put(path, world.time.nowNanos());
+    if (lastNanos != null
+        && world.time.nowNanos() - lastNanos > LANE_SILENCE_NANOS
+        && isFaulty(from, to)) {
+      laneSilentUntilNanos.put(path, toldAtNanos(from, to));
+    }
+  }
+
+  /** A path is silent too if orders cannot cross it, or if its sender has died. */
+  boolean wasSilentSince(long nanos, Machine from, Machine to, int laneKey) {
+    return diedAtNanos[from.number] >= nanos
+        || silentUntilNanos[from.number][to.number] >= nanos
+        || silentUntilNanos[to.number][from.number] >= nanos
+        || laneSilentUntilNanos.getOrDefault(new LanePath(from, to, laneKey), -1L) >= nanos;
+  }
+
+  /** Whether a replica has failed, or could not be heard by this neighbour. */
+  boolean wasApartSince(long nanos, Machine machine, Machine neighbour) {
+    return failedAtNanos[machine.number] >= nanos
+        || silentUntilNanos[machine.number][neighbour.number] >= nanos;
+  }
+
+  /** Whether anything has lately been wrong with a region's replicas, or the paths between them. */
+  boolean isTroubled(Region region) {
+    return world.time.nowNanos() - troubledAtNanos[regions.indexOf(region)] <= REUNION_NANOS;
+  }
+
+  private void survey() {
+    long nowNanos = world.time.nowNanos();
+    for (var from : world.machines) {
+      var process = from.process;
+      boolean isSame = process != null && process == processes[from.number];
+      boolean isAway = !isSame || process.isPaused();
+      boolean isFrozen = isAway && (!isSame || nowNanos - process.disturbedAtNanos > SILENCE_NANOS);
+      if (isFrozen || from.isDiskAiling() || isDamaged(process)) noteFailure(from);
+      if (!isSame) diedAtNanos[from.number] = nowNanos;
+      processes[from.number] = process;
+      for (var to : world.machines) {
+        var path = world.wires.path(from, to);
+        boolean isFaulty =
+            path.cuts > 0
+                || path.loss > 0
+                || path.extraNanos > 0
+                || isFull(path.bottleneck)
+                || isFull(path.egress);
+        if (from.region.equals(to.region)) {
+          if (isFaulty || isAway) troubledAtNanos[regionOf[from.number]] = nowNanos;
+        } else if (isFaulty) {
+          faultUntilNanos[from.number][to.number] = nowNanos + path.delayNanos + SILENCE_NANOS;
+        }
+        noteSilence(from, to);
+      }
+    }
+    world.time.after(SURVEY_NANOS, this::survey);
+  }
+
+  /** Within a region, a neighbour that is not heard is cut off, whatever the cause. */
+  private void noteSilence(Machine from, Machine to) {
+    long nowNanos = world.time.nowNanos();
+    long quietNanos = nowNanos - heardAtNanos[from.number][to.number];
+    if (from.region.equals(to.region)) {
+      if (quietNanos <= SILENCE_NANOS || from.equals(to) || !isTroubled(to.region)) return;
+      silentUntilNanos[from.number][to.number] = nowNanos;
+      if (to.isUp()) lostToNeighbourAtNanos[from.number] = nowNanos;
+      return;
+    }
+    long regionQuietNanos = nowNanos - regionHeardAtNanos[regionOf[from.number]][to.number];
+    boolean isReportedGone = nowNanos - lostToNeighbourAtNanos[from.number] < LEASE_NANOS;
+    boolean isSilent =
+        quietNanos > (isReportedGone ? WITNESSED_SILENCE_NANOS : SILENCE_NANOS)
+            || regionQuietNanos > WITNESSED_SILENCE_NANOS;
+    if (isSilent && isFaulty(from, to)) {
+      silentUntilNanos[from.number][to.number] = toldAtNanos(from, to);
+    }
+  }
+
+  private boolean isFaulty(Machine from, Machine to) {
+    return world.time.nowNanos() < faultUntilNanos[from.number][to.number];
+  }
+
+  /** By when a sender that is given up now has stopped. */
+  private long toldAtNanos(Machine from, Machine to) {
+    var back = world.wires.path(to, from);
+    return world.time.nowNanos() + LEASE_NANOS + back.delayNanos + back.extraNanos;
+  }
+
+  private static boolean isFull(Bottleneck cap) {
+    return cap != null && cap.wasFullWithin(SURVEY_NANOS);
+  }
+
+  private static boolean isDamaged(Instance process) {
+    return process.lanes.stream().anyMatch(lane -> lane.log().damagedPosition().isPresent());
+  }
+}
