@@ -114,8 +114,7 @@ final class Intake {
     handoff.expect(isInCharge, peers, nowNanos);
     noteSides(peers, nowNanos);
     if (duty.role() == Role.FOLLOWER) {
-      if (puller != null) puller.detach(nowNanos);
-      puller = null;
+      closePuller(nowNanos);
     } else {
       if (puller == null) {
         puller = new Puller(context, supply, reassembly, bulletins, tally, nowNanos);
@@ -124,6 +123,16 @@ final class Intake {
     }
     copier.follow(isPulling() ? null : neighbour, nowNanos);
     handoff.give(duty.claim(), peers, nowNanos);
+  }
+
+  void stop(long nowNanos) {
+    closePuller(nowNanos);
+    copier.stop(nowNanos);
+  }
+
+  private void closePuller(long nowNanos) {
+    if (puller != null) puller.detach(nowNanos);
+    puller = null;
   }
 
   private Obstacle obstacle(boolean isInCharge, @Nullable Peer ahead, long nowNanos) {

@@ -2,6 +2,7 @@ package lantern.relay;
 
 import lantern.cluster.LaneId;
 import lantern.cluster.ReplicaId;
+import lantern.log.Lane;
 import lantern.relay.LaneStatus.Claim;
 import lantern.relay.LaneStatus.Fitness;
 import org.jspecify.annotations.Nullable;
@@ -29,21 +30,23 @@ final class Succession {
   /** The neighbour that had the duty last, unless this replica has had it since. */
   private @Nullable ReplicaId predecessor;
 
-  Succession(Context context, LaneId lane, Candidacy candidacy, Copier copier) {
+  Succession(Context context, Lane lane, Candidacy candidacy, Copier copier) {
     var topology = context.topology();
     this.context = context;
-    this.lane = lane;
+    this.lane = lane.id();
     this.candidacy = candidacy;
     this.copier = copier;
-    this.duty = new Duty(topology.round(lane, topology.replicas(context.region()).size()));
-    this.turn = topology.preferenceOrder(context.region(), lane).indexOf(context.self());
+    var order = topology.preferenceOrder(context.region(), lane.id());
+    this.duty = new Duty(topology.round(lane.id(), order.size()));
+    boolean isSurplus = lane.keeping() != Lane.Keeping.OWN;
+    this.turn = order.indexOf(context.self()) + (isSurplus ? order.size() : 0);
   }
 
   Duty duty() {
     return duty;
   }
 
-  /** This replica's place in the succession. */
+  /** This replica's place in the succession. Surplus copies come after all the keepers. */
   int turn() {
     return turn;
   }
@@ -75,6 +78,14 @@ final class Succession {
     var next = new Standing(duty.claim(), rank.fitness(), candidacy.hasSource(), fitPuller);
     if (!next.equals(standing)) context.neighbourhood().announce(nowNanos);
     standing = next;
+  }
+
+  /** Of a lane that it does not keep, a replica only tells other regions whom to ask. */
+  void observe(Peers peers) {
+    var other = peers.puller();
+    puller = other == null ? null : other.id();
+    boolean isFit = other != null && other.status().fitness() == Fitness.FIT;
+    standing = new Standing(Claim.NONE, Fitness.BEHIND, false, isFit ? puller : null);
   }
 
   private void takeOver(Peers peers) {
