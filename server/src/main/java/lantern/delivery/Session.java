@@ -322,7 +322,10 @@ public final class Session extends Bag.Member {
       add(feed, request, head, nowNanos);
     } else {
       outlet.giveBackSubscription(topic);
-      refuse(topic, ErrorCode.NOT_READY, "the replica has yet to hear from that home; retry");
+      refuse(
+          topic,
+          ErrorCode.NOT_READY,
+          "that home is not yet heard here, or no replica that keeps the topic is reached; retry");
     }
   }
 

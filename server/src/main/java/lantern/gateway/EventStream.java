@@ -1,12 +1,15 @@
 package lantern.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,6 +21,7 @@ import lantern.delivery.Session;
 import lantern.delivery.Start;
 import lantern.gateway.wire.Wire;
 import lantern.topic.Cursor;
+import lantern.topic.Epoch;
 import lantern.topic.Topic;
 
 /**
@@ -27,6 +31,9 @@ import lantern.topic.Topic;
  */
 final class EventStream extends Subscriber {
   private static final int MAX_TOPICS = 32;
+
+  /** In the id, for a topic that has no cursor yet. A client that returns with it is reset. */
+  private static final String NO_CURSOR = new Cursor(Epoch.NONE, 0).toString();
 
   /** How long a browser waits before it returns. It never lengthens that by itself. */
   private enum Retry {
@@ -42,6 +49,10 @@ final class EventStream extends Subscriber {
       this.minMillis = minMillis;
       this.maxMillis = maxMillis;
     }
+
+    int drawMillis() {
+      return ThreadLocalRandom.current().nextInt(minMillis, maxMillis);
+    }
   }
 
   /** {@code x-accel-buffering} keeps nginx from holding events back. */
@@ -56,6 +67,7 @@ final class EventStream extends Subscriber {
   private static final byte[] DATA = "data: ".getBytes(ISO_8859_1);
 
   private List<Topic> topics = List.of();
+  private List<Start> starts = List.of();
 
   /** Each topic's cursor, as the id has it. */
   private byte[][] cursors = {};
@@ -66,6 +78,10 @@ final class EventStream extends Subscriber {
   /** False only for HTTP/1.0, which has no chunks and which some proxies speak. */
   private boolean chunked;
 
+  /** Topics that are not ready, by name. They are asked for again while the others go on. */
+  private final Map<String, Frame.Failure> unserved = new LinkedHashMap<>();
+
+  private boolean servesAny;
   private boolean failed;
   private boolean closing;
 
@@ -95,7 +111,7 @@ final class EventStream extends Subscriber {
     List<Topic> named = topics(query, token.grant());
     String joined = lastId.isEmpty() ? query.single("cursor").orElse("") : lastId;
     if (joined.isEmpty()) startAtHeads(named, session);
-    else start(named, cursors(joined, named), session);
+    else resume(named, cursors(joined, named), session);
     // Said now, so that browsers also spread their return after a crash.
     if (!closing) putRetry(Retry.PROMPT);
   }
@@ -104,30 +120,38 @@ final class EventStream extends Subscriber {
   private void startAtHeads(List<Topic> named, Session session) {
     var source = shard.parts.topics();
     named.forEach(topic -> source.fetch(topic, () -> {}));
-    var heads = new ArrayList<String>();
+    var heads = new ArrayList<Optional<Cursor>>();
     for (Topic topic : named) {
       if (!source.fetch(topic, () -> shard.loop.execute(() -> headFetched(named)))) return;
-      Optional<Cursor> head = source.head(topic);
-      if (head.isEmpty()) {
-        refuse(Subscriber.homeNotHeard());
-        return;
-      }
-      heads.add(head.get().toString());
+      heads.add(source.head(topic));
     }
-    start(named, heads, session);
+    if (heads.stream().allMatch(Optional::isEmpty)) {
+      refuse(Subscriber.homeNotHeard());
+      return;
+    }
+    start(
+        named,
+        heads.stream().map(head -> head.map(Cursor::toString).orElse(NO_CURSOR)).toList(),
+        heads.stream()
+            .map(head -> head.<Start>map(Start.After::new).orElse(new Start.Latest()))
+            .toList(),
+        session);
   }
 
   private void headFetched(List<Topic> named) {
     if (session() instanceof Session open) startAtHeads(named, open);
   }
 
-  private void start(List<Topic> named, List<String> given, Session session) {
+  private void resume(List<Topic> named, List<String> given, Session session) {
+    start(named, given, given.stream().map(Start::parse).toList(), session);
+  }
+
+  private void start(List<Topic> named, List<String> ids, List<Start> from, Session session) {
     topics = List.copyOf(named);
-    cursors = given.stream().map(cursor -> cursor.getBytes(ISO_8859_1)).toArray(byte[][]::new);
+    starts = from;
+    cursors = ids.stream().map(cursor -> cursor.getBytes(ISO_8859_1)).toArray(byte[][]::new);
     epochs = new String[cursors.length];
-    for (int i = 0; i < cursors.length; i++) {
-      session.subscribe(topics.get(i), Start.parse(given.get(i)));
-    }
+    for (int i = 0; i < cursors.length; i++) session.subscribe(topics.get(i), starts.get(i));
   }
 
   @Override
@@ -143,7 +167,7 @@ final class EventStream extends Subscriber {
 
   @Override
   public void send(Frame frame) {
-    if (failed) return;
+    if (failed || (frame instanceof Frame.Failure failure && outlives(failure))) return;
     var json = FrameJson.of(frame);
     // While the id is still that of the frame before.
     announceIfLarge(json);
@@ -159,6 +183,28 @@ final class EventStream extends Subscriber {
       case Frame.Unsubscribed _, Frame.Status _, Frame.Authed _, Frame.Ping _ -> {}
     }
     put(json);
+    if (!servesAny && (frame instanceof Frame.Subscribed || frame instanceof Frame.Reset)) {
+      servesAny = true;
+      unserved.values().forEach(failure -> put(FrameJson.of(failure)));
+    }
+  }
+
+  /**
+   * Whether the stream goes on without a topic for now. The client is told once, when another topic
+   * has been answered: if none is, a single refusal ends the stream.
+   */
+  private boolean outlives(Frame.Failure failure) {
+    if (failure.code() != ErrorCode.NOT_READY || failure.topic() == null) return false;
+    boolean isNews = unserved.put(failure.topic(), failure) == null;
+    if (unserved.size() == topics.size()) return false;
+    if (isNews && servesAny) put(FrameJson.of(failure));
+    int i = topics.indexOf(Topic.parse(failure.topic()).orElseThrow());
+    Runnable again =
+        () -> {
+          if (session() instanceof Session open) open.subscribe(topics.get(i), starts.get(i));
+        };
+    shard.loop.schedule(again, Retry.PROMPT.drawMillis(), MILLISECONDS);
+    return true;
   }
 
   @Override
@@ -226,6 +272,7 @@ final class EventStream extends Subscriber {
   }
 
   private void moveTo(Topic topic, Cursor at) {
+    unserved.remove(topic.name());
     int i = topics.indexOf(topic);
     epochs[i] = at.epoch() + "-";
     cursors[i] = at.toString().getBytes(ISO_8859_1);
@@ -245,8 +292,7 @@ final class EventStream extends Subscriber {
    * browser's last id to this stream's, which may as yet be none.
    */
   private void putRetry(Retry retry) {
-    int millis = ThreadLocalRandom.current().nextInt(retry.minMillis, retry.maxMillis);
-    byte[] line = ("retry: " + millis + "\n").getBytes(ISO_8859_1);
+    byte[] line = ("retry: " + retry.drawMillis() + "\n").getBytes(ISO_8859_1);
     beginChunk(line.length);
     wire.put(line);
     endChunk();

@@ -168,6 +168,8 @@ abstract class Subscriber extends Client implements Outlet {
   }
 
   static Refusal homeNotHeard() {
-    return new Refusal(ErrorCode.NOT_READY, "the replica has yet to hear from that home; retry");
+    return new Refusal(
+        ErrorCode.NOT_READY,
+        "that home is not yet heard here, or no replica that keeps the topic is reached; retry");
   }
 }

@@ -40,6 +40,9 @@ public final class StoredTopics implements Topics {
   /** Heads are on disk until they are fetched. */
   public volatile boolean headsAreIdle;
 
+  /** As when no keeper of its lane is reached. */
+  public volatile Topic unserved;
+
   long backlogBytes;
   boolean isTapBusy;
   private final List<Read> reads = new ArrayList<>();
@@ -132,7 +135,7 @@ public final class StoredTopics implements Topics {
   public synchronized Optional<Cursor> head(Topic topic) {
     if (headsAreIdle) throw new AssertionError("a head was read from the disk on an event loop");
     var head = new Cursor(epoch, headOf(topic).seq() - headsLagBy);
-    return available ? Optional.of(head) : Optional.empty();
+    return available && !topic.equals(unserved) ? Optional.of(head) : Optional.empty();
   }
 
   @Override
@@ -164,7 +167,7 @@ public final class StoredTopics implements Topics {
       @Override
       public Optional<Cursor> watch(Topic topic) {
         synchronized (StoredTopics.this) {
-          if (available) watcher.topics.add(topic);
+          if (available && !topic.equals(unserved)) watcher.topics.add(topic);
           return head(topic);
         }
       }

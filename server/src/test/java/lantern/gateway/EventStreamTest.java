@@ -45,6 +45,33 @@ class EventStreamTest {
   }
 
   @Test
+  void aTopicThatIsNotReadyIsAskedForAgainWhileTheOthersGoOn() throws IOException {
+    port.topics.publish(BOARD, 2);
+    port.topics.unserved = BOARD;
+    Caller stream = port.connect().request(TWO_TOPICS + "&cursor=k3x9-1,0").expect(200, "");
+    stream.line();
+    expect(stream, "k3x9-1,k3x9-0", "'subscribed','topic':'lisbon/b'");
+    expect(stream, "k3x9-1,k3x9-0", "'not_ready'");
+    expect(stream, "k3x9-1,k3x9-0", "'status'");
+    port.topics.unserved = null;
+    expect(stream, "k3x9-1,k3x9-0", "'subscribed','topic':'lisbon/board'");
+    expect(stream, "k3x9-2,k3x9-0", "'event'");
+  }
+
+  @Test
+  void untilThenItsPlaceInTheIdIsACursorOfNoHistory() throws IOException {
+    port.topics.publish(BOARD, 2);
+    port.topics.unserved = BOARD;
+    Caller stream = port.connect().request(TWO_TOPICS).expect(200, "");
+    stream.line();
+    expect(stream, "0-0,k3x9-0", "'subscribed'");
+    expect(stream, "0-0,k3x9-0", "'not_ready'");
+    expect(stream, "0-0,k3x9-0", "'status'");
+    port.topics.unserved = null;
+    expect(stream, "k3x9-2,k3x9-0", "'subscribed'");
+  }
+
+  @Test
   void theLastEventIdWinsOverTheUrl() throws IOException {
     port.topics.publish(BOARD, 2);
     Caller stream = port.connect();
