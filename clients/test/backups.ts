@@ -45,10 +45,10 @@ export const BACKUPS = {
   },
 
   async "a dump that lacks the relay's tables"(postgres) {
-    const file = dump(postgres, '--exclude-table=lantern_*');
+    const file = dump(postgres, '--exclude-schema=*_lantern');
     return async () => {
       restoreDump(postgres, file, '--clean', '--if-exists');
-      await postgres.pool.query('drop table if exists lantern_generations, lantern_incarnation');
+      await postgres.pool.query('drop schema if exists public_lantern cascade');
     };
   },
 } satisfies Record<string, (postgres: Postgres) => Promise<Restore>>;

@@ -60,12 +60,12 @@ export class Cluster {
   }
 
   /** A token, if the cluster was started with `--auth`. */
-  token(lifeSeconds: number, topics = ['*'], sub?: string): string {
+  token(lifeSeconds: number, topics = ['*'], sub?: string, reset = topics): string {
     const secret = readFileSync(join(this.folder, 'dev', 'jwt.key'), 'utf8').replace(/\n$/, '');
     const claims = {
       exp: Math.ceil(Date.now() / 1000) + lifeSeconds,
       sub,
-      lantern: { subscribe: topics, publish: topics },
+      lantern: { subscribe: topics, publish: topics, reset },
     };
     const body = [{ alg: 'HS256' }, claims]
       .map((part) => Buffer.from(JSON.stringify(part)).toString('base64url'))

@@ -24,6 +24,8 @@ export interface RelayOptions {
   tokenFile?: string;
   flags?: string[];
   heap?: string;
+  env?: object;
+  replicas?: string;
 }
 
 /** A real PostgreSQL and a real cluster, with the docs' tables and code between them. */
@@ -57,18 +59,22 @@ export class Rig {
     await Promise.all([this.cluster.stop(), this.postgres.remove()]);
   }
 
-  startRelay(t: TestContext, options: RelayOptions = {}): ChildProcess {
+  startRelay(t: TestContext, options: RelayOptions = {}): ChildProcess & { log: string } {
     const { url = this.postgres.url, tokenFile = 'token', flags = [], heap = '256m' } = options;
-    const urls = this.cluster.replicas.map(({ client }) => client).join();
+    const urls = options.replicas ?? this.cluster.replicas.map(({ client }) => client).join();
     const JAVA_OPTS = `-XX:TieredStopAtLevel=1 -XX:+ExitOnOutOfMemoryError -Xmx${heap}`;
     const relay = spawn(LAUNCHER, ['outbox', '--url', urls, '--token-file', tokenFile, ...flags], {
       cwd: this.cluster.folder,
-      env: { ...process.env, DATABASE_URL: url, JAVA_OPTS },
+      env: { ...process.env, DATABASE_URL: url, JAVA_OPTS, ...options.env },
       stdio: ['ignore', 'ignore', 'pipe'],
     });
-    relay.stderr.on('data', (text) => t.diagnostic(`${text}`.trim()));
+    const logged = Object.assign(relay, { log: '' });
+    relay.stderr.on('data', (text) => {
+      logged.log += text;
+      t.diagnostic(`${text}`.trim());
+    });
     t.after(() => end(relay, 'SIGKILL'));
-    return relay;
+    return logged;
   }
 
   /** Each edit is to a card of its own, so a page that misses or invents one stays wrong. */
@@ -123,12 +129,31 @@ export class Rig {
     }
   }
 
+  /** Waits until each page equals the database, or else does not say `live`. */
+  async honest(pages: Page[]): Promise<void> {
+    for (const page of pages) {
+      await until(`${page.topic} is right, or not live`, async () => {
+        const sql = 'select cards from boards where topic = $1';
+        const { rows } = await this.postgres.pool.query(sql, [page.topic]);
+        return page.state !== 'live' || isDeepStrictEqual(page.cards, rows[0]?.cards ?? {});
+      });
+    }
+  }
+
+  /** Gives the tables to the role `relay`, which is no superuser. */
+  async addRelayRole(): Promise<void> {
+    await this.postgres.pool.query(`
+      create role relay login; grant create on database postgres to relay;
+      grant create on schema public to relay;
+      alter table boards owner to relay; alter table outbox owner to relay`);
+  }
+
   /** Waits until Lantern has stored a heartbeat that was written from now on. */
   async heartbeat(home = 'lisbon'): Promise<void> {
     const { pool } = this.postgres;
     const { now } = (await pool.query('select now()::text')).rows[0];
     const sql =
-      'select from lantern_generations where home = $1 and key is null and written_at > $2';
+      'select from public_lantern.lantern_generations where home = $1 and key is null and written_at > $2';
     await until('a heartbeat', () =>
       pool.query(sql, [home, now]).then(
         ({ rowCount }) => rowCount,

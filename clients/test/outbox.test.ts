@@ -116,7 +116,7 @@ test('does not walk through the deleted rows that an old snapshot keeps', async 
   await db.query(`
     insert into boards values ('${topic}', 0, '{}');
     insert into outbox select '${topic}', -n, 'null' from generate_series(1, ${DEAD_ROWS}) n;
-    delete from outbox where topic = '${topic}'`);
+    set local lantern.relay = 'on'; delete from outbox where topic = '${topic}'`);
   const before = await entriesRead();
   const relay = rig.startRelay(t);
   const pages = await rig.open(t, 'sydney', [topic]);
@@ -155,6 +155,7 @@ auth_file = users\npool_mode = transaction\ndefault_pool_size = 1\n`,
       union all select name, statement from pg_prepared_statements`;
     return (await app.query(sql)).rows;
   };
+  await app.query('do $$ begin end $$'); // As any edit would, this adds PL/pgSQL's own settings.
   const before = await session();
   rig.startRelay(t, { url });
   const pages = await rig.open(t, 'sydney', ['lisbon/pooled/board']);
@@ -274,9 +275,6 @@ test('says what is wrong with the database, and ignores no parameter of its URL'
   );
   await rejects(run(`${url}?sslcrl=revoked.pem`), /cannot honour sslcrl/);
 
-  let log = '';
-  rig.startRelay(t, { url: `${url}?channel_binding=require` }).stderr?.on('data', (text) => {
-    log += text;
-  });
-  await until('it refuses a server that cannot bind', () => /channel binding/i.test(log));
+  const relay = rig.startRelay(t, { url: `${url}?channel_binding=require` });
+  await until('it refuses a server that cannot bind', () => /channel binding/i.test(relay.log));
 });

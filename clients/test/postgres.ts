@@ -1,7 +1,9 @@
 import { type ChildProcess, execFileSync, spawn } from 'node:child_process';
 import { chownSync, mkdtempSync, readdirSync, rmSync } from 'node:fs';
+import { connect, createServer } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
+import type { TestContext } from 'node:test';
 import pg from 'pg';
 import { end, freePort, until } from './cluster.ts';
 
@@ -11,16 +13,18 @@ const OWNER = process.getuid?.() === 0 ? { uid: 65534, gid: 65534 } : undefined;
 /** A server of its own, from the programs on the PATH or else from Debian's newest. */
 export class Postgres {
   readonly folder = mkdtempSync(join(tmpdir(), 'lantern-postgres-'));
-  readonly url: string;
-  readonly pool: pg.Pool;
   /** The folder that it runs from, inside `folder`. */
   data = 'data';
+  pool: pg.Pool;
   #server: ChildProcess | undefined;
+  #oldPrimaries: ChildProcess[] = [];
 
-  private constructor(readonly port: number) {
-    this.url = `postgres://app@127.0.0.1:${port}/postgres`;
-    // Tests stop the server under idle connections.
-    this.pool = new pg.Pool({ connectionString: this.url }).on('error', () => {});
+  private constructor(public port: number) {
+    this.pool = this.connect();
+  }
+
+  get url(): string {
+    return `postgres://app@127.0.0.1:${this.port}/postgres`;
   }
 
   static async create(): Promise<Postgres> {
@@ -36,6 +40,33 @@ export class Postgres {
     );
     await postgres.start();
     return postgres;
+  }
+
+  /** Tests stop the server under idle connections. */
+  connect(connectionString = this.url): pg.Pool {
+    return new pg.Pool({ connectionString }).on('error', () => {});
+  }
+
+  /** A URL that acts as a DNS name would: after a failover, only new connections move. */
+  async namedUrl(t: TestContext, user = 'app'): Promise<string> {
+    const port = await freePort();
+    const forwarder = createServer({ noDelay: true }, (client) => {
+      const server = connect({ port: this.port, host: '127.0.0.1', noDelay: true });
+      client.on('error', () => server.destroy()).pipe(server);
+      server.on('error', () => client.destroy()).pipe(client);
+    }).listen(port, '127.0.0.1');
+    t.after(() => forwarder.close());
+    return `postgres://${user}@127.0.0.1:${port}/postgres`;
+  }
+
+  /** Moves to a copy on another port, and leaves the old primary running. */
+  async failOver(): Promise<void> {
+    const data = `promoted-${this.#oldPrimaries.push(this.#server as ChildProcess)}`;
+    this.run('pg_basebackup', '-d', this.url, '-D', data, '-c', 'fast', '--no-sync');
+    await this.pool.end();
+    this.port = await freePort();
+    this.pool = this.connect();
+    await this.start(data);
   }
 
   /** Runs a program as the server's owner, in its folder. */
@@ -62,7 +93,7 @@ export class Postgres {
 
   async remove(): Promise<void> {
     await this.pool.end();
-    await this.stop();
+    await Promise.all([this.stop(), ...this.#oldPrimaries.map((old) => end(old, 'SIGQUIT'))]);
     rmSync(this.folder, { recursive: true });
   }
 

@@ -1,17 +1,18 @@
-// Random edits, restores, restarts and failing loads. A seed fixes the actions, but not how they
+// Random edits, restores, restarts, failovers, mistakes and failing loads. A seed fixes the actions, but not how they
 // interleave with the real processes. For more: SEEDS=2,3,4 STEPS=200 npx tsx --test <this file>
 
-import { deepEqual, ok } from 'node:assert/strict';
+import { deepEqual, equal, ok } from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { TopicState } from 'lantern-client';
 import { range } from '../typescript/test/fakes.ts';
 import { BACKUPS } from './backups.ts';
 import { end } from './cluster.ts';
+import { BLINDNESS, UNANNOUNCED } from './outbox-faults.ts';
 import { type Page, Rig } from './outbox-rig.ts';
 
 const SEEDS = (process.env.SEEDS ?? '1').split(',').map(Number);
-const STEPS = Number(process.env.STEPS ?? 120);
+const STEPS = Number(process.env.STEPS ?? 160);
 const CHECK_EVERY_STEPS = 40;
 const TOPICS = range(10).map((n) => `${n % 2 ? 'lisbon' : 'sydney'}/random/${n}`);
 
@@ -33,11 +34,14 @@ for (const seed of SEEDS) {
     const pick = <T>(items: T[]) => items[below(items.length)] as T;
     const pages: Page[] = [];
     const restores: (() => Promise<unknown>)[] = [];
-    const relays = [rig.startRelay(t)];
+    await rig.addRelayRole();
+    const url = await postgres.namedUrl(t, 'relay');
+    const relays = [rig.startRelay(t, { url })];
     const clients = ['lisbon', 'sydney'].map((region) => rig.connect(t, region));
     t.after(() => rig.stop());
     // Every edit adds a card of its own, so a mix of two histories is in neither.
     const [existed, shownLive] = [new Set(['']), new Set<string>()];
+    const story: string[] = [];
     let loadsFail = false;
 
     async function flakyFetch(topic: string) {
@@ -68,19 +72,45 @@ for (const seed of SEEDS) {
       pages.push(page);
     }
 
-    async function edit() {
-      const topic = pick(TOPICS);
+    async function noteBoards() {
+      const { rows } = await postgres.pool.query('select cards from boards');
+      for (const { cards } of rows) existed.add(named(cards));
+    }
+
+    async function edit(topic = pick(TOPICS)) {
       for (const _ of range(1 + below(3))) {
-        await rig.edit(topic);
-        const sql = 'select cards from boards where topic = $1';
-        existed.add(named((await postgres.pool.query(sql, [topic])).rows[0].cards));
+        // A board whose number went back cannot be edited while a row with its next one waits.
+        await rig.edit(topic).catch((error) => equal(error.constraint, 'outbox_pkey'));
+        await noteBoards();
       }
+    }
+
+    let changes = 0;
+    async function changeUnannounced() {
+      const [name, sql] = pick(Object.entries(UNANNOUNCED));
+      story.push(name);
+      await postgres.pool.query(sql(pick(TOPICS), `by hand ${++changes}`));
+      await noteBoards();
+    }
+
+    /** No page may stay `live` and wrong, even while the fault lasts. */
+    async function blind() {
+      const [name, { cause, mend }] = pick(Object.entries(BLINDNESS));
+      story.push(name);
+      await postgres.pool.query(cause);
+      await edit();
+      await changeUnannounced();
+      await rig.honest(pages);
+      await postgres.pool.query(mend);
     }
 
     const restart = (signal: 'SIGINT' | 'SIGQUIT') =>
       postgres.stop(signal).then(() => postgres.start());
     const actions: [weight: number, name: string, act: () => unknown][] = [
-      [14, 'edit', edit],
+      [14, 'edit', () => edit()],
+      [4, 'change unannounced', changeUnannounced],
+      [1, 'blind the relays', blind],
+      [1, 'fail over', () => postgres.failOver()],
       [4, 'open', () => openPage()],
       [2, 'wait', () => sleep(below(3_000))],
       [2, 'back up', async () => restores.push(await pick(Object.values(BACKUPS))(postgres))],
@@ -88,7 +118,7 @@ for (const seed of SEEDS) {
       [1, 'restart', () => restart('SIGINT')],
       [1, 'crash', () => restart('SIGQUIT')],
       [1, 'kill relays', () => Promise.all(relays.splice(0).map((one) => end(one, 'SIGKILL')))],
-      [2, 'start a relay', () => relays.length < 2 && relays.push(rig.startRelay(t))],
+      [2, 'start a relay', () => relays.length < 2 && relays.push(rig.startRelay(t, { url }))],
       [1, 'freeze a relay', () => relays[0]?.kill('SIGSTOP')],
       [2, 'thaw', () => relays[0]?.kill('SIGCONT')],
       [1, 'cut', () => rig.cluster.control('cut', 'sydney')],
@@ -99,7 +129,6 @@ for (const seed of SEEDS) {
     restores.push(await BACKUPS["a dump that lacks the relay's tables"](postgres));
     for (const topic of TOPICS) openPage(topic);
     await rig.agree(pages);
-    const story: string[] = [];
     t.after(() => t.diagnostic(story.join(', ')));
     for (const step of range(STEPS)) {
       const [, name, act] = pick(deck);
@@ -110,11 +139,16 @@ for (const seed of SEEDS) {
       if (step % CHECK_EVERY_STEPS > 0 && step < STEPS) continue;
 
       story.push('CHECK');
+      await rig.honest(pages);
       loadsFail = false;
       await rig.cluster.control('heal');
       relays[0]?.kill('SIGCONT');
-      if (relays.length === 0) relays.push(rig.startRelay(t));
+      if (relays.length === 0) relays.push(rig.startRelay(t, { url }));
       await rig.drained();
+      await rig.honest(pages);
+      // The page of a board that was deleted need not be `live` until it exists again.
+      const sql = 'select unnest($1::text[]) topic except select topic from boards';
+      for (const { topic } of (await postgres.pool.query(sql, [TOPICS])).rows) await edit(topic);
       await rig.agree(pages);
     }
     ok(shownLive.size > TOPICS.length, 'pages were live on many boards');

@@ -1,8 +1,6 @@
 // Pages and `lantern outbox` while PostgreSQL is restarted and restored.
 
-import { deepEqual, equal, ok } from 'node:assert/strict';
-import { writeFileSync } from 'node:fs';
-import { join } from 'node:path';
+import { equal, ok } from 'node:assert/strict';
 import { after, before, test } from 'node:test';
 import { isDeepStrictEqual } from 'node:util';
 import { BACKUPS } from './backups.ts';
@@ -15,56 +13,6 @@ before(async () => {
   rig = await Rig.start();
 });
 after(() => rig.stop());
-
-test('tables, tokens and pages that know no generation go on, and can be given one', async (t) => {
-  const topic = 'lisbon/plain/board';
-  const db = rig.postgres.pool;
-  await db.query(`
-    drop function board_deleted cascade;
-    create table lantern_outbox (incarnation text primary key, restored boolean, reset_after text);
-    insert into lantern_outbox values ('1 2 3 4', false, null)`);
-  const select = async () =>
-    (await db.query('select seq, cards from boards where topic = $1', [topic])).rows[0];
-  await rig.edit(topic, 2);
-  let cards: Record<string, string> = {};
-  let loads = 0;
-  rig.connect(t, 'sydney').follow<{ card: string; column: string }>(topic, {
-    async load() {
-      const board = await select();
-      loads++;
-      cards = board.cards;
-      return Number(board.seq);
-    },
-    onEvent: ({ data }) => Object.assign(cards, { [data.card]: data.column }),
-  });
-  const agrees = () =>
-    until('the page equals the database', async () =>
-      isDeepStrictEqual(cards, (await select()).cards),
-    );
-  await agrees();
-  const tokenFile = join(rig.cluster.folder, 'boards-only');
-  writeFileSync(tokenFile, rig.cluster.token(3_600, ['lisbon/plain/*']));
-  rig.startRelay(t, { tokenFile, flags: ['--data', 'unused'] });
-  await rig.edit(topic, 2);
-  await agrees();
-  await rig.postgres.stop();
-  await rig.postgres.start();
-  await rig.edit(topic, 2);
-  await agrees();
-  await rig.drained();
-  deepEqual([loads, (await select()).seq], [1, '6']);
-
-  const restore = await BACKUPS['a dump, with no restart'](rig.postgres);
-  await rig.edit(topic, 2);
-  await agrees();
-  await restore();
-  await agrees();
-
-  // The steps of the changelog.
-  writeFileSync(tokenFile, rig.cluster.token(3_600, ['lisbon/plain/*', 'lisbon/_outbox/*']));
-  await db.query(rig.cluster.example('outbox.md', 'outbox.sql').replace(/^create table.*/gm, ''));
-  await rig.open(t, 'sydney', [topic]);
-});
 
 test('a clean restart makes no page reload, and a crash makes all', async (t) => {
   const topic = 'lisbon/restart/board';

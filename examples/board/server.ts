@@ -17,10 +17,11 @@ const app = buildSync({
 
 async function snapshot() {
   const { rows } = await db.query(
-    'select cards as board, seq, lantern_generation($1) as generation from boards where topic = $1',
+    `select cards as board, seq, lantern_generation($1, pg_typeof(boards)) as generation
+     from (select) one left join boards on topic = $1`,
     [TOPIC],
   );
-  return JSON.stringify({ ...rows[0], seq: Number(rows[0].seq) });
+  return JSON.stringify({ ...rows[0], board: rows[0].board ?? {}, seq: Number(rows[0].seq) });
 }
 
 /** One statement changes the board and records the event. */

@@ -150,6 +150,11 @@ export class Follower {
     // Events up to the generation's number are of a history that the database may have lost. The
     // board's next edit comes as a reset, which takes it past them.
     const fence = generation?.number ?? 0;
+    if (generation && seq === 0 && latest.seq > fence) {
+      // The database has no such board, so nothing shows that these events came from it.
+      this.#startOver();
+      return;
+    }
     let boardState: TopicState = 'catching_up';
     const changed = () => {
       this.#show(boardState === 'live' ? (this.#heartbeats?.state ?? 'live') : boardState);

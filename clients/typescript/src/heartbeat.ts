@@ -94,9 +94,12 @@ export class Heartbeats {
     this.#subscription.close();
   }
 
-  /** A snapshot from a cache tells its age as it was long ago. One heartbeat may pass during a load. */
+  /**
+   * A snapshot from a cache tells its age as it was long ago, and one whose relay publishes to another
+   * cluster tells of heartbeats that never came here. One heartbeat may pass during a load.
+   */
   #missedBeats(): boolean {
-    return Number(this.#subscription.cursor?.split('-')[1]) > this.#snapshot.beat + 1;
+    return Math.abs(Number(this.#subscription.cursor?.split('-')[1]) - this.#snapshot.beat) > 1;
   }
 
   #awaitBeat(): void {

@@ -52,6 +52,10 @@ test('is not live on a snapshot that no heartbeat vouches for', async (t) => {
   deepEqual((await open(t, 5, { ageMs: null })).page, { state: 'lagging', lagMs: null });
 });
 
+test('is not live on the word of heartbeats that went to another cluster', async (t) => {
+  deepEqual((await open(t, 5, { beat: 70 })).page, { state: 'lagging', lagMs: null });
+});
+
 test('reloads for a new generation', async (t) => {
   const { seen, page, beat } = await open(t, 5);
   beat();

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.Security;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import lantern.admin.OutboxAdmin;
@@ -46,8 +47,8 @@ final class OutboxCommand implements Callable<Void> {
       names = "--name",
       paramLabel = "NAME",
       description =
-          "Heartbeats go to HOME/_outbox/NAME, which no other database may use. Default: the name in"
-              + " use, or at first the database's own.")
+          "Heartbeats go to HOME/_outbox/NAME. It is the same for all relays of a database, and no"
+              + " other database may use it. Default: the name in use, or at first the database's own.")
   private @Nullable String name;
 
   @Option(
@@ -75,6 +76,8 @@ final class OutboxCommand implements Callable<Void> {
     if (name != null && !name.matches("[\\w.-]{1,64}")) {
       throw new ConfigException("--name: expected up to 64 letters, digits, dots, - and _");
     }
+    // After a failover, the database's name leads to another server.
+    Security.setProperty("networkaddress.cache.ttl", "1");
     var builder = client.publisher().timeout(RETRY_FOR).maxPendingBytes(MAX_PENDING_BYTES);
     if (tokenFile instanceof Path file) {
       read(file); // A missing file is reported now, and by name.

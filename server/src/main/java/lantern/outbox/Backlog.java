@@ -18,6 +18,7 @@ final class Backlog {
   /** A refusal splits the request that it is in, so a refused board sits out for a while. */
   private static final Duration REST = Duration.ofSeconds(5);
 
+  private static final Duration CURRENT_FOR = Duration.ofSeconds(2);
   private static final long NO_ROWS = Long.MAX_VALUE;
 
   /**
@@ -44,6 +45,7 @@ final class Backlog {
 
   private final long madeNanos = System.nanoTime();
   private boolean scanned;
+  private long polledNanos = madeNanos - CURRENT_FOR.toNanos();
 
   /** Says that the board has a row with this number. */
   synchronized void offer(String topic, long seq) {
@@ -60,9 +62,14 @@ final class Backlog {
     ready.removeIf(topic -> !boards.containsKey(topic));
   }
 
-  /** Whether it has been told of the rows that are older than itself. */
-  synchronized boolean isScanned() {
-    return scanned;
+  /** Every row that was committed before this time has been offered, if it was new. */
+  synchronized void polledAt(long nanos) {
+    polledNanos = nanos;
+  }
+
+  /** Whether it knows of the rows that are older than itself, and of all but the newest since. */
+  synchronized boolean isCurrent() {
+    return scanned && System.nanoTime() - polledNanos < CURRENT_FOR.toNanos();
   }
 
   /** Waits for at least one board. */

@@ -18,14 +18,18 @@ public final class Database {
   /**
    * The relay gives up a lock before PostgreSQL would pick a deadlock's victim, which might be the
    * application, and a frozen relay soon loses the locks that it holds. An outbox is mostly empty,
-   * so its statistics would have the planner read a whole backlog for each round, or each row.
+   * so its statistics would have the planner read a whole backlog for each round, or each row. With
+   * row security off, a query fails if a policy would hide rows from it.
    */
   private static final String SETTINGS =
       """
       set transaction isolation level read committed;
       set local lock_timeout = '500ms'; set local idle_in_transaction_session_timeout = '5s';
       set local statement_timeout = '20s'; set local jit = off;
-      set local enable_seqscan = off; set local enable_bitmapscan = off""";
+      set local enable_seqscan = off; set local enable_bitmapscan = off;
+      set local row_security = off; set local lantern.relay = 'on';
+      select set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), '""'),
+        quote_ident(current_schema() || '_lantern'), 'pg_temp'), true)""";
 
   interface Work<T> {
     T in(Sql sql) throws SQLException;
@@ -35,16 +39,21 @@ public final class Database {
     void in(Sql sql) throws SQLException;
   }
 
+  private record Session(Connection connection, String server) {}
+
   private final String url;
   private final Properties settings = new Properties();
   private final Semaphore turns = new Semaphore(MAX_CONNECTIONS, true);
-  private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
+  private final Queue<Session> idle = new ConcurrentLinkedQueue<>();
+
+  /** The start time of the server that the address last led to. No other server is used. */
+  private volatile String server = "";
 
   /**
    * @param address a {@code postgres://} URL as psql takes it, or a JDBC one
    */
   public Database(String address) {
-    var given = DatabaseUrl.parse(address);
+    var given = DatabaseUrl.parse(address, System.getenv());
     url = given.jdbc();
     settings.setProperty("ApplicationName", "lantern outbox");
     settings.setProperty("targetServerType", "primary");
@@ -66,18 +75,21 @@ public final class Database {
   <T> T transaction(Work<T> work) throws SQLException {
     turns.acquireUninterruptibly();
     try {
-      var connection = idle.poll();
-      if (connection == null) connection = DriverManager.getConnection(url, settings);
+      var session = take();
+      var connection = session.connection();
       try {
-        connection.setAutoCommit(false);
         var sql = new Sql(connection);
         sql.execute(SETTINGS);
         T result = work.in(sql);
         connection.commit();
-        idle.add(connection);
+        idle.add(session);
         return result;
       } catch (SQLException | RuntimeException e) {
-        recover(connection, e);
+        // A connection that gave up a lock is sound. Any other may be dead.
+        if (isLockTimeout(e)) {
+          connection.rollback();
+          idle.add(session);
+        } else connection.close();
         throw e;
       }
     } finally {
@@ -85,14 +97,36 @@ public final class Database {
     }
   }
 
-  /** A connection that gave up a lock is sound. Any other may be dead, or to a former primary. */
-  private void recover(Connection connection, Exception failure) throws SQLException {
-    if (!isLockTimeout(failure)) {
-      connection.close();
-      return;
+  /**
+   * Replaces a connection. After a failover, those that are open may still reach the old primary.
+   */
+  void redial() throws SQLException {
+    turns.acquireUninterruptibly();
+    try {
+      take().connection().close();
+      idle.add(dial());
+    } finally {
+      turns.release();
     }
-    connection.rollback();
-    idle.add(connection);
+  }
+
+  private Session take() throws SQLException {
+    for (Session session; (session = idle.poll()) != null; session.connection().close()) {
+      if (session.server().equals(server)) return session;
+    }
+    return dial();
+  }
+
+  private Session dial() throws SQLException {
+    var reached = "";
+    try {
+      var connection = DriverManager.getConnection(url, settings);
+      reached = new Sql(connection).texts("select pg_postmaster_start_time()").getFirst();
+      connection.setAutoCommit(false);
+      return new Session(connection, reached);
+    } finally {
+      server = reached;
+    }
   }
 
   static boolean isLockTimeout(Exception failure) {

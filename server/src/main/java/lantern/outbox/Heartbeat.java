@@ -6,20 +6,19 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import lantern.client.Event;
 import lantern.client.PublishException;
 import lantern.client.Publisher;
-import lantern.outbox.Generations.Beat;
-import lantern.outbox.Generations.Saved;
 import lantern.outbox.Schema.Incarnation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells one home's pages that the database is being relayed, and which generation of it.
+ * Tells one home's pages that the database is being relayed, and which generation of it. A page is
+ * live only while these come, so none is sent unless the outbox has just been read, and {@link
+ * Schema#prove} passes.
  *
  * <p>Each heartbeat is numbered in the database and then published with that number, so Lantern
  * refuses the next one of a database that has gone back. That, or a new {@link
@@ -41,12 +40,19 @@ final class Heartbeat {
 
   private static final Instant NUMBERS_START = Instant.parse("2025-01-01T00:00:00Z");
 
+  /** What Lantern holds on the topics of such boards need not have come from this database. */
+  private static final String OLDER_BOARDS =
+      """
+      exists (select from boards where starts_with(topic, ?)
+        and not exists (select from outbox where topic = boards.topic and seq = 1))""";
+
+  final Backlog backlog = new Backlog();
+  final AtomicLong generationsStarted = new AtomicLong();
+
   private final String home;
   private final @Nullable String name;
   private final Database database;
   private final Publisher publisher;
-  private final Backlog backlog;
-  private final AtomicLong generations = new AtomicLong();
 
   /** The last one that Lantern has answered. */
   private volatile @Nullable Beat answered;
@@ -54,29 +60,25 @@ final class Heartbeat {
   /**
    * @param name the last segment of the topic, or null to keep the one in use
    */
-  Heartbeat(
-      String home, @Nullable String name, Database database, Publisher publisher, Backlog backlog) {
+  Heartbeat(String home, @Nullable String name, Database database, Publisher publisher) {
     this.home = home;
     this.name = name;
     this.database = database;
     this.publisher = publisher;
-    this.backlog = backlog;
   }
 
   /** Empty until Lantern has judged this incarnation. No row may be published before that. */
   OptionalLong generation(Sql sql) throws SQLException {
     var beat = answered;
-    return beat != null && Generations.isCurrent(sql, home, beat)
-        ? OptionalLong.of(beat.generation())
-        : OptionalLong.empty();
-  }
-
-  long generationsStarted() {
-    return generations.get();
+    if (beat == null || !beat.isCurrent(sql)) return OptionalLong.empty();
+    return OptionalLong.of(beat.generation());
   }
 
   Duration beat() throws SQLException, IOException {
-    if (!backlog.isScanned()) return Relay.POLL_EVERY;
+    if (!backlog.isCurrent()) {
+      if (answered == null) return Relay.POLL_EVERY;
+      throw new IOException("the outbox has not been read lately");
+    }
     var beat = database.transaction(this::writeIfDue);
     if (beat.key() == null) {
       answered = beat;
@@ -84,66 +86,63 @@ final class Heartbeat {
     }
     try {
       publisher.publish(new Event(beat.topic(), data(beat), beat.key(), beat.seq())).join();
-      database.change(sql -> Generations.stored(sql, beat));
+      database.change(beat::markStored);
     } catch (CompletionException failure) {
       if (!(failure.getCause() instanceof PublishException e)) throw failure;
-      if (e.head().isEmpty()) {
-        // A token that covers only the boards must not stop their rows.
-        if (e.code().equals("forbidden")) answered = beat;
-        throw new IOException(e.getMessage(), e);
-      }
+      if (e.head().isEmpty()) throw new IOException(e.getMessage(), e);
       database.change(sql -> refused(sql, beat, e.head().getAsLong()));
     }
     return Duration.ZERO;
   }
 
   private Beat writeIfDue(Sql sql) throws SQLException {
-    Optional<Saved> saved = Generations.lock(sql, home);
-    var now = Schema.incarnation(sql);
+    var saved = Beat.lock(sql, home);
+    var now = Schema.prove(sql, name);
     if (saved.isEmpty()) {
-      var topic = topic(name != null ? name : Generations.defaultName(sql));
-      return Generations.save(sql, home, Beat.fresh(topic, 0, now, 1));
+      var own = sql.texts("select current_database()").getFirst().replaceAll("[^\\w.-]", "_");
+      var first = new Beat(topicOr(home + "/_outbox/" + own), 0, now, 1);
+      if (!sql.holds(OLDER_BOARDS, home + "/")) return first.save(sql);
+      return startGeneration(sql, first, 1, "its boards are older than the outbox");
     }
     var last = saved.get().beat();
+    long ageMillis = saved.get().ageMillis();
     long nextSeq = last.key() == null ? last.seq() + 1 : last.seq();
-    if (!last.incarnation().identity().equals(now.identity())) {
-      return startGeneration(sql, last, nextSeq, "it has crashed, failed over or been restored");
-    }
-    if (name != null && !last.topic().equals(topic(name))) {
+    if (!last.topic().equals(topicOr(last.topic()))) {
       return startGeneration(sql, last, 1, "it has a new --name");
     }
-    long ageMillis = saved.get().ageMillis();
-    boolean restarted = !last.incarnation().equals(now);
-    if (last.key() != null) {
-      // It may be stored, so it keeps its key, unless this relay is not allowed to send any.
-      boolean forbidden = last.equals(answered);
-      if (!restarted || !forbidden) return last;
+    if (!last.incarnation().identity().equals(now.identity())) {
+      var cause = "it has crashed, failed over or been restored, or its tables changed unseen";
+      return startGeneration(sql, last, nextSeq, cause);
     }
-    if (restarted || ageMillis > 2 * EVERY.toMillis()) {
-      return Generations.save(sql, home, Beat.fresh(last.topic(), last.generation(), now, nextSeq));
+    if (last.key() != null) return last; // It may be stored, so it keeps its key.
+    if (!last.incarnation().equals(now) || ageMillis > 2 * EVERY.toMillis()) {
+      return new Beat(last.topic(), last.generation(), now, nextSeq).save(sql);
     }
-    return ageMillis < EVERY.toMillis() ? last : Generations.save(sql, home, last.next());
+    return ageMillis < EVERY.toMillis() ? last : last.next().save(sql);
   }
 
   private void refused(Sql sql, Beat beat, long head) throws SQLException {
     // Otherwise another relay has dealt with it.
-    if (Generations.lock(sql, home).filter(saved -> saved.beat().equals(beat)).isEmpty()) return;
+    if (Beat.lock(sql, home).filter(saved -> saved.beat().equals(beat)).isEmpty()) return;
     var cause =
         "%s is at %d, not %d. One of the two lost history, or another database uses this --name";
     startGeneration(sql, beat, head + 1, cause.formatted(beat.topic(), head, beat.seq() - 1));
   }
 
   private Beat startGeneration(Sql sql, Beat last, long seq, String cause) throws SQLException {
-    long byClock = Duration.between(NUMBERS_START, Instant.now()).toMillis() * NUMBERS_PER_MILLI;
+    var now = Instant.now();
+    if (sql.holds("abs(extract(epoch from clock_timestamp()) - ?) > 60", now.getEpochSecond())) {
+      throw new SQLException("the relay's clock is over a minute from the database's");
+    }
+    long byClock = Duration.between(NUMBERS_START, now).toMillis() * NUMBERS_PER_MILLI;
     long generation = Math.max(last.generation() + 1, byClock);
-    var topic = name != null ? topic(name) : last.topic();
     LOG.log(WARNING, "the database has a new generation in " + home + ", as " + cause);
-    generations.incrementAndGet();
-    return Generations.save(sql, home, Beat.fresh(topic, generation, Schema.incarnation(sql), seq));
+    generationsStarted.incrementAndGet();
+    return new Beat(topicOr(last.topic()), generation, Schema.incarnation(sql), seq).save(sql);
   }
 
-  private String topic(String lastSegment) {
-    return home + "/_outbox/" + lastSegment;
+  private String topicOr(String unnamed) {
+    return name == null ? unnamed : home + "/_outbox/" + name;
   }
 
   /** Every viewer reads this, so it names late boards only by their hashes. */

@@ -30,6 +30,7 @@ final class Home {
   private static final int ROUND_MAX_BOARDS = 1_000;
   private static final Duration AWAIT_HEARTBEAT = Duration.ofMillis(100);
   private static final Set<String> BAD_DATA = Set.of("too_large", "bad_request");
+  private static final Set<String> BUSY = Set.of("overloaded", "outcome_unknown", "timeout");
 
   final Backlog backlog;
 
@@ -43,19 +44,13 @@ final class Home {
   private final AtomicLong published = new AtomicLong();
   private volatile String lastRefusal = "none was refused";
 
-  Home(
-      String name,
-      Backlog backlog,
-      Heartbeat heartbeat,
-      Database database,
-      Publisher publisher,
-      Resets resets) {
+  Home(String name, Heartbeat heartbeat, Database database, Publisher publisher, Resets resets) {
     this.name = name;
+    this.heartbeat = heartbeat;
+    this.backlog = heartbeat.backlog;
     this.database = database;
     this.publisher = publisher;
     this.resets = resets;
-    this.backlog = backlog;
-    this.heartbeat = heartbeat;
     this.beats = new Loop("send heartbeats to " + name, heartbeat::beat);
     this.rounds = new Loop("relay rows to " + name, this::round);
   }
@@ -71,7 +66,7 @@ final class Home {
     if (backlog.size() > 0 || published.get() > 0) beats.trouble().ifPresent(troubles::add);
     rounds.trouble().ifPresent(troubles::add);
     return Report.Home.of(
-        name, backlog, lastRefusal, published.get(), heartbeat.generationsStarted(), troubles);
+        name, backlog, lastRefusal, published.get(), heartbeat.generationsStarted.get(), troubles);
   }
 
   private Duration round() throws SQLException, InterruptedException {
@@ -87,7 +82,9 @@ final class Home {
       if (read.isEmpty()) turns.forEach(turn -> backlog.again(turn, turn.fromSeq()));
     }
     settle(turns, read.get(), failures);
-    return Duration.ZERO;
+    // The publisher has retried these for a while, and other rows would only add to the load.
+    boolean busy = failures.values().stream().anyMatch(failure -> BUSY.contains(failure.code()));
+    return busy ? Loop.jittered(Loop.LONGEST_BACKOFF_MILLIS) : Duration.ZERO;
   }
 
   private Optional<Rows.Read> read(Sql sql, List<Turn> turns) throws SQLException {
@@ -108,10 +105,8 @@ final class Home {
     receipts.forEach(
         (row, receipt) -> {
           try {
-            long seq = receipt.join().seq();
+            receipt.join();
             stored.add(row);
-            // A board that was deleted may have been put back, with a lower number.
-            if (row.seq() == 0) resets.request(Request.ifBehind(row.topic(), seq));
           } catch (CompletionException e) {
             failures.putIfAbsent(row.topic(), Failure.of(row, e));
           }
@@ -151,7 +146,8 @@ final class Home {
     static Failure of(Row row, CompletionException failure) {
       return failure.getCause() instanceof PublishException e
           ? new Failure(row, e.code(), String.valueOf(e.getMessage()), e.head().orElse(0))
-          : new Failure(row, "too_large", row.topic() + ": its data is too large or too deep", 0);
+          : new Failure(
+              row, "too_large", "data that is too large, too deep or ahead of its board", 0);
     }
 
     boolean isEarly() {
@@ -166,7 +162,8 @@ final class Home {
 
     Request reset() {
       var cause = row.isFenced() ? null : "row " + row.seq() + " met " + message;
-      return Request.replacing(row, Math.max(head, row.generation()), cause);
+      if (row.seq() < 0) cause = "it changed with no event";
+      return new Request(row.topic(), row.withoutData(), Math.max(head, row.generation()), cause);
     }
   }
 }

@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats a step on its own thread. A step that fails is logged, and tried again. */
+/** Repeats a step on its own thread. A step that fails is logged, and tried again ever later. */
 final class Loop {
   private static final System.Logger LOG = System.getLogger(Loop.class.getName());
-  private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
+  private static final long FIRST_BACKOFF_MILLIS = 500;
+  static final long LONGEST_BACKOFF_MILLIS = 4_000;
 
   interface Step {
     /** Returns the pause before the next run. */
@@ -23,6 +25,7 @@ final class Loop {
   private final String job;
   private final Step step;
   private volatile @Nullable String trouble;
+  private long backoffMillis = FIRST_BACKOFF_MILLIS;
 
   /**
    * @param job completes "cannot …"
@@ -53,6 +56,7 @@ final class Loop {
       var pause = step.run();
       if (trouble != null) LOG.log(INFO, "can " + job + " again");
       trouble = null;
+      backoffMillis = FIRST_BACKOFF_MILLIS;
       return pause;
     } catch (SQLException | IOException e) {
       var now = "cannot " + job + ": " + e.getMessage();
@@ -62,6 +66,12 @@ final class Loop {
       LOG.log(ERROR, "cannot " + job, e);
       trouble = "cannot " + job + ": " + e;
     }
-    return AFTER_FAILURE;
+    backoffMillis = Math.min(2 * backoffMillis, LONGEST_BACKOFF_MILLIS);
+    return jittered(backoffMillis);
+  }
+
+  /** From half of this to all of it, so that relays that failed together do not retry together. */
+  static Duration jittered(long millis) {
+    return Duration.ofMillis(ThreadLocalRandom.current().nextLong(millis / 2, millis));
   }
 }

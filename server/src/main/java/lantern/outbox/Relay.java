@@ -2,6 +2,8 @@ package lantern.outbox;
 
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.sql.SQLException;
@@ -35,6 +37,7 @@ public final class Relay {
   /** Heartbeats neither wait behind rows nor, if they are refused, split the rows' requests. */
   private final Publisher heartbeats;
 
+  private final String setUpScript;
   private final Resets resets;
   private final Map<String, Home> homes = new ConcurrentHashMap<>();
 
@@ -42,13 +45,16 @@ public final class Relay {
   private final Backlog strays = new Backlog();
 
   private final List<Loop> loops;
-  private volatile boolean hasTxid;
   private @Nullable String snapshot;
 
   /**
    * @param name tells this database's heartbeats from others'; by default it is the database's own
    */
-  public Relay(Database database, @Nullable String name, Publisher.Builder publishers) {
+  public Relay(Database database, @Nullable String name, Publisher.Builder publishers)
+      throws IOException {
+    try (var script = requireNonNull(Relay.class.getResourceAsStream("/lantern/outbox.sql"))) {
+      this.setUpScript = new String(script.readAllBytes(), UTF_8);
+    }
     this.database = database;
     this.name = name;
     this.publisher = publishers.build();
@@ -57,27 +63,25 @@ public final class Relay {
     this.loops =
         List.of(
             new Loop("list the cluster's homes", this::findHomes),
-            new Loop("set up its own tables", this::addOwnTables),
+            new Loop("reach the database", this::redial),
+            new Loop("vouch for the tables", this::setUp),
             new Loop("read new rows", this::poll),
             new Loop("read the outbox", this::scanAll),
-            new Loop("reset boards", resets::work),
-            new Loop("compare boards", new Scrub(database, publishers.build(), resets)::nextPage));
+            new Loop("reset boards", resets::work));
   }
 
   /** Runs for ever, and waits for a database or a cluster that is down. */
   public void run() throws InterruptedException {
     try {
-      database.change(Schema::check);
-      addOwnTables();
+      setUp();
     } catch (SQLException e) {
       if (String.valueOf(e.getSQLState()).matches(SET_UP_MISTAKE)) {
-        throw new ConfigException("the database is not as docs/outbox.md says: " + e.getMessage());
+        throw new ConfigException("the set-up is not as docs/outbox.md says: " + e.getMessage());
       }
     }
     loops.forEach(Loop::start);
     LOG.log(INFO, "watching the outbox");
-    // It works without the column, so a failure here is logged but does not make it unready.
-    new Loop("add the column txid to the outbox", this::addTxid).start().join();
+    Thread.currentThread().join();
   }
 
   public Report report() {
@@ -88,16 +92,15 @@ public final class Relay {
     loops.forEach(loop -> loop.trouble().ifPresent(troubles::add));
     if (homes.isEmpty()) troubles.add("it has not heard from the cluster");
     reports.forEach(home -> troubles.addAll(home.troubles()));
-    return new Report(reports, resets.count(), troubles);
+    return new Report(reports, resets.count.get(), troubles);
   }
 
   /** A home needs heartbeats even with no board in the database, which may have lost them all. */
   private Duration findHomes() throws IOException, InterruptedException {
     for (var region : publisher.homes()) {
       if (homes.containsKey(region)) continue;
-      var backlog = new Backlog();
-      var heartbeat = new Heartbeat(region, name, database, heartbeats, backlog);
-      var home = new Home(region, backlog, heartbeat, database, publisher, resets);
+      var heartbeat = new Heartbeat(region, name, database, heartbeats);
+      var home = new Home(region, heartbeat, database, publisher, resets);
       homes.put(region, home);
       home.start();
     }
@@ -107,20 +110,20 @@ public final class Relay {
     return Heartbeat.EVERY;
   }
 
-  private Duration addOwnTables() throws SQLException {
-    database.change(Schema::addOwnTables);
-    return LOOK_EVERY;
+  private Duration redial() throws SQLException {
+    database.redial();
+    return Heartbeat.EVERY;
   }
 
-  private Duration addTxid() throws SQLException {
-    hasTxid = database.transaction(Schema::hasTxid);
-    if (!hasTxid) database.change(Schema::addTxid);
-    hasTxid = true;
+  private Duration setUp() throws SQLException {
+    database.change(sql -> Schema.setUp(sql, setUpScript, name));
     return LOOK_EVERY;
   }
 
   private Duration poll() throws SQLException {
-    if (hasTxid) snapshot = database.transaction(sql -> Rows.scanSince(sql, snapshot, this::offer));
+    long startNanos = System.nanoTime();
+    snapshot = database.transaction(sql -> Rows.scanSince(sql, snapshot, this::offer));
+    homes.values().forEach(home -> home.backlog.polledAt(startNanos));
     return POLL_EVERY;
   }
 
@@ -131,11 +134,10 @@ public final class Relay {
     homes.values().forEach(home -> home.backlog.scannedSince(startNanos));
     strays.scannedSince(startNanos);
     var took = Duration.ofNanos(System.nanoTime() - startNanos);
-    boolean polls =
-        hasTxid
-            && !homes.isEmpty()
-            && homes.values().stream().allMatch(home -> home.backlog.isScanned());
-    return polls ? LOOK_EVERY.plus(took.multipliedBy(FULL_SCAN_REST)) : POLL_EVERY.plus(took);
+    if (homes.isEmpty() || !homes.values().stream().allMatch(home -> home.backlog.isCurrent())) {
+      return POLL_EVERY.plus(took);
+    }
+    return LOOK_EVERY.plus(took.multipliedBy(FULL_SCAN_REST));
   }
 
   private void offer(String topic, long seq) {

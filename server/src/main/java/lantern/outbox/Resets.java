@@ -9,8 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -25,34 +24,30 @@ final class Resets {
   private static final System.Logger LOG = System.getLogger(Resets.class.getName());
   private static final int BATCH_MAX_BOARDS = 500;
 
-  /** Whatever asked for one that is dropped will ask again. */
-  private static final int MAX_REQUESTS = 100_000;
+  /** It then works with no request, so that a failure that has passed is no longer reported. */
+  private static final long IDLE_MILLIS = 5_000;
+
+  /** Holds off edits. A board that does not exist counts as locked. */
+  private static final String LOCK =
+      """
+      select topic from unnest(?) given (topic) where coalesce(
+        (select true from boards where topic = given.topic for no key update %s),
+        (select false from boards where topic = given.topic), true)""";
 
   /**
+   * @param stuck the row that cannot be published. If it has gone, another relay has dealt with it
    * @param head the number to move past
-   * @param stuck the row that cannot be published, without its data. If it has gone, another relay
-   *     has dealt with it. With none, the board is reset if it is behind the head
    * @param cause for the log, unless this is routine
    */
-  record Request(String topic, long head, @Nullable Row stuck, @Nullable String cause) {
-    static Request replacing(Row row, long head, @Nullable String cause) {
-      var name = new Row(row.topic(), row.seq(), "", row.writer(), row.generation());
-      return new Request(row.topic(), head, name, cause);
-    }
+  record Request(String topic, Row stuck, long head, @Nullable String cause) {}
 
-    static Request ifBehind(String topic, long head) {
-      return new Request(topic, head, null, "its number went back");
-    }
-  }
-
-  private record Outcome(Set<String> locked, List<Request> reset) {}
+  final AtomicLong count = new AtomicLong();
 
   private final Database database;
   private final Consumer<String> done;
-  private final AtomicLong count = new AtomicLong();
 
-  // Guarded by this.
-  private final SequencedMap<String, Request> requests = new LinkedHashMap<>();
+  /** Guarded by this. Only boards in a {@link Backlog} ask, which bounds it. */
+  private final Map<String, Request> requests = new LinkedHashMap<>();
 
   Resets(Database database, Consumer<String> done) {
     this.database = database;
@@ -60,107 +55,72 @@ final class Resets {
   }
 
   synchronized void request(Request request) {
-    if (requests.size() < MAX_REQUESTS) requests.putIfAbsent(request.topic(), request);
+    requests.putIfAbsent(request.topic(), request);
     notifyAll();
-  }
-
-  long count() {
-    return count.get();
   }
 
   Duration work() throws SQLException, InterruptedException {
     var busy = attempt(take(), "skip locked");
     if (busy.isEmpty()) return Duration.ZERO;
     // A board that is edited without a pause is always locked, so one joins the queue for its lock.
+    var first = busy.removeFirst();
     try {
-      attempt(List.of(busy.getFirst()), "");
-      busy.removeFirst();
+      attempt(List.of(first), "");
     } catch (SQLException e) {
       if (!Database.isLockTimeout(e)) throw e;
-      busy.addLast(busy.removeFirst());
+      busy.add(first);
     }
     busy.forEach(this::request);
     return Duration.ZERO;
   }
 
   private synchronized List<Request> take() throws InterruptedException {
-    while (requests.isEmpty()) wait();
-    var batch = new ArrayList<Request>();
-    while (batch.size() < BATCH_MAX_BOARDS && !requests.isEmpty()) {
-      batch.add(requests.pollFirstEntry().getValue());
-    }
+    if (requests.isEmpty()) wait(IDLE_MILLIS);
+    var batch = requests.values().stream().limit(BATCH_MAX_BOARDS).toList();
+    batch.forEach(request -> requests.remove(request.topic()));
     return batch;
   }
 
   /** Returns the requests whose boards it could not lock. */
   private List<Request> attempt(List<Request> batch, String ifLocked) throws SQLException {
-    var outcome =
-        database.transaction(
-            sql -> {
-              Schema.incarnation(sql);
-              var locked = lock(sql, batch, ifLocked);
-              var due = stillDue(sql, among(batch, locked));
-              reset(sql, due);
-              return new Outcome(locked, due);
-            });
-    count.addAndGet(outcome.reset().size());
-    for (var one : outcome.reset()) {
-      if (one.cause() != null) LOG.log(WARNING, "resetting " + one.topic() + ": " + one.cause());
-    }
-    outcome.locked().forEach(done);
+    var lock = LOCK.formatted(ifLocked);
+    var locked = new ArrayList<Request>();
+    database.change(
+        sql -> {
+          Schema.incarnation(sql);
+          locked.addAll(among(batch, sql.texts(lock, textArray(batch, Request::topic))));
+          reset(sql, among(batch, Rows.delete(sql, locked.stream().map(Request::stuck).toList())));
+        });
+    locked.forEach(request -> done.accept(request.topic()));
     var busy = new ArrayList<>(batch);
-    busy.removeIf(request -> outcome.locked().contains(request.topic()));
+    busy.removeAll(Set.copyOf(locked));
     return busy;
   }
 
-  /** Holds off edits. A board that does not exist counts as locked. */
-  private static Set<String> lock(Sql sql, List<Request> batch, String ifLocked)
-      throws SQLException {
-    var query =
-        """
-        select topic from unnest(?) given (topic) where coalesce(
-          (select true from boards where topic = given.topic for no key update %s),
-          (select false from boards where topic = given.topic), true)""";
-    return Set.copyOf(sql.texts(query.formatted(ifLocked), textArray(batch, Request::topic)));
-  }
-
-  private static List<Request> stillDue(Sql sql, List<Request> batch) throws SQLException {
-    var stuck = batch.stream().map(Request::stuck).filter(Objects::nonNull).toList();
-    var topics = new ArrayList<>(Rows.delete(sql, stuck));
-    topics.addAll(behind(sql, batch.stream().filter(one -> one.stuck() == null).toList()));
-    return among(batch, Set.copyOf(topics));
-  }
-
-  /** The boards that are behind these heads, which Lantern cannot have had from this database. */
-  static List<String> behind(Sql sql, List<Request> batch) throws SQLException {
-    return sql.texts(
-        """
-        select topic from unnest(?, ?) given (topic, head)
-        where (select seq from boards where topic = given.topic) < head""",
-        textArray(batch, Request::topic),
-        numberArray(batch, Request::head));
-  }
-
-  private static void reset(Sql sql, List<Request> batch) throws SQLException {
-    if (batch.isEmpty()) return;
+  private void reset(Sql sql, List<Request> batch) throws SQLException {
     var topics = textArray(batch, Request::topic);
     sql.execute(
         """
         update boards set seq = greatest(seq, head) + 1 from unnest(?, ?) given (topic, head)
-        where boards.topic = given.topic and boards.topic = any (?);
-        delete from outbox where topic = any (?);
-        insert into outbox (topic, seq, data)
-        select topic, coalesce((select seq from boards where topic = given.topic), 0), ?::json
-        from unnest(?) given (topic) on conflict do nothing""",
+        where boards.topic = given.topic and boards.topic = any (?)""",
         topics,
         numberArray(batch, Request::head),
-        topics,
-        topics,
-        Row.RESET,
         topics);
+    sql.execute("delete from outbox where topic = any (?)", topics);
+    sql.execute(
+        """
+        insert into outbox (topic, seq, data)
+        select topic, coalesce((select seq from boards where topic = given.topic), 0), '{"lantern": "reset"}'
+        from unnest(?) given (topic) on conflict do nothing""",
+        topics);
+    count.addAndGet(batch.size());
+    for (var one : batch) {
+      if (one.cause() != null) LOG.log(WARNING, "resetting " + one.topic() + ": " + one.cause());
+    }
   }
 
-  static List<Request> among(List<Request> batch, Set<String> topics) {
-    return batch.stream().filter(request -> topics.contains(request.topic())).toList();
+  private static List<Request> among(List<Request> batch, List<String> topics) {
+    var wanted = Set.copyOf(topics);
+    return batch.stream().filter(request -> wanted.contains(request.topic())).toList();
   }
 }

@@ -12,21 +12,26 @@ import lantern.client.Receipt;
 /**
  * A row of the outbox.
  *
- * @param seq 0 for a reset of a board that does not exist, which takes any number
- * @param data empty if it is too large to be worth reading
+ * @param seq 0 for a reset of a board that does not exist, which takes any number. Below 0, a
+ *     trigger has seen the board change with no event
+ * @param data empty if it is too large to be worth reading, or is ahead of its board
  * @param writer the transaction that wrote it, which tells it from a later row with its number
  * @param generation of the database that it was read from
  */
 record Row(String topic, long seq, String data, String writer, long generation) {
-  static final String RESET = "{\"lantern\": \"reset\"}";
-
+  /** However it is spaced, and even if it was encoded twice. */
   boolean isReset() {
-    return data.equals(RESET);
+    return data.length() < 100
+        && data.replaceAll("\\\\n|[\\s\"\\\\]", "").equals("{lantern:reset}");
   }
 
-  /** Pages ignore such numbers, since a history that was lost may have used them. */
+  /** Pages ignore numbers up to the generation, since a lost history may have used them. */
   boolean isFenced() {
     return seq != 0 && seq <= generation;
+  }
+
+  Row withoutData() {
+    return new Row(topic, seq, "", writer, generation);
   }
 
   CompletableFuture<Receipt> publish(Publisher publisher) {

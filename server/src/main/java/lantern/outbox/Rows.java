@@ -39,12 +39,7 @@ final class Rows {
         """
         set local enable_seqscan = on; set local enable_indexscan = off;
         set local max_parallel_workers_per_gather = 0""");
-    try (var statement = sql.prepare("select left(topic, 256), min(seq) from outbox group by 1")) {
-      statement.setFetchSize(SCAN_FETCH_ROWS);
-      for (var row = statement.executeQuery(); row.next(); ) {
-        waiting.accept(row.getString(1), row.getLong(2));
-      }
-    }
+    scan(sql, waiting, "select null, left(topic, 256), min(seq) from outbox group by 2");
   }
 
   /**
@@ -63,8 +58,14 @@ final class Rows {
           select topic, seq from outbox
           where txid = any (array(select txid_snapshot_xip(?::txid_snapshot))) offset 0) new
         group by 2""";
+    return scan(sql, waiting, query, snapshot, snapshot);
+  }
+
+  private static String scan(
+      Sql sql, ObjLongConsumer<String> waiting, String query, @Nullable Object... values)
+      throws SQLException {
     String next = "";
-    try (var statement = sql.prepare(query, snapshot, snapshot)) {
+    try (var statement = sql.prepare(query, values)) {
       statement.setFetchSize(SCAN_FETCH_ROWS);
       for (var row = statement.executeQuery(); row.next(); ) {
         if (row.getString(1) != null) next = row.getString(1);
@@ -85,12 +86,14 @@ final class Rows {
           when sum(bytes) over (rows unbounded preceding) - bytes >= ? then null
           when bytes = 0 then '' else data::text end
         from (
-          select *, case when pg_column_size(data) < 1e6 and octet_length(data::text) < 1e6
+          select *, case when (seq > board_seq) is not true
+              and pg_column_size(data) < 1e6 and octet_length(data::text) < 1e6
             then octet_length(data::text) else 0 end as bytes
           from (
             select topic, oldest.*
             from unnest(?, ?) with ordinality given (topic, from_seq, place), lateral (
-              select seq, data, xmin::text as writer, row_number() over (order by seq) as turn
+              select seq, data, xmin::text as writer, row_number() over (order by seq) as turn,
+                (select seq from boards where topic = given.topic) as board_seq
               from outbox where topic = given.topic and seq >= from_seq order by seq limit ?) oldest
             order by turn, place offset 0) sorted offset 0) sized""";
     int limit = READ_MAX_ROWS / turns.size();

@@ -1,8 +1,9 @@
 package lantern.outbox;
 
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 
-/** What the relay needs in the database. It adds its own parts whenever they are missing. */
+/** What must hold in the database for every change to reach the pages. */
 final class Schema {
   /** A dump's keys are restored last and dropped first. Between those, the relay keeps out. */
   private static final String WHOLE =
@@ -11,105 +12,80 @@ final class Schema {
         select from unnest(array['boards', 'outbox', to_regclass('lantern_generations')]::regclass[]) t
         where t is not null and not exists (select from pg_index where indrelid = t and indisunique))""";
 
-  /** Restoring a dump makes new tables, or empties the old. */
-  private static final String BOARDS = "'boards'::regclass::oid, pg_relation_filenode('boards')";
+  /** These change nothing, and fail without the right to, or if row-level security hides rows. */
+  private static final String RIGHTS =
+      """
+      update boards set seq = seq where false and topic is null;
+      insert into outbox (topic, seq, data) select topic, seq, data from outbox limit 0;
+      delete from outbox where false; select from outbox where false for update""";
 
-  /** A crash, a failover and a base backup empty an unlogged table. A clean shutdown keeps it. */
-  private static final String IDENTITY =
-      "concat_ws(' ', system_identifier, oid, %s, (select max(id) from lantern_incarnation))"
-          .formatted(BOARDS);
+  private static final String MISTAKES =
+      """
+      select format('%s.%s must be %s, not %s', attrelid::regclass, attname, types[1], atttypid::regtype)
+      from pg_attribute join (values ('seq', '{bigint}'::regtype[]), ('topic', '{text,varchar}'))
+        wanted (attname, types) using (attname)
+      where attrelid in ('boards'::regclass, 'outbox'::regclass) and atttypid <> all (types)
+      union all select 'its encoding must be UTF8, since a row may be unreadable in ' || name
+      from getdatabaseencoding() name where name not in ('UTF8', 'LATIN1')
+      union all select 'the foreign key ' || conname || ' would keep a deleted board out of the outbox'
+      from pg_constraint where conrelid = 'outbox'::regclass and confrelid = 'boards'::regclass""";
 
-  private static final String STAMP =
-      "concat_ws(' ', extract(epoch from pg_postmaster_start_time()), %s)".formatted(BOARDS);
+  private static final String MISSING_TRIGGERS =
+      """
+      select format('%s needs the trigger %s, enabled always', part::regclass, watcher)
+      from lantern_tables() where version is null""";
+
+  /** Relays with two names would take turns at starting generations. */
+  private static final String OTHER_NAME =
+      """
+      select 'another relay sends heartbeats to ' || topic
+        || '. The relays of a database share one --name; to change it, stop them all for 10 s'
+      from lantern_generations where split_part(topic, '/', 3) <> ?::text and identity = ?
+        and stored_at > clock_timestamp() - interval '10 s' limit 1""";
 
   private static final String INCARNATION =
       """
-      select %s, %s from pg_control_system(), pg_database
-      where datname = current_database() and exists (select from lantern_incarnation) and %s"""
-          .formatted(IDENTITY, STAMP, WHOLE);
-
-  private static final String GENERATIONS =
-      """
-      create table lantern_generations (
-        home text primary key, topic text not null, generation bigint not null,
-        identity text not null, stamp text not null, run text not null,
-        beat bigint not null, key text, written_at timestamptz not null, stored_at timestamptz);
-      grant select on lantern_generations to public""";
-
-  /**
-   * What a snapshot carries; the client's heartbeat.ts reads it. Heartbeats from before a restart
-   * or a restore say nothing for the data since. A standby has a start time of its own.
-   */
-  private static final String FUNCTION =
-      """
-      create function lantern_generation(board text) returns text language sql stable as $$
-        select json_build_object('topic', topic, 'number', generation, 'run', run, 'beat', beat,
-          'ageMs', case when pg_is_in_recovery() or stamp = %s
-            then round(1000 * extract(epoch from statement_timestamp() - stored_at)) end)::text
-        from lantern_generations where home = split_part(board, '/', 1) $$"""
-          .formatted(STAMP);
+      select (select max(id) from lantern_incarnation) || ' ' || md5(array_agg(version order by part, watcher)::text),
+        extract(epoch from pg_postmaster_start_time())
+      from lantern_tables() having exists (select from lantern_incarnation) and\s"""
+          + WHOLE;
 
   /**
    * One life of the database.
    *
-   * @param identity differs from any earlier one if the data may have gone back
-   * @param stamp differs after any restart or restore, and any user can read it
+   * @param identity differs from any earlier one if the data may have gone back, or changed unseen
+   * @param stamp differs after any restart, and on any other server
    */
   record Incarnation(String identity, String stamp) {}
 
   private Schema() {}
 
-  /** Fails if the application's tables are missing, or closed to this user. */
-  static void check(Sql sql) throws SQLException {
-    sql.execute("update boards set seq = seq where false and topic = ''");
-    sql.execute(
-        "insert into outbox (topic, seq, data) select topic, seq, data from outbox limit 0");
-    sql.execute("delete from outbox where false");
-    sql.execute("select from outbox where false for update");
+  /** Runs {@code outbox.sql}, which adds whatever is missing of the relay's own parts. */
+  static void setUp(Sql sql, String script, @Nullable String name) throws SQLException {
+    sql.execute("select pg_advisory_xact_lock(hashtext('lantern_outbox'))");
+    checkTables(sql);
+    if (!sql.holds(WHOLE)) throw new SQLException("boards or outbox has no primary key yet");
+    sql.execute(script);
+    prove(sql, name);
+  }
+
+  /** Fails, with the cause, unless this user sees every row, and every change must leave one. */
+  static Incarnation prove(Sql sql, @Nullable String name) throws SQLException {
+    checkTables(sql);
+    sql.refuseAny(MISSING_TRIGGERS);
+    var now = incarnation(sql);
+    sql.refuseAny(OTHER_NAME, name, now.identity());
+    return now;
   }
 
   static Incarnation incarnation(Sql sql) throws SQLException {
-    return sql
-        .query(INCARNATION, row -> new Incarnation(row.getString(1), row.getString(2)))
-        .stream()
-        .findFirst()
-        .orElseThrow(
-            () -> new SQLException("the database is not ready after a restart or a restore"));
+    var found = sql.query(INCARNATION, row -> new Incarnation(row.getString(1), row.getString(2)));
+    if (found.isEmpty()) throw new SQLException("it is not ready after a restart or a restore");
+    return found.getFirst();
   }
 
-  static void addOwnTables(Sql sql) throws SQLException {
-    lockWhole(sql);
-    // With "if not exists", a user who may not create tables would be refused even so.
-    if (sql.holds("to_regclass('lantern_generations') is null")) sql.execute(GENERATIONS);
-    if (sql.holds("to_regprocedure('lantern_generation(text)') is null")) sql.execute(FUNCTION);
-    if (sql.holds("to_regclass('lantern_incarnation') is null")) {
-      sql.execute("create unlogged table lantern_incarnation (id text not null)");
-    }
-    sql.execute(
-        """
-        insert into lantern_incarnation select md5(random()::text || clock_timestamp())
-        where not exists (select from lantern_incarnation)""");
-  }
-
-  static boolean hasTxid(Sql sql) throws SQLException {
-    return sql.holds(
-        "exists (select from pg_attribute where attrelid = 'outbox'::regclass and attname = 'txid')");
-  }
-
-  /** Every edit queues behind this lock, so it waits only a moment. No row is rewritten. */
-  static void addTxid(Sql sql) throws SQLException {
-    lockWhole(sql);
-    if (hasTxid(sql)) return;
-    sql.execute(
-        """
-        set local lock_timeout = '50ms';
-        alter table outbox add txid bigint;
-        alter table outbox alter txid set default txid_current();
-        create index on outbox (txid)""");
-  }
-
-  private static void lockWhole(Sql sql) throws SQLException {
-    sql.execute("select pg_advisory_xact_lock(hashtext('lantern_outbox'))");
-    if (!sql.holds(WHOLE)) throw new SQLException("boards or outbox has no primary key yet");
+  private static void checkTables(Sql sql) throws SQLException {
+    sql.execute(RIGHTS);
+    sql.refuseAny(MISTAKES);
   }
 }

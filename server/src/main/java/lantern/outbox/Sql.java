@@ -27,11 +27,17 @@ record Sql(Connection connection) {
     return !texts("select 1 where " + condition, values).isEmpty();
   }
 
-  List<String> texts(String sql, Object... values) throws SQLException {
+  /** Fails as for a missing table or right, if the query finds any mistakes to name. */
+  void refuseAny(String mistakes, @Nullable Object... values) throws SQLException {
+    var found = texts(mistakes, values);
+    if (!found.isEmpty()) throw new SQLException(String.join("; ", found), "42000");
+  }
+
+  List<String> texts(String sql, @Nullable Object... values) throws SQLException {
     return query(sql, row -> row.getString(1), values);
   }
 
-  <T> List<T> query(String sql, Reader<T> reader, Object... values) throws SQLException {
+  <T> List<T> query(String sql, Reader<T> reader, @Nullable Object... values) throws SQLException {
     try (var statement = prepare(sql, values)) {
       var results = new ArrayList<T>();
       for (var row = statement.executeQuery(); row.next(); ) results.add(reader.read(row));

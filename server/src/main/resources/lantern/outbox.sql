@@ -1,0 +1,120 @@
+-- Adds whichever of the outbox relay's parts are missing. A relay runs this every second.
+do $set_up$ declare missing record; own text := current_schema() || '_lantern'; begin
+  -- Every edit queues behind a lock that this waits for.
+  set local lock_timeout = '50ms';
+
+  if to_regclass('lantern_generations') is null then
+    create table lantern_generations (
+      home text primary key, topic text not null, generation bigint not null,
+      identity text not null, stamp text not null, run text not null,
+      beat bigint not null, key text, written_at timestamptz not null, stored_at timestamptz);
+    -- A crash, a failover and a base backup empty an unlogged table. A clean shutdown keeps it.
+    drop table if exists lantern_incarnation;
+    create unlogged table lantern_incarnation (id text not null);
+    grant select on lantern_generations, lantern_incarnation to public;
+    -- In a schema of their own, a migration tool leaves them alone, and no API exposes them.
+    if has_database_privilege(current_database(), 'create') then
+      execute format('create schema if not exists %1$I; grant usage on schema %1$I to public;
+        alter table lantern_generations set schema %1$I;
+        alter table lantern_incarnation set schema %1$I', own);
+    end if;
+  end if;
+  insert into lantern_incarnation select md5(random()::text || clock_timestamp())
+  where not exists (select from lantern_incarnation);
+
+  if not exists (
+    select from pg_attribute where attrelid = 'outbox'::regclass and attname = 'txid' and atthasdef
+  ) then
+    alter table outbox add if not exists txid bigint, alter txid set default txid_current();
+    create index if not exists outbox_txid_idx on outbox (txid);
+  end if;
+
+  -- docs/outbox.md prints these two, for a relay that does not own `boards`. If their owner
+  -- loses its rights, edits go on, and a new generation stands for the changes that went unseen.
+  if to_regproc('board_deleted') is null then
+    create function board_deleted() returns trigger language plpgsql
+    security definer set search_path from current as $$ begin
+      insert into outbox (topic, seq, data) values (old.topic, 0, '{"lantern": "reset"}')
+      on conflict do nothing;
+      return null;
+    exception when insufficient_privilege then delete from lantern_incarnation; return null;
+    end $$;
+  end if;
+  if to_regproc('board_changed') is null then
+    create function board_changed() returns trigger language plpgsql set enable_seqscan = off
+    security definer set search_path from current as $$ declare board record; begin
+      select seq, xmin into board from boards where topic = new.topic;
+      if (old.topic = new.topic or old.topic is null and new.seq <= 1) and exists (
+        select from outbox where topic = new.topic and seq = board.seq
+          and seq > 0 and (seq > coalesce(old.seq, 0) or xmin = board.xmin)) then return null; end if;
+      insert into outbox (topic, seq, data)
+      select topic, -txid_current(), '{"lantern": "reset"}' from unnest(array[old.topic, new.topic]) topic
+      where topic is not null and old::text is distinct from new::text on conflict do nothing;
+      return null;
+    exception when insufficient_privilege then delete from lantern_incarnation; return null;
+    end $$;
+  end if;
+
+  if to_regproc('lantern_tables') is null then
+    -- Relays that check less cannot write such a stamp, so they stop.
+    alter table lantern_generations add check (stamp not like '% %') not valid;
+
+    create or replace function lantern_purged() returns trigger language plpgsql
+    security definer set search_path from current as $$ begin
+      update lantern_incarnation set id = txid_current() where id <> txid_current()::text;
+      return null;
+    end $$;
+
+    -- Each table and partition, with each trigger that it needs. The version is null unless that
+    -- always fires. It changes if the table is replaced or emptied, or the trigger was ever off.
+    create function lantern_tables(out part oid, out watcher text, out events text, out version text)
+    returns setof record language plpgsql stable as $$ begin return query
+      with recursive needs (id, name, clause, type_bits) as (values
+          (to_regclass('boards')::oid, 'board_deleted', 'delete', 9),
+          (to_regclass('boards'), 'board_changed', 'insert or update', 21),
+          (to_regclass('outbox'), 'lantern_purged', 'delete', 9)
+        union all select inhrelid, name, clause, type_bits from pg_inherits join needs on inhparent = id)
+      select id, name, clause, (
+        select concat(id, '.', pg_relation_filenode(id), '.') || min(xmin::text) from pg_trigger
+        where tgrelid = id and tgfoid = to_regproc(name) and tgtype & type_bits = type_bits and tgenabled = 'A')
+      from needs;
+    end $$;
+
+    -- What a snapshot carries. It has a run only if heartbeats speak for the tables that it read,
+    -- as they are now. A standby cannot tell who its primary is, but only that heartbeats reach it.
+    create or replace function lantern_generation(board text, source regtype) returns text
+    language plpgsql stable set search_path from current as $$ begin return (
+      select json_build_object('topic', topic, 'number', generation, 'beat', beat,
+        'run', case when watched then run end, 'ageMs', case when watched then age end)
+      from lantern_generations,
+        round(1000 * extract(epoch from statement_timestamp() - stored_at)) age,
+        lateral (select source = to_regtype('boards')
+          and split_part(identity, ' ', 2) =
+            (select md5(array_agg(version order by part, watcher)::text) from lantern_tables())
+          and case when pg_is_in_recovery() then age < 12000
+            else stamp = extract(epoch from pg_postmaster_start_time())::text end offset 0) is_ (watched)
+      where home = split_part(board, '/', 1));
+    end $$;
+    create or replace function lantern_generation(board text) returns text language sql stable
+    as $$ select lantern_generation(board, to_regtype('boards')) $$;
+  end if;
+
+  for missing in select * from lantern_tables() where version is null loop
+    declare found_trigger pg_trigger := (
+      select t from pg_trigger t where tgrelid = missing.part and tgfoid = to_regproc(missing.watcher) limit 1);
+      -- A dump that is being restored may be about to add its own, under another name.
+      name text := coalesce(found_trigger.tgname, missing.watcher || '_' || missing.part);
+    begin
+      if found_trigger.tgname is null then
+        execute format('create constraint trigger %I after %s on %s %s execute function %I()',
+          name, missing.events, missing.part::regclass,
+          case when missing.watcher like 'board%' then 'initially deferred for each row'
+            else $$for each row when (current_setting('lantern.relay', true) is distinct from 'on')$$ end,
+          missing.watcher);
+      end if;
+      continue when found_trigger.tgenabled in ('D', 'A');
+      execute format('alter table %s enable always trigger %I', missing.part::regclass, name);
+    exception when insufficient_privilege then null; -- The relay then names the missing trigger.
+    end;
+  end loop;
+end $set_up$
