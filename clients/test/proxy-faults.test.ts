@@ -1,0 +1,67 @@
+// The proxies' examples in front of stand-in servers that refuse publishes, or never answer them.
+
+import { deepEqual, equal } from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { once } from 'node:events';
+import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
+import { createServer } from 'node:http';
+import { connect } from 'node:http2';
+import type { AddressInfo } from 'node:net';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { text } from 'node:stream/consumers';
+import { after, type TestContext, test } from 'node:test';
+import { PROXIES, startProxy } from './proxies.ts';
+
+const folder = mkdtempSync(join(tmpdir(), 'lantern-proxy-faults-'));
+after(() => rmSync(folder, { recursive: true }));
+
+/** Passes health checks. It notes each publish, and answers it with this status, or never. */
+async function standIn(t: TestContext, status: number | 'frozen', bodies: string[] = []) {
+  const server = createServer(async (request, response) => {
+    if (request.method !== 'POST') return void response.end();
+    bodies.push(await text(request));
+    if (status !== 'frozen') response.writeHead(status).end();
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  t.after(() => server.close().closeAllConnections());
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return { client: url, admin: url };
+}
+
+async function publish(url: string, body: string): Promise<number> {
+  const signal = AbortSignal.timeout(30_000);
+  return (await fetch(`${url}/v1/publish`, { method: 'POST', body, signal })).status;
+}
+
+for (const program of PROXIES) {
+  test(`${program} takes a publish that got 503 to another server`, async (t) => {
+    const stored: string[] = [];
+    const servers = [await standIn(t, 503), await standIn(t, 200, stored)];
+    const url = await startProxy(t, program, folder, servers);
+    const bodies = Array.from({ length: 10 }, (_, i) => `event ${i}`);
+    for (const body of bodies) equal(await publish(url, body), 200);
+    deepEqual(stored, bodies);
+  });
+
+  test(`${program} gives up on a frozen server, and does not send the publish again`, async (t) => {
+    const seen: string[] = [];
+    const servers = [await standIn(t, 'frozen', seen), await standIn(t, 'frozen', seen)];
+    equal(await publish(await startProxy(t, program, folder, servers), 'event'), 504);
+    deepEqual(seen, ['event']);
+  });
+
+  test(`${program} offers no WebSockets over HTTP/2`, async (t) => {
+    const request = 'req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out ca.pem -subj /CN=test';
+    const names = ['-addext', 'subjectAltName=IP:127.0.0.1'];
+    execFileSync('openssl', [...request.split(' '), ...names], { cwd: folder, stdio: 'ignore' });
+    const read = (name: string) => readFileSync(join(folder, name), 'utf8');
+    const pems = { 'ca.pem': read('ca.pem'), 'site.pem': read('ca.pem') + read('key.pem') };
+    const url = await startProxy(t, program, folder, [await standIn(t, 200)], pems);
+
+    const session = connect(url, { ca: pems['ca.pem'] });
+    const [settings] = await once(session, 'remoteSettings');
+    session.destroy();
+    equal(settings.enableConnectProtocol, false);
+  });
+}
