@@ -38,7 +38,7 @@ class AddressesTest {
     while (questions.get() < 2) assertEquals(at("10.0.0.1"), addresses.find(A).join());
     assertEquals(at("10.0.0.1"), addresses.find(A).join());
     assertEquals(2, questions.get());
-    nowNanos += SECONDS.toNanos(3);
+    nowNanos = SECONDS.toNanos(3);
     assertEquals(List.of(A), addresses.failing());
 
     answer.complete("10.0.0.2");
