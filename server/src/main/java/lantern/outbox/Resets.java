@@ -24,9 +24,6 @@ final class Resets {
   private static final System.Logger LOG = System.getLogger(Resets.class.getName());
   private static final int BATCH_MAX_BOARDS = 500;
 
-  /** It then works with no request, so that a failure that has passed is no longer reported. */
-  private static final long IDLE_MILLIS = 5_000;
-
   /** Holds off edits. A board that does not exist counts as locked. */
   private static final String LOCK =
       """
@@ -56,11 +53,12 @@ final class Resets {
 
   synchronized void request(Request request) {
     requests.putIfAbsent(request.topic(), request);
-    notifyAll();
   }
 
-  Duration work() throws SQLException, InterruptedException {
-    var busy = attempt(take(), "skip locked");
+  Duration work() throws SQLException {
+    var batch = take();
+    if (batch.isEmpty()) return Relay.POLL_EVERY;
+    var busy = attempt(batch, "skip locked");
     if (busy.isEmpty()) return Duration.ZERO;
     // A board that is edited without a pause is always locked, so one joins the queue for its lock.
     var first = busy.removeFirst();
@@ -74,8 +72,7 @@ final class Resets {
     return Duration.ZERO;
   }
 
-  private synchronized List<Request> take() throws InterruptedException {
-    if (requests.isEmpty()) wait(IDLE_MILLIS);
+  private synchronized List<Request> take() {
     var batch = requests.values().stream().limit(BATCH_MAX_BOARDS).toList();
     batch.forEach(request -> requests.remove(request.topic()));
     return batch;
