@@ -1,13 +1,13 @@
-import { deepEqual, equal, ok } from 'node:assert/strict';
+import { deepEqual, ok } from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { after, before, type TestContext, test } from 'node:test';
-import { setTimeout as sleep } from 'node:timers/promises';
 import type { Page } from 'playwright-core';
 import { Cluster, until } from './cluster.ts';
 import { startProxy } from './proxies.ts';
 import { launchChromium, serveSite } from './web.ts';
 
-const TOKEN_LIFE_SECONDS = 6;
+/** A token is renewed with a third of its life left, which must be enough on a busy machine. */
+const TOKEN_LIFE_SECONDS = 20;
 const REGIONS = ['lisbon', 'sydney'];
 const TRANSPORTS = ['client', 'event-source'];
 
@@ -48,20 +48,32 @@ async function editThroughFaults(t: TestContext, topic: string, addresses: strin
   const pages: Page[] = [];
   const errors: Error[] = [];
   let sockets = 0;
+  /** The pages on which one socket has outlived a token. */
+  const renewed = new Set<Page>();
   for (const own of addresses) {
     const page = await browser.newPage();
     page.on('pageerror', (error) => errors.push(error));
-    page.on('websocket', () => sockets++);
+    page.on('websocket', (socket) => {
+      let expiresAtMs = Number.POSITIVE_INFINITY;
+      sockets++;
+      socket.on('framereceived', ({ payload }) => {
+        const { type, expires_in_ms } = JSON.parse(`${payload}`);
+        if (type === 'authed') expiresAtMs = Math.min(expiresAtMs, Date.now() + expires_in_ms);
+        // Delivery on a token stops within 1 s of its end.
+        if (type === 'event' && Date.now() > expiresAtMs + 2_000) renewed.add(page);
+      });
+    });
     await page.goto(`${site}/#${encodeURIComponent(JSON.stringify({ addresses: own, topic }))}`);
     pages.push(page);
   }
   const sydney = pages[1] as Page;
   await editsFlow('at the start', pages);
 
-  const socketsAtStart = sockets;
-  await sleep((TOKEN_LIFE_SECONDS + 2) * 1000);
+  await until(
+    'every page has renewed its token without reconnecting',
+    () => renewed.size === pages.length,
+  );
   await editsFlow('after the first tokens expired', pages);
-  equal(sockets, socketsAtStart, 'the client renews its token without reconnecting');
 
   await cluster.control('cut', 'lisbon', 'sydney');
   await editsFlow('with the direct link cut', pages);

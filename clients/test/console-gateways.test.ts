@@ -1,5 +1,5 @@
 import { equal, match } from 'node:assert/strict';
-import { spawnSync } from 'node:child_process';
+import { execFile } from 'node:child_process';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
@@ -10,7 +10,11 @@ test('a gateway that dies is a problem, and one that stops is not', async (t) =>
   const cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '1', '--gateways', '2');
   t.after(() => cluster.stop());
   const config = join(cluster.folder, 'dev', 'lisbon.yaml');
-  const status = () => `${spawnSync(LAUNCHER, ['status', '--config', config]).stdout}`;
+  // A blocking call would hide from `fetch` that its idle connections were closed meanwhile.
+  const status = () =>
+    new Promise<string>((resolve) =>
+      execFile(LAUNCHER, ['status', '--config', config], (_, out) => resolve(out)),
+    );
   const page = await newPage(t);
   await page.goto(readFileSync(join(cluster.folder, 'dev', 'dev.url'), 'utf8').trim());
   const regions = page.locator('#regions');
@@ -22,7 +26,7 @@ test('a gateway that dies is a problem, and one that stops is not', async (t) =>
   await regions.getByRole('button', { name: 'stop', exact: true }).click();
   await regions.getByText('stopped').nth(1).waitFor();
   await page.locator('header .pill.good').waitFor();
-  match(status(), /^lisbon +1\/1 +8\/8 +1 .*No problems/ms);
+  match(await status(), /^lisbon +1\/1 +8\/8 +1 .*No problems/ms);
 
   await cluster.control('kill', 'lisbon-gateway-2');
   await tile('lisbon-gateway-2 lost').waitFor();
@@ -30,7 +34,7 @@ test('a gateway that dies is a problem, and one that stops is not', async (t) =>
   await page.locator('#problems').getByText('lisbon-gateway-2').waitFor();
   const address = new URL(cluster.replicas[2]?.admin ?? '').host;
   match(
-    status(),
+    await status(),
     new RegExp(`0, 1 lost.*^! ${address}: is a lost gateway, and lisbon has no`, 'ms'),
   );
 
