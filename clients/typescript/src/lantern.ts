@@ -34,6 +34,8 @@ export class Lantern {
   readonly #followers = new Set<Follower>();
   /** What the replica last said of each home. */
   readonly #homes = new Map<string, Status>();
+  /** Homes with no topic left. The replica says nothing more of those until they have one again. */
+  readonly #unwatched = new Set<string>();
   /** Unanswered unsubscribes. Until then, a topic's frames belong to its earlier stream. */
   readonly #leaving = new Map<string, number>();
 
@@ -49,7 +51,8 @@ export class Lantern {
     });
     this.#host = {
       connection,
-      homeState: (topic) => this.#status(homeOf(topic))?.state,
+      homeState: (topic) =>
+        this.#unwatched.has(homeOf(topic)) ? undefined : this.#status(homeOf(topic))?.state,
       unsubscribe: (topic) => {
         this.#leaving.set(topic, (this.#leaving.get(topic) ?? 0) + 1);
         connection.send({ type: 'unsubscribe', topic });
@@ -116,6 +119,7 @@ export class Lantern {
     Object.assign(this, { state });
     const lost = state === 'connecting' ? [...this.#homes.keys()] : [];
     this.#homes.clear();
+    this.#unwatched.clear();
     this.#leaving.clear();
     // Every channel is up to date before the application hears anything.
     for (const channel of this.#channels.values()) channel.restart();
@@ -135,6 +139,7 @@ export class Lantern {
         if (frame.topic !== undefined) {
           if (!this.#leaving.has(frame.topic))
             this.#channels.get(frame.topic)?.receive(frame, text);
+          if (frame.type === 'error') this.#ended(frame.topic);
         } else if (frame.type === 'error') {
           this.#report(new LanternError(frame.error, frame.message));
         }
@@ -146,13 +151,23 @@ export class Lantern {
         const left = (this.#leaving.get(frame.topic) ?? 0) - 1;
         if (left > 0) this.#leaving.set(frame.topic, left);
         else this.#leaving.delete(frame.topic);
+        this.#ended(frame.topic);
         break;
       }
       case 'status':
         this.#homes.set(frame.home, { home: frame.home, state: frame.state, lagMs: frame.lag_ms });
+        this.#unwatched.delete(frame.home);
         this.#tell(frame.home);
         break;
     }
+  }
+
+  #ended(topic: string): void {
+    const home = homeOf(topic);
+    for (const topics of [this.#channels, this.#leaving]) {
+      for (const other of topics.keys()) if (homeOf(other) === home) return;
+    }
+    if (this.#homes.has(home)) this.#unwatched.add(home);
   }
 
   /** The replica's word holds only while the lease shows that the page is keeping up with it. */

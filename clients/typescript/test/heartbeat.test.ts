@@ -21,11 +21,13 @@ async function open(t: TestContext, seq: number, changes: object = {}) {
     onLag: (lagMs) => Object.assign(page, { lagMs }),
   });
   const socket = await accepted();
-  socket.say(subscribed(5), { type: 'status', home: 'lisbon', state: 'live' }, UNSUBSCRIBED);
+  const live = { type: 'status', home: 'lisbon', state: 'live' };
+  socket.say(subscribed(5), live, UNSUBSCRIBED);
   socket.requests();
   await pass();
   const [asked] = socket.requests();
   socket.say(subscribed(Number(asked?.cursor?.slice(2)), 5), { ...subscribed(10), topic: BEATS });
+  socket.say(live);
   let last = 10;
   const beat = (changes: object = {}) => {
     const data = { generation: generation.number, run: 'a', lag_ms: 0, late: [], ...changes };

@@ -3,7 +3,7 @@
 import { deepEqual, equal, ok } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
 import type { Status } from '../src/index.ts';
-import { event, fakePage, PING, scene, subscribed, TOPIC } from './fakes.ts';
+import { event, fakePage, PING, refusal, scene, subscribed, TOPIC, UNSUBSCRIBED } from './fakes.ts';
 
 const LIVE = { type: 'status', home: 'lisbon', state: 'live', lag_ms: 5 };
 
@@ -108,3 +108,17 @@ test('a new connection owes nothing for the last', async (t) => {
   (await accepted()).say(subscribed(0), LIVE);
   deepEqual(seen, ['lagging', 'connecting', 'catching_up', 'live']);
 });
+
+for (const [how, end] of Object.entries({ left: UNSUBSCRIBED, refused: refusal('forbidden') })) {
+  test(`a home's old status does not serve a topic opened after its last was ${how}`, async (t) => {
+    const { lantern, accepted, handlers, seen } = scene(t);
+    const first = lantern.subscribe(TOPIC, { ...handlers, onError() {} });
+    const socket = await accepted();
+    socket.say(subscribed(0), LIVE);
+    if (how === 'left') first.close();
+    socket.say(end);
+    lantern.subscribe(TOPIC, { ...handlers, onState: (state) => seen.push(state) });
+    socket.say(subscribed(0), { ...LIVE, state: 'cut_off' });
+    deepEqual(seen, ['catching_up', 'cut_off']);
+  });
+}
