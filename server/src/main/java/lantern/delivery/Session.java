@@ -168,9 +168,9 @@ public final class Session extends Bag.Member {
     return canSend() && (firstDue != null || nextRequest() != null);
   }
 
-  /** It has only live events to send. */
+  /** It has only live events to send, and perhaps the answer to a round trip. */
   boolean isLive() {
-    return requests.size() == 0 && paging.isIdle();
+    return requests.isRoundTripAtMost() && paging.isIdle();
   }
 
   String project() {

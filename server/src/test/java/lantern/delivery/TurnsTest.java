@@ -137,6 +137,16 @@ class TurnsTest {
   }
 
   @Test
+  void aViewersRoundTripDoesNotPutItBehindItsProjectsStorm() {
+    var stayed = scene.following(BOARD);
+    var storm = Stream.generate(scene::reader).limit(2000).toList();
+    storm.forEach(reader -> reader.session.subscribe(BOARD, LATEST));
+    stayed.session.say(new Frame.Unsubscribed(""));
+    scene.step();
+    assertEquals(List.of(new Frame.Unsubscribed("")), stayed.frames);
+  }
+
+  @Test
   void liveDeliveryOvertakesAStormOfReplays() {
     topics.publish(OTHER, 50);
     var stayed = scene.following(BOARD);
