@@ -33,4 +33,4 @@ Later, the TypeScript publisher was still the slowest library at 64 KiB. Encodin
 
 **Whatever a board cannot vouch for, it reloads.** A failed load, a handler that threw and a refusal each used to leave a wrong board `live`, or end it for good. They now share one path: leave the subscription, say so, wait a random time, and load. A load that was given up is the odd case. It shows its snapshot by itself, so if it finishes after all, it may have replaced a newer one, and that too is a reason to load.
 
-**A user is a token's `sub`.** Making a new client whenever `token` changes would blank the board at each renewal, and an inline function changes with every render. So `useLantern` fetches the token and compares `sub`. A function that had been stable is asked at once. One that never is gets asked less and less often, or a busy board would fetch a token for each event.
+**A user is a token's `sub`** (since replaced: see [earning `live`](earning-live.md))**.** Making a new client whenever `token` changes would blank the board at each renewal, and an inline function changes with every render. So `useLantern` fetches the token and compares `sub`. A function that had been stable is asked at once. One that never is gets asked less and less often, or a busy board would fetch a token for each event.

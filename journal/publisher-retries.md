@@ -20,3 +20,13 @@ Only the last was built. Its price is that one topic moves at most 1,000 events 
 - *A full queue throws* and does not reject. With a rejected promise, a loop would go on and store the next, smaller event after the hole.
 
 The seeded tests (`publisher.test.ts`, `BacklogTest`) lose answers, refuse part of a request and land old requests late, then compare each log with the order of the calls.
+
+## Retries under overload
+
+Both publishers already waited for `Retry-After` and a random time. Reading them against an overloaded home showed three gaps:
+
+- The first random time was under 50 ms, so a crowd that was refused together came back together. After `overloaded` it is now up to 0.5 s, and doubles to 4 s. Other failures keep the short wait, since a failover should not pay for this.
+- A topic that is refused inside a 424 frees its slot, so nothing bounded the retries of many topics together. A budget for each home does. In the tests, 20,000 topics that are refused for 20 s make at most 14,000 retries, and all are stored within 6 s of the end.
+- An event whose deadline fell before `Retry-After` failed at once, and the application's next one went straight out. A 429's wait now belongs to the home.
+
+A budget that fails an event when it is empty, as is usual for RPCs, would leave holes in topics, so events wait for it. Making each refusal add to a debt, and sleeping that off, would sleep long past a recovery; it was not built. Giving back each retry that succeeds lets a backlog drain at full speed.

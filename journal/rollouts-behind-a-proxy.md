@@ -40,3 +40,11 @@ nginx sends no POST to a second server, so it passed on a stopping server's 503.
 errors and timeouts too, after which the event may be stored twice. So the first try keeps nginx's rule, and a 503 alone
 goes to a second location that retries nothing but 503s. That second try gets a 502 if it meets a server that is down.
 In one run, a restart failed none of 785 publishes, and a frozen server cost 4 of 296 a 504 after 6 s.
+
+## Counting in place of timing
+
+The test's limit of 2 s failed on busy machines. It now counts: a stop may cost a viewer one
+connection, and no attempt may fail. With `max_fails=0` removed, two stops cost a socket 11, and
+without `Lantern-Refusal` 3, behind either proxy, so both of the faults above still fail it. A
+request that hangs and then succeeds is seen only by `npm run bench:rollout`. One run of that, at a
+load average of 30 on 32 cores, gave 0.9 to 1.8 s.
