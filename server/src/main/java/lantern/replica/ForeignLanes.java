@@ -83,10 +83,6 @@ final class ForeignLanes {
     return copies.get(id) instanceof Copy copy && copy.isServed(nowNanos);
   }
 
-  boolean servesAll(long nowNanos) {
-    return copies.values().stream().allMatch(copy -> copy.isServed(nowNanos));
-  }
-
   void noteOldGateways(boolean isAnyAttached) {
     servesOldGateway = isAnyAttached;
   }

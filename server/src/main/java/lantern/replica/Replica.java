@@ -191,11 +191,6 @@ public final class Replica {
     return isStaying() && foreignLanes.serves(lane, nowNanos);
   }
 
-  /** Whether it is of use to a gateway that knows of no columns. */
-  public boolean keepsAll(long nowNanos) {
-    return column.equals(Column.ALL) || foreignLanes.servesAll(nowNanos);
-  }
-
   /** While such a gateway uses any replica, none of the region's deletes a lane. */
   public void noteOldGateways(boolean isAnyAttached) {
     foreignLanes.noteOldGateways(isAnyAttached);

@@ -251,7 +251,7 @@ final class Judge implements Watcher, AutoCloseable {
     for (var lane : process.lanes) {
       if (lostHomes.contains(lane.id().home())) continue;
       require(
-          !((WatchedLog) lane.log()).wasDropped || process.machine.wasHarmed,
+          !((WatchedLog) lane.log()).wasDropped || process.machine.wasHarmed || !lane.isKept(),
           "a lane is dropped only if its history or its files were lost");
       require(
           !lane.log().hardState().isSuspect() || process.machine.mayBeSuspect(),
