@@ -5,6 +5,7 @@ final class Counts {
   private long subscriptions;
   private long laggards;
   private long deliveries;
+  private long deliveredBytes;
   private long expiredResets;
   private long unknownResets;
   private long requestedResets;
@@ -17,8 +18,13 @@ final class Counts {
     laggards += more;
   }
 
-  void addDelivery() {
+  void addDelivery(int bytes) {
     deliveries++;
+    deliveredBytes += bytes;
+  }
+
+  long deliveredBytes() {
+    return deliveredBytes;
   }
 
   void addReset(Frame.Reason reason) {

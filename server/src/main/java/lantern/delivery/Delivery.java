@@ -66,7 +66,7 @@ public final class Delivery {
   public Delivery(
       Topics topics, Freshness freshness, long tailsBytes, Runnable wake, long nowNanos) {
     this.topics = topics;
-    this.lines = new Lines(wake);
+    this.lines = new Lines(counts, wake);
     this.inbox = new Inbox(wake);
     this.tails = new Tails(tailsBytes);
     this.feeds = new Feeds(topics, freshness, inbox, tails);

@@ -1,5 +1,7 @@
 package lantern.delivery;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -13,25 +15,35 @@ final class Lines {
   private static final int OTHER_TURNS_WHEN_IDLE = 32;
   private static final int OTHER_TURNS_WHEN_BUSY = 16;
 
+  /** Turns with this much to write take some milliseconds, in which no socket is read. */
+  private static final int LIVE_BYTES = 512 << 10;
+
+  private static final int OTHER_BYTES = 256 << 10;
+
+  /** A live line that is this long is some project's flood, which the others need not wait out. */
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(250);
+
   /** Where a session waits. A turn from either line does all that it has to do. */
   enum Place {
     NOWHERE,
     LIVE,
     CATCHING_UP,
-    /** It made a request while in the live line, which a flood can make seconds long. */
+    /** It made a request while in the live line, or is overdue there. */
     BOTH
   }
 
   /** The way into the live line while writes are dear. */
   final Linger linger = new Linger();
 
+  private final Counts counts;
   private final Runnable wake;
   private final ArrayDeque<Session> live = new ArrayDeque<>();
   private final Rota<Session> catchingUp = new Rota<>();
   private @Nullable Session served;
   private long liveTurns;
 
-  Lines(Runnable wake) {
+  Lines(Counts counts, Runnable wake) {
+    this.counts = counts;
     this.wake = wake;
   }
 
@@ -48,7 +60,8 @@ final class Lines {
         else joinCatchingUp(session, Place.CATCHING_UP);
       }
       case LIVE -> {
-        if (!session.isLive()) joinCatchingUp(session, Place.BOTH);
+        boolean isOverdue = nowNanos - session.liveSinceNanos > OVERDUE_NANOS;
+        if (isOverdue || !session.isLive()) joinCatchingUp(session, Place.BOTH);
       }
       case CATCHING_UP, BOTH -> {}
     }
@@ -57,12 +70,17 @@ final class Lines {
   /** Gives a bounded number of turns. Returns how many were on offer to those catching up. */
   int giveTurns(long nowNanos) {
     linger.release(live, LIVE_TURNS, nowNanos);
-    liveTurns += Math.min(live.size(), LIVE_TURNS);
-    for (int i = 0; i < LIVE_TURNS && !live.isEmpty(); i++) {
+    long untilBytes = counts.deliveredBytes() + LIVE_BYTES;
+    for (int i = 0;
+        i < LIVE_TURNS && !live.isEmpty() && counts.deliveredBytes() < untilBytes;
+        i++) {
+      liveTurns++;
       serve(live.removeFirst(), Place.CATCHING_UP, nowNanos);
     }
     int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
-    for (int i = 0; i < others && catchingUp.next(_ -> true) instanceof String project; i++) {
+    untilBytes = counts.deliveredBytes() + OTHER_BYTES;
+    for (int i = 0; i < others && counts.deliveredBytes() < untilBytes; i++) {
+      if (!(catchingUp.next(_ -> true) instanceof String project)) break;
       serve(catchingUp.take(project), Place.LIVE, nowNanos);
     }
     return others;
@@ -85,8 +103,9 @@ final class Lines {
 
   private void joinLive(Session session, boolean mayLinger, long nowNanos) {
     session.place = Place.LIVE;
+    session.liveSinceNanos = nowNanos;
     if (mayLinger && linger.isOn()) {
-      linger.add(session, nowNanos);
+      linger.add(session);
     } else {
       if (areEmpty()) wake.run();
       live.addLast(session);

@@ -29,8 +29,7 @@ final class Linger {
     return sessions.isEmpty();
   }
 
-  void add(Session session, long nowNanos) {
-    session.lingersSinceNanos = nowNanos;
+  void add(Session session) {
     sessions.addLast(session);
   }
 
@@ -47,8 +46,8 @@ final class Linger {
 
   /** After an event with many viewers, the first must go early for the last to be in time. */
   private long firstDueNanos() {
-    long forFirst = sessions.getFirst().lingersSinceNanos;
-    long forLast = sessions.getLast().lingersSinceNanos - (sessions.size() - 1) * turnNanos;
+    long forFirst = sessions.getFirst().liveSinceNanos;
+    long forLast = sessions.getLast().liveSinceNanos - (sessions.size() - 1) * turnNanos;
     return (forLast - forFirst < 0 ? forLast : forFirst) + maxNanos;
   }
 }

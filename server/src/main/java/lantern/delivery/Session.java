@@ -48,7 +48,7 @@ public final class Session extends Bag.Member {
 
   // For the lines alone.
   Lines.Place place = Lines.Place.NOWHERE;
-  long lingersSinceNanos;
+  long liveSinceNanos;
 
   private final Delivery delivery;
   private final Bag<Session> round;
@@ -200,7 +200,7 @@ public final class Session extends Bag.Member {
   }
 
   void deliver(Frame.Published frame) {
-    delivery.counts.addDelivery();
+    delivery.counts.addDelivery(frame.data().length);
     lastSentNanos = delivery.nowNanos();
     outlet.send(frame);
   }

@@ -69,6 +69,12 @@ final class Scene {
     if (delivery.work(nowNanos)) woken = true;
   }
 
+  /** As on a thread that is far behind. */
+  void stepAfterATick() {
+    nowNanos += Delivery.TICK.toNanos();
+    step();
+  }
+
   void pass(long millis) {
     for (long passed = 0; passed < millis; passed += Delivery.TICK.toMillis()) {
       settle();

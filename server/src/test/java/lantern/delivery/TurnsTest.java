@@ -199,7 +199,17 @@ class TurnsTest {
   }
 
   @Test
-  void andItsFloodOfLiveEventsThoughTheConnectionAwaitsALiveEventToo() {
+  void aLiveEventThatIsOverdueOvertakesAnotherProjectsFlood() {
+    for (int i = 0; i < 10_000; i++) scene.following(OTHER);
+    var bystander = scene.following(BOARD);
+    topics.publish(OTHER, 1);
+    topics.publish(BOARD, 1);
+    for (int tick = 0; tick < 9; tick++) scene.stepAfterATick();
+    assertEquals(1, bystander.frames.stream().filter(Frame.Published.class::isInstance).count());
+  }
+
+  @Test
+  void aResumeOvertakesAFloodOfLiveEventsThoughTheConnectionAwaitsALiveEventToo() {
     var live = Scene.topic("live");
     for (int i = 0; i < 3000; i++) scene.following(OTHER);
     var bystander = scene.following(live);
