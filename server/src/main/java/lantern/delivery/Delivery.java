@@ -162,7 +162,7 @@ public final class Delivery {
     // none.
     nextTickNanos += ((nowNanos - nextTickNanos) / TICK.toNanos() + 1) * TICK.toNanos();
     boolean idle = lines.areEmpty() && !isLingering();
-    if (idle || ticks == 0) tails.age(idle, nowNanos);
+    if (idle || ticks == 0) tails.age(idle, liveWaitNanos, nowNanos);
     boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
     postponed.forEach(Subscription::retry);
     postponed.clear();

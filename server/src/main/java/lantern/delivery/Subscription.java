@@ -82,8 +82,7 @@ final class Subscription extends Bag.Member {
   void open(Cursor head) {
     if (!epoch.equals(head.epoch())) {
       reset(head, Frame.Reason.UNKNOWN_CURSOR);
-    } else if (seq >= head.seq() || (head.seq() == feed.head() && feed.after(epoch, seq) != null)) {
-      // A tail that ends short of the head cannot show that no reset lies between.
+    } else if (seq >= head.seq() || isInTail(head)) {
       accept(head);
     }
     stir();
@@ -191,6 +190,13 @@ final class Subscription extends Bag.Member {
     if (state != State.IDLE) feed.caughtUp();
     state = State.ENDED;
     dropPage();
+  }
+
+  /** A tail that ends short of the head cannot show that no reset lies between. */
+  private boolean isInTail(Cursor head) {
+    return head.seq() == feed.head()
+        && feed.after(epoch, seq) instanceof Frame.Published next
+        && Tails.isRecent(next, arrivedNanos);
   }
 
   private boolean isShortAndLast(Page received) {

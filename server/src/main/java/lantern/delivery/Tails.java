@@ -4,11 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Bounds the tails of all feeds. A tail only bridges the wait for a turn, and whoever needs more
- * reads the log. Being short, tails cost the collector little, and cannot serve an expired cursor.
+ * reads the log. Being short, tails cost the collector little.
  */
 final class Tails {
   private static final long AGE_WHEN_IDLE_NANOS = MILLISECONDS.toNanos(50);
   private static final long AGE_WHEN_BUSY_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** While turns are slow to come. Dropping what they wait for would only add reads to the load. */
+  private static final long AGE_WHEN_SWAMPED_NANOS = MILLISECONDS.toNanos(5000);
 
   /** What a frame costs besides its data. */
   private static final int FRAME_OVERHEAD_BYTES = 192;
@@ -29,9 +32,16 @@ final class Tails {
 
   /**
    * @param idle no session awaits a turn, so only those with a full socket are behind
+   * @param waitedNanos by the last frame that was sent from a tail
    */
-  void age(boolean idle, long nowNanos) {
-    forgetThrough(nowNanos - (idle ? AGE_WHEN_IDLE_NANOS : AGE_WHEN_BUSY_NANOS));
+  void age(boolean idle, long waitedNanos, long nowNanos) {
+    long busyNanos = Math.clamp(3 * waitedNanos, AGE_WHEN_BUSY_NANOS, AGE_WHEN_SWAMPED_NANOS);
+    forgetThrough(nowNanos - (idle ? AGE_WHEN_IDLE_NANOS : busyNanos));
+  }
+
+  /** Whether a frame came so lately that a new cursor which lacks it cannot have expired. */
+  static boolean isRecent(Frame.Published frame, long nowNanos) {
+    return nowNanos - frame.arrivedNanos < AGE_WHEN_BUSY_NANOS;
   }
 
   /** Whether frames are near to being dropped, for room or because they have waited this long. */
@@ -42,7 +52,7 @@ final class Tails {
   /** Drops the oldest frames, and enough of them that it need not do so again at once. */
   void fitBudget(long nowNanos) {
     if (bytes <= maxBytes) return;
-    for (long ageNanos = AGE_WHEN_BUSY_NANOS; bytes > maxBytes / 4 * 3; ageNanos /= 2) {
+    for (long ageNanos = AGE_WHEN_SWAMPED_NANOS; bytes > maxBytes / 4 * 3; ageNanos /= 2) {
       forgetThrough(nowNanos - ageNanos);
     }
   }

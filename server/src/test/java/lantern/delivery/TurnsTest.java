@@ -209,6 +209,15 @@ class TurnsTest {
   }
 
   @Test
+  void aLineThatTakesSecondsFallsIntoNoReads() {
+    var crowd = Stream.generate(() -> scene.following(BOARD)).limit(4000).toList();
+    topics.publish(BOARD, 1);
+    for (int tick = 0; tick < 32; tick++) scene.stepAfterATick();
+    crowd.forEach(reader -> assertTrue(reader.take().contains("1")));
+    assertEquals(0, topics.reads());
+  }
+
+  @Test
   void aResumeOvertakesAFloodOfLiveEventsThoughTheConnectionAwaitsALiveEventToo() {
     var live = Scene.topic("live");
     for (int i = 0; i < 3000; i++) scene.following(OTHER);
