@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ import lantern.meter.Meters;
 import lantern.net.NetworkReport;
 import lantern.remote.Departures;
 import lantern.remote.GatewayService;
+import lantern.remote.UpstreamReport;
 import lantern.replica.Controls;
 import lantern.topic.Freshness;
 
@@ -46,6 +48,7 @@ public final class Admin implements AutoCloseable {
       Supplier<NetworkReport> network,
       Supplier<List<GatewayService.Attached>> gateways,
       Supplier<List<Departures.Departed>> departedGateways,
+      Supplier<CompletableFuture<UpstreamReport>> otherColumns,
       Meters meters) {}
 
   private final HttpServer server;

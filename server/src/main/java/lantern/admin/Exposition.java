@@ -28,6 +28,7 @@ import lantern.cluster.Region;
 import lantern.gateway.GatewayReport;
 import lantern.meter.Histogram;
 import lantern.meter.Meters;
+import lantern.remote.UpstreamReport;
 
 /**
  * Builds Prometheus text, and knows the metrics that replicas and gateways share. Clients name only
@@ -117,6 +118,15 @@ final class Exposition {
     var values = new HashMap<Labels, Double>();
     lags.forEach(lag -> values.put(Labels.of("home", lag.home().name()), value.applyAsDouble(lag)));
     return values;
+  }
+
+  void sources(UpstreamReport upstream) {
+    var replicas = new HashMap<Labels, Integer>();
+    for (var source : upstream.sources()) {
+      var column = Labels.of("column", String.valueOf(source.column().number()));
+      replicas.put(column, source.spares().size() + (source.replica().isPresent() ? 1 : 0));
+    }
+    gauge("column_sources", "Replicas that it takes a column's lanes from, or could.", replicas);
   }
 
   static Map<Labels, Long> by(String label, Map<String, Long> counts) {

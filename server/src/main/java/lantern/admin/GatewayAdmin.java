@@ -104,6 +104,7 @@ public final class GatewayAdmin {
         parts.notReady.get().orElse(null),
         upstream.replica().map(ReplicaId::name).orElse(null),
         upstream.spares().stream().map(ReplicaId::name).toList(),
+        SourceState.all(upstream),
         upstream.topics(),
         upstream.moves(),
         lags().stream()
@@ -119,6 +120,7 @@ public final class GatewayAdmin {
     out.clients(parts.port.get());
     out.meters(parts.meters.snapshot(System.nanoTime()));
     out.lags(lags());
+    out.sources(upstream);
     out.gauge("gateway_spares", "Replicas that are ready to take over.", upstream.spares().size());
     out.gauge("gateway_topics", "Topics that it follows.", upstream.topics());
     out.gauge("replay_reads_waiting", "Reads of old events that wait.", upstream.readsWaiting());

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gateway its admin address, which serves as its name
  * @param notReady why it takes no clients; null when it is ready
- * @param upstream the replica that it uses; null while it reaches none
+ * @param upstream the replica that it uses, or the first of several; null while it reaches none
  * @param moves to another replica, by the reason for leaving
  */
 public record GatewayState(
@@ -21,6 +21,7 @@ public record GatewayState(
     @Nullable String notReady,
     @Nullable String upstream,
     List<String> spares,
+    List<SourceState> sources,
     long topics,
     Map<String, Long> moves,
     List<Home> homes,

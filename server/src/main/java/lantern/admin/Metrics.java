@@ -110,6 +110,10 @@ final class Metrics {
     out.gauge("whole_keepers", "Replicas that it hears hold all of a column's lanes.", keepers);
     out.gauge(
         "surplus_lanes", "Other columns' lanes that it has yet to delete.", own.surplusLanes());
+    var taken = now.otherColumns();
+    out.sources(taken);
+    out.gauge("column_topics", "Topics of other columns that it follows.", taken.topics());
+    out.counter("column_moves", "Moves to another keeper.", Exposition.by("reason", taken.moves()));
   }
 
   private void storage() {

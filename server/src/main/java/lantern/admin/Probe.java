@@ -66,6 +66,7 @@ final class Probe {
         parts.departedGateways().get().stream()
             .map(one -> Reading.departed(one, nowNanos))
             .toList(),
+        await(parts.otherColumns().get()),
         parts.disk().get(),
         parts.index().get(),
         parts.meters().snapshot(nowNanos),

@@ -22,6 +22,7 @@ import lantern.relay.RelayReport;
 import lantern.remote.Census;
 import lantern.remote.Departures;
 import lantern.remote.GatewayService;
+import lantern.remote.UpstreamReport;
 import lantern.replica.ReplicaReport;
 import lantern.topic.Freshness;
 import lantern.topic.Freshness.Standing;
@@ -38,6 +39,7 @@ record Reading(
     GatewayReport gateway,
     List<GatewayService.Attached> gateways,
     List<ReplicaState.Gateway> departedGateways,
+    UpstreamReport otherColumns,
     DiskReport disk,
     IndexReport index,
     Meters.Snapshot meters,
@@ -125,7 +127,8 @@ record Reading(
             .toList(),
         departedGateways,
         bottlenecks(),
-        column());
+        column(),
+        SourceState.all(otherColumns));
   }
 
   ReplicaState.@Nullable Column column() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param departedGateways those whose links ended while they used it, in the last day
  * @param bottlenecks the links and egresses that have been seen full, in any region
  * @param column null if its region has only one, or its release has none
+ * @param sources one for each other column
  */
 public record ReplicaState(
     String replica,
@@ -49,7 +50,8 @@ public record ReplicaState(
     List<Gateway> gateways,
     List<Gateway> departedGateways,
     List<Bottleneck> bottlenecks,
-    @Nullable Column column) {
+    @Nullable Column column,
+    List<SourceState> sources) {
 
   /** Older releases report none of these lists. */
   public ReplicaState {
@@ -58,6 +60,7 @@ public record ReplicaState(
     gateways = Objects.requireNonNullElse(gateways, List.of());
     departedGateways = Objects.requireNonNullElse(departedGateways, List.of());
     bottlenecks = Objects.requireNonNullElse(bottlenecks, List.of());
+    sources = Objects.requireNonNullElse(sources, List.of());
     refused = Objects.requireNonNullElse(refused, List.of());
   }
 

@@ -14,6 +14,9 @@ import lantern.cluster.ReplicaId;
  */
 public record UpstreamReport(
     List<Source> sources, long topics, long readsWaiting, Map<String, Long> moves) {
+  /** Of a replica that keeps every lane. */
+  public static final UpstreamReport NONE = new UpstreamReport(List.of(), 0, 0, Map.of());
+
   /**
    * Where one column's lanes come from.
    *

@@ -1,6 +1,7 @@
 package lantern.server;
 
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import lantern.access.PeerTls;
 import lantern.cluster.Column;
 import lantern.cluster.ReplicaId;
@@ -8,6 +9,7 @@ import lantern.config.Config;
 import lantern.remote.FirstSearch;
 import lantern.remote.RoutedTopics;
 import lantern.remote.Upstream;
+import lantern.remote.UpstreamReport;
 import lantern.topic.Freshness;
 import lantern.topic.Topics;
 
@@ -34,6 +36,10 @@ final class OtherColumns {
 
   RoutedTopics beside(Topics kept, Freshness keptFreshness) {
     return new RoutedTopics(kept, keptFreshness, links.core);
+  }
+
+  CompletableFuture<UpstreamReport> report() {
+    return links.ask(links.core::report);
   }
 
   /** See {@link FirstSearch#notReady}. */

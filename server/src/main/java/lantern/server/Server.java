@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import lantern.access.Origins;
 import lantern.access.Security;
 import lantern.admin.Admin;
@@ -16,6 +17,7 @@ import lantern.index.IndexLimits;
 import lantern.index.Indexes;
 import lantern.log.Room;
 import lantern.meter.Meters;
+import lantern.remote.UpstreamReport;
 import lantern.topic.Freshness;
 import lantern.topic.Topics;
 
@@ -94,6 +96,10 @@ public final class Server {
             replica::network,
             gateways::gateways,
             gateways::departed,
+            () ->
+                others
+                    .map(OtherColumns::report)
+                    .orElse(CompletableFuture.completedFuture(UpstreamReport.NONE)),
             meters));
   }
 

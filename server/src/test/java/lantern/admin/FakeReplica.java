@@ -28,6 +28,7 @@ import lantern.meter.Usage;
 import lantern.net.NetworkReport;
 import lantern.plan.Plan;
 import lantern.relay.RelayReport;
+import lantern.remote.UpstreamReport;
 import lantern.replica.ColumnReport;
 import lantern.replica.Controls;
 import lantern.replica.ReplicaReport;
@@ -73,6 +74,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 () -> new NetworkReport(Map.of(), Map.of(), List.of(), List.of()),
                 List::of,
                 List::of,
+                () -> CompletableFuture.completedFuture(UpstreamReport.NONE),
                 meters));
   }
 

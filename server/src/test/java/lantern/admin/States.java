@@ -70,7 +70,8 @@ public final class States {
         number == 1 ? gateways : List.of(),
         number == 2 ? departedFromSecond : List.of(),
         bottlenecks,
-        column);
+        column,
+        List.of());
   }
 
   /** The last {@code down} replicas do not answer. */
