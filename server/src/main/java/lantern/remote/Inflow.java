@@ -59,9 +59,9 @@ final class Inflow {
 
   /** {@code take} returns how many bytes it has unpacked. */
   void takeStream(boolean portHasRoom, ToLongFunction<Reply.Streamed> take) {
-    while (!heads.isEmpty()) take.applyAsLong(heads.removeFirst());
-    for (long bytes = 0; portHasRoom && bytes < UNPACK_BYTES_PER_TURN && !stream.isEmpty(); ) {
-      var reply = stream.removeFirst();
+    for (long bytes = 0; bytes < UNPACK_BYTES_PER_TURN; ) {
+      var reply = heads.isEmpty() && portHasRoom ? stream.poll() : heads.poll();
+      if (reply == null) return;
       if (reply instanceof Reply.Slice slice) {
         sliceBytes += slice.creditBytes();
         waitingBytes -= slice.creditBytes();
