@@ -18,6 +18,9 @@ import lantern.relay.Inspection.Slice;
  * Follows every piece that crosses into a region, and judges a second copy by what became of the
  * first. That must have been lost, or in flight on a path that fell silent, or held by a replica
  * that failed or was cut off. No fault of a link excuses a piece that was held and then dropped.
+ *
+ * <p>The promise does not cover a home that has lost its history. Pieces of two histories cannot be
+ * told apart until an entry fails its check, so they are dropped together.
  */
 final class Crossings {
   private static final long REORDER_NANOS = MILLISECONDS.toNanos(15);
@@ -44,6 +47,9 @@ final class Crossings {
 
     /** Later datagrams overtook it by so much that it had to be taken for lost. */
     final boolean wasLost;
+
+    /** How far its receiver had stored the lane when it arrived. */
+    long storedThrough;
 
     Fate fate = new InFlight();
 
@@ -106,7 +112,8 @@ final class Crossings {
         slice -> {
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
           requireOneCopy(copy);
-          if (process.hasEnded()) return;
+ if (process.hasEnded()) return;
+ copy.storedThrough = process.lane(lanes.get(slice.laneKey())).log().committedThrough();
           inFlight.computeIfAbsent(process, _ -> new ArrayList<>()).add(copy);
         });
   }
@@ -139,12 +146,17 @@ final class Crossings {
   }
 
   private void judge(Copy first, Copy second) {
-    boolean wasDropped = first.fate instanceof Held held && wasDropped(first, held);
+    if (mayHaveMetLostHistory(first)) return;
+ boolean wasDropped = first.fate instanceof Held held && wasDropped(first, held);
     if (!wasDropped && isExcused(first, second)) return;
     world.trace(
         "%s: %s came again as %s".formatted(lanes.get(first.slice.laneKey()), first, second));
     require(!wasDropped, "a running replica that keeps its lane drops no piece of it");
     require(false, "no piece reaches a region twice without a failure to explain it");
+  }
+
+  private boolean mayHaveMetLostHistory(Copy copy) {
+    return copy.storedThrough < world.judge.lostThrough(lanes.get(copy.slice.laneKey()));
   }
 
   private boolean wasDropped(Copy copy, Held held) {

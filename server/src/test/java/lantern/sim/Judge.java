@@ -302,6 +302,12 @@ final class Judge implements Watcher, AutoCloseable {
     return inOrder.contains(one) && inOrder.indexOf(one) < inOrder.indexOf(other);
   }
 
+  /** The last position of any of the lane's dead epochs, or 0. */
+  long lostThrough(LaneId lane) {
+    var dead = epochs(lane).sequencedValues().reversed().stream().skip(1);
+    return dead.mapToLong(truth -> truth.last().position()).max().orElse(0);
+  }
+
   Truth newest(Topic topic) {
     return newest(laneOf(topic));
   }
