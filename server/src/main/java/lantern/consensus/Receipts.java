@@ -43,7 +43,7 @@ final class Receipts {
   private boolean isShort;
   private long shortSinceNanos;
 
-  /** It has been heard, with room for the lane on some disk. */
+  /** It has been heard, and could store the lane. */
   private boolean wasPresent;
 
   private long presentAtNanos;
@@ -61,7 +61,7 @@ final class Receipts {
     heardAtNanos = nowNanos;
     if (isBack || !isShort) shortSinceNanos = nowNanos;
     isShort = room.mostAreShort();
-    if (!room.allAreFull()) {
+    if (!room.cannotStore()) {
       wasPresent = true;
       presentAtNanos = nowNanos;
     }

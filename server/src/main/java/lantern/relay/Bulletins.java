@@ -50,21 +50,20 @@ final class Bulletins {
   /** Whether another side of this puller's region is the one to feed. */
   boolean isOutranked(ReplicaId puller, long nowNanos) {
     var own = byPuller.get(puller);
-    if (own == null || own.side().isMajority()) return false;
+    return own != null && outranks(own, nowNanos);
+  }
+
+  /** Whether a side that beats this bulletin's has lately been heard, of the same region. */
+  boolean outranks(Bulletin bulletin, long nowNanos) {
+    if (bulletin.side().isMajority()) return false;
     for (var rival : byPuller.values()) {
-      if (rival.region().equals(own.region())
+      if (rival.region().equals(bulletin.region())
           && nowNanos - rival.atNanos() < RIVAL_FOR_NANOS
-          && rival.side().beats(own.side())) {
+          && rival.side().beats(bulletin.side())) {
         return true;
       }
     }
     return false;
-  }
-
-  boolean hearsMajorityOf(Region region, long nowNanos) {
-    return byPuller.values().stream()
-        .filter(it -> it.region().equals(region) && it.side().isMajority())
-        .anyMatch(it -> nowNanos - it.atNanos() < RIVAL_FOR_NANOS);
   }
 
   /** The newest word from the side of a region that is fed. */

@@ -72,6 +72,11 @@ final class Candidacy {
     unwritable.reset();
   }
 
+  /** Its disk is full, or has taken nothing of the lane for a while. */
+  boolean cannotStore(long nowNanos) {
+    return isDiskFull() || cannotWrite(nowNanos);
+  }
+
   /** Nothing more can be stored here until someone makes room. */
   boolean isOutOfRoom(long nowNanos) {
     return isDiskFull() && cannotWrite(nowNanos);

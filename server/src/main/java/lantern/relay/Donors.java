@@ -3,6 +3,7 @@ package lantern.relay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -11,10 +12,12 @@ import lantern.cluster.ReplicaId;
 
 /**
  * The order in which replicas are asked for a lane's damaged entries. One that cannot be reached
- * costs a timeout, so silent neighbours are left out, and the other regions take turns.
+ * costs a timeout, so only neighbours that are heard to keep the lane are asked, and the other
+ * regions take turns, with their presumed keepers first.
  */
 final class Donors {
   private final Context context;
+  private final LaneId lane;
   private final List<ReplicaId> neighbours;
 
   /** Those of other regions. The last one that helped comes first. */
@@ -24,22 +27,26 @@ final class Donors {
 
   Donors(Context context, LaneId lane) {
     this.context = context;
+    this.lane = lane;
     var topology = context.topology();
     neighbours = new ArrayList<>(topology.preferenceOrder(context.region(), lane).reversed());
     neighbours.remove(context.self());
+    var turns = new HashMap<ReplicaId, Integer>();
     for (var region : topology.regions()) {
-      if (!region.equals(context.region())) remote.addAll(topology.replicas(region));
+      if (region.equals(context.region())) continue;
+      var order = topology.preferenceOrder(region, lane);
+      for (int turn = 0; turn < order.size(); turn++) turns.put(order.get(turn), turn);
+      remote.addAll(order);
     }
-    remote.sort(
-        Comparator.comparingInt(id -> topology.replicas(topology.regionOf(id)).indexOf(id)));
+    remote.sort(Comparator.comparingInt(id -> turns.getOrDefault(id, 0)));
   }
 
   /** After the last it starts again. Empty if there is nobody to ask, or it is too soon to know. */
   Optional<ReplicaId> next() {
     var neighbourhood = context.neighbourhood();
     if (untried.isEmpty() && neighbourhood.isSettled()) {
-      untried.addAll(neighbours);
-      untried.removeAll(neighbourhood.silent());
+      var keepers = Peers.of(context.self(), lane, neighbourhood.heard());
+      neighbours.stream().filter(id -> keepers.get(id) != null).forEach(untried::add);
       untried.addAll(remote);
     }
     return Optional.ofNullable(untried.poll());

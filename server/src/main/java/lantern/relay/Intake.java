@@ -3,6 +3,7 @@ package lantern.relay;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import lantern.cluster.ReplicaId;
+import lantern.log.RegionRoom;
 import lantern.relay.Duty.Role;
 import lantern.relay.LaneStatus.Claim;
 import lantern.relay.Message.Held;
@@ -27,6 +28,8 @@ final class Intake {
     NEIGHBOUR_AHEAD,
     /** A neighbour has received pieces that this replica lacks. */
     NEIGHBOUR_HOLDS_PIECES,
+    /** The lane is empty here, and a silent member of its column may be back with all of it. */
+    COLUMN_MAY_RETURN,
     /** Neighbours are falling silent, and this replica may be on the smaller side. */
     MAYBE_SPLIT,
     NONE
@@ -35,9 +38,13 @@ final class Intake {
   /** When a split heals, the side that was not fed has met the other's puller by this time. */
   private static final long REUNION_NANOS = SECONDS.toNanos(3);
 
+  /** Longer than a restart, which costs far less than a whole window across a link. */
+  private static final long COLUMN_PATIENCE_NANOS = SECONDS.toNanos(30);
+
   private final Context context;
   private final Supply supply;
   private final Copier copier;
+  private final Candidacy candidacy;
   private final Duty duty;
   private final Bulletins bulletins;
   private final Tally tally;
@@ -53,6 +60,7 @@ final class Intake {
       Context context,
       Supply supply,
       Copier copier,
+      Candidacy candidacy,
       Duty duty,
       Bulletins bulletins,
       Tally tally,
@@ -60,6 +68,7 @@ final class Intake {
     this.context = context;
     this.supply = supply;
     this.copier = copier;
+    this.candidacy = candidacy;
     this.duty = duty;
     this.bulletins = bulletins;
     this.tally = tally;
@@ -145,7 +154,18 @@ final class Intake {
     if (!isInCharge) return Obstacle.RIVAL;
     if (ahead != null) return Obstacle.NEIGHBOUR_AHEAD;
     if (!isPulling() && handoff.isAwaited(nowNanos)) return Obstacle.NEIGHBOUR_HOLDS_PIECES;
+    if (supply.position() == 0 && mayColumnReturn(nowNanos)) return Obstacle.COLUMN_MAY_RETURN;
     return neighbourhood.health().mayBeSplit() ? Obstacle.MAYBE_SPLIT : Obstacle.NONE;
+  }
+
+  /** A silent replica cannot say what it keeps. A wrong guess costs a wait, or a second copy. */
+  private boolean mayColumnReturn(long nowNanos) {
+    var topology = context.topology();
+    if (topology.columns(context.region()).size() == 1) return false;
+    return topology.neighbours(context.self()).stream()
+        .filter(id -> topology.presumedColumn(id).keeps(supply.id().number()))
+        .anyMatch(
+            id -> context.neighbourhood().isBrieflySilent(id, COLUMN_PATIENCE_NANOS, nowNanos));
   }
 
   /** A puller publishes its side of the region, and so learns whether another side outranks it. */
@@ -158,6 +178,7 @@ final class Intake {
     if (bulletins.isOutranked(context.self(), nowNanos)) reunitedAtNanos = nowNanos + REUNION_NANOS;
   }
 
+  /** A puller is the fittest of the lane's keepers, so if it cannot store the lane, none can. */
   private Bulletin ownBulletin(Peers peers, long nowNanos) {
     var neighbourhood = context.neighbourhood();
     var disputer = peers.best(peer -> peer.status().disputed());
@@ -168,7 +189,7 @@ final class Intake {
         neighbourhood.side(),
         disputer == null ? own : disputer.status().mark(),
         disputer != null || supply.isDisputed(),
-        neighbourhood.regionRoom(),
+        new RegionRoom(neighbourhood.areMostDisksShort(), candidacy.cannotStore(nowNanos)),
         nowNanos);
   }
 }

@@ -157,7 +157,7 @@ final class MessageCodec {
           out.text(bulletin.region().name()).text(bulletin.puller().name());
           write(out, bulletin.side()).logId(bulletin.mark());
           out.flag(bulletin.disputed()).flag(bulletin.room().mostAreShort());
-          out.flag(bulletin.room().allAreFull()).int64(bulletin.atNanos());
+          out.flag(bulletin.room().cannotStore()).int64(bulletin.atNanos());
         });
   }
 

@@ -37,7 +37,7 @@ final class Neighbour {
     return status.room();
   }
 
-  /** Null if its config file lacks the lane's home. */
+  /** Null if it does not keep the lane, or its config file lacks the lane's home. */
   @Nullable Peer in(LaneId lane) {
     return lanes.get(lane);
   }

@@ -28,24 +28,26 @@ final class News {
     Arrays.fill(toldThroughNanos, Long.MIN_VALUE);
   }
 
-  /**
-   * Sides are the region's. If all who keep a lane are in the minority, no rival outranks their
-   * puller, yet the majority's subscribers see nothing of that lane. So its marks do not count.
-   */
   void tend(long nowNanos) {
     if (nowNanos < tellAtNanos) return;
     tellAtNanos = nowNanos + TELL_EVERY_NANOS;
-    boolean isMajorityHeard =
-        homeLanes.stream().anyMatch(lane -> lane.bulletins().hearsMajorityOf(region, nowNanos));
     for (var lane : homeLanes) {
       var bulletin = lane.bulletins().of(region, nowNanos);
       if (bulletin == null) continue;
       var id = lane.supply().id();
       if (bulletin.disputed()) home.dispute(id, bulletin.mark(), nowNanos);
-      if (isMajorityHeard && !bulletin.side().isMajority()) continue;
+      if (isOutrankedOnAnyLane(bulletin, nowNanos)) continue;
       if (bulletin.atNanos() <= toldThroughNanos[id.number()]) continue;
       toldThroughNanos[id.number()] = bulletin.atNanos();
       home.heard(region, id, bulletin.shownMark(), bulletin.room(), nowNanos);
     }
+  }
+
+  /**
+   * If all who keep a lane are on the smaller side of a split, their puller has no rival. Yet the
+   * other side's subscribers see nothing of that lane, so its marks must not count.
+   */
+  private boolean isOutrankedOnAnyLane(Bulletin bulletin, long nowNanos) {
+    return homeLanes.stream().anyMatch(lane -> lane.bulletins().outranks(bulletin, nowNanos));
   }
 }

@@ -8,7 +8,7 @@ import lantern.cluster.LaneId;
 import lantern.cluster.ReplicaId;
 import org.jspecify.annotations.Nullable;
 
-/** The neighbours that are heard at one moment, as one lane sees them. */
+/** The neighbours that keep one lane, and are heard at one moment. */
 record Peers(ReplicaId self, List<Peer> all) {
   static Peers of(ReplicaId self, LaneId lane, Collection<Neighbour> heard) {
     var all = new ArrayList<Peer>(heard.size());

@@ -80,7 +80,8 @@ final class Supply {
 
   /** How far subscribers can see, from when retention counts. The chain may be left out. */
   LogId shownMark() {
-    long applied = lane.index().appliedThrough();
+    // A copy that is being refilled shows nothing until it is whole.
+    long applied = lane.index().isWhole() ? lane.index().appliedThrough() : 0;
     return applied >= position()
         ? lane.committed().logId()
         : new LogId(lane.committed().epoch(), applied, Entry.NONE.chain());

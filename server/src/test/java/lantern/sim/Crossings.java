@@ -112,8 +112,8 @@ final class Crossings {
         slice -> {
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
           requireOneCopy(copy);
- if (process.hasEnded()) return;
- copy.storedThrough = process.lane(lanes.get(slice.laneKey())).log().committedThrough();
+          if (process.hasEnded()) return;
+          copy.storedThrough = process.lane(lanes.get(slice.laneKey())).log().committedThrough();
           inFlight.computeIfAbsent(process, _ -> new ArrayList<>()).add(copy);
         });
   }
@@ -147,7 +147,7 @@ final class Crossings {
 
   private void judge(Copy first, Copy second) {
     if (mayHaveMetLostHistory(first)) return;
- boolean wasDropped = first.fate instanceof Held held && wasDropped(first, held);
+    boolean wasDropped = first.fate instanceof Held held && wasDropped(first, held);
     if (!wasDropped && isExcused(first, second)) return;
     world.trace(
         "%s: %s came again as %s".formatted(lanes.get(first.slice.laneKey()), first, second));
@@ -156,7 +156,7 @@ final class Crossings {
   }
 
   private boolean mayHaveMetLostHistory(Copy copy) {
-    return copy.storedThrough < world.judge.lostThrough(lanes.get(copy.slice.laneKey()));
+    return copy.storedThrough <= world.judge.lostThrough(lanes.get(copy.slice.laneKey()));
   }
 
   private boolean wasDropped(Copy copy, Held held) {

@@ -62,7 +62,6 @@ final class DatagramSocket implements Datagrams {
   }
 
   private void cross(Wires.Path path, Instance peer, byte[] datagram) {
-    var remote = peer.machine;
     long delayNanos = path.delayNanos + path.extraNanos;
     if (path.isTcpOnly) delayNanos += Math.max(0, path.heldUntilNanos - world.time.nowNanos());
     if (path.bottleneck != null) {

@@ -302,10 +302,10 @@ final class Judge implements Watcher, AutoCloseable {
     return inOrder.contains(one) && inOrder.indexOf(one) < inOrder.indexOf(other);
   }
 
-  /** The last position of any of the lane's dead epochs, or 0. */
+  /** The last position of any of the lane's dead epochs, or -1. */
   long lostThrough(LaneId lane) {
     var dead = epochs(lane).sequencedValues().reversed().stream().skip(1);
-    return dead.mapToLong(truth -> truth.last().position()).max().orElse(0);
+    return dead.mapToLong(truth -> truth.last().position()).max().orElse(-1);
   }
 
   Truth newest(Topic topic) {

@@ -50,6 +50,11 @@ class PauseTest {
   }
 
   @Test
+  void norDoesOneThatWasFrozenUntilItsLinksHadClosed() {
+    aParentThatWakesAfterItWasReplacedSendsNothing(1500);
+  }
+
+  @Test
   void aHomesOnlyReplicaWakesWithEntriesThatAnotherRegionAlreadyHas() {
     start(1);
     var home = feeds.world.in(LISBON);

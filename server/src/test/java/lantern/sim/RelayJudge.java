@@ -57,6 +57,7 @@ final class RelayJudge implements Watcher {
       var parent = Inspection.parent(relay(machine), lane.id());
       if (parent == null) parents.get(machine.number).remove(lane.id());
       else if (!parent.equals(parents.get(machine.number).put(lane.id(), parent))) {
+        require(lane.isKept(), "only a lane's keepers pull it");
         boolean isHome = world.machine(parent).region.equals(lane.id().home());
         world.count(isHome ? "pulls from a home" : "pulls through another region");
         requireNoCycle(machine, lane.id());

@@ -139,12 +139,13 @@ final class Silences {
     world.time.after(SURVEY_NANOS, this::survey);
   }
 
-  /** Within a region, a neighbour that is not heard is cut off, whatever the cause. */
+  /** Within a region, a neighbour that is not heard in time is cut off, whatever the cause. */
   private void noteSilence(Machine from, Machine to) {
     long nowNanos = world.time.nowNanos();
     long quietNanos = nowNanos - heardAtNanos[from.number][to.number];
     if (from.region.equals(to.region)) {
-      if (quietNanos <= SILENCE_NANOS || from.equals(to) || !isTroubled(to.region)) return;
+      long lateNanos = Math.max(quietNanos, world.wires.path(from, to).extraNanos);
+      if (lateNanos <= SILENCE_NANOS || from.equals(to) || !isTroubled(to.region)) return;
       silentUntilNanos[from.number][to.number] = nowNanos;
       if (to.isUp()) lostToNeighbourAtNanos[from.number] = nowNanos;
       return;

@@ -116,6 +116,13 @@ final class Viewer implements Outlet {
     };
   }
 
+  /** Whether the head that a subscription starts under proves that its cursor will not do. */
+  private boolean isOwedReset(Topic topic, Cursor at, long head) {
+    if (!cursors.getOrDefault(topic, at).epoch().equals(at.epoch())) return true;
+    return head > at.seq()
+        && world.judge.truth(topic, at.epoch()).lastReset(topic, head) > at.seq();
+  }
+
   @Override
   public boolean hasRoom() {
     return framesThisTurn < 4;
@@ -132,9 +139,12 @@ final class Viewer implements Outlet {
     framesThisTurn++;
     var judge = world.judge;
     switch (frame) {
-      case Frame.Subscribed(Topic topic, Cursor at, long _) -> {
+      case Frame.Subscribed(Topic topic, Cursor at, long head) -> {
         Judge.require(
             subscribed.add(topic) && at.seq() == seq(topic), "a subscription starts at its cursor");
+        Judge.require(
+            judge.historyIsLost || !isOwedReset(topic, at, head),
+            "a reset that is owed comes first");
         cursors.put(topic, at);
       }
       case Frame.Published event -> {
