@@ -1,12 +1,21 @@
 package lantern.delivery;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.OptionalLong;
 import lantern.cluster.Region;
 import lantern.topic.Freshness.Standing;
+import org.jspecify.annotations.Nullable;
 
 /** How current this thread's feeds of one home are. */
 final class HomeStanding {
   private static final long LAGGING_AFTER_MILLIS = 1000;
+
+  /** A lag that hovers near the limit would otherwise have every connection told of each flip. */
+  private static final long LIVE_AGAIN_UNDER_MILLIS = 500;
+
+  /** A far home's lag may never get that low, so it is also enough to stay within the limit. */
+  private static final long LIVE_AGAIN_AFTER_NANOS = SECONDS.toNanos(3);
 
   final Region region;
 
@@ -14,6 +23,8 @@ final class HomeStanding {
   Standing standing;
 
   private Frame.State state = Frame.State.LAGGING;
+  private boolean isRecovering;
+  private long overLimitAtNanos;
 
   HomeStanding(Region region, Standing standing) {
     this.region = region;
@@ -24,7 +35,15 @@ final class HomeStanding {
   boolean adopt(Standing latest, long nowNanos) {
     standing = latest;
     Frame.State before = state;
-    state = status(asOfNanos(), nowNanos).state();
+    long lagMillis = lagMillis(asOfNanos(), nowNanos).orElse(Long.MAX_VALUE);
+    if (lagMillis > LAGGING_AFTER_MILLIS) {
+      isRecovering = true;
+      overLimitAtNanos = nowNanos;
+    } else if (lagMillis < LIVE_AGAIN_UNDER_MILLIS
+        || nowNanos - overLimitAtNanos >= LIVE_AGAIN_AFTER_NANOS) {
+      isRecovering = false;
+    }
+    state = status(asOfNanos(), before, nowNanos).state();
     return state != before && state != Frame.State.LIVE;
   }
 
@@ -35,9 +54,9 @@ final class HomeStanding {
     if (latest.asOfNanos().orElse(heldNanos - 1) - heldNanos < 0) standing = latest;
   }
 
-  /** As of the last tick. */
-  boolean isLive() {
-    return state == Frame.State.LIVE;
+  /** That of a connection with no backlog of its own, as of the last tick. */
+  Frame.State state() {
+    return state;
   }
 
   /** A moment before which the feeds lack nothing. Empty if the home has never been heard. */
@@ -45,15 +64,23 @@ final class HomeStanding {
     return standing.asOfNanos();
   }
 
-  /** The status of a connection that lacks nothing from before that moment, if there is one. */
-  Frame.Status status(OptionalLong completeAsOfNanos, long nowNanos) {
-    var lagMillis = OptionalLong.empty();
-    var told = Frame.State.LAGGING;
-    if (completeAsOfNanos.isPresent()) {
-      long millis = Math.ceilDiv(Math.max(0, nowNanos - completeAsOfNanos.getAsLong()), 1_000_000);
-      lagMillis = OptionalLong.of(millis);
-      if (millis <= LAGGING_AFTER_MILLIS) told = Frame.State.LIVE;
-    }
-    return new Frame.Status(region, standing.cutOff() ? Frame.State.CUT_OFF : told, lagMillis);
+  /**
+   * The status of a connection that lacks nothing from before that moment, if there is one.
+   *
+   * @param told what it was last told
+   */
+  Frame.Status status(OptionalLong completeAsOfNanos, Frame.@Nullable State told, long nowNanos) {
+    var lagMillis = lagMillis(completeAsOfNanos, nowNanos);
+    long millis = lagMillis.orElse(Long.MAX_VALUE);
+    boolean staysLagging =
+        told == Frame.State.LAGGING && isRecovering && millis >= LIVE_AGAIN_UNDER_MILLIS;
+    var byLag =
+        millis > LAGGING_AFTER_MILLIS || staysLagging ? Frame.State.LAGGING : Frame.State.LIVE;
+    return new Frame.Status(region, standing.cutOff() ? Frame.State.CUT_OFF : byLag, lagMillis);
+  }
+
+  private static OptionalLong lagMillis(OptionalLong asOfNanos, long nowNanos) {
+    if (asOfNanos.isEmpty()) return asOfNanos;
+    return OptionalLong.of(Math.ceilDiv(Math.max(0, nowNanos - asOfNanos.getAsLong()), 1_000_000));
   }
 }

@@ -148,7 +148,7 @@ public final class Session extends Bag.Member {
     // A head that was fetched is kept only for as long as someone asks for it.
     if (requests.size() > 0) requests.forEachSubscribe(this::fetchHead);
     boolean behind = firstDue != null || !paging.isIdle();
-    if (behind || !statuses.areLive() || isPingDue(nowNanos)) {
+    if (behind || statuses.hasNews(nowNanos) || isPingDue(nowNanos)) {
       awaitsReview = true;
       askForTurn();
     }
@@ -159,9 +159,10 @@ public final class Session extends Bag.Member {
     if (!canSend()) return false;
     answerRequests(nowNanos);
     while (firstDue != null && hasRoom()) nextDue(firstDue).serve(nowNanos);
-    if (awaitsReview) {
+    boolean hasWritten = lastSentNanos == nowNanos;
+    if (awaitsReview || statuses.isRepeatDue(hasWritten, nowNanos)) {
       awaitsReview = false;
-      statuses.tell(subscriptions.values(), nowNanos, this::send);
+      statuses.tell(subscriptions.values(), hasWritten, nowNanos, this::send);
       if (isPingDue(nowNanos)) send(new Frame.Ping());
     }
     flush();

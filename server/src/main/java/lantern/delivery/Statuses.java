@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** What one connection was last told about each home that it follows. */
 final class Statuses {
   /** Reviews come every half second, so the first one past this is 2 s after the last status. */
-  private static final long REPEAT_NANOS = MILLISECONDS.toNanos(1550);
+  private static final long REPEAT_NANOS = MILLISECONDS.toNanos(1800);
+
+  /** From this long after the last, a repeat goes with any other frame, and costs no write. */
+  private static final long MAY_REPEAT_NANOS = MILLISECONDS.toNanos(1500);
 
   private static final class Told {
     final HomeStanding home;
@@ -29,6 +32,8 @@ final class Statuses {
   /** All homes repeat together, so that they share a write. */
   private long beatNanos;
 
+  private boolean hasAnyToRepeat;
+
   /** True for the connection's first subscription to that home. */
   boolean follow(HomeStanding home) {
     Told told = find(home);
@@ -44,38 +49,44 @@ final class Statuses {
     if (told != null && --told.subscriptions == 0) homes.remove(told);
   }
 
-  /** Whether a connection with no backlog of its own has nothing to be told. */
-  boolean areLive() {
+  /** Whether a connection with no backlog of its own has something to be told. */
+  boolean hasNews(long nowNanos) {
     for (Told told : homes) {
-      if (told.state != Frame.State.LIVE) return false;
-      if (!told.home.isLive()) return false;
+      if (told.state != told.home.state()) return true;
     }
-    return true;
+    return isRepeatDue(false, nowNanos);
   }
 
-  void tell(Collection<Subscription> subscriptions, long nowNanos, Consumer<Frame> send) {
-    boolean isBeat = !hasAnyToRepeat() || nowNanos - beatNanos >= REPEAT_NANOS;
+  /**
+   * @param sharesWrite other frames are about to be written
+   */
+  boolean isRepeatDue(boolean sharesWrite, long nowNanos) {
+    return hasAnyToRepeat
+        && nowNanos - beatNanos >= (sharesWrite ? MAY_REPEAT_NANOS : REPEAT_NANOS);
+  }
+
+  void tell(
+      Collection<Subscription> subscriptions,
+      boolean sharesWrite,
+      long nowNanos,
+      Consumer<Frame> send) {
+    boolean isBeat = !hasAnyToRepeat || isRepeatDue(sharesWrite, nowNanos);
     if (isBeat) beatNanos = nowNanos;
+    hasAnyToRepeat = false;
     for (Told told : homes) {
       OptionalLong asOfNanos = told.home.asOfNanos();
       for (Subscription subscription : subscriptions) {
         if (subscription.feed.home != told.home) continue;
         asOfNanos = earlier(asOfNanos, subscription.completeAsOfNanos());
       }
-      Frame.Status status = told.home.status(asOfNanos, nowNanos);
+      Frame.Status status = told.home.status(asOfNanos, told.state, nowNanos);
+      hasAnyToRepeat |= status.state() != Frame.State.LIVE;
       boolean repeat = told.state != Frame.State.LIVE && isBeat;
       if (status.state() == told.state && !repeat) continue;
       told.state = status.state();
 
       send.accept(status);
     }
-  }
-
-  private boolean hasAnyToRepeat() {
-    for (Told told : homes) {
-      if (told.state != null && told.state != Frame.State.LIVE) return true;
-    }
-    return false;
   }
 
   /** Empty is earlier than any moment: nothing is known to be complete. */

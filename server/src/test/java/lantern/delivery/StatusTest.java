@@ -36,6 +36,45 @@ class StatusTest {
   }
 
   @Test
+  void aLagThatHoversAtTheLimitStaysLaggingUntilItIsUnderHalfOfThat() {
+    var reader = scene.following(BOARD);
+    scene.pass(1000);
+    for (int flip = 0; flip < 5; flip++) {
+      scene.lagMillis = 1100L;
+      scene.pass(200);
+      scene.lagMillis = 800L;
+      scene.pass(900);
+    }
+    assertEquals(List.of("LAGGING", "LAGGING", "LAGGING"), reader.take());
+    scene.lagMillis = 300L;
+    scene.pass(600);
+    assertEquals("LIVE", reader.take().getLast());
+  }
+
+  @Test
+  void aFarHomeIsLiveAgainThoughItsLagNeverGetsThatLow() {
+    var reader = scene.following(BOARD);
+    scene.lagMillis = 1500L;
+    scene.pass(1000);
+    scene.lagMillis = 700L;
+    scene.pass(3600);
+    assertEquals("LIVE", reader.take().getLast());
+  }
+
+  @Test
+  void aRepeatSharesTheWriteOfAnEvent() {
+    scene.lagMillis = 1500L;
+    var reader = scene.following(BOARD);
+    reader.writes = 0;
+    for (int event = 0; event < 40; event++) {
+      topics.publish(BOARD, 1);
+      scene.pass(300);
+    }
+    assertEquals(40, reader.writes);
+    assertEquals(7, reader.take().stream().filter("LAGGING"::equals).count());
+  }
+
+  @Test
   void aHomeNeverHeardHasNoLag() {
     scene.lagMillis = null;
     var reader = scene.reader();
