@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import lantern.cluster.LaneId;
 import lantern.topic.Epoch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This replica's copy of a lane: it applies what commits, and lets go of what has expired. It alone
@@ -28,13 +29,19 @@ public final class Lane {
     NONE
   }
 
+  /** All that the home had committed by a time lies at or before a position. */
+  private record Vouch(long throughPosition, long asOfNanos) {}
+
   private final LaneId id;
   private final LaneLog log;
   private final LaneIndex index;
   private OptionalLong asOfNanos = OptionalLong.empty();
   private long asOfPosition;
-  private long vouchedThrough;
-  private OptionalLong vouchedAsOfNanos = OptionalLong.empty();
+  private @Nullable Vouch latestVouch;
+
+  /** An earlier one whose entries are here, so that a lane which is never level still gains. */
+  private @Nullable Vouch awaitedVouch;
+
   private Entry nextTrim = Entry.NONE;
   private List<Entry> applying = List.of();
   private long eventsApplied;
@@ -204,9 +211,13 @@ public final class Lane {
 
   /** Notes that all the home had committed by {@code asOfNanos} lies at or before a position. */
   public void vouch(long throughPosition, long asOfNanos) {
-    if (vouchedAsOfNanos.isPresent() && throughPosition > log.committedThrough()) return;
-    vouchedThrough = throughPosition;
-    vouchedAsOfNanos = OptionalLong.of(asOfNanos);
+    if (latestVouch != null) {
+      if (throughPosition > log.committedThrough()) return;
+      if (awaitedVouch == null && latestVouch.throughPosition <= throughPosition) {
+        awaitedVouch = latestVouch;
+      }
+    }
+    latestVouch = new Vouch(throughPosition, asOfNanos);
   }
 
   /** A local time such that all the home had committed before it has been applied here. */
@@ -246,15 +257,17 @@ public final class Lane {
       index.apply(entries);
       applied = noteApplied();
     }
-    if (vouchedAsOfNanos.isPresent()
-        && index.appliedThrough() >= vouchedThrough
-        && index.isWhole()) {
-      long vouched = vouchedAsOfNanos.getAsLong();
-      asOfPosition = Math.max(asOfPosition, vouchedThrough);
-      asOfNanos = OptionalLong.of(Math.max(vouched, asOfNanos.orElse(vouched)));
-      vouchedAsOfNanos = OptionalLong.empty();
-    }
+    if (awaitedVouch != null && redeem(awaitedVouch)) awaitedVouch = null;
+    if (latestVouch != null && redeem(latestVouch)) latestVouch = null;
     return applied && index.appliedThrough() < log.committedThrough();
+  }
+
+  /** Moves {@link #asOfNanos} up if all that was vouched for is applied. Returns whether it is. */
+  private boolean redeem(Vouch vouch) {
+    if (index.appliedThrough() < vouch.throughPosition || !index.isWhole()) return false;
+    asOfPosition = Math.max(asOfPosition, vouch.throughPosition);
+    asOfNanos = OptionalLong.of(Math.max(vouch.asOfNanos, asOfNanos.orElse(vouch.asOfNanos)));
+    return true;
   }
 
   private boolean noteApplied() {
@@ -313,6 +326,7 @@ public final class Lane {
     nextTrim = Entry.NONE;
     asOfPosition = 0;
     asOfNanos = OptionalLong.empty();
-    vouchedAsOfNanos = OptionalLong.empty();
+    latestVouch = null;
+    awaitedVouch = null;
   }
 }
