@@ -8,7 +8,10 @@ import lantern.cluster.ReplicaId;
 import lantern.consensus.Message.TimeoutNow;
 import org.jspecify.annotations.Nullable;
 
-/** Passes a lane on without an election: when its leader must go, or a preferred one is back. */
+/**
+ * Passes a lane on without an election: when its leader must go, or when a preferred replica is
+ * back and has less to do.
+ */
 final class Handover {
   /** A replica that comes and goes must not take the lane with it each time. */
   private static final long STEADY_NANOS = SECONDS.toNanos(2);
@@ -70,7 +73,8 @@ final class Handover {
       if (stream != null
           && group.configuration().counts(id, stream.ack().incarnation())
           && stream.ack().syncedThrough() >= group.log.committedThrough() - 2
-          && stream.steadyNanos(nowNanos) >= steadyNanos) {
+          && stream.steadyNanos(nowNanos) >= steadyNanos
+          && (!staying || host.health.evensLoadToGive(id))) {
         return id;
       }
     }

@@ -17,6 +17,7 @@ final class Admission {
   enum Reason {
     STOPPING("the replica is stopping; use another"),
     NOT_READY("the replica is not ready; retry, or use another"),
+    BEHIND("the replica cannot keep up; use another"),
     CONNECTIONS("the replica has all the connections it can take; retry later, or use another"),
     HANDSHAKES("too many clients are connecting at once; retry later"),
     EVICTED("the socket was needed for a client with a token"),

@@ -24,11 +24,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import lantern.access.Access;
 import lantern.access.Origins;
 import lantern.cluster.Region;
 import lantern.cluster.Topology;
+import lantern.delivery.Delivery;
 import lantern.delivery.Tally;
 import lantern.gateway.wire.SpillFile;
 import lantern.gateway.wire.Transport;
@@ -174,6 +176,22 @@ public final class Gateway implements AutoCloseable {
     // A publish in flight gets its answer, which takes at most 5 s, however short the drain.
     waitWhile(() -> admission.publishes.get() > 0, System.nanoTime() + SECONDS.toNanos(5));
     waitWhile(() -> admission.subscribers.get() > 0, startNanos + atMost.toNanos());
+  }
+
+  /**
+   * From now on, sends subscribers away at whatever rate the replica asks for, with 1013.
+   *
+   * @param perSecond called on the port's threads, so it must not block
+   */
+  public void dismissSubscribersAt(IntSupplier perSecond) {
+    long tickMillis = Delivery.TICK.toMillis();
+    for (Shard shard : shards.subList(0, limits.shards())) {
+      Runnable tick =
+          () ->
+              shard.subscribers.dismissSome(
+                  Math.ceilDiv(perSecond.getAsInt() * tickMillis, 1000L * limits.shards()));
+      shard.loop.scheduleAtFixedRate(tick, tickMillis, tickMillis, MILLISECONDS);
+    }
   }
 
   public GatewayReport report() {

@@ -10,8 +10,10 @@ import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import lantern.access.Verdict;
 
-/** One shard's subscribers, and the two things that end them from our side: tokens and drains. */
+/** One shard's subscribers, and what ends them from our side: tokens, drains and falling behind. */
 final class Subscribers {
+  private static final int DISMISS_ONE_IN = 6;
+
   private final Set<Subscriber> members = new HashSet<>();
   private final Admission admission;
   private final InstantSource wallClock;
@@ -47,6 +49,14 @@ final class Subscribers {
       else noteExpiry(member.expiresAtEpochMillis());
     }
     expired.forEach(member -> member.refuse(Refusal.unauthorized(Verdict.EXPIRED)));
+  }
+
+  /** Sends away that many, but only a part at a time, since the rest may then be served in time. */
+  void dismissSome(long atMost) {
+    long count = Math.min(atMost, Math.ceilDiv(members.size(), DISMISS_ONE_IN));
+    for (Subscriber member : members.stream().limit(count).toList()) {
+      member.dismiss(admission.count(Admission.Reason.BEHIND));
+    }
   }
 
   /** Sends them all away, evenly over that time. */

@@ -1,11 +1,13 @@
 package lantern.health;
 
-/** What has been holding a replica up. The order is part of the peer format. */
+/** What has been holding a replica up. */
 public enum Stall {
   NONE(""),
-  PROCESSOR("it keeps pausing; look for a starved processor, swapping or a full heap"),
+  PROCESSOR(
+      "its work waits far longer than its neighbours'; look for a starved processor, swapping or a full heap"),
   SLOW_DISK("its disk is slow to fsync; check the device, and what else writes to it"),
-  HUNG_DISK("its disk hangs; check the device");
+  HUNG_DISK("its disk hangs; check the device"),
+  BEHIND("it cannot keep up with its neighbours; check its processors and its network");
 
   private final String advice;
 

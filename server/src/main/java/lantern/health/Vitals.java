@@ -3,160 +3,94 @@ package lantern.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/**
- * This replica's own health. It is sick from a stall that is far worse than most neighbours' until
- * it has gone without one for a probation, which doubles with each relapse. A stall that they share
- * is the load's doing, and moving duties would only add to it.
- */
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.log.Lane;
+
+/** Measures this replica's own {@link Waits}. It judges nothing but a disk that hangs. */
 final class Vitals {
-  /** Timers alone bring a turn every 20 ms, and an ordinary collection may add 30. */
-  private static final long USUAL_GAP_NANOS = MILLISECONDS.toNanos(50);
+  /** A longer pause counts as this long, so that it is soon forgotten once it is over. */
+  private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A thread that gets one part in this many of a processor is busy, and not starved. */
-  private static final int FAIR_SHARE = 4;
-
-  private static final long USUAL_DISK_WAIT_NANOS = MILLISECONDS.toNanos(250);
   private static final long HUNG_NANOS = MILLISECONDS.toNanos(1500);
-  private static final long PROBATION_MIN_NANOS = SECONDS.toNanos(8);
-  private static final long PROBATION_MAX_NANOS = SECONDS.toNanos(128);
+  private static final long STAYS_HUNG_NANOS = SECONDS.toNanos(2);
 
-  /** For the neighbours to say that they stalled too, and for their waiting frames to be read. */
-  private static final long SETTLE_NANOS = MILLISECONDS.toNanos(100);
-
-  static final long MAX_SLACK_NANOS = SECONDS.toNanos(1);
-
+  private final List<Lane> lanes;
+  private final WorkerWatch workerWatch;
   private final DiskWatch diskWatch;
-  private final StallMeter busy;
-  private final StallMeter processor;
-  private final StallMeter slowDisk;
-  private final StallMeter hungDisk;
+  private final WaitMeter processor = new WaitMeter();
+  private final WaitMeter disk = new WaitMeter();
+  private final Map<String, WaitMeter> meanLags = new LinkedHashMap<>();
+  private final Map<String, Long> lagNanos = new LinkedHashMap<>();
   private long turnedAtNanos;
-  private long timedAtNanos;
-  private long workedNanos;
-  private long pauseNanos;
-  private long pauseEndedAtNanos;
-  private long slackBeforePauseNanos;
+  private long tickedAtNanos;
+  private long hungUntilNanos;
+  private boolean isSampleDue;
 
-  private Stall sickness = Stall.NONE;
-  private long sickSinceNanos;
-  private long wellAtNanos;
-  private long worstLostNanos;
-  private long probationNanos = PROBATION_MIN_NANOS;
-
-  Vitals(DiskWatch diskWatch, long nowNanos) {
-    this.diskWatch = diskWatch;
-    this.busy = new StallMeter(nowNanos);
-    this.processor = new StallMeter(nowNanos);
-    this.slowDisk = new StallMeter(nowNanos);
-    this.hungDisk = new StallMeter(nowNanos);
+  Vitals(List<Lane> homeLanes, List<Lane> lanes, long nowNanos) {
+    this.lanes = lanes;
+    this.workerWatch = new WorkerWatch(lanes);
+    this.diskWatch = new DiskWatch(homeLanes, lanes);
     this.turnedAtNanos = nowNanos;
-    this.timedAtNanos = nowNanos;
-    this.pauseEndedAtNanos = nowNanos;
-    this.wellAtNanos = nowNanos - PROBATION_MAX_NANOS;
-  }
-
-  /** The core thread has run for this long since the last turn began. */
-  void worked(long cpuNanos) {
-    workedNanos = cpuNanos;
-  }
-
-  /** Call it first in every turn. */
-  void turned(long nowNanos) {
-    long lateNanos = Math.max(0, nowNanos - turnedAtNanos - USUAL_GAP_NANOS);
-    if (lateNanos > 0) {
-      pauseNanos = nowNanos - turnedAtNanos;
-      pauseEndedAtNanos = nowNanos;
-      slackBeforePauseNanos = slackNanos();
-    }
-    busy.note(lateNanos, nowNanos);
-    processor.note(Math.max(0, lateNanos - FAIR_SHARE * workedNanos), nowNanos);
-    workedNanos = 0;
-    turnedAtNanos = nowNanos;
-  }
-
-  void timeDisk(long nowNanos) {
-    // While the process stood still, the disk's threads did too.
-    long elapsedNanos = Math.min(nowNanos - timedAtNanos, USUAL_GAP_NANOS);
-    timedAtNanos = nowNanos;
-    long waitNanos = diskWatch.waitNanos(elapsedNanos);
-    slowDisk.note(waitNanos > USUAL_DISK_WAIT_NANOS ? elapsedNanos : 0, nowNanos);
-    hungDisk.note(waitNanos > HUNG_NANOS ? waitNanos : 0, nowNanos);
+    this.tickedAtNanos = nowNanos;
+    this.hungUntilNanos = nowNanos;
   }
 
   /**
-   * @param usualNanos the median of the neighbours' {@link #roundedLostNanos}
+   * Call it first in every turn.
+   *
+   * @param dueAtNanos when a timer should have brought this turn, at the latest
    */
-  void judge(long usualNanos, long nowNanos) {
-    var stall = stall();
-    if (stall == Stall.HUNG_DISK || (stall != Stall.NONE && lostNanos() / 4 > usualNanos)) {
-      if (sickness == Stall.NONE) fallSick(nowNanos);
-      sickness = stall;
-      wellAtNanos = nowNanos + probationNanos;
-    } else if (usualNanos >= Math.max(lostNanos(), StallMeter.STALL_NANOS) / 2) {
-      sickness = Stall.NONE;
-      wellAtNanos = nowNanos - PROBATION_MAX_NANOS;
-    } else if (nowNanos >= wellAtNanos) {
-      sickness = Stall.NONE;
+  void turned(long dueAtNanos, long nowNanos) {
+    long gapNanos = Math.min(nowNanos - turnedAtNanos, LONGEST_GAP_NANOS);
+    long lateNanos = Math.clamp(nowNanos - dueAtNanos, 0, gapNanos);
+    processor.noteAge(Math.max(lateNanos, workerWatch.waitNanos(gapNanos)), gapNanos);
+    turnedAtNanos = nowNanos;
+    if (isSampleDue) isSampleDue = !workerWatch.sample();
+  }
+
+  void tick(long nowNanos) {
+    // While the process stood still, the disk's threads did too.
+    long elapsedNanos = Math.min(nowNanos - tickedAtNanos, Pauses.USUAL_GAP_NANOS);
+    long diskWaitNanos = diskWatch.waitNanos(elapsedNanos);
+    disk.note(diskWaitNanos, elapsedNanos);
+    if (diskWaitNanos > HUNG_NANOS) hungUntilNanos = nowNanos + STAYS_HUNG_NANOS;
+    measureLags(nowNanos);
+    tickedAtNanos = nowNanos;
+    isSampleDue = true;
+  }
+
+  private void measureLags(long nowNanos) {
+    lagNanos.clear();
+    for (var lane : lanes) {
+      var asOfNanos = lane.asOfNanos();
+      long nanos =
+          asOfNanos.isEmpty() ? Waits.UNKNOWN : Math.max(0, nowNanos - asOfNanos.getAsLong());
+      lagNanos.merge(lane.id().home().name(), nanos, Math::max);
     }
-    worstLostNanos = sickness == Stall.NONE ? 0 : lostNanos();
+    lagNanos.values().removeIf(nanos -> nanos == Waits.UNKNOWN);
+    meanLags.keySet().retainAll(lagNanos.keySet());
+    lagNanos.forEach(
+        (home, nanos) ->
+            meanLags
+                .computeIfAbsent(home, _ -> new WaitMeter())
+                .note(nanos, nowNanos - tickedAtNanos));
   }
 
-  /** Its turns come late, even if only because they have much to do. */
-  boolean isBusy() {
-    return busy.isStalled();
+  boolean isDiskHung() {
+    return tickedAtNanos < hungUntilNanos;
   }
 
-  /** The time lost lately, rounded down to a power of two so that it is seldom news. */
-  long roundedLostNanos() {
-    return lostNanos() < StallMeter.STALL_NANOS / 4 ? 0 : Long.highestOneBit(lostNanos());
+  /** To judge this replica by. Its lags are the latest, so that a catch-up shows at once. */
+  Waits own() {
+    return new Waits(processor.nanos(), disk.nanos(), lagNanos);
   }
 
-  /** What has held it up in the last two seconds. */
-  Stall stall() {
-    if (hungDisk.isStalled()) return Stall.HUNG_DISK;
-    if (processor.isStalled()) return Stall.PROCESSOR;
-    return slowDisk.isStalled() ? Stall.SLOW_DISK : Stall.NONE;
-  }
-
-  /** Why it is sick, through its probation too. */
-  Stall sickness() {
-    return sickness;
-  }
-
-  /** It is sick, and the neighbours have had time to excuse it. */
-  boolean isSurelySick(long nowNanos) {
-    return sickness != Stall.NONE && nowNanos - sickSinceNanos >= SETTLE_NANOS;
-  }
-
-  /** The length of a pause that has only just ended, in which nothing could be heard. */
-  long pauseNanos(long nowNanos) {
-    long gapNanos = nowNanos - turnedAtNanos;
-    return Math.max(
-        gapNanos > USUAL_GAP_NANOS ? gapNanos : 0,
-        nowNanos - pauseEndedAtNanos < SETTLE_NANOS ? pauseNanos : 0);
-  }
-
-  /** How late its turns may come, going by the latest that one has lately come. */
-  long slackNanos() {
-    return Math.min(MAX_SLACK_NANOS, 2 * busy.worstNanos());
-  }
-
-  /** How far a pause that has only just ended outlasted the slack from before it. */
-  long overrunNanos(long nowNanos) {
-    return Math.max(
-        nowNanos - turnedAtNanos - slackNanos(),
-        nowNanos - pauseEndedAtNanos < SETTLE_NANOS ? pauseNanos - slackBeforePauseNanos : 0);
-  }
-
-  /** A sick replica loses less only because it has less to do, so it is judged by its worst. */
-  private long lostNanos() {
-    return Math.max(worstLostNanos, processor.lostNanos() + slowDisk.lostNanos());
-  }
-
-  private void fallSick(long nowNanos) {
-    boolean isRelapse = nowNanos - wellAtNanos < PROBATION_MAX_NANOS;
-    probationNanos =
-        isRelapse ? Math.min(2 * probationNanos, PROBATION_MAX_NANOS) : PROBATION_MIN_NANOS;
-    sickSinceNanos = nowNanos;
+  /** For the neighbours. A disk that hangs sets no standard for theirs. */
+  Waits toTell() {
+    var means = new LinkedHashMap<String, Long>();
+    meanLags.forEach((home, meter) -> means.put(home, meter.nanos()));
+    return new Waits(processor.nanos(), isDiskHung() ? 0 : disk.nanos(), means);
   }
 }

@@ -67,6 +67,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private volatile History history;
 
   private volatile boolean isApplying;
+  private @Nullable Prepared<?> lastPrepared;
   private ReplayHold replayHold = new ReplayHold();
 
   /** The append thread's. */
@@ -154,7 +155,14 @@ final class Indexer implements LaneIndex, AutoCloseable {
   public <T> Prepared<T> prepare(Supplier<T> work) {
     var preparation = new Preparation<>(work, this::history);
     threads.append.add(preparation);
+    lastPrepared = preparation;
     return preparation;
+  }
+
+  @Override
+  public Optional<Prepared<?>> preparing() {
+    if (lastPrepared != null && lastPrepared.isDone()) lastPrepared = null;
+    return Optional.ofNullable(lastPrepared);
   }
 
   @Override

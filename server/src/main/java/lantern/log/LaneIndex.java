@@ -45,6 +45,9 @@ public interface LaneIndex {
    */
   <T> Prepared<T> prepare(Supplier<T> work);
 
+  /** The work that a worker has yet to finish preparing, if any. */
+  Optional<Prepared<?>> preparing();
+
   /** How many workers prepare the batches of all the lanes. */
   int workers();
 

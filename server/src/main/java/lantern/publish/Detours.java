@@ -83,7 +83,7 @@ final class Detours {
    */
   void tick(List<Way> own, boolean leaving, long nowNanos) {
     own.forEach(way -> hadWayAtNanos.put(way.lane(), nowNanos));
-    var offered = new Ways(leaving ? List.of() : own, health.isSick(nowNanos));
+    var offered = new Ways(leaving ? List.of() : own, health.isSick());
     boolean isNews = !offered.equals(told);
     told = offered;
     for (var neighbour : neighbours) {

@@ -2,6 +2,7 @@ package lantern.relay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.Predicate;
 import lantern.relay.LaneStatus.Claim;
 import lantern.relay.LaneStatus.Fitness;
 
@@ -26,7 +27,7 @@ final class Duty {
   /** A replica that is back takes its lanes one at a time, so that a cold one is not swamped. */
   private static final long BETWEEN_LANES_NANOS = MILLISECONDS.toNanos(400);
 
-  /** A puller that stalled along with everyone else is sick only until it hears so. */
+  /** A puller that is unfit only for a moment keeps its lane. */
   private static final long RELIEVE_UNFIT_NANOS = MILLISECONDS.toNanos(150);
 
   private static final long RELIEVE_LEAVER_NANOS = MILLISECONDS.toNanos(2000);
@@ -60,8 +61,15 @@ final class Duty {
   /**
    * @param hasSource it could feed the region now
    * @param isPulling another region still owes it something
+   * @param mayKeep whether a puller that this replica outranks may keep the lane all the same
    */
-  void review(Peer.Rank own, Peers peers, boolean hasSource, boolean isPulling, long nowNanos) {
+  void review(
+      Peer.Rank own,
+      Peers peers,
+      boolean hasSource,
+      boolean isPulling,
+      Predicate<Peer> mayKeep,
+      long nowNanos) {
     boolean isNext = !peers.any(peer -> !peer.isPuller() && peer.rank().beats(own));
     var puller = peers.puller();
     boolean isBest = isNext && (puller == null || own.beats(puller.rank()));
@@ -74,7 +82,7 @@ final class Duty {
           case FOLLOWER, STANDBY, READY -> {
             if (!isBest || unheardPuller) yield isNext ? Role.STANDBY : Role.FOLLOWER;
             if (puller == null) yield isPromisedToAnother(peers) ? Role.STANDBY : Role.PULLER;
-            yield mayRelieve(puller, nowNanos) ? Role.READY : Role.STANDBY;
+            yield !mayKeep.test(puller) && mayRelieve(puller, nowNanos) ? Role.READY : Role.STANDBY;
           }
           case PULLER -> isRelieved(own, peers, nowNanos) ? Role.RESIGNING : Role.PULLER;
           case RESIGNING -> isPulling ? Role.RESIGNING : Role.FOLLOWER;

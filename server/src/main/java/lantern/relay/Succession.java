@@ -65,7 +65,7 @@ final class Succession {
   void review(Peers peers, boolean isPulling, long nowNanos) {
     boolean hearsMajority = context.neighbourhood().side().isMajority();
     var rank = new Peer.Rank(hearsMajority, candidacy.fitness(), turn, context.self());
-    duty.review(rank, peers, candidacy.hasSource(), isPulling, nowNanos);
+    duty.review(rank, peers, candidacy.hasSource(), isPulling, this::mayKeep, nowNanos);
 
     boolean isOwn = duty.claim() == Claim.PULLER;
     if (isOwn && standing.claim != Claim.PULLER) takeOver(peers);
@@ -86,6 +86,16 @@ final class Succession {
     puller = other == null ? null : other.id();
     boolean isFit = other != null && other.status().fitness() == Fitness.FIT;
     standing = new Standing(Claim.NONE, Fitness.BEHIND, false, isFit ? puller : null);
+  }
+
+  /** A good puller, whose copy is not surplus, yields another home's lane only to even the load. */
+  private boolean mayKeep(Peer other) {
+    var rank = other.rank();
+    return !lane.home().equals(context.region())
+        && rank.fitness() == Fitness.FIT
+        && rank.hearsMajority()
+        && rank.turn() < context.topology().replicas(context.region()).size()
+        && !context.neighbourhood().health().evensLoadToTake(other.id());
   }
 
   private void takeOver(Peers peers) {

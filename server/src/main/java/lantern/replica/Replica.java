@@ -143,11 +143,6 @@ public final class Replica {
     return publishing.canPublish(home, nowNanos);
   }
 
-  /** Says, before a turn, how much processor time this thread has used since the last began. */
-  public void worked(long cpuNanos) {
-    health.worked(cpuNanos);
-  }
-
   /** Acts on all input since the last turn, and returns the latest time for the next. */
   public long turn(long nowNanos) {
     long next = health.turn(nowNanos);
@@ -155,7 +150,7 @@ public final class Replica {
     wan.advance(nowNanos);
     if (phase instanceof Phase.Starting && notCaughtUp(nowNanos).isEmpty()) {
       phase = new Phase.Serving();
-      health.started();
+      health.setServing(true);
     }
     consensus.advance(phase instanceof Phase.Serving, nowNanos);
     boolean moreToApply = false;
@@ -169,12 +164,12 @@ public final class Replica {
     return moreToApply ? nowNanos : next;
   }
 
-  /** Why this replica takes no clients. Once caught up, only stopping or its own disk ends that. */
+  /** Why this replica takes no clients. Once it has caught up, only its own trouble ends that. */
   public Optional<String> notReady(long nowNanos) {
     return switch (phase) {
       case Phase.Starting _ -> notCaughtUp(nowNanos).or(() -> Optional.of("starting"));
       case Phase.Draining _ -> Optional.of("stopping");
-      case Phase.Serving _ -> diskTrouble(nowNanos);
+      case Phase.Serving _ -> trouble(nowNanos);
     };
   }
 
@@ -197,17 +192,23 @@ public final class Replica {
   }
 
   private boolean isStaying() {
-    return !(phase instanceof Phase.Draining) && !health.isDiskHung();
+    return !(phase instanceof Phase.Draining) && health.unreadiness() != Stall.HUNG_DISK;
   }
 
-  public boolean isSick(long nowNanos) {
-    return health.isSick(nowNanos);
+  public boolean isSick() {
+    return health.isSick();
   }
 
-  private Optional<String> diskTrouble(long nowNanos) {
-    if (room.get() != Room.FULL) return unless(!health.isDiskHung(), Stall.HUNG_DISK.advice());
+  /** How many viewers it should send away in each second, because it cannot keep up. */
+  public int dismissalsPerSecond() {
+    return health.dismissalsPerSecond();
+  }
+
+  private Optional<String> trouble(long nowNanos) {
+    var stall = health.unreadiness();
+    if (room.get() != Room.FULL) return unless(stall == Stall.NONE, stall.advice());
     return unless(
-        !consensus.isLeftBehind(nowNanos),
+        stall != Stall.BEHIND && !consensus.isLeftBehind(nowNanos),
         "its disk is full, and the region has gone on without it; make room");
   }
 
@@ -253,6 +254,7 @@ public final class Replica {
   /** Starts handing every duty to other replicas. */
   public void drain(long nowNanos) {
     phase = new Phase.Draining(nowNanos);
+    health.setServing(false);
     publishing.drain();
     relay.drain(nowNanos);
   }
@@ -271,7 +273,7 @@ public final class Replica {
     return new ReplicaReport(
         self,
         notReady(nowNanos).orElse(null),
-        health.isSick(nowNanos) ? health.sickness() : Stall.NONE,
+        health.sickness(),
         room.get(),
         consensus.report(publishing::leaderOutOfReach, nowNanos),
         publishing.detouredHomes(nowNanos),

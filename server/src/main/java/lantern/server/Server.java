@@ -78,6 +78,7 @@ public final class Server {
                 data.resolve("spill"),
                 () -> disk.room() != Room.FULL,
                 meters));
+    gateway.dismissSubscribersAt(replica::dismissalsPerSecond);
     gateways =
         new GatewayThreads(
             config, self, security.peerTls(), indexes, replica, gateway.publishBytes());

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.access.Grant;
 import lantern.gateway.wire.Transport;
 import lantern.topic.Topic;
@@ -263,6 +264,20 @@ class AdmissionTest {
       viewer.expectClose(1012);
       assertEquals("", port.connect().post(EVENT).expect(200, "'seq':1").rest());
       drain.interrupt();
+    }
+  }
+
+  @Test
+  void aReplicaThatIsBehindSendsViewersAwayForAsLongAsItAsks() throws Exception {
+    try (var port = new Port()) {
+      var isBehind = new AtomicBoolean(true);
+      port.gateway.dismissSubscribersAt(() -> isBehind.get() ? 1 : 0);
+      port.webSocket().expectClose(1013);
+
+      isBehind.set(false);
+      Caller viewer = port.viewer();
+      port.topics.publish(Port.BOARD, 1);
+      viewer.expectFrame("'seq':1");
     }
   }
 

@@ -45,7 +45,12 @@ class DutyTest {
     var neighbour =
         new Peer(null, new Peer.Rank(true, Fitness.FIT, 1, new ReplicaId("sydney-2")), status);
     duty.review(
-        new Peer.Rank(true, own, 0, SELF), new Peers(SELF, List.of(neighbour)), true, false, 0);
+        new Peer.Rank(true, own, 0, SELF),
+        new Peers(SELF, List.of(neighbour)),
+        true,
+        false,
+        _ -> false,
+        0);
     return duty.claim();
   }
 }

@@ -26,7 +26,16 @@ class BadDiskTest {
   private Topic topic;
 
   private void begin(Integer... replicas) {
-    world = World.running(Settings.of(replicas).withLanes(1), 1).runFor(ofSeconds(3));
+    begin(Settings.of(replicas).withLanes(1));
+  }
+
+  /** So that a lane goes back to the replica that comes first for it. */
+  private void beginWithALaneEach(int replicas) {
+    begin(Settings.of(replicas).withLanes(replicas));
+  }
+
+  private void begin(Settings settings) {
+    world = World.running(settings, 1).runFor(ofSeconds(3));
     home = world.in(0);
     lane = world.topology.lanes().getFirst();
     topic = world.topics.getFirst();
@@ -56,7 +65,7 @@ class BadDiskTest {
 
   @Test
   void aForgottenVoteDoesNotLetTwoLeadersCommit() {
-    begin(5);
+    beginWithALaneEach(5);
     var order =
         world.topology.preferenceOrder(lane.home(), lane).stream().map(world::machine).toList();
     Machine c = order.get(0),
@@ -94,7 +103,7 @@ class BadDiskTest {
   /** A leader writes a join only with nothing in flight, and a failed handover leaves it so. */
   @Test
   void norDoesOneThatWasCastInAHandover() {
-    begin(5);
+    beginWithALaneEach(5);
     var order =
         world.topology.preferenceOrder(lane.home(), lane).stream().map(world::machine).toList();
     var a = order.getFirst().kill();
@@ -134,7 +143,7 @@ class BadDiskTest {
   /** Pre-votes keep candidates in different terms, but a handover has none. */
   @Test
   void twoCandidatesDoNotBothWinOneTerm() {
-    begin(5);
+    beginWithALaneEach(5);
     var order =
         world.topology.preferenceOrder(lane.home(), lane).stream().map(world::machine).toList();
     var a = order.getFirst().kill();

@@ -110,10 +110,11 @@ class FailoverTest {
   @Test
   void leadersSpreadOutAgain() {
     var world = World.running(Settings.of(3).withLanes(8), 1).runFor(ofSeconds(3));
-    assertEquals(List.of(3L, 3L, 2L), lanesLed(world));
+    assertEquals(List.of(2L, 3L, 3L), lanesLed(world).stream().sorted().toList());
     world.machines.getFirst().kill();
     assertTrue(lanesLed(world.runFor(ofSeconds(5))).stream().allMatch(led -> led <= 5));
-    assertEquals(List.of(3L, 3L, 2L), lanesLed(world.settle().runFor(ofSeconds(3))));
+    world.settle().runFor(ofSeconds(3));
+    assertEquals(List.of(2L, 3L, 3L), lanesLed(world).stream().sorted().toList());
   }
 
   @Test

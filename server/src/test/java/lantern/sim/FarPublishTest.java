@@ -185,7 +185,7 @@ class FarPublishTest {
     sick.hangDisk();
     world.cut(home.subList(1, 3), far);
     world.runFor(ofSeconds(10));
-    assertTrue(sick.process.replica.isSick(sick.nowNanos()));
+    assertTrue(sick.process.replica.isSick());
     assertInstanceOf(Outcome.Stored.class, world.publish(far.getFirst(), world.topics.getFirst()));
   }
 

@@ -6,6 +6,7 @@ import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.VIRGINIA;
 import static lantern.sim.RoutingTest.assertBelow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -27,7 +28,6 @@ class HealthTest {
 
   @Test
   void aReplicaWithASlowDiskGivesUpItsDutiesAndIsNotReady() {
-    int duties = duties(first);
     long elections = elections();
     long usualNanos = first.syncNanos;
 
@@ -43,7 +43,7 @@ class HealthTest {
     assertNull(first.process.report().notReady());
     assertEquals(0, duties(first));
     feeds.run(15);
-    assertEquals(duties, duties(first));
+    assertTrue(isEven());
     assertEquals(elections, elections());
   }
 
@@ -66,18 +66,19 @@ class HealthTest {
     stutter(others.subList(0, 1), 300, 4000, 1);
 
     assertEquals(0, duties(first));
-    assertTrue(duties(others.getFirst()) > 0);
+    assertEquals(8, duties(others.getFirst()) + duties(others.getLast()));
   }
 
   @Test
   void aRelapseDoublesTheWaitAndDutiesReturnOneAtATime() {
-    int duties = duties(first);
-    stutter(List.of(first), 300, 1000, 1);
+    stutter(List.of(first), 300, 1500, 1);
+    assertEquals(0, duties(first));
     var once = world.runUntil("it is well", () -> duties(first) > 0);
-    assertTrue(duties(first) < duties);
-    world.runUntil("it has all its duties", () -> duties(first) == duties);
+    assertFalse(isEven());
+    world.runUntil("it has its share", this::isEven);
 
-    stutter(List.of(first), 300, 1000, 1);
+    stutter(List.of(first), 300, 1500, 1);
+    assertEquals(0, duties(first));
     var twice = world.runUntil("it is well again", () -> duties(first) > 0);
 
     assertTrue(twice.minus(once).toSeconds() >= 7, once + ", then " + twice);
@@ -143,7 +144,8 @@ class HealthTest {
     assertBelow(calm + 900, feeds.worstLagMillis(region, 5));
   }
 
-  private void stutter(List<Machine> machines, int pauseMillis, int everyMillis, int times) {
+  static void stutter(List<Machine> machines, int pauseMillis, int everyMillis, int times) {
+    var world = machines.getFirst().world;
     for (int time = 0; time < times; time++) {
       machines.forEach(machine -> machine.process.pause());
       world.runFor(ofMillis(pauseMillis));
@@ -152,7 +154,11 @@ class HealthTest {
     }
   }
 
-  private static int duties(Machine machine) {
+  private boolean isEven() {
+    return region.stream().map(HealthTest::duties).sorted().toList().equals(List.of(2, 3, 3));
+  }
+
+  static int duties(Machine machine) {
     var groups = machine.process.report().groups().stream();
     return pulls(machine) + (int) groups.filter(group -> machine.id.equals(group.leader())).count();
   }

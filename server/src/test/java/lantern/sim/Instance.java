@@ -174,7 +174,7 @@ final class Instance extends Program {
               this::keptStanding,
               this::publish,
               home -> replica.canPublish(home, nowNanos()),
-              () -> Fitness.of(isReady(), replica.isSick(nowNanos())),
+              () -> Fitness.of(isReady(), replica.isSick()),
               lane -> replica.serves(lane, nowNanos()),
               () -> gateways.attached(),
               replica::noteOldGateways);

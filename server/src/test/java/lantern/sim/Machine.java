@@ -34,6 +34,9 @@ final class Machine extends Host {
   /** The longest that a worker thread waits for a processor. */
   long wakeNanos = MICROSECONDS.toNanos(60);
 
+  /** How much longer the threads that apply entries take over each round. */
+  long applyNanos;
+
   boolean areReadsHung;
 
   /** What each read or write takes. */

@@ -18,7 +18,8 @@ import lantern.cluster.Region;
 /**
  * Checks that trouble ends with its cause. Links and egresses are capped at random around planted
  * trees that have room for the feeds. Then a region is cut off, and a replica fails as it heals.
- * Every region must be live within twice the backlog over the spare rate, plus 5 s.
+ * Every region must be live within twice the backlog over the spare rate, plus 5 s. For every
+ * fourth seed, each region of three has a host that is steadily slow, and must end with no duty.
  */
 final class Recovery {
   /**
@@ -60,9 +61,12 @@ final class Recovery {
   private final double[] rates = new double[REGIONS];
   private final Map<Machine, Map<Region, Long>> movesOfTheDead = new HashMap<>();
 
+  private final boolean hasSlowHosts;
+
   private Recovery(long seed, boolean tight) {
     this.random = new SplittableRandom(seed);
     this.scene = Scene.draw(random, tight);
+    this.hasSlowHosts = seed % 4 == 3 && scene.replicas > 1;
     var sizes = Collections.nCopies(REGIONS, scene.replicas).toArray(Integer[]::new);
     Seeds.PRODUCT_LOG.setLevel(Level.OFF);
     this.feeds = Feeds.justStarted(Settings.of(sizes).withLanes(8), seed);
@@ -86,6 +90,7 @@ final class Recovery {
 
   private Map<String, Long> play() {
     load();
+    var slowHosts = slowDownAHostInEachRegion();
     feeds.run(3);
     plant();
     feeds.run(SETTLE_SECONDS);
@@ -106,10 +111,20 @@ final class Recovery {
             .formatted(behindSeconds, lateSeconds, scene.allowedSeconds(), worstLagMillis(), moves);
     require(lateSeconds <= scene.allowedSeconds(), "every region is live in time: " + figures);
     require(moves <= MAX_MOVES, "a lane moves at most 6 times: " + figures);
+    for (var host : slowHosts) {
+      require(!host.isUp() || HealthTest.duties(host) == 0, "a slow host has no duty: " + host);
+    }
     return new TreeMap<>(
         Map.of(
             "hundredths of the time allowed", (long) (100 * lateSeconds / scene.allowedSeconds()),
             "hundredths of a move, for each lane", (long) (100 * moves)));
+  }
+
+  private List<Machine> slowDownAHostInEachRegion() {
+    if (!hasSlowHosts) return List.of();
+    var hosts = world.topology.regions().stream().map(it -> world.any(world.in(it))).toList();
+    hosts.forEach(host -> SlowHost.begin(host, Duration.ofMillis(random.nextInt(25, 50))));
+    return hosts;
   }
 
   /** It must then stay within 2 s for a while. */

@@ -26,8 +26,12 @@ class SnapshotTest {
 
   /** Runs until the others have trimmed the entries that the absent one needs next. */
   private void beginWithOneAway(Consumer<Machine> leave) {
-    world =
-        World.running(Settings.of(3).withLanes(1).withRetention(ofSeconds(2), ofMinutes(30)), 1);
+    beginWithOneAway(leave, 1);
+  }
+
+  private void beginWithOneAway(Consumer<Machine> leave, int lanes) {
+    var settings = Settings.of(3).withLanes(lanes).withRetention(ofSeconds(2), ofMinutes(30));
+    world = World.running(settings, 1);
     lane = world.topology.lanes().getFirst();
     absent = world.machines.getFirst();
     other = world.machines.get(1);
@@ -124,7 +128,7 @@ class SnapshotTest {
 
   @Test
   void aLeaderThatHasJustInstalledOneFeedsAnEmptyFollower() {
-    beginWithOneAway(Machine::kill);
+    beginWithOneAway(Machine::kill, 2); // With one, its return would even no load.
     other.wipe();
     world.runFor(ofSeconds(1));
     absent.start();

@@ -33,7 +33,7 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
 
   @Override
   public SerialExecutor executor(String name) {
-    return new Stepped(name.equals("disk-loader"));
+    return new Stepped(name);
   }
 
   @Override
@@ -62,9 +62,11 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
     private Coroutine task;
     private int accesses;
     private final boolean isLoader;
+    private final boolean isApplier;
 
-    Stepped(boolean isLoader) {
-      this.isLoader = isLoader;
+    Stepped(String name) {
+      this.isLoader = name.equals("disk-loader");
+      this.isApplier = name.equals("apply");
     }
 
     @Override
@@ -92,7 +94,8 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
       Runnable next = due.poll();
       task = next == null ? null : new Coroutine(() -> run(next));
       if (task == null) return;
-      world.time.after(random.nextLong(machine.wakeNanos), () -> process.whenAwake(this::resume));
+      long waitNanos = random.nextLong(machine.wakeNanos) + (isApplier ? machine.applyNanos : 0);
+      world.time.after(waitNanos, () -> process.whenAwake(this::resume));
     }
 
     private void run(Runnable next) {

@@ -1,0 +1,55 @@
+# Judging a slow host
+
+## The problem
+
+[The first health check](sick-is-not-dead.md) counted gaps of over 50 ms between turns, less four times
+the processor time that the thread got. A host that shares its cores never pauses that long, and a
+thread with a quarter of a core passed for busy. So one such host in 40 kept a lane, and took the
+region's p99 from 0.1 s to between 3.6 and 8.5. When it was found, it got the lane back as soon as it
+stopped pausing. And a sick replica told its neighbours its *worst* stall for all its probation, so in
+a region of three one old stall excused the next replica's.
+
+The trial below is a region of three, each on two cores of an 8-core machine, at 90,000 events a
+second. One shares each core with six busy loops. The figure is the p99 of the other two's viewers,
+from 5 s on.
+
+## The signal
+
+| Signal | Result |
+|---|---|
+| Gaps between turns (2733247) | Never sick. 326 ms |
+| How long publishes wait at their leader, against other leaders | Not built. A hot lane would look like a slow host and hop from replica to replica. It also ends with the duty, so it cannot say when to give the lane back |
+| The kernel's run-queue time | Not built. It misses time stolen from a virtual machine, and the simulator cannot run it |
+| How long committed entries wait to be applied, and timers to fire | Sick after 6 s, and 50 ms. The wait was only 5 to 13 ms while the lanes were 100 to 340 ms late |
+| That, and how long a batch waits to be prepared | Kept. Sick after 1.6 s; 42 and 39 ms |
+
+The wrong guess was that a slow host is slow at everything. Linux runs a thread that mostly sleeps
+almost at once, so applying stayed quick, and only the thread that compresses was starved. A batch is
+at most 1 MiB, so its wait does not grow with a lane's backlog as a publish's does.
+
+For the same reason a slow host with no duty looks nearly well: 0.4 to 4 ms between its bad spells,
+against 0.2 on its neighbours. So the limit for coming back is far stricter than the one for falling
+sick. It is waived after 128 s, since a replica with many more viewers than its neighbours might never
+meet it.
+
+The margin for falling sick is 10 ms and not 2. An heir has two duties where its neighbours have one,
+and under a tight limit it could fall sick in turn and pass on both. That is by reasoning: no such
+cascade was seen.
+
+One CUSUM test covers a long pause, a stutter and steady slowness. It replaced the sum of lost time,
+the processor-time meter and its system call, the worst stall, the settling time and the early release.
+
+## Behind
+
+The limit is on the ratio of lags, so that a storm which makes everyone late moves nobody. It is lower
+than 1 s when the neighbours are quick, since a replica that sits 600 ms behind also sets the p99.
+
+Watching it showed a fault in lag itself. A lane kept only its latest proof of freshness, and replaced
+it before it was reached, so a replica that was always a little behind reported a lag that grew by a
+second each second: 4 s, with work waiting 0.7. A lane now also keeps an earlier proof until it is
+reached.
+
+## Status frames
+
+The contract lets `lagging` last until the lag is under 500 ms. That alone would never end for a far
+home, whose calm lag is 450 to 700 ms over a 200 ms link, so 3 s within the limit ends it too.

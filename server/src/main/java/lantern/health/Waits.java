@@ -1,0 +1,76 @@
+package lantern.health;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import lantern.peer.WireReader;
+import lantern.peer.WireWriter;
+
+/**
+ * How long a replica's work has been waiting lately. Neighbours trade these, and each judges itself
+ * against the usual ones.
+ *
+ * @param processorNanos for a turn of the core thread, or for a worker
+ * @param diskNanos for an fsync, or for room to write
+ * @param lagNanos how far it is behind each home of which it has every lane, by the home's name
+ */
+record Waits(long processorNanos, long diskNanos, Map<String, Long> lagNanos) {
+  static final Waits NONE = new Waits(0, 0, Map.of());
+
+  /** Stands for a figure that a neighbour has not given. Nobody is worse than this. */
+  static final long UNKNOWN = Long.MAX_VALUE / 16;
+
+  // A change of less than a quarter, and this much more, is not worth a heartbeat.
+  private static final long PROCESSOR_NOISE_NANOS = MICROSECONDS.toNanos(300);
+  private static final long DISK_NOISE_NANOS = MILLISECONDS.toNanos(20);
+  private static final long LAG_NOISE_NANOS = MILLISECONDS.toNanos(30);
+
+  long lagNanos(String home) {
+    return lagNanos.getOrDefault(home, UNKNOWN);
+  }
+
+  boolean isNear(Waits other) {
+    return isNear(processorNanos, other.processorNanos, PROCESSOR_NOISE_NANOS)
+        && isNear(diskNanos, other.diskNanos, DISK_NOISE_NANOS)
+        && lagNanos.size() == other.lagNanos.size()
+        && lagNanos.keySet().stream()
+            .allMatch(home -> isNear(lagNanos(home), other.lagNanos(home), LAG_NOISE_NANOS));
+  }
+
+  private static boolean isNear(long one, long other, long noiseNanos) {
+    return Math.abs(one - other) <= Math.min(one, other) / 4 + noiseNanos;
+  }
+
+  /** For the log. */
+  @Override
+  public String toString() {
+    var lags = new StringBuilder();
+    lagNanos.forEach((home, nanos) -> lags.append(", behind ").append(home).append(millis(nanos)));
+    return "for a processor" + millis(processorNanos) + ", for the disk" + millis(diskNanos) + lags;
+  }
+
+  private static String millis(long nanos) {
+    return nanos >= UNKNOWN ? " unknown" : String.format(Locale.ROOT, " %.1f ms", nanos / 1e6);
+  }
+
+  void write(WireWriter out) {
+    out.number(processorNanos).number(diskNanos);
+    out.list(lagNanos.entrySet(), lag -> out.text(lag.getKey()).number(lag.getValue()));
+  }
+
+  static Waits read(WireReader in) {
+    long processorNanos = figure(in);
+    long diskNanos = figure(in);
+    var lagNanos = new LinkedHashMap<String, Long>();
+    in.list(() -> Map.entry(in.text(), figure(in)))
+        .forEach(lag -> lagNanos.put(lag.getKey(), lag.getValue()));
+    return new Waits(processorNanos, diskNanos, lagNanos);
+  }
+
+  private static long figure(WireReader in) {
+    return Math.min(in.count(), UNKNOWN);
+  }
+}

@@ -1,0 +1,195 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static lantern.sim.Feeds.VIRGINIA;
+import static lantern.sim.HealthTest.duties;
+import static lantern.sim.HealthTest.stutter;
+import static lantern.sim.RoutingTest.assertBelow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import lantern.consensus.GroupReport;
+import lantern.health.Stall;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Hosts that never pause for long, but are steadily slower than their neighbours. */
+class SlowHostTest {
+  /** Under the 50 ms from which a gap between turns is a pause. */
+  private static final Duration SLICE = ofMillis(25);
+
+  /** Applying at this pace leaves a replica a second or two behind. */
+  private static final long CRAWL_NANOS = ofSeconds(1).toNanos();
+
+  private Feeds feeds;
+  private World world;
+  private List<Machine> region;
+
+  private void begin(int replicas) {
+    feeds = new Feeds(Settings.of(1, replicas).withLanes(4)).load(2_000);
+    world = feeds.world;
+    region = world.in(VIRGINIA);
+  }
+
+  @AfterEach
+  void close() {
+    world.close();
+  }
+
+  @Test
+  void itHasNoDutyFromFiveSecondsOnUntilItIsQuickAgain() {
+    begin(3);
+    var slow = region.getFirst();
+    Runnable mend = SlowHost.begin(slow, SLICE);
+
+    feeds.run(5);
+    for (int second = 0; second < 60; second++) {
+      assertEquals(0, duties(slow));
+      assertEquals(List.of(), unready());
+      feeds.run(1);
+    }
+    assertEquals(Stall.PROCESSOR, slow.process.report().sickness());
+
+    mend.run();
+    assertBelow(15_000, world.runUntil("it has its share", () -> duties(slow) >= 2).toMillis());
+    assertEquals(0, world.relayJudge.secondCopies());
+  }
+
+  @Test
+  void whenMostAreAsSlowNothingMoves() {
+    for (int replicas : List.of(3, 5)) {
+      begin(replicas);
+      var before = List.of(terms(), region.stream().map(HealthTest::duties).toList());
+
+      region.subList(0, replicas / 2 + 1).forEach(it -> SlowHost.begin(it, SLICE));
+      feeds.run(30);
+
+      assertEquals(before, List.of(terms(), region.stream().map(HealthTest::duties).toList()));
+    }
+  }
+
+  @Test
+  void aStallThatIsOverDoesNotHideAnother() {
+    begin(3);
+    stutter(region.subList(0, 1), 3000, 3500, 1);
+
+    stutter(region.subList(1, 2), 300, 320, 5);
+
+    assertEquals(Stall.PROCESSOR, region.get(1).process.report().sickness());
+  }
+
+  @Test
+  void aLaneDoesNotGoBackIfThatEvensNothing() {
+    world = World.running(Settings.of(5).withLanes(1), 1).runFor(ofSeconds(3));
+    var lane = world.topology.lanes().getFirst();
+    world.machines.getFirst().kill();
+    world.leaders(lane).forEach(Machine::kill);
+    var heir = world.runFor(ofSeconds(2)).leaders(lane);
+
+    world.settle().runFor(ofSeconds(30));
+
+    assertEquals(heir, world.leaders(lane));
+  }
+
+  @Test
+  void aLeaderThatIsStoppingHandsOverToTheSickIfNobodyIsWell() {
+    begin(3);
+    stutter(region.subList(0, 1), 500, 3000, 1);
+    stutter(region.subList(1, 2), 500, 3000, 1);
+    var last = region.getLast().process;
+    assertEquals(8, duties(last.machine));
+
+    last.input(() -> last.replica.drain(last.nowNanos()));
+    feeds.run(1);
+
+    assertTrue(last.report().groups().stream().noneMatch(it -> last.host.id.equals(it.leader())));
+  }
+
+  @Test
+  void oneThatStaysBehindSendsViewersAwayUntilItKeepsUp() {
+    begin(3);
+    var slow = region.getFirst();
+    slow.applyNanos = CRAWL_NANOS;
+
+    assertBelow(4000, world.runUntil("it is not ready", () -> !slow.process.isReady()).toMillis());
+    assertEquals(Stall.BEHIND.advice(), slow.process.report().notReady());
+    assertTrue(slow.process.replica.dismissalsPerSecond() > 0);
+    feeds.run(20);
+    assertEquals(List.of(slow), unready());
+
+    slow.applyNanos = 0;
+    assertBelow(8000, world.runUntil("it is ready", slow.process::isReady).toMillis());
+    assertEquals(0, slow.process.replica.dismissalsPerSecond());
+  }
+
+  @Test
+  void itsLagStaysNearTheTruthThoughItIsNeverLevel() {
+    begin(3);
+    region.getFirst().applyNanos = ofMillis(30).toNanos();
+
+    assertBelow(900, feeds.worstLagMillis(region.subList(0, 1), 10));
+  }
+
+  @Test
+  void atMostAQuarterOfARegionIsUnreadyForBeingBehind() {
+    begin(9);
+    region.subList(5, 9).forEach(it -> it.applyNanos = CRAWL_NANOS);
+
+    for (int step = 0; step < 400; step++) {
+      world.runFor(ofMillis(50));
+      assertTrue(unready().size() <= 2, unready().toString());
+    }
+    assertEquals(2, unready().size());
+  }
+
+  @Test
+  void noViewerIsSentAwayUnlessMostReplicasWouldDoBetter() {
+    begin(3);
+    region.getLast().kill();
+    region.getFirst().applyNanos = CRAWL_NANOS;
+
+    assertAllStayReady(20);
+  }
+
+  @Test
+  void norForALagThatTheRegionShares() {
+    begin(3);
+    Runnable heal = world.isolate(region);
+    assertAllStayReady(10);
+
+    heal.run();
+
+    assertAllStayReady(10);
+  }
+
+  @Test
+  void norAfterAPauseOrASplitFromWhichItCatchesUp() {
+    begin(3);
+    stutter(region.subList(0, 1), 5000, 5001, 1);
+    assertAllStayReady(5);
+    Runnable heal = world.cut(region.subList(0, 1), region.subList(1, 3));
+    assertAllStayReady(10);
+
+    heal.run();
+
+    assertAllStayReady(10);
+  }
+
+  private void assertAllStayReady(int seconds) {
+    for (int step = 0; step < 20 * seconds; step++) {
+      world.runFor(ofMillis(50));
+      assertEquals(List.of(), unready());
+    }
+  }
+
+  private List<Machine> unready() {
+    return world.machines.stream().filter(it -> it.isUp() && !it.process.isReady()).toList();
+  }
+
+  private List<Long> terms() {
+    return region.getLast().process.report().groups().stream().map(GroupReport::term).toList();
+  }
+}
