@@ -73,6 +73,14 @@ final class Machine extends Host {
     return process != null;
   }
 
+  /** No other replica is in its column. */
+  boolean isAlone() {
+    var column = world.topology.presumedColumn(id);
+    return world.topology.neighbours(id).stream()
+        .map(world.topology::presumedColumn)
+        .noneMatch(column::equals);
+  }
+
   /** It stays down if it refuses its folder. */
   Machine start() {
     off = false;

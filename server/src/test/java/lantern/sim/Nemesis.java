@@ -103,7 +103,7 @@ final class Nemesis implements Watcher {
     world.requireProgress(world.machines);
     mendLastingCut.run();
     var victim = world.any(world.machines);
-    if (world.random.nextInt(3) > 0 || fewestVoters(victim.region) < 3) return;
+    if (world.random.nextInt(3) > 0 || fewestVoters(victim.region) < 3 || victim.isAlone()) return;
     world.settle().trace("a lasting disk fault at " + victim);
     Runnable mend = world.random.nextBoolean() ? victim.hangDisk() : disks.runShort(victim);
     world.runFor(Duration.ofSeconds(5));

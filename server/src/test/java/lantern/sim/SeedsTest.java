@@ -23,6 +23,16 @@ class SeedsTest {
   }
 
   @Test
+  void norWhereSmallRegionsStandInColumns() {
+    long delivered =
+        LongStream.rangeClosed(1, 8)
+            .parallel()
+            .map(seed -> Seeds.run(seed, Settings::drawInColumns).get("events delivered"))
+            .sum();
+    assertTrue(delivered > 1_000, "the worlds did real work");
+  }
+
+  @Test
   void aSeedRepeatsExactly() {
     assertEquals(Seeds.run(3, false), Seeds.run(3, false));
   }
