@@ -124,7 +124,8 @@ final class Exposition {
     var replicas = new HashMap<Labels, Integer>();
     for (var source : upstream.sources()) {
       var column = Labels.of("column", String.valueOf(source.column().number()));
-      replicas.put(column, source.spares().size() + (source.replica().isPresent() ? 1 : 0));
+      replicas.merge(
+          column, source.spares().size() + (source.replica().isPresent() ? 1 : 0), Math::min);
     }
     gauge("column_sources", "Replicas that it takes a column's lanes from, or could.", replicas);
   }

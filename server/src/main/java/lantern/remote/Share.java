@@ -10,4 +10,9 @@ record Share(Taker taker, Column column, List<LaneId> lanes, List<Region> homes)
   Share(Taker taker, Column column, List<LaneId> lanes) {
     this(taker, column, lanes, lanes.stream().map(LaneId::home).distinct().toList());
   }
+
+  /** The column that keeps them. In a region of two, each keeps two shares. */
+  Column keptBy() {
+    return new Column(column.number() % taker.columns(), taker.columns());
+  }
 }

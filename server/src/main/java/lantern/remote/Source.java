@@ -160,7 +160,7 @@ final class Source {
 
   UpstreamReport.Source report(long nowNanos) {
     return new UpstreamReport.Source(
-        share.column(),
+        share.keptBy(),
         Optional.ofNullable(failover.active()).filter(_ -> isReachable).map(one -> one.link.peer()),
         failover.spares(nowNanos).stream().map(spare -> spare.link.peer()).toList());
   }
@@ -193,7 +193,7 @@ final class Source {
   }
 
   private void log(String news) {
-    var column = share.column();
+    var column = share.keptBy();
     LOG.log(
         System.Logger.Level.INFO,
         column.count() == 1 ? news : "column " + column.number() + " " + news);

@@ -97,12 +97,15 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
     for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
-    for (var column : Column.all(taker.columns())) {
+    // Every keeper has one of the narrowest columns whole. So there are sources even while a new
+    // config file is rolled out, and the replicas differ on how many columns there are.
+    for (var column : Column.all(taker.columns() == 1 ? 1 : Column.MAX_COUNT)) {
       var share =
           new Share(taker, column, lanes.stream().filter(it -> column.keeps(it.number())).toList());
       if (share.lanes().isEmpty()) continue;
       var candidates =
-          new Candidates(replicas, id -> topology.presumedColumn(id).equals(column), parts.random);
+          new Candidates(
+              replicas, id -> topology.presumedColumn(id).keeps(column.number()), parts.random);
       var failover = new Failover(share, candidates, parts.network, parts.random, nowNanos);
       sources.add(new Source(share, failover, mirror, census, parts.windowBytes));
       share.lanes().forEach(lane -> byLane.put(lane, sources.getLast()));

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import lantern.cluster.Column;
 import lantern.cluster.Layout;
 import lantern.cluster.ReplicaId;
@@ -142,31 +142,32 @@ final class Keepers implements Endpoint {
   }
 
   ColumnReport report(int surplusLanes) {
-    var counts =
-        Column.all(own.column.count()).stream()
-            .map(column -> (int) wholeKeepers(column).count())
-            .toList();
-    return new ColumnReport(
-        own.column, isWhole(own, own.column), surplusLanes, counts, isNeeded(self, _ -> true));
+    var counts = Column.all(own.column.count()).stream().map(this::wholeKeepers).toList();
+    boolean isWhole = laneNumbers(own.column).allMatch(own::isWhole);
+    return new ColumnReport(own.column, isWhole, surplusLanes, counts, isNeeded(self, _ -> true));
   }
 
   private boolean isNeeded(ReplicaId id, Predicate<ReplicaId> counts) {
     return heard.get(id) instanceof Announcement said
         && said.column.count() > 1
-        && isWhole(said, said.column)
-        && wholeKeepers(said.column).filter(counts).count() <= layout.wholeKeepers();
+        && laneNumbers(said.column)
+            .anyMatch(
+                lane -> said.isWhole(lane) && wholeKeepers(lane, counts) <= layout.wholeKeepers());
   }
 
-  private Stream<ReplicaId> wholeKeepers(Column column) {
-    return heard.entrySet().stream()
-        .filter(it -> isWhole(it.getValue(), column))
-        .map(Map.Entry::getKey);
+  /** Those of its scarcest lane. Lanes differ while a column splits in two, or two merge. */
+  private int wholeKeepers(Column column) {
+    return laneNumbers(column).map(lane -> wholeKeepers(lane, _ -> true)).min().orElse(0);
   }
 
-  private boolean isWhole(Announcement said, Column column) {
-    for (int number = 0; number < lanesPerHome; number++) {
-      if (column.keeps(number) && !said.isWhole(number)) return false;
-    }
-    return true;
+  private int wholeKeepers(int laneNumber, Predicate<ReplicaId> counts) {
+    return (int)
+        heard.entrySet().stream()
+            .filter(it -> counts.test(it.getKey()) && it.getValue().isWhole(laneNumber))
+            .count();
+  }
+
+  private IntStream laneNumbers(Column column) {
+    return IntStream.range(0, lanesPerHome).filter(column::keeps);
   }
 }

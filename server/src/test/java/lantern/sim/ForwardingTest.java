@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** In a region of 16 or more, a leader sends to six followers, who pass its entries on. */
 class ForwardingTest {
   private static final int EVENT_BYTES = 4000;
+  private static final long DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final int CLOCK_BYTES = 16;
   private static final int CONSENSUS_CHANNEL = 2;
   private static final int ACK = 1;
@@ -128,15 +129,27 @@ class ForwardingTest {
   @Test
   void lagIncludesTheTimeOnBothLinks() {
     try (var _ = start(16)) {
-      for (var from : world.machines) {
-        for (var to : world.machines) world.wires.path(from, to).extraNanos = 20_000_000;
-      }
-      world.author.start(MILLISECONDS.toNanos(5));
-      world.runFor(ofSeconds(5));
-      world.author.stop();
       publish();
-      assertEquals(6, forwarders().size());
+      var passedOn = copies.stream().filter(it -> !it.from.equals(leader)).toList();
+      var beforeForwarder = passedOn.getFirst();
+      var afterForwarder = passedOn.getLast();
+      world.author.start(MILLISECONDS.toNanos(5));
+      world.runFor(ofSeconds(1));
+
+      // The direct links too, or the leader would overtake what is on its way.
+      delay(leader, beforeForwarder.from, beforeForwarder.to, afterForwarder.to);
+      delay(afterForwarder.from, afterForwarder.to);
+      world.runFor(ofSeconds(1));
+
+      for (var slow : List.of(beforeForwarder.to, afterForwarder.to)) {
+        long asOfNanos = slow.process.lane(lane).asOfNanos().orElseThrow();
+        assertTrue(slow.nowNanos() - asOfNanos >= DELAY_NANOS);
+      }
     }
+  }
+
+  private void delay(Machine from, Machine... to) {
+    for (var each : to) world.wires.path(from, each).extraNanos = DELAY_NANOS;
   }
 
   private static boolean isAck(Service service, byte[] frame) {

@@ -61,6 +61,9 @@ class KeepersTest {
     region.forEach(Machine::kill);
     var away = column(1).subList(0, 2);
     region.stream().filter(machine -> !away.contains(machine)).forEach(Machine::start);
+    // This one's copy is then sure to outlast the others' wait, and must not be counted on.
+    world.runFor(ofSeconds(7));
+    column(0).getLast().kill().start();
     world.runFor(ofSeconds(30));
     assertTrue(column(0).stream().allMatch(this::holdsBothLanes));
     assertFalse(holdsBothLanes(column(1).getLast()));
@@ -88,13 +91,34 @@ class KeepersTest {
     var gateway = world.addGateway(region.getFirst().region);
     var viewer = world.view(world.topics, List.of(gateway));
     restartInColumns(region);
-    world.runFor(ofSeconds(30)).settle();
+    world.runFor(ofSeconds(30));
     assertTrue(region.stream().allMatch(this::holdsBothLanes));
+    world.settle();
 
     gateway.kill(false).start();
     world.runUntil("it is deleted", () -> region.stream().noneMatch(this::holdsBothLanes));
     world.settle();
     assertEquals(List.of(), viewer.resets);
+  }
+
+  @Test
+  void aRegionGoesFromTwoColumnsToFourAndBackWithEveryTopicServedThroughout() {
+    var two = new Layout(2, 100, 1, 8, 2);
+    begin(Settings.of(1, 8).withLanes(4).with(two));
+    var gateway = world.addGateway(region.getFirst().region);
+    world.view(world.topics, List.of(gateway));
+    region.forEach(machine -> world.view(world.topics, List.of(machine)));
+
+    for (var layout : List.of(new Layout(2, 8, 1, 8, 2), two)) {
+      for (var machine : region) {
+        restart(List.of(machine), layout);
+        world.runFor(ofSeconds(3)).settle();
+      }
+      world.runFor(ofSeconds(20)).settle();
+      assertTrue(region.stream().allMatch(machine -> report(machine).surplusLanes() == 0));
+      gateway.kill(false).start();
+    }
+    assertTrue(world.viewers.stream().allMatch(viewer -> viewer.resets.isEmpty()));
   }
 
   @Test
@@ -157,7 +181,11 @@ class KeepersTest {
   }
 
   private void restartInColumns(List<Machine> machines) {
-    world.layOut(COLUMNS);
+    restart(machines, COLUMNS);
+  }
+
+  private void restart(List<Machine> machines, Layout layout) {
+    world.layOut(layout);
     for (var machine : machines) {
       var process = machine.process;
       world.runUntil("it can be spared", () -> process.report().whyNeeded().isEmpty());
