@@ -5,7 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Datagrams;
@@ -14,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives {@link Sessions} their UDP socket, connections and clock. */
 final class DatagramNetwork implements Datagrams {
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Timed(ReplicaId to, byte[] datagram, int timeOffset) {}
+
+  private final List<Timed> leaving = new ArrayList<>();
   private final EventLoop loop;
   private final Dialler dialler;
   private final Channels channels;
@@ -66,6 +73,21 @@ final class DatagramNetwork implements Datagrams {
   }
 
   @Override
+  public void sendTimed(ReplicaId to, byte[] datagram, int timeOffset) {
+    leaving.add(new Timed(to, datagram, timeOffset));
+  }
+
+  @Override
+  public long unreadNanos(long nowNanos) {
+    return socket instanceof UdpSocket bound ? bound.unreadNanos(nowNanos) : 0;
+  }
+
+  @Override
+  public long overflows() {
+    return socket instanceof UdpSocket bound ? bound.overflows() : 0;
+  }
+
+  @Override
   public int maxBytes(ReplicaId to) {
     return sessions.maxBytes(to);
   }
@@ -98,6 +120,12 @@ final class DatagramNetwork implements Datagrams {
   }
 
   void flush() {
+    for (var it : leaving) {
+      long nowNanos = System.nanoTime();
+      ByteBuffer.wrap(it.datagram).putLong(it.timeOffset, nowNanos);
+      sessions.send(it.to, it.datagram, nowNanos);
+    }
+    leaving.clear();
     var bound = socket;
     if (bound != null) bound.flush();
   }

@@ -73,6 +73,21 @@ public final class PeerNetwork implements Network, Datagrams {
   }
 
   @Override
+  public void sendTimed(ReplicaId to, byte[] datagram, int timeOffset) {
+    datagrams.sendTimed(to, datagram, timeOffset);
+  }
+
+  @Override
+  public long unreadNanos(long nowNanos) {
+    return datagrams.unreadNanos(nowNanos);
+  }
+
+  @Override
+  public long overflows() {
+    return datagrams.overflows();
+  }
+
+  @Override
   public int maxBytes(ReplicaId to) {
     return datagrams.maxBytes(to);
   }
@@ -87,10 +102,11 @@ public final class PeerNetwork implements Network, Datagrams {
     datagrams.fallsBehind(to);
   }
 
-  /** Ends a turn. */
+  /** Ends a turn. Datagrams are timed as they are sealed, and some of them may go over TCP. */
   public void flush() {
     channels.flush();
     datagrams.flush();
+    channels.flush();
   }
 
   /** Safe on any thread. */

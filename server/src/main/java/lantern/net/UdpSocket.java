@@ -18,10 +18,13 @@ import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.unix.Errors;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.channel.unix.SegmentedDatagramPacket;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,7 +54,13 @@ public final class UdpSocket {
   private static final int PMTUDISC_PROBE = 3;
   private static final int EIO = -5;
 
+  // Linux's nine counters for a socket, of which the last is the packets that it has dropped.
+  private static final ChannelOption<ByteBuffer> SO_MEMINFO =
+      new RawUnixChannelOption("SO_MEMINFO", 1, 55, 9 * Integer.BYTES);
+  private static final int DROPS_OFFSET = 8 * Integer.BYTES;
+
   private final Channel channel;
+  private final Reader reader;
   private final boolean neverFragments;
   private final List<byte[]> run = new ArrayList<>();
   private @Nullable InetSocketAddress runTo;
@@ -59,9 +68,11 @@ public final class UdpSocket {
   private boolean segments =
       Epoll.isAvailable() && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
   private boolean unflushed;
+  private boolean countsDrops = Epoll.isAvailable();
 
-  private UdpSocket(Channel channel) {
+  private UdpSocket(Channel channel, Reader reader) {
     this.channel = channel;
+    this.reader = reader;
     this.neverFragments =
         Epoll.isAvailable()
             && trySet(IP_MTU_DISCOVER, PMTUDISC_PROBE)
@@ -82,10 +93,11 @@ public final class UdpSocket {
   /** Call it off the loop, which must use {@link Sockets#ioHandler}. All else runs on the loop. */
   public static UdpSocket bind(EventLoop loop, InetSocketAddress address, Consumer<byte[]> packets)
       throws IOException {
+    var reader = new Reader(packets);
     var socket =
         new Bootstrap()
             .group(loop)
-            .handler(new Reader(packets))
+            .handler(reader)
             .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .option(ChannelOption.SO_RCVBUF, BUFFER_BYTES)
             .option(ChannelOption.SO_SNDBUF, BUFFER_BYTES)
@@ -108,7 +120,7 @@ public final class UdpSocket {
       throw new IOException(
           "cannot listen for UDP on " + address + ": " + bound.cause().getMessage());
     }
-    return new UdpSocket(bound.channel());
+    return new UdpSocket(bound.channel(), reader);
   }
 
   /** Says so if the kernel has granted too small a buffer. */
@@ -124,6 +136,26 @@ public final class UdpSocket {
   int grantedBufferBytes() {
     int reported = channel.config().getOption(ChannelOption.SO_RCVBUF);
     return Epoll.isAvailable() ? reported / 2 : reported;
+  }
+
+  /**
+   * The packet that is being handed over came after the socket was last found empty. Unlike the
+   * kernel's timestamps, that bound holds while the whole machine is stalled too.
+   */
+  long unreadNanos(long nowNanos) {
+    return reader.packetsInRound == 0 ? 0 : nowNanos - reader.emptyAtNanos;
+  }
+
+  /** How many packets the kernel has dropped here, or 0 where it does not say. */
+  long overflows() {
+    if (!countsDrops) return 0;
+    try {
+      var counters = channel.config().getOption(SO_MEMINFO);
+      return Integer.toUnsignedLong(counters.order(ByteOrder.nativeOrder()).getInt(DROPS_OFFSET));
+    } catch (ChannelException refused) {
+      countsDrops = false;
+      return 0;
+    }
   }
 
   boolean neverFragments() {
@@ -180,6 +212,8 @@ public final class UdpSocket {
 
   private static final class Reader extends SimpleChannelInboundHandler<DatagramPacket> {
     private final Consumer<byte[]> packets;
+    private int packetsInRound;
+    private long emptyAtNanos = System.nanoTime();
 
     Reader(Consumer<byte[]> packets) {
       this.packets = packets;
@@ -187,7 +221,14 @@ public final class UdpSocket {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+      packetsInRound++;
       packets.accept(ByteBufUtil.getBytes(packet.content()));
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      if (packetsInRound < READS_PER_TURN) emptyAtNanos = System.nanoTime();
+      packetsInRound = 0;
     }
 
     /** A packet that could not be sent is a lost packet, and the socket goes on. */

@@ -20,6 +20,24 @@ public interface Datagrams {
    */
   void send(ReplicaId to, byte[] datagram);
 
+  /**
+   * The same for a datagram that holds the time, as a long at this offset. That is moved on to the
+   * moment at which it leaves, so that a long turn is not taken for a slow path.
+   */
+  default void sendTimed(ReplicaId to, byte[] datagram, int timeOffset) {
+    send(to, datagram);
+  }
+
+  /** The longest that the datagram which is now being received can have waited on this host. */
+  default long unreadNanos(long nowNanos) {
+    return 0;
+  }
+
+  /** Changes whenever this host drops a datagram that has arrived, as its socket is full. */
+  default long overflows() {
+    return 0;
+  }
+
   /** At least {@link #MIN_BYTES}. It may grow or shrink between turns. */
   int maxBytes(ReplicaId to);
 

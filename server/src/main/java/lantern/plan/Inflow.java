@@ -1,6 +1,7 @@
 package lantern.plan;
 
 import java.util.Collection;
+import java.util.function.ToLongFunction;
 
 /**
  * What arrives from one other region that is being heard.
@@ -9,20 +10,40 @@ import java.util.Collection;
  * @param rate of the lanes' own bytes, each second
  * @param queueMillis the standing queue, with losses counted as more of it
  * @param full the network is holding back bytes that wait
+ * @param lossMillis the part of {@code queueMillis} that stands for losses
  */
-record Inflow(long delayMillis, long rate, long queueMillis, boolean full) {
-  /** Several replicas' flows share the link between their regions. */
+record Inflow(long delayMillis, long rate, long queueMillis, boolean full, long lossMillis) {
+  /** A flow with less than this part of the busiest one's rate has too few datagrams to lose. */
+  private static final int THIN_PART = 8;
+
+  /** Flows that share a queue report it this far apart, since each looks at another moment. */
+  private static final long SPREAD_MILLIS = 20;
+
+  /**
+   * Several replicas' flows share the link between their regions, so a queue on that link delays
+   * them all. A flow that waits far longer than most is held up, and loses datagrams, at its own
+   * machines. It tells nothing of the link.
+   */
   static Inflow sum(Collection<Inflow> flows) {
-    long delayMillis = Long.MAX_VALUE;
-    long rate = 0;
-    long queueMillis = 0;
-    boolean full = false;
-    for (var flow : flows) {
-      delayMillis = Math.min(delayMillis, flow.delayMillis);
-      rate += flow.rate;
-      queueMillis += flow.queueMillis;
-      full |= flow.full;
-    }
-    return new Inflow(delayMillis, rate, queueMillis / flows.size(), full);
+    long waitMillis = lowerMedian(flows, Inflow::waitMillis);
+    var usual =
+        flows.stream().filter(it -> it.waitMillis() <= 2 * waitMillis + SPREAD_MILLIS).toList();
+    long busiest = usual.stream().mapToLong(Inflow::rate).max().orElseThrow();
+    var busy = usual.stream().filter(it -> it.rate >= busiest / THIN_PART).toList();
+    long lossMillis = lowerMedian(busy, Inflow::lossMillis);
+    return new Inflow(
+        flows.stream().mapToLong(Inflow::delayMillis).min().orElseThrow(),
+        flows.stream().mapToLong(Inflow::rate).sum(),
+        waitMillis + lossMillis,
+        usual.stream().anyMatch(Inflow::full),
+        lossMillis);
+  }
+
+  private long waitMillis() {
+    return Math.max(0, queueMillis - lossMillis);
+  }
+
+  private static long lowerMedian(Collection<Inflow> flows, ToLongFunction<Inflow> figure) {
+    return flows.stream().mapToLong(figure).sorted().toArray()[(flows.size() - 1) / 2];
   }
 }

@@ -3,6 +3,7 @@ package lantern.plan;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,35 +24,30 @@ final class Meter {
   /** Pullers poll every other region several times in this time. */
   private static final long SILENT_NANOS = MILLISECONDS.toNanos(750);
 
-  private static final class Sender {
-    final List<WanLink> links;
-    long bytes;
+  /** A sender that was heard this long before its neighbours tells of a queue that has passed. */
+  private static final long STALE_NANOS = MILLISECONDS.toNanos(50);
 
-    Sender(List<WanLink> links) {
-      this.links = links;
-    }
-  }
-
-  private final Map<Region, Sender> senders = new LinkedHashMap<>();
+  private final Map<Region, List<WanLink>> links = new LinkedHashMap<>();
+  private final Map<WanLink, long[]> bytes = new HashMap<>();
   private long readAtNanos;
 
   Meter(Region own, Topology topology, Wan wan, long nowNanos) {
     for (var region : topology.regions()) {
       if (region.equals(own)) continue;
-      senders.put(region, new Sender(topology.replicas(region).stream().map(wan::link).toList()));
+      links.put(region, topology.replicas(region).stream().map(wan::link).toList());
     }
     this.readAtNanos = nowNanos;
   }
 
-  void count(Region from, int bytes) {
-    sender(from).bytes += bytes;
+  void count(WanLink link, int pieceBytes) {
+    bytes.computeIfAbsent(link, _ -> new long[1])[0] += pieceBytes;
   }
 
   /** The link to the replica of a region that was heard last. */
   WanLink freshestLink(Region region, long nowNanos) {
-    var links = sender(region).links;
-    var freshest = links.getFirst();
-    for (var link : links) {
+    var toRegion = Objects.requireNonNull(links.get(region));
+    var freshest = toRegion.getFirst();
+    for (var link : toRegion) {
       if (link.silenceNanos(nowNanos) < freshest.silenceNanos(nowNanos)) freshest = link;
     }
     return freshest;
@@ -60,22 +56,14 @@ final class Meter {
   /** With the rates since the last {@link #restart}. */
   Map<Region, Inflow> read(long nowNanos) {
     var inflows = new LinkedHashMap<Region, Inflow>();
-    senders.forEach(
-        (region, sender) -> {
+    links.forEach(
+        (region, toRegion) -> {
+          long staleNanos = freshestLink(region, nowNanos).silenceNanos(nowNanos) + STALE_NANOS;
           var flows = new ArrayList<Inflow>();
-          long rate = (long) (sender.bytes * 1e9 / (double) Math.max(1, nowNanos - readAtNanos));
-          for (var link : sender.links) {
-            if (!link.isUp() || link.silenceNanos(nowNanos) > SILENT_NANOS) continue;
-            var congestion = link.congestion();
-            double queueMillis =
-                congestion.queueNanos() / 1e6
-                    + Math.min(MAX_LOSS, congestion.loss()) * MILLIS_PER_LOSS;
-            flows.add(
-                new Inflow(
-                    link.steadyDelayNanos() / 1_000_000,
-                    flows.isEmpty() ? rate : 0,
-                    (long) Math.max(0, queueMillis),
-                    congestion.full()));
+          for (var link : toRegion) {
+            long limitNanos = bytes.containsKey(link) ? SILENT_NANOS : staleNanos;
+            boolean isHeard = link.silenceNanos(nowNanos) <= Math.min(limitNanos, SILENT_NANOS);
+            if (link.isUp() && isHeard) flows.add(read(link, nowNanos));
           }
           if (!flows.isEmpty()) inflows.put(region, Inflow.sum(flows));
         });
@@ -84,10 +72,18 @@ final class Meter {
 
   void restart(long nowNanos) {
     readAtNanos = nowNanos;
-    senders.values().forEach(sender -> sender.bytes = 0);
+    bytes.clear();
   }
 
-  private Sender sender(Region region) {
-    return Objects.requireNonNull(senders.get(region));
+  private Inflow read(WanLink link, long nowNanos) {
+    long received = bytes.get(link) instanceof long[] count ? count[0] : 0;
+    var congestion = link.congestion();
+    long lossMillis = (long) (Math.min(MAX_LOSS, congestion.loss()) * MILLIS_PER_LOSS);
+    return new Inflow(
+        link.steadyDelayNanos() / 1_000_000,
+        (long) (received * 1e9 / (double) Math.max(1, nowNanos - readAtNanos)),
+        congestion.queueNanos() / 1_000_000 + lossMillis,
+        congestion.full(),
+        lossMillis);
   }
 }

@@ -89,6 +89,7 @@ final class PlanCodec {
 
   private static void write(WireWriter out, Inflow flow) {
     out.number(flow.delayMillis()).number(flow.rate()).number(flow.queueMillis()).flag(flow.full());
+    out.number(flow.lossMillis());
   }
 
   private void write(WireWriter out, Feed feed) {
@@ -130,11 +131,15 @@ final class PlanCodec {
 
     Survey survey() {
       var survey = new Survey(new LinkedHashMap<>(), new LinkedHashMap<>());
-      in.list(() -> survey.inflows().put(region(), new Inflow(size(), size(), size(), in.flag())));
+      in.list(() -> survey.inflows().put(region(), inflow()));
       in.list(() -> survey.feeds().put(lane(), new Feed(region(), size(), size(), size())));
       survey.inflows().keySet().retainAll(topology.regions());
       survey.feeds().entrySet().removeIf(it -> !knows(it.getKey().home(), it.getValue().parent()));
       return survey;
+    }
+
+    private Inflow inflow() {
+      return new Inflow(size(), size(), size(), in.flag(), in.hasMore() ? size() : 0);
     }
 
     Plan plan() {

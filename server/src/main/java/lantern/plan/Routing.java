@@ -78,8 +78,8 @@ public final class Routing implements Endpoint, Wan.Listener {
   }
 
   /** Counts some of a lane's bytes, which have come from another region. */
-  public void received(Region from, int bytes) {
-    meter.count(from, bytes);
+  public void received(WanLink link, int bytes) {
+    meter.count(link, bytes);
   }
 
   /** Where this region should pull a lane. With no advice, that is its home. */

@@ -98,7 +98,7 @@ final class Intake {
   /** A piece is kept even if it comes after its sender was given up, or the duty has moved. */
   void receive(WanLink link, Downstream message, boolean late, long nowNanos) {
     if (message instanceof Piece piece) {
-      context.routing().received(link.region(), piece.length());
+      context.routing().received(link, piece.length());
       if (reassembly.add(piece)) handoff.forward(reassembly.asHeld(piece), nowNanos);
     }
     if (puller != null) puller.receive(link, message, late, nowNanos);

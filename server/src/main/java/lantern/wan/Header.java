@@ -47,6 +47,7 @@ record Header(
   }
 
   static final int BYTES = 39;
+  static final int SENT_AT_OFFSET = 15;
 
   private static final Kind[] KINDS = Kind.values();
   private static final Pace[] PACES = Pace.values();

@@ -31,6 +31,9 @@ final class Sender {
   /** Turns come late, so this much of the time that was not used may be made up for. */
   private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
 
+  /** The same for a sender that had bytes waiting, and so lost the time to its own host. */
+  private static final long MAX_LATE_NANOS = MILLISECONDS.toNanos(200);
+
   /** For how long alarms are ignored after a false one. */
   private static final long FALSE_ALARM_NANOS = SECONDS.toNanos(5);
 
@@ -55,6 +58,12 @@ final class Sender {
   private long heldBackUntilNanos = Long.MIN_VALUE;
   private boolean sawQueue = true;
   private long roundTripNanos;
+  private boolean isWaiting;
+
+  /** The turn that ended a wait, and how late it came. */
+  private long resumedAtNanos;
+
+  private long lateNanos;
 
   Sender(ReplicaId peer, Datagrams datagrams, Headers headers, long nowNanos) {
     this.peer = peer;
@@ -108,7 +117,13 @@ final class Sender {
 
   /** Asking and being refused is what tells the receiver that a higher rate would be used. */
   boolean isReady(long nowNanos) {
-    if (nowNanos >= paidUntilNanos) return true;
+    boolean wasWaiting = isWaiting;
+    isWaiting = nowNanos < paidUntilNanos;
+    if (wasWaiting && !isWaiting) {
+      resumedAtNanos = nowNanos;
+      lateNanos = Math.min(MAX_LATE_NANOS, nowNanos - paidUntilNanos);
+    }
+    if (!isWaiting) return true;
     if (!isFree(paidPriority)) pacedUntilNanos = paidUntilNanos + BURST_NANOS;
     return false;
   }
@@ -201,6 +216,7 @@ final class Sender {
               : Math.min(rate, Math.max(demand / 2, RateControl.START_RATE / 10));
     }
     long burstNanos = Math.min(BURST_NANOS, nanosFor(MAX_BURST_BYTES, rate));
+    if (nowNanos == resumedAtNanos) burstNanos = Math.max(burstNanos, lateNanos);
     paidPriority = priority;
     paidUntilNanos = Math.max(paidUntilNanos, nowNanos - burstNanos) + nanosFor(bytes, rate);
   }
@@ -223,6 +239,6 @@ final class Sender {
     if (isData) pay(datagram.length, priority, nowNanos);
     headers.next(kind, place, isData, pace(nowNanos), nowNanos).write(ByteBuffer.wrap(datagram));
     sentAtNanos = nowNanos;
-    datagrams.send(peer, datagram);
+    datagrams.sendTimed(peer, datagram, Header.SENT_AT_OFFSET);
   }
 }

@@ -40,6 +40,10 @@ public final class Wan {
   /** How often a link that is not up is tried, if its users send nothing. */
   static final long RETRY_NANOS = KEEP_WARM_NANOS / 10;
 
+  /** The gaps that an overflow leaves are found once the socket has been read up to them. */
+  private static final long OVERFLOW_NANOS = RETRY_NANOS;
+
+  private final Datagrams datagrams;
   private final RandomGenerator random;
   private final Map<ReplicaId, WanLink> links = new LinkedHashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
@@ -50,6 +54,8 @@ public final class Wan {
   private final Map<Region, Long> heardAtNanos = new HashMap<>();
   private long slackNanos;
   private long tendAtNanos;
+  private long overflows;
+  private long overflowedAtNanos;
 
   public Wan(
       ReplicaId self,
@@ -57,7 +63,9 @@ public final class Wan {
       Datagrams datagrams,
       RandomGenerator random,
       long nowNanos) {
+    this.datagrams = datagrams;
     this.random = random;
+    this.overflowedAtNanos = nowNanos - OVERFLOW_NANOS;
     this.tendAtNanos = nowNanos;
     for (var _ : User.values()) listeners.add((_, _, _, _) -> {});
     for (var region : topology.regions()) {
@@ -117,6 +125,14 @@ public final class Wan {
       nextNanos = Math.min(nextNanos, dueNanos);
     }
     return nextNanos;
+  }
+
+  /** Whether a datagram that is now missed may have been dropped by this host, and not its link. */
+  boolean hasOverflowed(long nowNanos) {
+    long before = overflows;
+    overflows = datagrams.overflows();
+    if (overflows != before) overflowedAtNanos = nowNanos;
+    return nowNanos - overflowedAtNanos < OVERFLOW_NANOS;
   }
 
   Listener listener(User user) {

@@ -234,6 +234,9 @@ public final class WanLink {
     final StandingQueue queue = new StandingQueue();
     double loss;
 
+    /** How much longer than the quickest the last datagram took to reach this host. */
+    long delayNanos;
+
     Receiver(Header first, long nowNanos) {
       this.session = first.session();
       this.resequencer = new Resequencer(first.number(), this);
@@ -260,13 +263,24 @@ public final class WanLink {
       peerDemand = header.demand();
       peerSlackNanos = header.slackNanos();
       long number = resequencer.widen(header.number());
-      var window = gauge.add(header, number, datagram.length, clock.queueDelayNanos(), nowNanos);
-      queue.add(clock.queueDelayNanos(), nowNanos);
+      noteDelay(nowNanos);
+      var window = gauge.add(header, number, datagram.length, delayNanos, nowNanos);
+      queue.add(delayNanos, nowNanos);
       if (window != null) review(window, nowNanos);
       renewGrant(nowNanos);
       resequencer.add(
           header, Arrays.copyOfRange(datagram, Header.BYTES, datagram.length), nowNanos);
       wan.stir(WanLink.this);
+    }
+
+    /**
+     * Time in this host's socket is no queue of the link's, but only a bound on it is known. So the
+     * delay stays as it was, unless this datagram proves that it has changed.
+     */
+    private void noteDelay(long nowNanos) {
+      long atMostNanos = clock.queueDelayNanos();
+      long atLeastNanos = atMostNanos - Math.max(0, datagrams.unreadNanos(nowNanos));
+      delayNanos = Math.clamp(delayNanos, atLeastNanos, atMostNanos);
     }
 
     private void review(Gauge.Window window, long nowNanos) {
@@ -291,7 +305,7 @@ public final class WanLink {
     @Override
     public void lost(long from, long until) {
       frames.dropUnfinished();
-      gauge.lost(from, until);
+      if (!wan.hasOverflowed(heardAtNanos)) gauge.lost(from, until);
     }
 
     @Override

@@ -23,7 +23,7 @@ class PlanCodecFuzzTest {
   private static final Region SYDNEY = new Region("sydney");
   private static final LaneId LANE = new LaneId(LISBON, 7);
   private static final Topology THREE = topology(LISBON, OREGON, SYDNEY);
-  private static final Inflow FLOW = new Inflow(200, 1_000_000, 30, true);
+  private static final Inflow FLOW = new Inflow(200, 1_000_000, 30, true, 10);
   private static final Bottleneck EGRESS = new Bottleneck(LISBON, null, 9, 8, true);
   private static final Survey SURVEY =
       new Survey(Map.of(LISBON, FLOW, OREGON, FLOW), Map.of(LANE, new Feed(OREGON, 1, 2, 3)));

@@ -32,11 +32,12 @@ final class Bottleneck {
   }
 
   /** Caps all the datagrams that a region sends to others, ahead of any cap on their links. */
-  static void capEgress(World world, List<Machine> region, long bytesPerSecond) {
+  static Bottleneck capEgress(World world, List<Machine> region, long bytesPerSecond) {
     var egress = new Bottleneck(world, List.of(), List.of(), bytesPerSecond, USUAL_QUEUE);
     for (var to : world.machines) {
       if (!region.contains(to)) region.forEach(from -> world.wires.path(from, to).egress = egress);
     }
+    return egress;
   }
 
   void resize(long bytesPerSecond) {

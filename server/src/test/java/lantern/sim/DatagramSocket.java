@@ -2,9 +2,12 @@ package lantern.sim;
 
 import static lantern.sim.Judge.require;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import lantern.cluster.ReplicaId;
 import lantern.peer.Datagrams;
 
@@ -19,19 +22,21 @@ final class DatagramSocket implements Datagrams {
   private static final int PACKET_OVERHEAD_BYTES = 60;
   private static final int HANDSHAKE_TRIPS = 6;
 
-  /** A frozen process loses what its socket's buffer cannot hold. */
-  private static final int BUFFERED_DATAGRAMS = 3000;
+  private record Unread(Machine from, byte[] datagram) {}
 
   private record Handshake(Instance peer, long doneAtNanos) {}
 
   private final World world;
   private final Instance process;
   private final Map<Machine, Handshake> handshakes = new HashMap<>();
-  private int unread;
+  private final Queue<Unread> unread = new ArrayDeque<>();
+  private long emptyAtNanos;
+  private long overflows;
 
   DatagramSocket(World world, Instance process) {
     this.world = world;
     this.process = process;
+    this.emptyAtNanos = world.time.nowNanos();
   }
 
   @Override
@@ -44,6 +49,27 @@ final class DatagramSocket implements Datagrams {
   @Override
   public boolean isReliable(ReplicaId to) {
     return world.wires.path(process.machine, world.machine(to)).isTcpOnly;
+  }
+
+  @Override
+  public long unreadNanos(long nowNanos) {
+    return world.time.nowNanos() - emptyAtNanos;
+  }
+
+  @Override
+  public long overflows() {
+    return overflows;
+  }
+
+  @Override
+  public void sendTimed(ReplicaId to, byte[] datagram, int timeOffset) {
+    Runnable leave =
+        () -> {
+          ByteBuffer.wrap(datagram).putLong(timeOffset, process.nowNanos());
+          send(to, datagram);
+        };
+    if (process.busyUntilNanos <= world.time.nowNanos()) leave.run();
+    else world.time.at(process.busyUntilNanos, leave);
   }
 
   @Override
@@ -74,16 +100,32 @@ final class DatagramSocket implements Datagrams {
     world.time.after(
         delayNanos,
         () -> {
-          if (path.cuts > 0 || peer.socket.unread >= BUFFERED_DATAGRAMS) return;
-          world.relayJudge.arrived(process.machine, peer, datagram, sentAtNanos);
-          peer.socket.unread++;
-          peer.input(() -> peer.socket.read(process.machine, datagram));
+          if (path.cuts == 0) peer.socket.arrive(process.machine, datagram, sentAtNanos);
         });
   }
 
-  private void read(Machine from, byte[] datagram) {
-    unread--;
-    process.replica.receive(from.id, datagram, process.nowNanos());
+  private void arrive(Machine from, byte[] datagram, long sentAtNanos) {
+    if (unread.size() >= process.machine.socketDatagrams) {
+      overflows++;
+      return;
+    }
+    world.relayJudge.arrived(from, process, datagram, sentAtNanos);
+    unread.add(new Unread(from, datagram));
+    if (unread.size() == 1) process.input(this::read);
+  }
+
+  private void read() {
+    long rate = process.machine.readBytesPerSecond;
+    do {
+      var next = unread.remove();
+      process.replica.receive(next.from.id, next.datagram, process.nowNanos());
+    } while (rate == 0 && !unread.isEmpty());
+    if (unread.isEmpty()) {
+      emptyAtNanos = world.time.nowNanos();
+    } else {
+      long nanos = 1_000_000_000L * unread.element().datagram.length / rate;
+      world.time.after(nanos, () -> process.input(this::read));
+    }
   }
 
   private boolean hasKeys(Instance peer, Wires.Path path) {

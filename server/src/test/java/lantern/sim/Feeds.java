@@ -49,7 +49,11 @@ final class Feeds {
 
   /** Five regions, as soon as every replica is ready. */
   static Feeds justStarted(Settings settings, long seed) {
-    var feeds = new Feeds(seed, settings, LISBON, VIRGINIA, OREGON, MUMBAI, SYDNEY);
+    return justStarted(settings, seed, LISBON, VIRGINIA, OREGON, MUMBAI, SYDNEY);
+  }
+
+  static Feeds justStarted(Settings settings, long seed, int... places) {
+    var feeds = new Feeds(seed, settings, places);
     var world = feeds.world;
     world.machines.forEach(Machine::start);
     world.runUntil("all are ready", () -> world.machines.stream().allMatch(world::isWell));

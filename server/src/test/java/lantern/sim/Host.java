@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import java.util.function.LongSupplier;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 
@@ -12,6 +13,15 @@ abstract class Host {
 
   /** It has no power, so what is sent to it meets silence. */
   boolean off;
+
+  /** Draws how long each turn keeps its core thread. The turn's datagrams leave when it ends. */
+  LongSupplier turnNanos = () -> 0;
+
+  /** How fast its core thread empties the UDP socket, or 0 for at once. */
+  long readBytesPerSecond;
+
+  /** What the UDP socket holds. A process that does not read in time loses the rest. */
+  int socketDatagrams = 3000;
 
   private final long driftPerMillion;
   private long clockOffsetNanos;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lantern.cluster.Region;
 import lantern.delivery.Delivery;
@@ -29,6 +30,9 @@ abstract class Program {
 
   /** When it was last frozen, or its clock last jumped. */
   long disturbedAtNanos = -1;
+
+  /** When the turn that is under way will end. */
+  long busyUntilNanos;
 
   private final List<Runnable> unread = new ArrayList<>();
   private Delivery delivery;
@@ -125,9 +129,13 @@ abstract class Program {
   /** The timers may fire before the sockets are read, or after. */
   void resume() {
     disturbedAtNanos = world.time.nowNanos();
+    thaw(world.random::nextBoolean);
+  }
+
+  private void thaw(BooleanSupplier timersFirst) {
     if (--pauses > 0 || ended) return;
     turnAtNanos = NEVER;
-    if (world.random.nextBoolean()) turn();
+    if (timersFirst.getAsBoolean()) turn();
     var waiting = List.copyOf(unread);
     unread.clear();
     waiting.forEach(this::input);
@@ -160,9 +168,14 @@ abstract class Program {
     world.acting = host;
     turnAtNanos = NEVER;
     long nowNanos = nowNanos();
+    long busyNanos = host.turnNanos.getAsLong();
+    busyUntilNanos = world.time.nowNanos() + busyNanos;
     long waitNanos = work(nowNanos) - nowNanos;
     if (delivery != null && delivery.work(nowNanos)) waitNanos = 0;
     planTurn(world.time.nowNanos() + Math.max(waitNanos, 0) + TURN_NANOS);
     turned();
+    if (busyNanos == 0) return;
+    pauses++;
+    world.time.after(busyNanos, () -> thaw(() -> false));
   }
 }
