@@ -34,6 +34,7 @@ final class Source {
   final SharedReads reads;
 
   private final PageRequests pages = new PageRequests();
+  private final Pacing pacing = new Pacing();
   private final Supplier<Census> census;
   private final int windowBytes;
 
@@ -87,9 +88,14 @@ final class Source {
     if (from.equals(failover.active())) homes = status.homes();
   }
 
-  void takeStream(boolean portHasRoom, PartUnpacker unpacker, long nowNanos) {
+  /**
+   * @param portHasRoom it has taken nearly all that it was given
+   * @param isPortBusy it has yet to send much of that
+   */
+  void takeStream(boolean portHasRoom, boolean isPortBusy, PartUnpacker unpacker, long nowNanos) {
     if (!(failover.active() instanceof Contact from)) return;
-    inflow.takeStream(portHasRoom, reply -> filter.take(reply, unpacker, from.link, nowNanos));
+    boolean goesOn = portHasRoom && !(isPortBusy && pacing.tryWait(nowNanos));
+    inflow.takeStream(goesOn, reply -> filter.take(reply, unpacker, from.link, nowNanos));
     if (inflow.isBackedUp()) heldBackAtNanos = nowNanos;
   }
 
@@ -130,6 +136,7 @@ final class Source {
     var active = failover.active();
     if (active != null && active.link.isUp()) {
       heardAtNanos = nowNanos - active.link.silenceNanos(nowNanos);
+      pacing.noteLag(lagBehindNanos(active, nowNanos), nowNanos);
     }
     setReachable(active != null && nowNanos - heardAtNanos <= Failover.GIVE_UP_NANOS);
     for (var contact : failover.contacts()) {
@@ -171,6 +178,15 @@ final class Source {
     long itsOwn = active.lagNanos(home, nowNanos);
     if (nowNanos - heldBackAtNanos < CATCH_UP_NANOS) return itsOwn;
     return Math.max(itsOwn, Reply.Home.lagNanos(filter.offeredAsOfNanos(home), nowNanos));
+  }
+
+  private long lagBehindNanos(Contact active, long nowNanos) {
+    long most = 0;
+    for (var home : share.homes()) {
+      long ours = Reply.Home.lagNanos(filter.asOfNanos(home), nowNanos);
+      most = Math.max(most, ours - active.lagNanos(home, nowNanos));
+    }
+    return most;
   }
 
   private void moved(@Nullable Contact from, Failover.Move move, long nowNanos) {

@@ -267,8 +267,9 @@ public final class Upstream implements Endpoint, Topics, Freshness {
 
   private void unpack(boolean isTick, long nowNanos) {
     // A replica's own lanes may keep its port busy for ever, so the others get a turn each tick.
-    boolean hasRoom = mirror.hasRoom() && (!mirror.isBusy() || (taker.isReplica() && isTick));
-    for (var source : sources) source.takeStream(hasRoom, unpacker, nowNanos);
+    boolean isBusy = mirror.isBusy() && !(taker.isReplica() && isTick);
+    boolean hasRoom = mirror.hasRoom();
+    for (var source : sources) source.takeStream(hasRoom, isBusy, unpacker, nowNanos);
     mirror.flush();
     boolean takesPages = backlogBytes.get() < BACKLOG_MAX_BYTES;
     for (var source : sources) source.takePages(takesPages, unpacker);

@@ -243,6 +243,31 @@ class UpstreamTest extends WatchingGateway {
   }
 
   @Test
+  void aPortThatStaysBusyPutsItsOtherClientsNoMoreThanASecondBehind() {
+    rig.setPortBusy(true);
+    for (int i = 0; i < 100; i++) {
+      first.topics.publish(BOARD, noise(100_000));
+      rig.run(100);
+      assertTrue(rig.nowNanos - asOfNanos() < 1.2e9);
+    }
+    assertTrue(liveNumbers().size() >= 88);
+  }
+
+  @Test
+  void aBacklogOfAnyAgeStillWaitsForABusyPort() {
+    second.kill();
+    rig.isPortStuck = true;
+    for (int i = 0; i < 100; i++) first.topics.publish(BOARD, noise(100_000));
+    rig.run(5000);
+    rig.isPortStuck = false;
+    rig.setPortBusy(true);
+    rig.run(1);
+    int taken = liveNumbers().size();
+    rig.run(500);
+    assertEquals(taken, liveNumbers().size());
+  }
+
+  @Test
   void aPortThatIsStuckLagsAndThenGetsEveryEventWithNoRead() {
     rig.isPortStuck = true;
     long stuckAtNanos = rig.nowNanos;
