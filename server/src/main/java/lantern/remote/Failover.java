@@ -31,6 +31,14 @@ final class Failover {
   /** Healthy replicas differ by less. A frozen or stalled one falls this far behind by itself. */
   private static final long BEHIND_NANOS = MILLISECONDS.toNanos(400);
 
+  /** While even the best spare is late, the active replica may be later by this many times that. */
+  private static final int TIMES_COMMON_LAG = 3;
+
+  /**
+   * A replica with few takers may have lost them for being slow, so evening out waits this long.
+   */
+  private static final long STEADY_NANOS = MILLISECONDS.toNanos(30_000);
+
   /** Each move for being behind doubles that, and each spell this long with none halves it. */
   private static final long FORGET_NANOS = MILLISECONDS.toNanos(10_000);
 
@@ -63,6 +71,7 @@ final class Failover {
 
   private final Share share;
   private final Candidates candidates;
+  private final CommonLag commonLag;
   private final Network network;
   private final RandomGenerator random;
 
@@ -79,6 +88,7 @@ final class Failover {
   /** When the active replica was last fit for use. */
   private long servedAtNanos;
 
+  private long steadyAtNanos;
   private long dialAtNanos;
   private long reviewAtNanos;
 
@@ -86,7 +96,9 @@ final class Failover {
       Share share, Candidates candidates, Network network, RandomGenerator random, long nowNanos) {
     this.share = share;
     this.candidates = candidates;
+    this.commonLag = new CommonLag(share.homes(), nowNanos);
     this.servedAtNanos = nowNanos;
+    this.steadyAtNanos = nowNanos;
     this.network = network;
     this.random = random;
     this.dialAtNanos = nowNanos;
@@ -139,9 +151,14 @@ final class Failover {
       reachedAsManyAtNanos = nowNanos;
     }
     if (best == null) return Optional.empty();
-    var reason = reasonToTake(best, best.leadNanos(lagNanos, nowNanos), isDue && isCalm, nowNanos);
+    commonLag.note(best, nowNanos);
+    boolean mayShop = isDue && isCalm && commonLag.isSlight();
+    var reason = reasonToTake(best, lagNanos, mayShop, nowNanos);
     if (reason.isEmpty()) return Optional.empty();
-    if (reason.get() == Reason.BEHIND) setPatience(patienceNanos * 2, nowNanos);
+    if (reason.get() == Reason.BEHIND) {
+      setPatience(patienceNanos * 2, nowNanos);
+      steadyAtNanos = nowNanos + STEADY_NANOS;
+    }
     if (active != null) active.wasLeft = true;
     active = best;
     reachedAsManyAtNanos = nowNanos;
@@ -149,17 +166,28 @@ final class Failover {
   }
 
   private Optional<Reason> reasonToTake(
-      Contact spare, long leadNanos, boolean mayShop, long nowNanos) {
+      Contact spare, ToLongFunction<Region> lagNanos, boolean mayShop, long nowNanos) {
     if (active == null || active.link.isClosed()) return Optional.of(Reason.LOST);
     if (!active.isReady()) return Optional.of(Reason.NOT_READY);
     boolean isSilent = active.link.silenceNanos(nowNanos) > SILENT_NANOS;
-    if (isSilent || leadNanos > patienceNanos) return Optional.of(Reason.BEHIND);
-    if (leadNanos < -BEHIND_NANOS / 2) return Optional.empty();
+    ToLongFunction<Region> inexcusableNanos =
+        home -> {
+          long nanos = lagNanos.applyAsLong(home);
+          long leadNanos = Math.max(0, nanos - spare.lagNanos(home, nowNanos));
+          return nanos - Math.min(leadNanos, TIMES_COMMON_LAG * commonLag.nanos(home));
+        };
+    if (isSilent || spare.leadNanos(inexcusableNanos, nowNanos) > patienceNanos)
+      return Optional.of(Reason.BEHIND);
+    if (spare.leadNanos(lagNanos, nowNanos) < -BEHIND_NANOS / 2) return Optional.empty();
     if (nowNanos - reachedAsManyAtNanos > REACH_SETTLES_NANOS)
       return Optional.of(Reason.CANNOT_PUBLISH);
     if (!mayShop || spare.isSick() || spare.reach() < active.reach()) return Optional.empty();
     if (active.isSick()) return Optional.of(Reason.SICK);
-    boolean evens = spare.status().gateways() + 1 < active.status().gateways();
+    // A neighbour takes a fraction of what a gateway does, so one too many is not worth a move.
+    int slack = share.taker().isReplica() ? 2 : 1;
+    boolean evens =
+        nowNanos - steadyAtNanos >= 0
+            && spare.status().gateways() + slack < active.status().gateways();
     return evens ? Optional.of(Reason.CROWDED) : Optional.empty();
   }
 

@@ -38,6 +38,10 @@ public final class GatewayService implements Endpoint {
   // A pass costs a write to each gateway, so the more there are, the more entries wait to share
   // one.
   private static final long PASS_NANOS_PER_GATEWAY = MICROSECONDS.toNanos(500);
+
+  /** Every replica of a large region feeds some neighbours, and pays for each packet both ways. */
+  private static final long PASS_NANOS_PER_NEIGHBOUR = MICROSECONDS.toNanos(1500);
+
   private static final long MAX_PASS_NANOS = MILLISECONDS.toNanos(10);
 
   /** Watches and reads: some milliseconds of them, so that a storm delays no slice by more. */
@@ -88,6 +92,7 @@ public final class GatewayService implements Endpoint {
   private final Departures departures = new Departures();
   private long reportAtNanos;
   private long passAtNanos;
+  private long restNanos;
   private volatile List<Attached> attached = List.of();
 
   /**
@@ -143,8 +148,7 @@ public final class GatewayService implements Endpoint {
     boolean hasMore = false;
     rotation.add(rotation.removeFirst());
     for (var slicer : rotation) hasMore |= slicer.turn(nowNanos);
-    long restNanos = Math.min(MAX_PASS_NANOS, attached.size() * PASS_NANOS_PER_GATEWAY);
-    passAtNanos = nowNanos + (hasMore ? 0 : restNanos);
+    passAtNanos = nowNanos + (hasMore ? 0 : Math.min(MAX_PASS_NANOS, restNanos));
     return hasMore;
   }
 
@@ -160,6 +164,11 @@ public final class GatewayService implements Endpoint {
   private void report(long nowNanos) {
     dropThoseWhoLeft(nowNanos);
     attached = gateways.values().stream().flatMap(one -> one.attached().stream()).toList();
+    restNanos =
+        attached.stream()
+            .mapToLong(
+                one -> one.taker.isReplica() ? PASS_NANOS_PER_NEIGHBOUR : PASS_NANOS_PER_GATEWAY)
+            .sum();
     var homes = new LinkedHashMap<Region, Reply.Home>();
     source.topology.regions().forEach(home -> homes.put(home, standingWith(home, nowNanos)));
     var takers = source.takers.get();

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import lantern.publish.Outcome;
 import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,35 @@ class FailoverTest extends WatchingGateway {
       assertTrue(rig.gateway.isReady());
     }
     assertNotSame(frozen, rig.used(), "however patient, it leaves a silent replica");
+  }
+
+  @Test
+  void nothingMovesWhileAllAreAsSlow() {
+    var random = new SplittableRandom(1);
+    var replicas = List.of(first, second);
+    long[] lagMillis = new long[2];
+    for (int step = 0; step < 1200; step++) {
+      for (int i = 0; i < 2; i++) {
+        // Each wanders between one and three times a lag that builds up to a second.
+        long least = Math.min(1000, 25L * step);
+        lagMillis[i] = Math.clamp(lagMillis[i] + random.nextInt(-200, 201), least, 3 * least);
+        replicas.get(i).stalledAtNanos = OptionalLong.of(rig.nowNanos - lagMillis[i] * 1_000_000);
+        if (step > 40) replicas.get(i).fitness = Fitness.of(true, (step / 100 + i) % 2 == 0);
+      }
+      rig.run(50);
+    }
+    var moves = rig.gateway.report(rig.nowNanos).moves();
+    assertEquals(0, moves.values().stream().mapToLong(Long::longValue).sum(), moves.toString());
+  }
+
+  @Test
+  void butOneThatIsFarSlowerStillIsLeft() {
+    for (int step = 0; step < 400 && first.equals(rig.used()); step++) {
+      second.stalledAtNanos = OptionalLong.of(rig.nowNanos - 1_000_000_000);
+      if (step < 200) first.stalledAtNanos = second.stalledAtNanos;
+      rig.run(50);
+    }
+    assertSame(second, rig.used());
   }
 
   @Test

@@ -159,15 +159,15 @@ class SlicesTest {
   }
 
   @Test
-  void takersSpreadEvenlyOverAColumnAgainAfterARestart() {
+  void takersSpreadOverAColumnAgainAfterARestart() {
     var restarted = keepers(1).getFirst().kill();
     world.runFor(ofSeconds(5));
     restarted.start();
     var takers = region.stream().filter(one -> !keepers(1).contains(one)).toList();
 
     world.runUntil(
-        "each has three",
-        () -> takers.stream().filter(one -> restarted.equals(sourceOf(one, 1))).count() == 3);
+        "it has its share, or one less",
+        () -> takers.stream().filter(one -> restarted.equals(sourceOf(one, 1))).count() >= 2);
   }
 
   private void losesItsKeeper(Host taker, Consumer<Machine> fault) {
