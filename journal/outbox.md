@@ -29,11 +29,38 @@ Only the pages know which boards are open, so they must be the ones to notice. A
 | A table of the boards that are in step | Rejected. It is a list of boards again, and a write for each |
 | **The generation is a number that all its events are above** | Chosen. A board's first edit becomes a reset that jumps there, which also makes Lantern refuse a stale relay. The cost is one more reload for each board that is edited, and for each new board ever after |
 
-The number comes from the relay's clock, since a restored database knows none of the numbers that it must exceed. A clock that is behind the previous generation's start would put the fence too low; `wrong_seq` and the scrub then remain.
-
-**What stayed.** An `update` that takes one board back touches nothing else, so the slow scrub remains for it. A new generation on that evidence would reload every page whenever an application deletes a board and makes it again. A deleted board is the one thing that no scrub can list, so the schema has a trigger for it. The relay does not install that itself: it could get in before `pg_restore` does, and fail the restore.
+The number comes from the relay's clock, since a restored database knows none of the numbers that it must exceed. A clock that is behind the previous generation's start would put the fence too low; only `wrong_seq` then remains. So a generation starts only if the database's clock agrees to a minute.
 
 **The price.** Each connection gets one more event every 5 s for each home. They are all of one project, which is therefore the first to be refused when a replica is short; pages then say that they are not `live`. This was not measured at full scale.
+
+## Earning `live`
+
+**Problem.** Up to 2733247 a heartbeat meant only that a relay could write its own row. Each known way of being wrong had a detector, and each new one tried left a page `live` and wrong: row-level security, lost rights, an old primary, a truncated partition, a missing trigger. Now a heartbeat follows from three facts, each checked when it is sent.
+
+1. **Every change leaves a row.** Triggers on `boards` write one when the application did not, and one on `outbox` notices a foreign delete. The identity of the database holds each table's and partition's file and each trigger's `xmin`, so a trigger that was off between two heartbeats still starts a generation.
+2. **This relay sees every row.** It has polled in the last 2 s, and statements that change nothing prove its rights. `row_security = off` turns hidden rows into an error.
+3. **The snapshot read those tables.** `lantern_generation` gives no run on another server, for another table's row type, or on a standby that heartbeats no longer reach.
+
+| To notice a change with no event | Verdict |
+|---|---|
+| The scrub of 2733247: ask Lantern for the head of 1,000 boards every 5 s | Removed. It saw only numbers that went back, and needed 83 minutes for a million boards |
+| Pages ask the backend for the board's number | Not built. It is the only cure for relays left on a database that the application has left, but it puts every open page on the backend for ever |
+| Logical replication | Tried on PostgreSQL 15. It needs a restart and a single reader, its slots do not survive a promotion, a stalled relay can fill the disk, and truncating one partition emits nothing |
+| **A deferred trigger that looks for the transaction's own row** | Chosen. It also catches an update by hand. It cannot know which columns pages show, so it assumes all |
+
+The trigger costs an edit about 55 µs: with the docs' statement from 4 clients and no fsync, `pgbench` went from 17,200–18,700 to 14,000–14,800 a second. Under `serializable`, 2 to 5 transactions of a run failed, against 3 to 4. From commit to page, p50 went from 15–17 to 19–20 ms, and p99 from 28–31 to 35–37; beside a frozen home, p99 from 31–40 to 34–76. The likely cause is the check of the tables in each round. These are three alternating runs on 32 cores.
+
+- **The relay adds missing triggers**, since an ORM's schema has none. It once did not, as it could get in before `pg_restore` and fail the restore. Its triggers have the table's oid in their names, so the two cannot clash.
+- **A trigger's row is numbered below 0, by its transaction.** With one shared number, a second change could hide behind a row that was sent but not yet deleted.
+- **A foreign delete from the outbox starts a generation**, and does not reset only its board. A reset is a row too, so rows with a bad topic could never be removed.
+- **The first generation is still 0**, unless boards are older than the outbox. Always starting from the clock would be simpler, but would turn every new installation's first events into resets.
+- **Relays of 2733247 stop by themselves** once a new one has run, on a check constraint. They compute another identity, so the two would otherwise take turns at starting generations.
+
+Found by trying them, after the first version passed its tests:
+
+- The triggers run as their owner. When that role lost its rights, the application's own edits failed. They now go on, and a generation follows.
+- The scrub had hidden three cases: an event whose change was never made, and a topic used before the outbox, with its board there or absent. A row ahead of its board is now a reset, older boards start a generation, and a page replays nothing onto a board that does not exist.
+- The benchmark drained ten times as fast as before. It makes boards together with all their events, and the trigger had replaced those with resets.
 
 ## Finding rows under a long snapshot
 
@@ -52,4 +79,4 @@ Against 6137135, in three alternating runs of `clients/bench/outbox.ts`, p99 fro
 
 ## The seeded test
 
-`clients/test/random-restores.test.ts` passed 30 seeds of 200 steps. It fails on its first seed with the fence taken out of the client, and also if a load that finishes late is ignored.
+`clients/test/random-restores.test.ts` mixes edits, restores and failing loads with failovers that leave the old primary running, and with the mistakes of `outbox-faults.ts`. It requires that no page stays `live` and wrong while a fault lasts, that every board shown as `live` existed, and that all pages end right. An earlier form failed on its first seed with the fence taken out of the client, and also if a load that finishes late was ignored.

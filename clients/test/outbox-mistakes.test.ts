@@ -128,6 +128,9 @@ test('an edit in several statements, or an update that changes nothing, needs no
   );
   await query(cards);
   equal(await rig.waiting(), 7);
+  await query(`insert into boards values ('lisbon/b', 3, '{}');
+    insert into outbox select 'lisbon/b', generate_series(1, 3), '1'`);
+  equal(await rig.waiting('lisbon/b'), 3);
 });
 
 for (const [name, { cause, mend, named }] of Object.entries(BLINDNESS)) {

@@ -44,9 +44,10 @@ do $set_up$ declare missing record; own text := current_schema() || '_lantern'; 
     create function board_changed() returns trigger language plpgsql set enable_seqscan = off
     security definer set search_path from current as $$ declare board record; begin
       select seq, xmin into board from boards where topic = new.topic;
-      if (old.topic = new.topic or old.topic is null and new.seq <= 1) and exists (
-        select from outbox where topic = new.topic and seq = board.seq
-          and seq > 0 and (seq > coalesce(old.seq, 0) or xmin = board.xmin)) then return null; end if;
+      if (old.topic = new.topic
+          or old.topic is null and exists (select from outbox where topic = new.topic and seq = 1))
+        and exists (select from outbox where topic = new.topic and seq = board.seq and seq > 0
+          and (seq > coalesce(old.seq, 0) or xmin = board.xmin)) then return null; end if;
       insert into outbox (topic, seq, data)
       select topic, -txid_current(), '{"lantern": "reset"}' from unnest(array[old.topic, new.topic]) topic
       where topic is not null and old::text is distinct from new::text on conflict do nothing;
