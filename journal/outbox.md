@@ -48,7 +48,7 @@ The number comes from the relay's clock, since a restored database knows none of
 | Logical replication | Tried on PostgreSQL 15. It needs a restart and a single reader, its slots do not survive a promotion, a stalled relay can fill the disk, and truncating one partition emits nothing |
 | **A deferred trigger that looks for the transaction's own row** | Chosen. It also catches an update by hand. It cannot know which columns pages show, so it assumes all |
 
-The trigger costs an edit about 55 µs: with the docs' statement from 4 clients and no fsync, `pgbench` went from 17,200–18,700 to 14,000–14,800 a second. Under `serializable`, 2 to 5 transactions of a run failed, against 3 to 4. From commit to page, p50 went from 15–17 to 19–20 ms, and p99 from 28–31 to 35–37; beside a frozen home, p99 from 31–40 to 34–76. The likely cause is the check of the tables in each round. These are three alternating runs on 32 cores.
+The trigger costs an edit about 55 µs: with the docs' statement from 4 clients and no fsync, `pgbench` went from 17,200–18,700 to 14,000–14,800 a second. Under `serializable`, 2 to 5 transactions of a run failed, against 3 to 4. From commit to page, p50 went from 15–17 to 19–20 ms, and p99 from 28–31 to 35–37; beside a frozen home, p99 from 31–40 to 34–76. A backlog drains about a tenth slower: on 1, 1,000 and 20,000 boards, medians of 30,300, 19,800 and 24,300 rows/s for 33,100, 22,700 and 26,500. The likely cause of both is the work added to each round; it was not profiled. These are three alternating runs on 32 cores.
 
 - **The relay adds missing triggers**, since an ORM's schema has none. It once did not, as it could get in before `pg_restore` and fail the restore. Its triggers have the table's oid in their names, so the two cannot clash.
 - **A trigger's row is numbered below 0, by its transaction.** With one shared number, a second change could hide behind a row that was sent but not yet deleted.
@@ -79,4 +79,4 @@ Against 6137135, in three alternating runs of `clients/bench/outbox.ts`, p99 fro
 
 ## The seeded test
 
-`clients/test/random-restores.test.ts` mixes edits, restores and failing loads with failovers that leave the old primary running, and with the mistakes of `outbox-faults.ts`. It requires that no page stays `live` and wrong while a fault lasts, that every board shown as `live` existed, and that all pages end right. An earlier form failed on its first seed with the fence taken out of the client, and also if a load that finishes late was ignored.
+`clients/test/random-restores.test.ts` mixes edits, restores and failing loads with failovers that leave the old primary running, and with the mistakes of `outbox-faults.ts`. It requires that no page stays `live` and wrong while a fault lasts, that every board shown as `live` existed, and that all pages end right. It passed seeds 1 to 8, of 160 steps each, and fails on seed 1 if `board_changed` does nothing. An earlier form failed on its first seed with the fence taken out of the client, and also if a load that finishes late was ignored.

@@ -305,7 +305,7 @@ test("vouches for a standby's snapshot only while heartbeats reach it", async (t
   await until('it is not', async () => (await run()) === null);
   await standby.query('select pg_wal_replay_resume()');
   await until('it is again', run);
-  await standby.query('select pg_promote()');
+  postgres.run('pg_ctl', 'promote', '-D', 'standby');
   equal(await run(), null);
 });
 
