@@ -36,7 +36,8 @@ final class Inquiry {
 
   /**
    * @param logIds each lane's newest committed entry, by its number
-   * @param unkeptLanes a bit for each lane that the replica does not keep, and so knows nothing of
+   * @param unkeptLanes a bit for each lane that the replica does not keep, and knows only by
+   *     hearsay
    */
   record Answer(List<LogId> logIds, int unkeptLanes) {
     boolean covers(Column column) {

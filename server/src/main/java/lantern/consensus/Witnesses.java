@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.Topology;
 import lantern.log.Lane;
@@ -26,6 +29,7 @@ public final class Witnesses implements Endpoint {
   private final Region home;
   private final Topology topology;
   private final List<Lane> lanes;
+  private final Function<LaneId, Optional<LogId>> hearsay;
   private final Network network;
   private final RandomGenerator random;
   private final List<Inquiry> inquiries = new ArrayList<>();
@@ -34,12 +38,19 @@ public final class Witnesses implements Endpoint {
 
   /**
    * @param lanes every lane of the topology, in its order
+   * @param hearsay where a neighbour says that a lane ends
    */
   public Witnesses(
-      Region home, Topology topology, List<Lane> lanes, Network network, RandomGenerator random) {
+      Region home,
+      Topology topology,
+      List<Lane> lanes,
+      Function<LaneId, Optional<LogId>> hearsay,
+      Network network,
+      RandomGenerator random) {
     this.home = home;
     this.topology = topology;
     this.lanes = lanes;
+    this.hearsay = hearsay;
     this.network = network;
     this.random = random;
   }
@@ -91,9 +102,15 @@ public final class Witnesses implements Endpoint {
     int unkeptLanes = 0;
     for (var lane : theirs) if (!lane.isKept()) unkeptLanes |= 1 << lane.id().number();
     var out = new WireWriter().flag(false);
-    out.list(theirs, lane -> out.logId(lane.committed().logId())).int32(unkeptLanes);
+    out.list(theirs, lane -> out.logId(endOf(lane))).int32(unkeptLanes);
     link.send(out.toBytes(), nowNanos);
     askers.add(link);
+  }
+
+  /** A home that knows of no columns takes any three answers, so each says what it can. */
+  private LogId endOf(Lane lane) {
+    var own = lane.committed().logId();
+    return lane.isKept() ? own : hearsay.apply(lane.id()).orElse(own);
   }
 
   /** It sets no time of its own: the turns that consensus takes are frequent enough. */

@@ -22,6 +22,7 @@ import lantern.consensus.Witnesses;
 import lantern.health.Health;
 import lantern.health.Stall;
 import lantern.log.Lane;
+import lantern.log.LogId;
 import lantern.log.Room;
 import lantern.peer.Datagrams;
 import lantern.peer.Endpoint;
@@ -95,7 +96,7 @@ public final class Replica {
     health = new Health(self, topology, lanes, network, nowNanos);
     keepers = new Keepers(self, topology, column, health);
     wan = new Wan(self, topology, datagrams, random, nowNanos);
-    witnesses = new Witnesses(region, topology, lanes, network, random);
+    witnesses = new Witnesses(region, topology, lanes, this::pullersMark, network, random);
     consensus =
         new Consensus(
             self,
@@ -189,6 +190,10 @@ public final class Replica {
   /** While such a gateway uses any replica, none of the region's deletes a lane. */
   public void noteOldGateways(boolean isAnyAttached) {
     foreignLanes.noteOldGateways(isAnyAttached);
+  }
+
+  private Optional<LogId> pullersMark(LaneId lane) {
+    return relay.pullersMark(lane);
   }
 
   private boolean isStaying() {

@@ -127,7 +127,7 @@ class ElectionTest {
     var retention =
         new Retention(
             new Retention.Policy(Duration.ofMinutes(1), Duration.ofMinutes(1)), topology, home, 0);
-    var witnesses = new Witnesses(home, topology, List.of(), null, new SplittableRandom(1));
+    var witnesses = new Witnesses(home, topology, List.of(), null, null, new SplittableRandom(1));
     var host =
         new Host(
             self,

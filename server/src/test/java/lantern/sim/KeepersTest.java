@@ -9,12 +9,19 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import lantern.cluster.LaneId;
 import lantern.cluster.Layout;
+import lantern.log.Lane;
+import lantern.peer.Service;
 import lantern.publish.Outcome;
 import lantern.replica.ColumnReport;
 import lantern.replica.Controls.Change;
+import lantern.topic.Epoch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -148,26 +155,59 @@ class KeepersTest {
     assertTrue(remove(keepers.get(1)).orElseThrow().contains("whole keepers"));
   }
 
-  /** Any three replicas of a region of 32 would most likely know nothing of the lane. */
+  /** The columns lose each other too, so that only a lane's own keepers know where it ends. */
   @Test
   void aRestoredHomeAsksTheKeepersOfEachLane() {
     begin(Settings.of(1, 32).withLanes(4).with(COLUMNS));
+    assertARestoreIsNoticedInEveryLane(
+        () -> {
+          for (int a = 0; a < 4; a++) {
+            for (int b = 0; b < a; b++) world.cut(column(a), column(b));
+          }
+        });
+  }
+
+  @Test
+  void oneThatKnowsOfNoColumnsIsToldWhatTheKeepersHold() {
+    begin(Settings.of(1, 32).withLanes(4).with(COLUMNS));
+    // It does not read the last field of an answer, which says what the replica keeps.
+    world.wires.rewrite =
+        (from, frame, _) -> {
+          boolean isAnswer = from.service == Service.RECOVERY && region.contains(from.process.host);
+          return List.of(isAnswer ? Arrays.copyOf(frame, frame.length - Integer.BYTES) : frame);
+        };
+    assertARestoreIsNoticedInEveryLane(() -> world.layOut(new Layout(100, 100, 3, 100, 2)));
+  }
+
+  private void assertARestoreIsNoticedInEveryLane(Runnable meanwhile) {
     var home = world.in(0).getFirst();
-    world.judge.historyIsLost = true;
+    var snapshot = home.snapshot();
+    var lost = new LinkedHashMap<LaneId, Epoch>();
     for (var lane : world.topology.lanes(home.region)) {
-      var topic = world.topicsOf(lane).getFirst();
-      var snapshot = home.snapshot();
-      var lost = assertInstanceOf(Outcome.Stored.class, world.publish(home, topic));
-      world.runFor(ofSeconds(1));
-      home.cutPower().restoreBlocks(snapshot).start();
-      // The lane's puller would tell the home of the loss a moment later, so it must not.
-      var pullers = region.stream().filter(it -> !it.process.report().relay().feeds().isEmpty());
-      var heal = world.cut(List.of(home), pullers.toList());
-      world.runUntil("it leads", () -> home.process.lane(lane).asOfNanos().isPresent());
-      assertNotEquals(lost.cursor().epoch(), home.process.lane(lane).committed().epoch());
-      heal.run();
-      world.settle().runFor(ofSeconds(3));
+      var outcome = world.publish(home, world.topicsOf(lane).getFirst());
+      lost.put(lane, assertInstanceOf(Outcome.Stored.class, outcome).cursor().epoch());
     }
+    world.runFor(ofSeconds(1)).judge.historyIsLost = true;
+    home.cutPower().restoreBlocks(snapshot);
+    meanwhile.run();
+    world.runFor(ofSeconds(1));
+
+    home.start();
+
+    // The pullers would show the loss a moment later, when it may have acknowledged something.
+    var first = new HashMap<LaneId, Epoch>();
+    world.watchers.add(
+        new Watcher() {
+          @Override
+          public void turned(Instance process) {
+            for (var lane : process == home.process ? process.lanes : List.<Lane>of()) {
+              if (lane.asOfNanos().isPresent())
+                first.putIfAbsent(lane.id(), lane.committed().epoch());
+            }
+          }
+        });
+    world.runUntil("it leads", () -> first.keySet().containsAll(lost.keySet()));
+    lost.forEach((lane, epoch) -> assertNotEquals(epoch, first.get(lane)));
   }
 
   private void begin(Settings settings) {
