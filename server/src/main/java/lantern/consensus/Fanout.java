@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,17 +19,16 @@ import org.jspecify.annotations.Nullable;
  * is sent it directly.
  */
 final class Fanout {
-  /** An acknowledgement is late after a few times the usual wait for a majority, within these. */
-  private static final long MIN_PATIENCE_NANOS = MILLISECONDS.toNanos(30);
+  /** An acknowledgement is slow after a few times the usual wait for a majority, or this. */
+  private static final long MIN_SLOW_NANOS = MILLISECONDS.toNanos(30);
 
-  private static final long MAX_PATIENCE_NANOS = MILLISECONDS.toNanos(200);
-  private static final int PATIENCE_IN_COMMITS = 4;
+  private static final int SLOW_IN_COMMITS = 4;
 
-  /** So long after it was last late, a follower may be sent to through a forwarder again. */
-  private static final long DIRECT_FOR_NANOS = MILLISECONDS.toNanos(250);
+  /** And late after this, which leaves the follower time to hear its leader before it gives up. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(200);
 
-  /** For so long after, it is made a forwarder only if the others have been late since. */
-  private static final long PASSED_OVER_FOR_NANOS = MILLISECONDS.toNanos(3000);
+  /** For so long, one that was late is sent to directly, and one that was slow is passed over. */
+  private static final long REMEMBER_NANOS = MILLISECONDS.toNanos(3000);
 
   /** Each lane's starts at another follower, so that they share the work. */
   private final List<FollowerStream> order;
@@ -40,6 +40,9 @@ final class Fanout {
 
   /** Those in no share, which are not forwarders either. */
   private final List<FollowerStream> direct = new ArrayList<>();
+
+  /** For each follower, the forwarder under which it was last late, which may not reach it. */
+  private final Map<FollowerStream, FollowerStream> failedForwarders = new HashMap<>();
 
   private long usualCommitNanos;
 
@@ -54,21 +57,23 @@ final class Fanout {
 
   /** An entry has committed, this long after it was written. */
   void noteCommit(long tookNanos) {
-    usualCommitNanos += (Math.min(tookNanos, MAX_PATIENCE_NANOS) - usualCommitNanos) / 8;
+    usualCommitNanos += (Math.min(tookNanos, LATE_NANOS) - usualCommitNanos) / 8;
   }
 
   /** Takes those who are late out of the tree, and puts back those who are not. */
   void review(long nowNanos) {
     if (forwardersWanted == 0) return;
-    long patienceNanos =
-        Math.clamp(PATIENCE_IN_COMMITS * usualCommitNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
-    for (var stream : order) stream.noteIfLate(patienceNanos, nowNanos);
+    long slowNanos = Math.clamp(SLOW_IN_COMMITS * usualCommitNanos, MIN_SLOW_NANOS, LATE_NANOS);
+    for (var stream : order) stream.pace().judge(slowNanos, LATE_NANOS, nowNanos);
     for (var forwarder : List.copyOf(shares.keySet())) {
-      if (!mayForward(forwarder, nowNanos)) dismiss(forwarder, nowNanos);
+      if (!mayForward(forwarder, nowNanos) || isHoldingUp(forwarder, nowNanos))
+        dismiss(forwarder, nowNanos);
     }
-    for (var share : shares.values()) {
-      for (var stream : List.copyOf(share)) {
-        if (!mayShare(stream, nowNanos)) takeOut(stream, nowNanos);
+    for (var share : shares.entrySet()) {
+      for (var stream : List.copyOf(share.getValue())) {
+        if (mayShare(stream, nowNanos)) continue;
+        takeOut(stream, nowNanos);
+        failedForwarders.put(stream, share.getKey());
       }
     }
     while (shares.size() < forwardersWanted
@@ -85,13 +90,24 @@ final class Fanout {
     for (var stream : direct) stream.speak(asOfNanos, tellCommit, List.of(), nowNanos);
   }
 
+  /**
+   * Sending directly does nothing for a follower that is slow by itself, and in a storm most are at
+   * times. So a forwarder is kept while any of its share answers, unless another is always prompt.
+   */
+  private boolean isHoldingUp(FollowerStream forwarder, long nowNanos) {
+    if (!forwarder.pace().isSlow()) return false;
+    return shares.getOrDefault(forwarder, List.of()).stream().allMatch(it -> it.pace().isSlow())
+        || (steadiest(nowNanos) instanceof FollowerStream other && isSteady(other, nowNanos));
+  }
+
   /** The best of those who could become a forwarder. */
   private @Nullable FollowerStream steadiest(long nowNanos) {
     FollowerStream best = null;
     for (var stream : order) {
-      if (shares.containsKey(stream) || !mayForward(stream, nowNanos)) continue;
-      if (stream.promptNanos(nowNanos) > PASSED_OVER_FOR_NANOS) return stream;
-      if (best == null || stream.promptNanos(nowNanos) > best.promptNanos(nowNanos)) best = stream;
+      if (shares.containsKey(stream) || stream.pace().isSlow() || !mayForward(stream, nowNanos))
+        continue;
+      if (isSteady(stream, nowNanos)) return stream;
+      if (best == null || stream.pace().slowAtNanos() < best.pace().slowAtNanos()) best = stream;
     }
     return best;
   }
@@ -102,10 +118,12 @@ final class Fanout {
     for (var stream : List.copyOf(direct)) {
       if (!mayShare(stream, nowNanos)) continue;
       List<FollowerStream> smallest = null;
-      for (var share : shares.values()) {
-        if (smallest == null || share.size() < smallest.size()) smallest = share;
+      for (var share : shares.entrySet()) {
+        if (share.getKey().equals(failedForwarders.get(stream))) continue;
+        if (smallest == null || share.getValue().size() < smallest.size())
+          smallest = share.getValue();
       }
-      if (smallest == null || smallest.size() >= maxShare) return;
+      if (smallest == null || smallest.size() >= maxShare) continue;
       smallest.add(stream);
       direct.remove(stream);
     }
@@ -126,7 +144,13 @@ final class Fanout {
   }
 
   private static boolean mayShare(FollowerStream stream, long nowNanos) {
-    return stream.ack().knowsForwarding() && stream.promptNanos(nowNanos) > DIRECT_FOR_NANOS;
+    return stream.ack().knowsForwarding()
+        && stream.isFit(nowNanos)
+        && nowNanos - stream.pace().lateAtNanos() > REMEMBER_NANOS;
+  }
+
+  private static boolean isSteady(FollowerStream stream, long nowNanos) {
+    return nowNanos - stream.pace().slowAtNanos() > REMEMBER_NANOS;
   }
 
   /** One that is sick, starting or stopping says that it is unwilling to lead. */

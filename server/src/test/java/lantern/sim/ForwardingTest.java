@@ -72,7 +72,7 @@ class ForwardingTest {
 
       world.runFor(ofSeconds(2));
       publish();
-      assertEquals(6, forwarders().size());
+      assertEquals(6, sentToBy(leader).stream().filter(it -> !frozen.contains(it)).count());
       assertTrue(forwarders().stream().noneMatch(frozen::contains));
       assertEquals(term, world.group(leader, lane).term());
       frozen.forEach(machine -> machine.process.resume());
@@ -86,7 +86,10 @@ class ForwardingTest {
       publish();
       var passedOn = copies.stream().filter(it -> !it.from.equals(leader)).findAny().orElseThrow();
       world.cut(List.of(passedOn.from), List.of(passedOn.to));
-      for (int i = 0; i < 30; i++) {
+      publish();
+      world.runFor(ofMillis(150));
+      assertTrue(hasAll(passedOn.to));
+      for (int i = 0; i < 100; i++) {
         publish();
         assertTrue(hasAll(passedOn.to));
       }
@@ -106,6 +109,35 @@ class ForwardingTest {
         assertFalse(forwarders().contains(slow));
       }
     }
+  }
+
+  /** As in a storm, when the leader can least afford to send to everyone. */
+  @Test
+  void whenAllFollowersKeepPausingTheLeaderStillSendsFewCopies() {
+    try (var _ = start(40)) {
+      for (var machine : world.machines) if (!machine.equals(leader)) keepPausing(machine);
+      int fromLeader = 0;
+      long[] tookMillis = new long[200];
+      for (int i = 0; i < tookMillis.length; i++) {
+        tookMillis[i] = publish().toMillis();
+        fromLeader += sentToBy(leader).size();
+      }
+      Arrays.sort(tookMillis);
+      assertTrue(tookMillis[tookMillis.length * 9 / 10] < 10);
+      assertTrue(fromLeader < 10 * tookMillis.length, fromLeader + " copies");
+    }
+  }
+
+  /** For 20 to 80 ms, about twice a second. */
+  private void keepPausing(Machine machine) {
+    long pauseNanos = MILLISECONDS.toNanos(world.random.nextInt(20, 80));
+    world.time.after(
+        MILLISECONDS.toNanos(world.random.nextInt(1000)),
+        () -> {
+          machine.process.pause();
+          world.time.after(pauseNanos, machine.process::resume);
+          world.time.after(pauseNanos, () -> keepPausing(machine));
+        });
   }
 
   @Test
