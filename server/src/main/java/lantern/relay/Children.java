@@ -26,6 +26,8 @@ final class Children {
   private final WanCodec codec;
   private final LaneRate rate;
   private final Map<ReplicaId, Child> children = new LinkedHashMap<>();
+  private final Streak woken = new Streak();
+  private long wokeAtNanos = Long.MIN_VALUE / 2;
   private long tendedAtNanos;
   private boolean hasNews;
 
@@ -91,6 +93,7 @@ final class Children {
     boolean wasPaused = nowNanos - tendedAtNanos > Beats.POLL_NANOS;
     tendedAtNanos = nowNanos;
     hasNews = false;
+    notePause(nowNanos);
     if (children.isEmpty()) return;
     rate.update();
     for (var each = children.values().iterator(); each.hasNext(); ) {
@@ -106,11 +109,25 @@ final class Children {
     }
   }
 
-  /** After a long pause the puller may have written this replica off, and asked another. */
+  /**
+   * After a long pause the puller may have written this replica off, and asked another. So may it
+   * just after any order that it sent before it could hear that the pause was over.
+   */
   private boolean maySendTo(Child child, long nowNanos) {
-    long overrunNanos = context.neighbourhood().health().overrunNanos(nowNanos);
-    return overrunNanos < Beats.PAUSE_NANOS - Beats.FAST_NANOS / 2
+    notePause(nowNanos);
+    long unawareNanos = child.link().roundTripNanos() - Beats.FAST_NANOS / 5;
+    return !hasJustWoken(nowNanos)
+        && nowNanos >= wokeAtNanos + unawareNanos
         && host.serves(child.link().peer(), nowNanos);
+  }
+
+  private void notePause(long nowNanos) {
+    if (woken.note(hasJustWoken(nowNanos), nowNanos).holds()) wokeAtNanos = woken.sinceNanos();
+  }
+
+  private boolean hasJustWoken(long nowNanos) {
+    long overrunNanos = context.neighbourhood().health().overrunNanos(nowNanos);
+    return overrunNanos >= Beats.PAUSE_NANOS - Beats.FAST_NANOS / 2;
   }
 
   /** One that is not heard must not wait for this replica, although it hears it. */

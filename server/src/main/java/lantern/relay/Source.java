@@ -115,12 +115,14 @@ final class Source {
       quietNanos += LOSS_RUN_BYTES * 1_000_000_000 / grant.rate();
     }
     long forgetAtNanos = spokeAtNanos + Beats.FORGET_NANOS;
-    if (subscription != null) {
-      // A parent that has just come back may be about to act on an order that is on its way.
-      long answerNanos = link.roundTripNanos() + 2 * Beats.POLL_NANOS;
-      forgetAtNanos = Math.max(forgetAtNanos, link.resumedAtNanos() + answerNanos);
-    }
-    return Math.min(heardAtNanos(nowNanos) + quietNanos, forgetAtNanos);
+    long promisedAtNanos = heardAtNanos(nowNanos) + quietNanos;
+    if (subscription == null) return Math.min(promisedAtNanos, forgetAtNanos);
+    // A parent that has just come back may be about to act on an order that is on its way. Until it
+    // speaks of the lane it may be a new process, which has promised no beat.
+    long answerAtNanos = link.resumedAtNanos() + link.roundTripNanos() + 2 * Beats.POLL_NANOS;
+    if (spokeAtNanos < link.resumedAtNanos())
+      promisedAtNanos = Math.max(promisedAtNanos, answerAtNanos);
+    return Math.min(promisedAtNanos, Math.max(forgetAtNanos, answerAtNanos));
   }
 
   /** Whether this neighbour of another source has lost sight of it, and named a successor. */

@@ -15,6 +15,10 @@ final class Streak {
     return holds;
   }
 
+  long sinceNanos() {
+    return sinceNanos;
+  }
+
   boolean hasLasted(long nanos, long nowNanos) {
     return holds && nowNanos - sinceNanos >= nanos;
   }

@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
 import static lantern.sim.RoutingTest.assertBelow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -61,9 +62,8 @@ class HandoffTest {
   void aParentThatItsNeighboursHaveLostHasFallenSilent() {
     var feeds = new Feeds(Settings.of(3, 1).withLanes(1)).load(40_000);
     var world = feeds.world;
-    var lane = world.topology.lanes(feeds.home).getFirst();
     var child = world.in(VIRGINIA).getFirst();
-    var parent = world.machine(Inspection.parent(RelayJudge.relay(child), lane));
+    var parent = parentOf(feeds, child);
     var others = world.in(LISBON).stream().filter(it -> !it.equals(parent)).toList();
     others.forEach(other -> world.wires.path(parent, other).cuts++);
     for (int step = 0; step < 8; step++) {
@@ -72,6 +72,54 @@ class HandoffTest {
     }
 
     assertBelow(1000, feeds.run(5).worstLagMillis(List.of(child), 1));
+  }
+
+  /**
+   * The lane moves to a parent that stands still, and is given up a moment later on its neighbours'
+   * word. In some rounds it wakes before the order arrives.
+   */
+  @Test
+  void anOrderThatCrossesAParentsWakingIsRefused() {
+    for (int millis = 200; millis < 1600; millis += 25) {
+      var feeds = new Feeds(Settings.of(3, 1).withLanes(1), LISBON, SYDNEY).load(40_000);
+      try (var world = feeds.world) {
+        var lane = world.topology.lanes(feeds.home).getFirst();
+        var successor = world.machine(world.topology.preferenceOrder(feeds.home, lane).get(1));
+        drain(parentOf(feeds, world.in(1).getFirst()));
+        world.runFor(Duration.ofMillis(millis));
+        successor.process.pause();
+        world.runFor(Duration.ofMillis(millis % 2 == 0 ? 380 : 480));
+        successor.process.resume();
+        feeds.run(2);
+      }
+    }
+  }
+
+  /**
+   * The home cannot commit without it, so it is waited for, and is sent orders all the while. In
+   * some rounds the home goes on just as the puller first hears the new process.
+   */
+  @Test
+  void aParentThatRestartsIsNotHeldToItsFormerBeat() {
+    for (int millis = 0; millis < 1600; millis += 25) {
+      var feeds = new Feeds(Settings.of(3, 1).withLanes(1), LISBON, SYDNEY).load(40_000);
+      try (var world = feeds.world) {
+        var parent = parentOf(feeds, world.in(1).getFirst());
+        var others = world.in(LISBON).stream().filter(it -> !it.equals(parent)).toList();
+        List.of(parent, others.getLast()).forEach(Machine::kill);
+        feeds.run(2);
+        parent.start();
+        Runnable mend = parent.hangDisk();
+        world.runFor(Duration.ofMillis(millis));
+        mend.run();
+        feeds.run(3);
+      }
+    }
+  }
+
+  private static Machine parentOf(Feeds feeds, Machine child) {
+    var lane = feeds.world.topology.lanes(feeds.home).getFirst();
+    return feeds.world.machine(Inspection.parent(RelayJudge.relay(child), lane));
   }
 
   private static Machine pullerOf(Feeds feeds) {
