@@ -8,7 +8,7 @@ import lantern.peer.WireWriter;
  * A region that is cut off from a lane. It is in the log, and in the lane's own time, so that every
  * later leader ends the hold at the same moment.
  *
- * @param receivedThrough the last position that the region confirmed; see {@link Receipts}
+ * @param receivedThrough how far the region had confirmed the lane by then; see {@link Receipts}
  */
 record Absence(Region region, long sinceClockMillis, long receivedThrough) {
   static Absence read(WireReader in) {

@@ -47,6 +47,7 @@ final class Receipts {
   private boolean wasPresent;
 
   private long presentAtNanos;
+  private long presentThrough;
 
   Receipts(Duration retention, long nowNanos) {
     this.retentionNanos = retention.toNanos();
@@ -61,10 +62,6 @@ final class Receipts {
     heardAtNanos = nowNanos;
     if (isBack || !isShort) shortSinceNanos = nowNanos;
     isShort = room.mostAreShort();
-    if (!room.cannotStore()) {
-      wasPresent = true;
-      presentAtNanos = nowNanos;
-    }
     if (isBack) unconfirmed.clear();
     if (nowNanos >= sampleAtNanos) {
       sampleAtNanos = nowNanos + spacingNanos;
@@ -75,10 +72,19 @@ final class Receipts {
       confirmedThrough = confirmed.getLast().position;
     }
     age(nowNanos);
+    if (room.cannotStore()) return;
+    wasPresent = true;
+    presentAtNanos = nowNanos;
+    presentThrough = confirmedThrough;
   }
 
   long confirmedThrough() {
     return confirmedThrough;
+  }
+
+  /** How far it had confirmed when it was last present. A full disk may go on storing a while. */
+  long presentThrough() {
+    return presentThrough;
   }
 
   /** How far the region had the lane a whole retention ago, as far as this process knows. */

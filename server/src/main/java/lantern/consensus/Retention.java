@@ -69,7 +69,7 @@ public final class Retention {
         absences.add(absence);
       } else if (receipts.isAbsent(nowNanos)) {
         long sinceMillis = clockMillis - NANOSECONDS.toMillis(receipts.absentNanos(nowNanos));
-        absences.add(new Absence(region, sinceMillis, receipts.confirmedThrough()));
+        absences.add(new Absence(region, sinceMillis, receipts.presentThrough()));
       }
     }
     return absences;

@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -156,6 +157,19 @@ class RetentionTest {
     assertFalse(world.judge.hasExpired(topic, seq));
     runShort(world.in(0), LASTING.plusSeconds(2));
     assertTrue(world.judge.hasExpired(topic, seq));
+  }
+
+  @Test
+  void whatAFullRegionStillStoresAgesFromWhenItDid() {
+    world = World.running(Settings.of(1, 1).withRetention(RETENTION, ofMinutes(30)), 1);
+    topic = world.topics.getFirst();
+    world.in(1).getFirst().room = Room.FULL;
+    Runnable mend = world.runFor(ofMillis(1200)).isolate(world.in(1));
+    long seq = publish();
+    world.runFor(ofMillis(700));
+    mend.run();
+    assertFalse(expiresWithin(RETENTION, seq));
+    assertTrue(expiresWithin(ofSeconds(3), seq));
   }
 
   private void runShort(List<Machine> machines, Duration time) {
