@@ -19,10 +19,12 @@ final class Loader {
 
   private static final int MAX_AGE_ROUNDS = 20;
 
-  /** Whoever still wants a chunk has come for it by then. */
+  /** Whoever still wants a chunk has asked for it again by then. */
   private static final int UNCLAIMED_ROUNDS = 3;
 
   private record Request(Segments onDisk, long fromPosition) {}
+
+  private record Asked(int maxBytes, long inRound) {}
 
   private static final class Chunk {
     final Request request;
@@ -40,11 +42,13 @@ final class Loader {
 
   private final long limitBytes;
   private final Runnable wakeLoader;
-  private final SequencedMap<Request, Integer> requests = new LinkedHashMap<>();
+  private final SequencedMap<Request, Asked> requests = new LinkedHashMap<>();
   private final List<Chunk> chunks = new ArrayList<>();
 
   /** These met damage, and are not tried again until the next round. */
   private final Set<Request> failed = new HashSet<>();
+
+  private long round;
 
   Loader(long limitBytes, Runnable wakeLoader) {
     this.limitBytes = limitBytes;
@@ -65,7 +69,7 @@ final class Loader {
     }
     var request = new Request(onDisk, fromPosition);
     boolean isAccepted = requests.size() < MAX_REQUESTS && !failed.contains(request);
-    if (isAccepted && requests.putIfAbsent(request, maxBytes) == null) wakeLoader.run();
+    if (isAccepted && requests.put(request, new Asked(maxBytes, round)) == null) wakeLoader.run();
     return Optional.empty();
   }
 
@@ -77,7 +81,7 @@ final class Loader {
       synchronized (this) {
         if (requests.isEmpty() || !makeRoom()) return false;
         request = requests.firstEntry().getKey();
-        maxBytes = Math.clamp(requests.firstEntry().getValue(), MIN_BYTES, MAX_BYTES);
+        maxBytes = Math.clamp(requests.firstEntry().getValue().maxBytes, MIN_BYTES, MAX_BYTES);
       }
       List<Entry> entries = request.onDisk.read(request.fromPosition, maxBytes);
       synchronized (this) {
@@ -90,6 +94,8 @@ final class Loader {
 
   /** Forgets what nobody has asked for in a while. */
   synchronized void age() {
+    round++;
+    requests.values().removeIf(asked -> round - asked.inRound > UNCLAIMED_ROUNDS);
     failed.clear();
     chunks.removeIf(chunk -> ++chunk.ageRounds > MAX_AGE_ROUNDS);
     if (!requests.isEmpty()) wakeLoader.run();

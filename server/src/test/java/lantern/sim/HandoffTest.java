@@ -5,6 +5,7 @@ import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
 import static lantern.sim.RoutingTest.assertBelow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -74,46 +75,65 @@ class HandoffTest {
     assertBelow(1000, feeds.run(5).worstLagMillis(List.of(child), 1));
   }
 
-  /**
-   * The lane moves to a parent that stands still, and is given up a moment later on its neighbours'
-   * word. In some rounds it wakes before the order arrives.
-   */
+  /** The puller that sent it had not heard the parent for a while, and may have given it up. */
   @Test
   void anOrderThatCrossesAParentsWakingIsRefused() {
-    for (int millis = 200; millis < 1600; millis += 25) {
-      var feeds = new Feeds(Settings.of(3, 1).withLanes(1), LISBON, SYDNEY).load(40_000);
-      try (var world = feeds.world) {
-        var lane = world.topology.lanes(feeds.home).getFirst();
-        var successor = world.machine(world.topology.preferenceOrder(feeds.home, lane).get(1));
-        drain(parentOf(feeds, world.in(1).getFirst()));
-        world.runFor(Duration.ofMillis(millis));
-        successor.process.pause();
-        world.runFor(Duration.ofMillis(millis % 2 == 0 ? 380 : 480));
-        successor.process.resume();
-        feeds.run(2);
-      }
+    var calm = withParentLeaving();
+    var arrivesAfter = calm.world.runUntil("it accepts", () -> successorHasChild(calm));
+    for (int earlierMillis = 450; earlierMillis < 700; earlierMillis += 30) {
+      var feeds = withParentLeaving();
+      var successor = successorOf(feeds).process;
+
+      feeds.world.runFor(arrivesAfter.minusMillis(earlierMillis));
+      successor.pause();
+      feeds.world.runFor(Duration.ofMillis(340));
+      successor.resume();
+
+      assertFalse(
+          feeds.world.time.run(Duration.ofMillis(380).toNanos(), () -> successorHasChild(feeds)));
+      assertBelow(1000, feeds.run(3).worstLagMillis(feeds.world.in(1), 1));
     }
   }
 
-  /**
-   * The home cannot commit without it, so it is waited for, and is sent orders all the while. In
-   * some rounds the home goes on just as the puller first hears the new process.
-   */
+  private static Feeds withParentLeaving() {
+    var feeds = new Feeds(Settings.of(3, 1).withLanes(1), LISBON, SYDNEY);
+    drain(parentOf(feeds, feeds.world.in(1).getFirst()));
+    return feeds;
+  }
+
+  private static Machine successorOf(Feeds feeds) {
+    var topology = feeds.world.topology;
+    var lane = topology.lanes(feeds.home).getFirst();
+    return feeds.world.machine(topology.preferenceOrder(feeds.home, lane).get(1));
+  }
+
+  private static boolean successorHasChild(Feeds feeds) {
+    var lane = feeds.world.topology.lanes(feeds.home).getFirst();
+    return !Inspection.children(RelayJudge.relay(successorOf(feeds)), lane).isEmpty();
+  }
+
+  /** Otherwise the others give up on it, and fetch across the link what it holds. */
   @Test
-  void aParentThatRestartsIsNotHeldToItsFormerBeat() {
-    for (int millis = 0; millis < 1600; millis += 25) {
-      var feeds = new Feeds(Settings.of(3, 1).withLanes(1), LISBON, SYDNEY).load(40_000);
-      try (var world = feeds.world) {
-        var parent = parentOf(feeds, world.in(1).getFirst());
-        var others = world.in(LISBON).stream().filter(it -> !it.equals(parent)).toList();
-        List.of(parent, others.getLast()).forEach(Machine::kill);
-        feeds.run(2);
-        parent.start();
-        Runnable mend = parent.hangDisk();
-        world.runFor(Duration.ofMillis(millis));
-        mend.run();
-        feeds.run(3);
-      }
+  void readersThatHaveGoneDoNotKeepAReplicaFromServingItsNeighbours() {
+    var retention = Settings.of(1).retention();
+    try (var world =
+        World.running(new Settings(List.of(1, 1, 1, 2), 8, retention, true, true, false), 1)) {
+      var server = world.in(3).getFirst();
+      var reader = world.in(3).getLast().kill();
+      world.runFor(Duration.ofSeconds(15));
+      Runnable mend = server.hangReads();
+      reader.start();
+      world.runFor(Duration.ofSeconds(1));
+      reader.wipe().start();
+      world.runFor(Duration.ofSeconds(1));
+
+      mend.run();
+
+      var logs = reader.logs.values();
+      var took =
+          world.runUntil(
+              "it is served", () -> logs.stream().allMatch(it -> it.committedThrough() > 0));
+      assertBelow(3000, took.toMillis());
     }
   }
 
