@@ -59,11 +59,18 @@ public final class FairQueue<P, T> {
     return taken;
   }
 
+  /** Whose item is next. Call it only while the queue is not empty. */
+  public P nextParty() {
+    return places.element().party;
+  }
+
   /** Call it only while the queue is not empty. */
   public Place<P, T> takeNext() {
     var next = places.remove();
     served = Math.max(served, next.start);
     forget(next);
+    // Time must move, or a stream of parties with one item each would starve another's second.
+    if (!newest.containsKey(next.party)) served += next.size / (newest.size() + 1);
     return next;
   }
 

@@ -21,6 +21,18 @@ final class FairnessTest {
   }
 
   @Test
+  void aStreamOfPartiesWithOneItemEachDoesNotStarveAnothersSecond() {
+    var queue = new FairQueue<Integer, String>();
+    queue.add(0, "first", 10);
+    queue.add(0, "second", 10);
+    int turns = 0;
+    do {
+      queue.add(++turns, "another's", 10);
+    } while (!queue.takeNext().item().equals("second") && turns < 100);
+    assertTrue(turns < 10, turns + " turns");
+  }
+
+  @Test
   void largeAmountsLeaveRoomForOthers() {
     var shares = new Shares<String>(900);
     while (shares.tryTake("flood", 300)) assertTrue(shares.used() <= 800);
