@@ -22,15 +22,21 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Set;
 import lantern.bench.load.Plan.Address;
 import lantern.bench.report.Tally.Count;
+import lantern.bench.report.Tally.Time;
 import lantern.bench.workload.Stamp;
 import lantern.bench.workload.Workload.Publish;
 
-/** Publishes over a pool of connections, and retries as the contract says a publisher should. */
+/**
+ * Publishes over a pool of connections. It retries as the contract says a publisher should, or else
+ * as an impatient one does: at fixed times, whatever the answer was, and with no back-off.
+ */
 final class LanternOutlet implements Publishers.Outlet {
   private static final JsonFactory JSON = new JsonFactory();
   private static final int WAITING_MAX_EVENTS = 500_000;
@@ -40,19 +46,31 @@ final class LanternOutlet implements Publishers.Outlet {
   private static final long RETRY_REFUSED_FOR_MICROS = 10 * Crew.MICROS_A_SECOND;
   private static final long RETRY_UNKNOWN_FOR_MICROS = 30 * Crew.MICROS_A_SECOND;
 
-  /** It is {@code inDoubt} once any attempt may have been stored. */
-  private record Attempt(Stamp event, boolean inDoubt) {}
+  /** An attempt that waits longer than this for a connection counts as held up. */
+  private static final long HELD_UP_MICROS = 10_000;
+
+  /** An impatient publisher's attempt has failed if it finds no connection for this long. */
+  private static final long NO_CONNECTION_MICROS = 100_000;
+
+  /**
+   * @param inDoubt an earlier attempt may have been stored
+   * @param earlier how many attempts came before it
+   */
+  private record Attempt(Stamp event, boolean inDoubt, int earlier, long dueMicros) {}
 
   private final Publishers crew;
   private final Publish settings;
   private final List<Address> replicas;
   private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
-  private final ArrayDeque<Attempt> resting = new ArrayDeque<>();
+  private final PriorityQueue<Attempt> resting = new PriorityQueue<>(Comparator.comparingLong(Attempt::dueMicros));
   private final ArrayDeque<Line> free = new ArrayDeque<>();
   private final Set<Line> lines = new HashSet<>();
   private int dialled;
   private int unsettled;
   private long nextSweepMicros;
+
+  /** When something was last ready to go, and no connection was free. */
+  private long noneFreeAtMicros;
 
   LanternOutlet(Publishers crew, List<Address> replicas, int processIndex) {
     this.crew = crew;
@@ -68,25 +86,38 @@ final class LanternOutlet implements Publishers.Outlet {
       return;
     }
     unsettled++;
-    waiting.add(new Attempt(event, false));
+    waiting.add(new Attempt(event, false, 0, event.scheduledMicros()));
   }
 
   @Override
   public void flush(long nowMicros) {
     if (nowMicros >= nextSweepMicros) sweep(nowMicros);
-    long lingerMicros = settings.lingerMs() * 1000L;
-    while (!waiting.isEmpty() && !free.isEmpty()) {
-      boolean ripe = nowMicros - waiting.element().event().scheduledMicros() >= lingerMicros;
-      if (!ripe && waiting.size() < settings.array()) return;
-      free.remove().send(nowMicros);
+    while (!resting.isEmpty() && resting.element().dueMicros() <= nowMicros) {
+      waiting.add(resting.remove());
     }
+    while (!waiting.isEmpty()) {
+      long lateMicros = nowMicros - readyAtMicros(waiting.element());
+      if (lateMicros < 0 && waiting.size() < settings.array()) return;
+      if (!free.isEmpty()) {
+        free.remove().send(nowMicros);
+        continue;
+      }
+      noneFreeAtMicros = nowMicros;
+      if (!settings.givesUp() || lateMicros < NO_CONNECTION_MICROS) return;
+      crew.tally.add(Count.HELD_UP, 1);
+      failed(waiting.remove(), "no_connection");
+    }
+  }
+
+  private long readyAtMicros(Attempt attempt) {
+    return attempt.dueMicros() + settings.lingerMs() * 1000L;
   }
 
   private void sweep(long nowMicros) {
     nextSweepMicros = nowMicros + RETRY_MILLIS * 1000;
-    while (!resting.isEmpty()) waiting.addFirst(resting.removeLast());
+    long patienceMicros = settings.givesUp() ? settings.giveUpMs() * 1000L : ANSWER_WITHIN_MICROS;
     for (Line line : List.copyOf(lines)) {
-      boolean silent = nowMicros - line.sentMicros > ANSWER_WITHIN_MICROS;
+      boolean silent = nowMicros - line.sentMicros > patienceMicros;
       if (silent && !line.inFlight.isEmpty()) line.channel.close();
     }
     for (int missing = settings.connections() - lines.size(); missing > 0; missing--) {
@@ -110,15 +141,30 @@ final class LanternOutlet implements Publishers.Outlet {
     return unsettled == 0;
   }
 
+  private void acknowledged(Stamp event, long seq, long nowMicros) {
+    unsettled--;
+    crew.acknowledged(event, seq, nowMicros);
+    if (nowMicros - event.scheduledMicros() < settings.giveUpMs() * 1000L) {
+      crew.tally.add(Count.IN_TIME, 1);
+    }
+  }
+
   private void failed(Attempt attempt, String error) {
     boolean inDoubt = attempt.inDoubt() || error.equals("outcome_unknown");
-    boolean passing = error.equals("home_unreachable") || error.equals("not_ready");
-    long ageMicros = crew.now() - attempt.event().scheduledMicros();
-    boolean again =
-        inDoubt
-            ? settings.keys() && ageMicros < RETRY_UNKNOWN_FOR_MICROS
-            : passing && ageMicros < RETRY_REFUSED_FOR_MICROS;
-    var next = new Attempt(attempt.event(), inDoubt);
+    long scheduledMicros = attempt.event().scheduledMicros();
+    int made = attempt.earlier() + 1;
+    boolean again = !inDoubt || settings.keys();
+    long dueMicros = crew.now() + RETRY_MILLIS * 1000;
+    if (settings.givesUp()) {
+      again &= made < settings.tries();
+      dueMicros = Math.max(crew.now(), scheduledMicros + made * 1000L * settings.giveUpMs());
+    } else if (inDoubt) {
+      again &= crew.now() - scheduledMicros < RETRY_UNKNOWN_FOR_MICROS;
+    } else {
+      boolean passing = error.equals("home_unreachable") || error.equals("not_ready");
+      again = passing && crew.now() - scheduledMicros < RETRY_REFUSED_FOR_MICROS;
+    }
+    var next = new Attempt(attempt.event(), inDoubt, made, dueMicros);
     if (again) {
       crew.tally.add(Count.RETRIED, 1);
       resting.add(next);
@@ -171,6 +217,9 @@ final class LanternOutlet implements Publishers.Outlet {
           && body.readableBytes() < REQUEST_MAX_BYTES) {
         if (array) body.writeByte(inFlight.isEmpty() ? '[' : ',');
         inFlight.add(waiting.remove());
+        if (noneFreeAtMicros - readyAtMicros(inFlight.getLast()) > HELD_UP_MICROS) {
+          crew.tally.add(Count.HELD_UP, 1);
+        }
         write(inFlight.getLast().event(), body);
       }
       if (array) body.writeByte(']');
@@ -222,13 +271,10 @@ final class LanternOutlet implements Publishers.Outlet {
         if (name.equals("error")) error = answer.getText();
         answer.skipChildren();
       }
+      if (error.equals("overloaded")) crew.tally.record(Time.REFUSAL, nowMicros - sentMicros);
       for (int i = 0; i < events; i++) {
-        if (seq == 0) {
-          failed(inFlight.remove(), error);
-        } else {
-          unsettled--;
-          crew.acknowledged(inFlight.remove().event(), seq, nowMicros);
-        }
+        if (seq == 0) failed(inFlight.remove(), error);
+        else acknowledged(inFlight.remove().event(), seq, nowMicros);
       }
     }
   }

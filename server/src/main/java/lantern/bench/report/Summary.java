@@ -17,6 +17,7 @@ public final class Summary {
     Count.REFUSED,
     Count.UNKNOWN,
     Count.UNSENT,
+    Count.HELD_UP,
     Count.CONNECTED,
     Count.DROPPED,
     Count.TURNED_AWAY,
@@ -112,7 +113,15 @@ public final class Summary {
         phase.count(Count.ACKNOWLEDGED) / phase.seconds(),
         deliveries,
         mishaps(phase::count));
+    if (phase.count(Count.IN_TIME) > 0) {
+      out.printf(
+          Locale.ROOT,
+          "  goodput: %,d/s acknowledged in time, of %,d/s offered%n",
+          phase.count(Count.IN_TIME) / phase.seconds(),
+          phase.count(Count.SCHEDULED) / phase.seconds());
+    }
     spread("ack", phase, Time.ACK);
+    spread("429", phase, Time.REFUSAL);
     spread("replay after a broken connection", phase, Time.RESUMED);
     if (phase.latency().count() > 0) {
       out.printf(
@@ -141,6 +150,9 @@ public final class Summary {
         100 * phase.generatorBusy(),
         phase.times().get(Time.LATE),
         phase.generatorBound() ? "\n  THE GENERATOR WAS A BOTTLENECK: give it more cores" : "");
+    if (phase.count(Count.HELD_UP) > phase.count(Count.SCHEDULED) / 100) {
+      out.println("  THE GENERATOR RAN OUT OF CONNECTIONS: raise publish.connections");
+    }
   }
 
   private void pairs(Stretch phase) {

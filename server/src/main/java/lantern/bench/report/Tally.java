@@ -20,11 +20,15 @@ public final class Tally {
   public enum Count {
     SCHEDULED,
     ACKNOWLEDGED,
+    /** Acknowledged within the time after which its publisher gives up. */
+    IN_TIME,
     RETRIED,
     REFUSED,
     UNKNOWN,
     /** Dropped unsent, because too many were already waiting for a connection. */
     UNSENT,
+    /** Attempts that were late, or never made, because every connection was in use. */
+    HELD_UP,
     DELIVERED,
     REPLAYED,
     CONNECTED,
@@ -39,6 +43,8 @@ public final class Tally {
   public enum Time {
     /** From the scheduled publish to its acknowledgement. */
     ACK,
+    /** From sending a request to its refusal as overloaded. */
+    REFUSAL,
     /** From the scheduled publish to its replay, for viewers whose connection broke. */
     RESUMED,
     /** From a storm's return until a viewer has all that it missed. */

@@ -49,12 +49,20 @@ public record Workload(
   /**
    * @param array the most events in a request; 1 sends them bare
    * @param connections for each process and home, with one request in flight on each
+   * @param giveUpMs if not 0, a request that is unanswered after this long has its connection
+   *     closed. An event that is not acknowledged is tried again at each multiple of this time
+   * @param tries the most attempts that such a publisher makes for an event
    */
   public record Publish(
-      double rate, double skew, boolean keys, int array, int lingerMs, int connections) {
+      double rate, double skew, boolean keys, int array, int lingerMs, int connections, int giveUpMs, int tries) {
     public Publish {
       require(rate >= 0 && connections >= 1, "publish needs rate >= 0 and connections >= 1");
       require(array >= 1 && array <= 1000, "publish.array must be from 1 to 1000");
+      require(giveUpMs >= 0 && tries >= 1, "publish needs give_up_ms >= 0 and tries >= 1");
+    }
+
+    public boolean givesUp() {
+      return giveUpMs > 0;
     }
   }
 

@@ -46,7 +46,7 @@ class WorkloadTest {
   @Test
   void changesOneSettingAndKeepsItsNeighbours() {
     Workload changed = WorkloadFile.parse("publish: {array: 7}", List.of("publish.rate=50"));
-    assertEquals(new Workload.Publish(50, 0.6, true, 7, 0, 64), changed.publish());
+    assertEquals(new Workload.Publish(50, 0.6, true, 7, 0, 64, 0, 5), changed.publish());
   }
 
   @Test
