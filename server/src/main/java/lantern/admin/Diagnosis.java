@@ -30,8 +30,6 @@ import lantern.net.NetworkReport;
 final class Diagnosis {
   private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(7);
 
-  private static final int REFUSED_NAMED_MAX = 3;
-
   static final Comparator<String> NUMBERS_IN_ORDER =
       Comparator.comparingInt(String::length).thenComparing(Function.identity());
 
@@ -196,11 +194,10 @@ final class Diagnosis {
   }
 
   private void checkLimits(ReplicaState state) {
-    for (var refused : state.refused().stream().limit(REFUSED_NAMED_MAX).toList()) {
-      note(
-          state,
-          "refuses the project %s, at the limit on %s"
-              .formatted(refused.project(), refused.limit()));
+    Refusing.describe(state.refused()).forEach(what -> note(state, what));
+    for (var gateway : state.gateways()) {
+      Refusing.describe(gateway.refused())
+          .forEach(what -> note(state.region(), gateway.gateway(), what));
     }
     for (var usage : state.limits()) {
       if (usage.runsShort())

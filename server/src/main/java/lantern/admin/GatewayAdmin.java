@@ -64,7 +64,8 @@ public final class GatewayAdmin {
         clients.deliveries(),
         clients.resets(),
         System.currentTimeMillis(),
-        stopping);
+        stopping,
+        parts.meters.refusals.recent(System.nanoTime()));
   }
 
   private long uptimeMillis() {

@@ -195,6 +195,7 @@ record Reading(
             its.resets()),
         its.atEpochMillis(),
         its.stopping(),
+        its.refused(),
         goneMs);
   }
 

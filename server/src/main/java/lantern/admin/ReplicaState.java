@@ -82,7 +82,12 @@ public record ReplicaState(
       Clients clients,
       long atEpochMs,
       boolean stopping,
-      @Nullable Long goneMs) {}
+      List<Refusals.Refused> refused,
+      @Nullable Long goneMs) {
+    public Gateway {
+      refused = Objects.requireNonNullElse(refused, List.of());
+    }
+  }
 
   /**
    * It keeps the other homes' lanes whose numbers are {@code number}, modulo {@code count}.

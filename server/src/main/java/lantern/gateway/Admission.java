@@ -5,7 +5,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import lantern.cluster.Region;
 import lantern.delivery.ErrorCode;
 import lantern.meter.Meters;
 import lantern.meter.Usage;
@@ -31,6 +30,7 @@ final class Admission {
   }
 
   final OpenSockets sockets;
+  final Turnstile turnstile;
 
   /** Sockets that have shown no token. */
   final LongAdder strangers = new LongAdder();
@@ -53,13 +53,13 @@ final class Admission {
   private volatile boolean stopping;
   private volatile boolean takesPublishes = true;
 
-  Admission(Limits limits, Region region, BooleanSupplier ready, Meters meters) {
+  Admission(Limits limits, BooleanSupplier ready, Meters meters) {
     this.sockets = new OpenSockets(limits.sockets());
+    this.turnstile = new Turnstile(limits.shards(), System.nanoTime());
     this.connections = new Allowance(limits.sockets());
     this.subscriptions = new Allowance(limits.subscriptions());
     this.meters = meters;
-    this.publishBytes =
-        new InFlight(limits.publishBytes(), limits.shards(), region, System::nanoTime);
+    this.publishBytes = new InFlight(limits.publishBytes());
     this.historyPages = new HeldPages(limits.historyBytes());
     this.ready = ready;
     meters.watch(sockets::usage);

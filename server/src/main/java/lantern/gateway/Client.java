@@ -37,6 +37,9 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   /** The message is released afterwards. */
   abstract void read(Object message);
 
+  /** Called when its socket has nothing more for now. */
+  void finishedReading() {}
+
   abstract void closed();
 
   /** About how much memory it holds with plain input that has not been dealt with. */
@@ -97,6 +100,7 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
     if (wire.channel().isActive()) shard.heldInput.measure(this);
+    finishedReading();
   }
 
   @Override

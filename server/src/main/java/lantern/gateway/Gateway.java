@@ -79,8 +79,9 @@ public final class Gateway implements AutoCloseable {
       Meters meters) {}
 
   private final Limits limits;
+  private final Screen screen;
   final Admission admission;
-  private final Counters publishResults = Publishes.newResults();
+  private final Counters publishResults = PublishReplies.newResults();
   private final SpillFile spill;
   private final EventLoopGroup loops;
   private final EventLoopGroup publisherLoops;
@@ -89,7 +90,8 @@ public final class Gateway implements AutoCloseable {
 
   private Gateway(Parts parts, Limits limits, Transport transport) {
     this.limits = limits;
-    this.admission = new Admission(limits, parts.region(), parts.ready(), parts.meters());
+    this.admission = new Admission(limits, parts.ready(), parts.meters());
+    this.screen = new Screen(admission, parts.topology().regions());
     this.spill = new SpillFile(parts.spillFile(), parts.diskHasRoom());
     int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -106,10 +108,16 @@ public final class Gateway implements AutoCloseable {
             count - limits.shards(), threads, transport.forPublishers());
     for (int i = 0; i < count; i++) {
       EventLoop loop = (i < limits.shards() ? loops : publisherLoops).next();
-      Publisher publisher =
-          i < limits.shards() ? parts.publisher() : new Pacer(parts.publisher(), loop);
       shards.add(
-          new Shard(loop, parts, publisher, limits, admission, publishResults, spill, pressure));
+          new Shard(
+              loop,
+              parts,
+              i >= limits.shards(),
+              limits,
+              admission,
+              publishResults,
+              spill,
+              pressure));
     }
     this.listener = transport.newListener();
   }
@@ -139,7 +147,7 @@ public final class Gateway implements AutoCloseable {
     listener.config().setRecvByteBufAllocator(accepts);
     var forAnyone = shards.subList(0, limits.shards());
     var forPublishers = shards.subList(limits.shards(), shards.size());
-    listener.pipeline().addLast(new Listener(forAnyone, forPublishers, admission.sockets));
+    listener.pipeline().addLast(new Listener(forAnyone, forPublishers, admission, screen));
     loops.register(listener).syncUninterruptibly();
     Throwable failure = listener.bind(address).awaitUninterruptibly().cause();
     if (failure == null) return;

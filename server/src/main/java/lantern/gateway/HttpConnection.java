@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.TooLongFrameException;
@@ -21,7 +22,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Optional;
 import java.util.Set;
 import lantern.access.Access;
-import lantern.access.Grant;
 import lantern.access.Verdict;
 import lantern.delivery.ErrorCode;
 import lantern.gateway.wire.Transport;
@@ -29,7 +29,7 @@ import lantern.gateway.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's HTTP requests, until one of them turns it into a subscriber. */
-final class HttpConnection extends Client {
+final class HttpConnection extends Client implements Publishes.Asker {
   private static final Set<String> SUBSCRIBER_PATHS = Set.of("/v1/ws", "/v1/events");
   private static final String REFUSAL_HEADER = "lantern-refusal";
 
@@ -46,7 +46,7 @@ final class HttpConnection extends Client {
   private sealed interface Reading {
     record Head() implements Reading {}
 
-    record Publish(Exchange exchange, Grant grant, Upload upload) implements Reading {}
+    record Publish(Exchange exchange, Upload upload) implements Reading {}
 
     /** The end of a request to subscribe, after which the connection changes hands. */
     record Upgrade(HttpRequest request, Subscriber subscriber) implements Reading {}
@@ -61,12 +61,16 @@ final class HttpConnection extends Client {
   private final long openedNanos = System.nanoTime();
   private boolean hadRequest;
 
+  /** How long its first request waited to be accepted, if that is known. */
+  private long unreadNanos;
+
   /** When the last request's head or a part of its body came. */
   private long heardNanos;
 
   private HttpConnection(Shard shard, Wire wire) {
     super(shard, wire);
-    this.decoder = new RequestDecoder(wire.valve);
+    this.decoder = new RequestDecoder(wire.valve, this::skim);
+    this.unreadNanos = Screen.waitedNanos(wire.channel());
     this.replies = new ReplyQueue(wire, this::hangUp);
   }
 
@@ -140,7 +144,7 @@ final class HttpConnection extends Client {
     Refusal refusal = shard.admission.refuse(Admission.Reason.MEMORY);
     if (reading instanceof Reading.Publish publish) {
       publish.upload.release();
-      shard.publishes.countRefused(refusal);
+      shard.publishes.replies.countRefused(refusal);
       refuse(publish.exchange, refusal, true);
     } else {
       reading = new Reading.Nothing();
@@ -149,6 +153,11 @@ final class HttpConnection extends Client {
     if (decoder != null) wire.remove(decoder);
     decoder = null;
     if (wire.isBlocked()) wire.channel().close();
+  }
+
+  /** No token is checked, so this is only for a connection that has shown one. */
+  private boolean skim(ByteBuf in) {
+    return reading instanceof Reading.Head && hasShare() && shard.publishes.skim(in, this);
   }
 
   private void begin(HttpRequest request) {
@@ -186,7 +195,7 @@ final class HttpConnection extends Client {
       if (bar.isPresent()) throw Admission.asRefusal(bar.get());
       route(request, path, exchange);
     } catch (Refusal refusal) {
-      if (path.equals("/v1/publish")) shard.publishes.countRefused(refusal);
+      if (path.equals("/v1/publish")) shard.publishes.replies.countRefused(refusal);
       // Its body may be endless, or held back for a 100 Continue that will not come. And
       // refusing each of a long pipeline would add to an overload.
       refuse(exchange, refusal, !isRead(request) || refusal.code() == ErrorCode.OVERLOADED);
@@ -249,7 +258,7 @@ final class HttpConnection extends Client {
     Upload.checkLength(HttpUtil.getContentLength(request, 0L));
     var upload = new Upload(shard.admission, token.grant());
     exchange.whenOver(upload::release);
-    reading = new Reading.Publish(exchange, token.grant(), upload);
+    reading = new Reading.Publish(exchange, upload);
     if (replies.size() == 1 && HttpUtil.is100ContinueExpected(request)) {
       wire.put(CONTINUE);
       wire.flush();
@@ -260,26 +269,65 @@ final class HttpConnection extends Client {
     boolean whole = part instanceof LastHttpContent;
     if (whole) reading = publish.exchange.last ? new Reading.Nothing() : new Reading.Head();
     try {
-      publish.upload.append(part.content(), whole);
-      if (whole)
-        shard.publishes.publish(
-            publish.upload, publish.grant, wire.valve, reply -> answer(publish.exchange, reply));
+      publish.upload.append(
+          part.content(), whole, upload -> shard.publishes.turnsAway(upload, this));
+      if (whole) shard.publishes.publish(publish.upload, publish.exchange, this);
     } catch (Refusal refusal) {
-      shard.publishes.countRefused(refusal);
+      shard.publishes.replies.countRefused(refusal);
       refuse(publish.exchange, refusal, !whole);
     }
   }
 
+  @Override
+  public void answerNext(Reply reply) {
+    heardNanos = System.nanoTime();
+    Exchange exchange = replies.add();
+    giveWayIfRefused(reply);
+    exchange.answer(reply);
+  }
+
+  @Override
+  public long unreadNanos() {
+    return unreadNanos;
+  }
+
+  @Override
+  void finishedReading() {
+    if (hadRequest) unreadNanos = 0;
+    shard.publishes.beat.beatIfDue();
+  }
+
+  @Override
+  public boolean hasLeft() {
+    return !wire.channel().isActive();
+  }
+
+  @Override
+  public @Nullable Runnable holdReplies() {
+    return hasLeft() ? null : replies.hold();
+  }
+
   /** A publish cannot be refused once it is stored, so a reply that has to wait is held input. */
-  private void answer(Exchange exchange, Reply reply) {
+  @Override
+  public void answer(Exchange exchange, Reply reply) {
     replies.countUntilOver(exchange, reply.body().length);
+    giveWayIfRefused(reply);
     exchange.answer(reply);
     if (wire.channel().isActive()) shard.heldInput.measure(this);
+  }
+
+  /** Publishers that are being refused open ever more sockets, and could leave viewers none. */
+  private void giveWayIfRefused(Reply reply) {
+    if (!reply.isOverloaded() || !shard.admission.sockets.areScarce()) return;
+    if (!(reading instanceof Reading.Head)) return;
+    reading = new Reading.Nothing();
+    replies.takeNoMore();
   }
 
   private void handOver(Reading.Upgrade upgrade) {
     reading = new Reading.Nothing();
     cancelAlarm();
+    shard.admission.turnstile.refund();
     ChannelPipeline pipeline = wire.channel().pipeline();
     upgrade.subscriber.takeOver(upgrade.request);
     // In this order, bytes that the decoder holds reach the subscriber as they are.

@@ -17,24 +17,38 @@ final class Listener extends ChannelInboundHandlerAdapter {
   private final List<Shard> shards;
   private final List<Shard> publishers;
   private final OpenSockets sockets;
+  private final Turnstile turnstile;
+  private final Screen screen;
   private final ChannelFutureListener uncount;
   private int next;
 
-  Listener(List<Shard> shards, List<Shard> publishers, OpenSockets sockets) {
+  Listener(List<Shard> shards, List<Shard> publishers, Admission admission, Screen screen) {
     this.shards = shards;
     this.publishers = publishers;
-    this.sockets = sockets;
+    this.sockets = admission.sockets;
+    this.turnstile = admission.turnstile;
+    this.screen = screen;
     this.uncount = _ -> sockets.closed();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     var channel = (Channel) accepted;
+    var verdict = screen.judge(channel, System.nanoTime());
+    if (verdict != Screen.Verdict.NOWHERE) deal(channel, verdict == Screen.Verdict.PUBLISHERS);
+    if (mustWait() && context.channel().config().isAutoRead()) pause(context, PAUSE_MILLIS);
+  }
+
+  private void deal(Channel channel, boolean isPublisher) {
     sockets.accepted();
     channel.closeFuture().addListener(uncount);
     next = (next + 1) % shards.size();
-    shards.get(next).adopt(channel, publishers.get(next % publishers.size()));
-    if (sockets.areAtCeiling()) pause(context, PAUSE_MILLIS);
+    Shard forPublishers = publishers.get(next % publishers.size());
+    (isPublisher ? forPublishers : shards.get(next)).adopt(channel, forPublishers);
+  }
+
+  private boolean mustWait() {
+    return sockets.areAtCeiling() || turnstile.isShut(System.nanoTime());
   }
 
   @Override
@@ -49,7 +63,7 @@ final class Listener extends ChannelInboundHandlerAdapter {
     Runnable lookAgain =
         () -> {
           sockets.review();
-          if (sockets.areAtCeiling()) pause(context, PAUSE_MILLIS);
+          if (mustWait()) pause(context, PAUSE_MILLIS);
           else context.channel().config().setAutoRead(true);
         };
     context.executor().schedule(lookAgain, millis, MILLISECONDS);

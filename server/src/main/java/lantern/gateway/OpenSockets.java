@@ -42,13 +42,17 @@ final class OpenSockets {
 
   /** Counting files takes milliseconds, so it is done elsewhere, and only when it may matter. */
   void review() {
-    if (open.get() < max * 3 / 4 || System.nanoTime() - countedNanos < COUNT_EVERY_NANOS) return;
+    if (!areScarce() || System.nanoTime() - countedNanos < COUNT_EVERY_NANOS) return;
     countedNanos = System.nanoTime();
     GlobalEventExecutor.INSTANCE.execute(this::countFiles);
   }
 
   long count() {
     return open.get();
+  }
+
+  boolean areScarce() {
+    return open.get() >= max * 3 / 4;
   }
 
   boolean areTooMany() {

@@ -1,190 +1,199 @@
 package lantern.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import lantern.access.Grant;
+import java.util.concurrent.ScheduledFuture;
+import lantern.cluster.Region;
 import lantern.delivery.ErrorCode;
-import lantern.gateway.wire.Valve;
+import lantern.publish.Door;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
-import lantern.publish.Publisher;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
+import org.jspecify.annotations.Nullable;
 
-/** Answers {@code POST /v1/publish}. */
-record Publishes(
-    Publisher publisher,
-    TopicNames names,
-    Admission admission,
-    Counters results,
-    ScheduledExecutorService loop) {
-  private static final int FAILED_DEPENDENCY = 424;
+/** Takes one thread's requests to {@code POST /v1/publish} through its door, and answers them. */
+final class Publishes {
+  /** The connection that a request came on. */
+  interface Asker {
+    boolean hasLeft();
 
-  /** Of a usual event's result. */
-  private static final long RESULT_BYTES = 128;
+    /** How long the request is known to have waited before the loop could see it. */
+    long unreadNanos();
 
-  /** So that a client which retries at once does not feed the overload, nor come in waves. */
-  private static final long FLOOD_ANSWER_MAX_MILLIS = 4000;
+    void answer(Exchange exchange, Reply reply);
 
-  /** Long enough for a sudden flood to fill its share with text that has cost nothing to parse. */
-  private static final long POSTPONE_MILLIS = 100;
+    /** Answers a request that was never decoded, in its turn. */
+    void answerNext(Reply reply);
 
-  static Counters newResults() {
-    return new Counters(
-        Stream.of(
-            "stored",
-            "duplicate",
-            "overloaded",
-            "home_unreachable",
-            "not_ready",
-            "outcome_unknown"));
+    /** Sends no reply until the result is run. Null if it is holding its replies already. */
+    @Nullable Runnable holdReplies();
+  }
+
+  /** Refusals that fall due within this time share a beat. */
+  private static final long ALARM_MIN_NANOS = 2_000_000;
+
+  final PublishReplies replies;
+  final Beat beat;
+
+  private final TopicNames names;
+  private final List<Region> homes;
+  private final Admission admission;
+  private final ScheduledExecutorService loop;
+  private final Door door;
+  private final Brake brake = new Brake(System.nanoTime());
+  private final RefusedLately refusedLately = new RefusedLately();
+  private @Nullable ScheduledFuture<?> alarm;
+  private long alarmAtNanos;
+
+  /**
+   * @param isForPublishers the loop serves no subscribers
+   */
+  Publishes(
+      Gateway.Parts parts,
+      Admission admission,
+      Counters results,
+      ScheduledExecutorService loop,
+      boolean isForPublishers) {
+    this.names = new TopicNames(parts.topology());
+    this.homes = parts.topology().regions();
+    this.admission = admission;
+    this.loop = loop;
+    this.replies = new PublishReplies(results, admission.meters.refusals);
+    this.beat = new Beat(parts.publisher(), loop, isForPublishers, this::turn);
+    this.door = new Door(beat, admission.publishBytes, parts.region(), System::nanoTime);
+  }
+
+  /** Whether the request will be refused, whatever the rest of its text is. */
+  boolean turnsAway(Upload upload, Asker asker) {
+    return door.isRefusing()
+        && upload.opening(homes) instanceof Opening it
+        && turnsAway(it, upload.length(), asker);
   }
 
   /**
-   * @param valve is paused while the request waits, so that the next one does not overtake it
+   * The same for a request that has not been decoded. If so, it is stepped over and answered. Each
+   * of a long pipeline then costs a fraction of what decoding it would.
    */
-  void publish(Upload upload, Grant grant, Valve valve, Consumer<Reply> answer) throws Refusal {
+  boolean skim(ByteBuf in, Asker asker) {
+    if (!door.isRefusing() || !(PlainPublish.at(in) instanceof PlainPublish plain)) return false;
+    var opening = Opening.of(plain.body(), homes);
+    if (opening == null || !turnsAway(opening, plain.body().length(), asker)) return false;
+    in.skipBytes(plain.bytes());
+    slowDown(asker, plain.bytes(), cameAtNanos(asker));
+    asker.answerNext(refusalOf(opening));
+    return true;
+  }
+
+  /** Takes a request whose text is whole. */
+  void publish(Upload upload, Exchange exchange, Asker asker) throws Refusal {
     if (!admission.takesPublishes()) throw admission.refuse(Admission.Reason.STOPPING);
-    if (!upload.isShed()) upload.finish();
-    var endOfWait = upload.postpone();
-    if (endOfWait.isEmpty()) {
-      take(upload, grant, answer);
-      return;
+    upload.finish();
+    var call = new Call(upload, exchange, asker);
+    if (upload.isTurnedAway()) {
+      call.refuse();
+    } else if (!door.isOpen() && upload.opening(homes) instanceof Opening opening) {
+      door.knock(opening.party(), upload.length(), call.askedAtNanos, call);
+    } else {
+      door.publish(call.parse(), call.askedAtNanos, call::answer);
     }
-    valve.pause();
-    Runnable later =
-        () -> {
-          endOfWait.get().run();
-          valve.unpause();
-          try {
-            take(upload, grant, answer);
-          } catch (Refusal refusal) {
-            countRefused(refusal);
-            answer.accept(Reply.of(refusal));
-          }
-        };
-    loop.schedule(later, POSTPONE_MILLIS, MILLISECONDS);
   }
 
-  private void take(Upload upload, Grant grant, Consumer<Reply> answer) throws Refusal {
-    if (upload.isShed()) {
-      var refusal =
-          new Refusal(
-              ErrorCode.OVERLOADED, "not stored: this project has too much waiting; retry later");
-      countRefused(refusal);
-      long waitMillis = ThreadLocalRandom.current().nextLong(FLOOD_ANSWER_MAX_MILLIS);
-      loop.schedule(() -> answer.accept(Reply.of(refusal)), waitMillis, MILLISECONDS);
-      return;
+  private long cameAtNanos(Asker asker) {
+    return beat.polledAtNanos() - asker.unreadNanos();
+  }
+
+  private boolean turnsAway(Opening opening, int bytes, Asker asker) {
+    boolean isRetry = refusedLately.contains(opening.identity());
+    return door.turnsAway(opening.party(), bytes, isRetry, cameAtNanos(asker));
+  }
+
+  private Reply refusalOf(Opening opening) {
+    refusedLately.add(opening.identity());
+    return replies.turnedAway(opening.party());
+  }
+
+  private void slowDown(Asker asker, int requestBytes, long askedAtNanos) {
+    if (asker.holdReplies() instanceof Runnable release) {
+      brake.add(release, requestBytes, askedAtNanos, System.nanoTime());
     }
-    PublishBody body = upload.parse(names);
-    var drafts = new ArrayList<Draft>(body.drafts().size());
-    for (Draft draft : body.drafts()) {
-      if (!grant.mayPublish(draft.topic())) {
-        String advice = "the token's publish patterns do not cover " + draft.topic();
-        throw new Refusal(ErrorCode.FORBIDDEN, advice);
+  }
+
+  private void turn() {
+    long nowNanos = System.nanoTime();
+    long nextNanos = Math.min(door.turn(nowNanos), brake.turn(nowNanos));
+    if (door.hasWaiting() || brake.isHolding()) admission.turnstile.noteCrowd(nowNanos);
+    if (nextNanos == Long.MAX_VALUE || (alarm != null && alarmAtNanos <= nextNanos)) return;
+    if (alarm != null) alarm.cancel(false);
+    alarmAtNanos = nextNanos;
+    alarm = loop.schedule(this::ring, Math.max(nextNanos - nowNanos, ALARM_MIN_NANOS), NANOSECONDS);
+  }
+
+  private void ring() {
+    alarm = null;
+    beat.wake();
+  }
+
+  /** One request, from its last byte until its reply. */
+  private final class Call implements Door.Caller {
+    final long askedAtNanos;
+    private final Upload upload;
+    private final Exchange exchange;
+    private final Asker asker;
+    private @Nullable PublishBody body;
+
+    Call(Upload upload, Exchange exchange, Asker asker) {
+      this.upload = upload;
+      this.exchange = exchange;
+      this.asker = asker;
+      this.askedAtNanos = cameAtNanos(asker);
+    }
+
+    List<Draft> parse() throws Refusal {
+      body = upload.parse(names);
+      var drafts = new ArrayList<Draft>(body.drafts().size());
+      for (Draft draft : body.drafts()) {
+        if (!upload.grant.mayPublish(draft.topic())) {
+          String advice = "the token's publish patterns do not cover " + draft.topic();
+          throw new Refusal(ErrorCode.FORBIDDEN, advice);
+        }
+        boolean maySkip = draft.isReset() && upload.grant.maySkipNumbers(draft.topic());
+        drafts.add(maySkip ? draft.allowedToSkip() : draft);
       }
-      boolean maySkip = draft.isReset() && grant.maySkipNumbers(draft.topic());
-      drafts.add(maySkip ? draft.allowedToSkip() : draft);
+      return drafts;
     }
-    long askedNanos = System.nanoTime();
-    publisher.publish(
-        drafts,
-        outcomes ->
-            loop.execute(
-                () -> {
-                  admission.meters.acknowledgement.add(
-                      System.nanoTime() - askedNanos, outcomes.size());
-                  answer.accept(reply(body, outcomes));
-                }));
-  }
 
-  void countRefused(Refusal refusal) {
-    results.add(JsonWriter.wireName(refusal.code()), 1);
-  }
-
-  private Reply reply(PublishBody body, List<Outcome> outcomes) {
-    var json = new JsonWriter(RESULT_BYTES * outcomes.size());
-    if (body.isArray()) json.open('[');
-    int status = 200;
-    int stored = 0;
-    for (int i = 0; i < outcomes.size(); i++) {
-      Outcome outcome = outcomes.get(i);
-      int own = write(json, body.drafts().get(i), outcome);
-      if (own != 200) status = body.isArray() ? FAILED_DEPENDENCY : own;
-      if (outcome instanceof Outcome.Stored done && !done.duplicate()) stored++;
-    }
-    results.add("stored", stored);
-    return Reply.json(status, body.isArray() ? json.close(']') : json);
-  }
-
-  /** One concatenation, since this is done for every event. */
-  private static String stored(Topic topic, Cursor cursor, boolean duplicate) {
-    return "{\"topic\":\""
-        + JsonWriter.escape(topic.name())
-        + "\",\"seq\":"
-        + cursor.seq()
-        + ",\"cursor\":\""
-        + cursor
-        + "\",\"duplicate\":"
-        + duplicate
-        + "}";
-  }
-
-  /** Returns the status that this outcome has when it stands alone. */
-  private int write(JsonWriter json, Draft draft, Outcome outcome) {
-    return switch (outcome) {
-      case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
-        json.rawElement(stored(draft.topic(), cursor, duplicate));
-        if (duplicate) results.add("duplicate", 1);
-        yield 200;
+    @Override
+    public List<Draft> drafts() {
+      try {
+        if (!asker.hasLeft()) return parse();
+        refuse();
+      } catch (Refusal refusal) {
+        replies.countRefused(refusal);
+        send(Reply.of(refusal));
       }
-      case Outcome.WrongSeq(long head) ->
-          failed(
-              about(draft, json).member("head", head),
-              ErrorCode.WRONG_SEQ,
-              "a seq given for this topic was not the next number, so nothing was stored on it");
-      case Outcome.Refused.OVERLOADED -> shed(json, draft, "publish_bytes", "too much is waiting");
-      case Outcome.Refused.NO_DISK_SPACE -> shed(json, draft, "disk", "disks are full");
-      case Outcome.Refused.TOO_MANY_TOPICS ->
-          shed(json, draft, "topics_in_memory", "new topics come faster than disks take them");
-      case Outcome.Refused.TOO_MANY_KEYS ->
-          shed(json, draft, "keys", "this project has used its share of the memory for keys");
-      case Outcome.Refused.MAY_NOT_SKIP ->
-          failed(
-              about(draft, json),
-              ErrorCode.FORBIDDEN,
-              "not stored: a reset that skips numbers needs this topic in the token's reset grant");
-      case Outcome.Refused.HOME_UNREACHABLE ->
-          failed(
-              about(draft, json),
-              ErrorCode.HOME_UNREACHABLE,
-              "not stored: the home cannot be reached, or has no majority; retry later");
-      case Outcome.Unknown() ->
-          failed(
-              about(draft, json),
-              ErrorCode.OUTCOME_UNKNOWN,
-              "perhaps stored: retry with the same key or seq before this topic's next event");
-    };
-  }
+      return List.of();
+    }
 
-  private static JsonWriter about(Draft draft, JsonWriter json) {
-    return json.open('{').member("topic", draft.topic().name());
-  }
+    @Override
+    public void answer(List<Outcome> outcomes) {
+      admission.meters.acknowledgement.add(System.nanoTime() - askedAtNanos, outcomes.size());
+      send(replies.of(requireNonNull(body), outcomes));
+    }
 
-  private int shed(JsonWriter json, Draft draft, String limit, String why) {
-    admission.meters.refusals.add(draft.topic().project(), limit, 1, System.nanoTime());
-    return failed(about(draft, json), ErrorCode.OVERLOADED, "not stored: " + why + "; retry later");
-  }
+    @Override
+    public void refuse() {
+      var opening = requireNonNull(upload.opening(homes));
+      upload.discardText();
+      send(refusalOf(opening));
+    }
 
-  private int failed(JsonWriter json, ErrorCode code, String advice) {
-    Reply.error(json, code, advice).close('}');
-    results.add(JsonWriter.wireName(code), 1);
-    return code.httpStatus();
+    private void send(Reply reply) {
+      if (reply.isOverloaded()) slowDown(asker, upload.length(), askedAtNanos);
+      asker.answer(exchange, reply);
+    }
   }
 }

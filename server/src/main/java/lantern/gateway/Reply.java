@@ -46,24 +46,35 @@ record Reply(int status, String headers, byte[] body) {
     return json.member("error", code).member("message", advice);
   }
 
+  boolean isOverloaded() {
+    return status == ErrorCode.OVERLOADED.httpStatus();
+  }
+
   Reply with(String headerLines) {
     return new Reply(status, headers + headerLines, body);
   }
 
   void writeTo(Wire wire, Exchange exchange) {
-    String head =
-        "HTTP/1.1 "
-            + status
-            + " "
-            + HttpResponseStatus.valueOf(status).reasonPhrase()
-            + "\r\n"
-            + headers
-            + (exchange.forPage ? CORS : "")
-            + (exchange.last ? "connection: close\r\n" : "")
-            + "content-length: "
-            + body.length
-            + "\r\n\r\n";
-    wire.put(head.getBytes(ISO_8859_1));
+    wire.put(head(exchange.forPage, exchange.last).getBytes(ISO_8859_1));
     if (!exchange.withoutBody) wire.put(body);
+  }
+
+  /** All its bytes, for any client. */
+  byte[] asLastOnItsConnection() {
+    return (head(true, true) + new String(body, ISO_8859_1)).getBytes(ISO_8859_1);
+  }
+
+  private String head(boolean forPage, boolean last) {
+    return "HTTP/1.1 "
+        + status
+        + " "
+        + HttpResponseStatus.valueOf(status).reasonPhrase()
+        + "\r\n"
+        + headers
+        + (forPage ? CORS : "")
+        + (last ? "connection: close\r\n" : "")
+        + "content-length: "
+        + body.length
+        + "\r\n\r\n";
   }
 }

@@ -2,6 +2,7 @@ package lantern.gateway;
 
 import java.util.ArrayDeque;
 import lantern.gateway.wire.Wire;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one connection's replies in the order of its requests, however they were answered. */
 final class ReplyQueue {
@@ -16,8 +17,10 @@ final class ReplyQueue {
   private final Runnable onAnswer = this::sendAnswered;
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(1);
 
-  /** The first exchange's reply is with the wire, which has yet to pass it on. */
-  private boolean firstWritten;
+  /** So many of the first exchanges' replies are with the wire, which has yet to pass them on. */
+  private int written;
+
+  private boolean isHeld;
 
   /** Requests are read again once no more than this many await their reply. */
   private int resumeAt = MAX_PIPELINED / 2;
@@ -64,25 +67,42 @@ final class ReplyQueue {
     return exchanges.size();
   }
 
+  /** Sends nothing until the result is run. Null if it is being held already. */
+  @Nullable Runnable hold() {
+    if (isHeld) return null;
+    isHeld = true;
+    return () -> {
+      isHeld = false;
+      sendAnswered();
+    };
+  }
+
   /** Once the channel is closed, this lets go of exchanges as they are answered. */
   void sendAnswered() {
-    while (!exchanges.isEmpty()) {
-      Exchange first = exchanges.getFirst();
-      Reply reply = first.reply();
-      if (reply == null) break;
+    while (!exchanges.isEmpty() && exchanges.getFirst().reply() != null) {
       if (wire.channel().isActive()) {
-        if (!firstWritten && !wire.hasRoomFor(reply.body())) break;
-        if (!firstWritten) reply.writeTo(wire, first);
-        firstWritten = true;
-        if (!wire.flush()) break;
+        if (written == 0 && !isHeld) writeAnswered();
+        if (written == 0 || !wire.flush()) return;
       }
-      firstWritten = false;
-      exchanges.removeFirst().end();
+      written = Math.max(0, written - 1);
+      Exchange first = exchanges.removeFirst();
+      first.end();
       if (first.last) afterLast.run();
       if (exchanges.size() <= resumeAt) {
         resumeAt = MAX_PIPELINED / 2;
         wire.valve.open();
       }
+    }
+  }
+
+  /** Replies that are ready together share a write. */
+  private void writeAnswered() {
+    for (Exchange exchange : exchanges) {
+      if (!(exchange.reply() instanceof Reply reply)) return;
+      if (written == 0 ? !wire.hasRoomFor(reply.body()) : !wire.fitsWhole(reply.body())) return;
+      reply.writeTo(wire, exchange);
+      written++;
+      if (exchange.last) return;
     }
   }
 }

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.function.Predicate;
 import lantern.gateway.wire.ProxyProtocol;
 import lantern.gateway.wire.Valve;
 
@@ -25,6 +26,7 @@ final class RequestDecoder extends HttpRequestDecoder {
           .setMaxChunkSize(64 * 1024);
 
   private final Valve valve;
+  private final Predicate<ByteBuf> skim;
   private int headers;
 
   private boolean inBody;
@@ -34,9 +36,13 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   private int largestHeadBytes;
 
-  RequestDecoder(Valve valve) {
+  /**
+   * @param skim is offered each request first, and says whether it has taken it off the buffer
+   */
+  RequestDecoder(Valve valve, Predicate<ByteBuf> skim) {
     super(DECODING);
     this.valve = valve;
+    this.skim = skim;
   }
 
   /** Netty parses in a buffer that never shrinks, and copies each header out of it. */
@@ -53,7 +59,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
-    if (valve.isShut()) return;
+    if (valve.isShut() || (!inBody && headBytes == 0 && skim.test(in))) return;
     if (largestHeadBytes == 0) ProxyProtocol.warnIfHeader(in);
     int before = in.readerIndex();
     super.decode(context, in, out);

@@ -11,13 +11,12 @@ import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.delivery.Delivery;
 import lantern.delivery.Tally;
+import lantern.gateway.wire.Newcomer;
 import lantern.gateway.wire.SpillFile;
 import lantern.gateway.wire.Tls;
 import lantern.gateway.wire.Valve;
 import lantern.gateway.wire.Wire;
 import lantern.gateway.wire.WriteBuffer;
-import lantern.publish.Door;
-import lantern.publish.Publisher;
 
 /** One event loop, with its connections and its delivery core. */
 final class Shard {
@@ -26,6 +25,9 @@ final class Shard {
   private static final int STARTS_AT_A_TIME = 16;
   private static final int TLS_STARTS_AT_A_TIME = 4;
   private static final long LOBBY_MAX_NANOS = SECONDS.toNanos(10);
+
+  /** After a longer wait, it is worth a system call to see whether the client is still there. */
+  private static final long LOBBY_BRIEF_NANOS = MILLISECONDS.toNanos(200);
 
   /** Waking costs as much as a few writes, so sessions that linger are served in small groups. */
   private static final long NAP_NANOS = MILLISECONDS.toNanos(2);
@@ -50,19 +52,21 @@ final class Shard {
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Runnable work = fatal(this::work);
   private final Pressure pressure;
+  private final boolean isForPublishers;
   private boolean hasAlarm;
   private volatile Tally tally = Tally.ZERO;
 
   Shard(
       EventLoop loop,
       Gateway.Parts parts,
-      Publisher publisher,
+      boolean isForPublishers,
       Limits limits,
       Admission admission,
       Counters results,
       SpillFile spill,
       Pressure pressure) {
     this.loop = loop;
+    this.isForPublishers = isForPublishers;
     this.pressure = pressure;
     this.parts = parts;
     this.admission = admission;
@@ -72,8 +76,7 @@ final class Shard {
     this.writeBuffer =
         new WriteBuffer(limits.unsentBytes(), limits.spillBytes(), spill, this::execute);
     this.names = new TopicNames(parts.topology());
-    this.publishes =
-        new Publishes(new Door(publisher, admission.publishBytes), names, admission, results, loop);
+    this.publishes = new Publishes(parts, admission, results, loop, isForPublishers);
     this.histories = new Histories(parts.topics(), parts.freshness(), names, admission, loop);
     this.delivery =
         new Delivery(
@@ -94,6 +97,7 @@ final class Shard {
    */
   void adopt(Channel channel, Shard publishers) {
     var arrival = new Arrival(channel, publishers, System.nanoTime());
+    admission.turnstile.inLobby.incrementAndGet();
     loop.execute(() -> lobby.addLast(arrival));
     wake();
   }
@@ -127,6 +131,7 @@ final class Shard {
     delivery.setLinger(
         pressure.lingerNanos(delivery.takeLiveTurns(), nowNanos), Pressure.WRITE_NANOS);
     tally = delivery.tally();
+    publishes.replies.report(nowNanos);
     wake();
   }
 
@@ -174,8 +179,11 @@ final class Shard {
     int starts = parts.tls().isPresent() ? TLS_STARTS_AT_A_TIME : STARTS_AT_A_TIME;
     for (; starts > 0 && !lobby.isEmpty(); starts--) {
       Arrival arrival = lobby.removeFirst();
+      admission.turnstile.inLobby.decrementAndGet();
       Channel channel = arrival.channel;
-      if (nowNanos - arrival.atNanos < LOBBY_MAX_NANOS) {
+      long waitedNanos = nowNanos - arrival.atNanos;
+      boolean hasLeft = waitedNanos > LOBBY_BRIEF_NANOS && Newcomer.of(channel).hasLeft();
+      if (waitedNanos < LOBBY_MAX_NANOS && !hasLeft) {
         start(arrival);
       } else {
         admission.count(Admission.Reason.HANDSHAKES);
@@ -189,7 +197,8 @@ final class Shard {
     parts.tls().ifPresent(current -> Tls.install(channel, current.get()));
     loop.register(channel);
     if (!channel.isOpen()) return;
-    channel.pipeline().addLast("dispatcher", new Dispatcher(arrival.publishers));
+    if (!isForPublishers)
+      channel.pipeline().addLast("dispatcher", new Dispatcher(arrival.publishers));
     serve(channel);
   }
 

@@ -1,19 +1,20 @@
 package lantern.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import java.util.Optional;
+import java.util.List;
+import java.util.function.Predicate;
 import lantern.access.Grant;
+import lantern.cluster.Region;
 import lantern.delivery.ErrorCode;
 import lantern.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A publish's body. While it arrives it is {@link HeldInput}; once parsed, its drafts are counted
- * at the door.
- */
+/** A publish's body. While it arrives it is {@link HeldInput}; once whole, the door counts it. */
 final class Upload {
-  /** A longer request is taken for a flood's if this much of it names no other project. */
+  /** A longer request is judged by this much of it. */
   private static final int OPENING_BYTES = 16 << 10;
 
   /** Enough for the first topic, if it comes before its data. */
@@ -21,13 +22,15 @@ final class Upload {
 
   private static final byte[] EMPTY = {};
 
+  final Grant grant;
+
   private final Admission admission;
-  private final Grant grant;
   private byte[] text = EMPTY;
   private int length;
   private @Nullable String project;
+  private @Nullable Opening opening;
   private boolean isFinished;
-  private boolean isShed;
+  private boolean isTurnedAway;
 
   Upload(Admission admission, Grant grant) {
     this.grant = grant;
@@ -40,30 +43,48 @@ final class Upload {
     }
   }
 
-  void append(ByteBuf part, boolean isLast) throws Refusal {
+  /**
+   * @param turnsAway is asked once, when the opening is here. If so, the rest is thrown away
+   */
+  void append(ByteBuf part, boolean isLast, Predicate<Upload> turnsAway) throws Refusal {
     checkLength((long) length + part.readableBytes());
-    if (!isShed && length < OPENING_BYTES && admission.publishBytes.isCrowded()) {
+    if (length < OPENING_BYTES) {
       keep(part, Math.min(part.readableBytes(), OPENING_BYTES - length));
-      if (isLast || length == OPENING_BYTES) shedIfFlood();
+      isTurnedAway = (isLast || length == OPENING_BYTES) && turnsAway.test(this);
+      if (isTurnedAway) text = EMPTY;
     }
-    if (isShed) length += part.readableBytes();
+    if (isTurnedAway) length += part.readableBytes();
     else keep(part, part.readableBytes());
   }
 
-  /** Its project has its share in flight, so it was read and thrown away. */
-  boolean isShed() {
-    return isShed;
+  boolean isTurnedAway() {
+    return isTurnedAway;
+  }
+
+  int length() {
+    return length;
   }
 
   int heldBytes() {
     return text.length;
   }
 
+  /** Null if it is not plain, or names a topic that is not the token's or has no home. */
+  @Nullable Opening opening(List<Region> homes) {
+    if (opening == null) {
+      String start = textUpTo(OPENING_BYTES);
+      if (Opening.firstTopic(start).filter(grant::mayPublish).isPresent()) {
+        opening = Opening.of(start, homes);
+      }
+    }
+    return opening;
+  }
+
   /** That of the topic which the text opens with, if that is plain and the token allows it. */
   @Nullable String project() {
     if (project == null && Math.min(length, text.length) >= FIRST_TOPIC_BYTES) {
       project =
-          SoleProject.firstTopic(text, FIRST_TOPIC_BYTES)
+          Opening.firstTopic(textUpTo(FIRST_TOPIC_BYTES))
               .filter(grant::mayPublish)
               .map(Topic::project)
               .orElse(null);
@@ -77,31 +98,25 @@ final class Upload {
     admission.publishes.incrementAndGet();
   }
 
-  /**
-   * If the text should wait unparsed, returns what ends the wait. It may then turn out to be shed.
-   */
-  Optional<Runnable> postpone() {
-    if (length < OPENING_BYTES || !(project() instanceof String own) || isShed)
-      return Optional.empty();
-    if (!admission.publishBytes.tryPostpone(own, length)) return Optional.empty();
-    return Optional.of(
-        () -> {
-          admission.publishBytes.resume(own, length);
-          shedIfFlood();
-        });
-  }
-
   /** The drafts take the text's place in memory. */
   PublishBody parse(TopicNames names) throws Refusal {
     byte[] whole = text;
-    text = EMPTY;
+    discardText();
     return PublishBody.parse(whole, length, names);
+  }
+
+  void discardText() {
+    text = EMPTY;
   }
 
   void release() {
     if (isFinished) admission.publishes.decrementAndGet();
     isFinished = false;
-    text = EMPTY;
+    discardText();
+  }
+
+  private String textUpTo(int bytes) {
+    return new String(text, 0, Math.min(Math.min(length, text.length), bytes), ISO_8859_1);
   }
 
   private void keep(ByteBuf part, int bytes) {
@@ -111,13 +126,5 @@ final class Upload {
     }
     part.readBytes(text, length, bytes);
     length = needed;
-  }
-
-  private void shedIfFlood() {
-    String sole = SoleProject.of(text, Math.min(length, OPENING_BYTES)).orElse(null);
-    if (sole == null || admission.publishBytes.admits(sole)) return;
-    admission.meters.refusals.add(sole, "publish_bytes", 1, System.nanoTime());
-    isShed = true;
-    text = EMPTY;
   }
 }

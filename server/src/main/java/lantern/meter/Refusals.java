@@ -12,6 +12,9 @@ import java.util.Map;
  * names, so only a few are kept: a newcomer replaces the least refused, and the worst always stay.
  */
 public final class Refusals {
+  /** The limit that publishes meet when their home is offered more than it can store. */
+  public static final String CAPACITY = "capacity";
+
   static final int KEPT_MAX = 16;
 
   private static final long FORGET_AFTER_NANOS = MINUTES.toNanos(1);

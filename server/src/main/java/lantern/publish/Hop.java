@@ -3,6 +3,7 @@ package lantern.publish;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static lantern.cluster.Invariants.check;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +45,7 @@ final class Hop {
   private final Consumer<Parcel> notStored;
   private final FairQueue<String, Waiting> light = new FairQueue<>();
   private final FairQueue<String, Waiting> heavy = new FairQueue<>();
+  private final Backlog backlog = new Backlog();
   private final Map<Long, Parcel> unreplied = new LinkedHashMap<>();
 
   /** Waiting or unreplied. */
@@ -63,6 +65,7 @@ final class Hop {
   }
 
   void add(Parcel parcel, Parcel.Scope scope, long nowNanos) {
+    if (!hasWaiting()) backlog.clear();
     long own = bytesByProject.merge(parcel.project, parcel.sizeBytes, Long::sum);
     long all = light.size() + heavy.size() + unrepliedBytes + parcel.sizeBytes;
     var queue = own > LIGHT_BYTES && own * bytesByProject.size() >= all ? heavy : light;
@@ -72,8 +75,13 @@ final class Hop {
 
   /** Sends what the link has room for, and returns whether more waits. */
   boolean pump(long nowNanos) {
+    long firstId = nextId;
     pump(light, Traffic.LIGHT, nowNanos);
     pump(heavy, Traffic.HEAVY, nowNanos);
+    // Between regions a burst may well take a second, while the link's rate is being found.
+    if (tunnel == null && nextId > firstId && backlog.needsSweep(!hasWaiting(), nowNanos)) {
+      refuseIf(it -> Backlog.isOverdue(it.parcel, nowNanos));
+    }
     return hasWaiting();
   }
 
@@ -118,14 +126,20 @@ final class Hop {
   /** Hands back what should now go another way, and refuses what has waited too long. */
   void shed(Predicate<LaneId> leadsTo, long nowNanos) {
     if (!hasWaiting()) return;
-    for (var queue : List.of(light, heavy)) {
-      for (var one :
-          queue.takeIf(it -> nowNanos > it.untilNanos || !leadsTo.test(it.parcel.lane))) {
-        forget(one.parcel);
-        if (leadsTo.test(one.parcel.lane)) one.parcel.refuse(Outcome.Refused.OVERLOADED);
-        else notStored.accept(one.parcel);
-      }
-    }
+    takeIf(it -> !leadsTo.test(it.parcel.lane)).forEach(notStored);
+    refuseIf(it -> nowNanos > it.untilNanos);
+  }
+
+  private void refuseIf(Predicate<Waiting> isChosen) {
+    takeIf(isChosen).forEach(parcel -> parcel.refuse(Outcome.Refused.OVERLOADED));
+  }
+
+  private List<Parcel> takeIf(Predicate<Waiting> isChosen) {
+    var taken = new ArrayList<Parcel>();
+    for (var queue : List.of(light, heavy))
+      queue.takeIf(isChosen).forEach(it -> taken.add(it.parcel));
+    taken.forEach(this::forget);
+    return taken;
   }
 
   /** The peer may have stored these, so only their callers can try again. */

@@ -38,6 +38,9 @@ final class Parcel {
   /** No leader writes it after this, so it cannot land long after its caller gave up. */
   final long deadlineNanos;
 
+  /** When it reached this replica. */
+  final long cameAtNanos;
+
   private final BiConsumer<Parcel, List<Outcome>> caller;
   private boolean mayBeStored;
   private boolean answered;
@@ -46,11 +49,13 @@ final class Parcel {
       LaneId lane,
       List<Draft> drafts,
       long deadlineNanos,
+      long cameAtNanos,
       Scope scope,
       BiConsumer<Parcel, List<Outcome>> caller) {
     this.lane = lane;
     this.drafts = drafts;
     this.deadlineNanos = deadlineNanos;
+    this.cameAtNanos = cameAtNanos;
     this.scope = scope;
     this.caller = caller;
     this.sizeBytes = Draft.sizeBytes(drafts);

@@ -8,22 +8,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import lantern.cluster.LaneId;
-import lantern.cluster.Topology;
+import java.util.function.Function;
+import lantern.topic.Topic;
 
 /**
- * Splits a client's drafts into parcels, and puts their answers back in the client's order. Each
- * lane has its own, and so has a project with a large part of the request: a flood is then charged
- * under its own name, and the events that came with it do not share its fate.
+ * Splits a client's drafts into parts, and puts their answers back in the client's order. Each lane
+ * or home has its own, and so has a project with a large part of the request: a flood is then
+ * charged under its own name, and the events that came with it do not share its fate.
  */
 final class Request {
-  /** A project with over one in this many of a request's bytes travels apart. */
-  private static final int LARGE_PART = 4;
-
   /** The project is empty for those that travel together. */
-  private record Key(LaneId lane, String project) {}
+  private record Key(Object place, String project) {}
 
-  /** One parcel's drafts, and their places in the request. */
+  /** One part's drafts, and their places in the request. */
   private static final class Part {
     final List<Draft> drafts = new ArrayList<>();
     int[] places = new int[8];
@@ -46,11 +43,12 @@ final class Request {
   }
 
   /**
-   * @param send takes one parcel's drafts, and where to answer them
+   * @param placeOf gives a topic's lane, or its home
+   * @param send takes one part's drafts, and where to answer them
    */
   static void split(
       List<Draft> drafts,
-      Topology topology,
+      Function<Topic, ?> placeOf,
       Consumer<List<Outcome>> caller,
       BiConsumer<List<Draft>, Consumer<List<Outcome>>> send) {
     if (drafts.size() == 1) {
@@ -59,13 +57,17 @@ final class Request {
     }
     var apart = Draft.bytesByProject(drafts);
     long total = apart.values().stream().mapToLong(Long::longValue).sum();
-    apart.values().removeIf(bytes -> bytes * LARGE_PART <= total);
+    apart.values().removeIf(bytes -> bytes * Party.LARGE_PART <= total);
     var parts = new LinkedHashMap<Key, Part>();
     for (int i = 0; i < drafts.size(); i++) {
       var draft = drafts.get(i);
       String project = draft.topic().project();
-      var key = new Key(draft.topic().lane(topology), apart.containsKey(project) ? project : "");
+      var key = new Key(placeOf.apply(draft.topic()), apart.containsKey(project) ? project : "");
       parts.computeIfAbsent(key, _ -> new Part()).add(draft, i);
+    }
+    if (parts.size() == 1) {
+      send.accept(drafts, caller);
+      return;
     }
     var request = new Request(drafts.size(), caller);
     for (var part : parts.values()) {

@@ -41,6 +41,7 @@ final class Sequencer {
   private final Consumer<Parcel> notStored;
   private final int projectBatchBytes;
   private final FairQueue<String, Parcel> waiting = new FairQueue<>();
+  private final Backlog backlog = new Backlog();
 
   /** Used by the worker, so only between batches here. */
   private final Numbering.Limits limits;
@@ -71,6 +72,7 @@ final class Sequencer {
   }
 
   void add(Parcel parcel) {
+    if (waiting.isEmpty()) backlog.clear();
     if (!parcel.project.equals(lastProject)) sharedUntilNanos = parcel.deadlineNanos;
     lastProject = parcel.project;
     waiting.add(parcel.project, parcel, parcel.sizeBytes);
@@ -149,6 +151,11 @@ final class Sequencer {
     limits.topics().update(nowNanos);
     var places =
         waiting.take(BATCH_BYTES, nowNanos < sharedUntilNanos ? projectBatchBytes : BATCH_BYTES);
+    if (backlog.needsSweep(waiting.isEmpty(), nowNanos)) {
+      waiting
+          .takeIf(it -> Backlog.isOverdue(it, nowNanos))
+          .forEach(it -> it.refuse(Refused.OVERLOADED));
+    }
     var parcels = places.stream().map(place -> place.item().drafts).toList();
     var index = lane.index();
     var epoch = lane.committed().epoch();

@@ -1,11 +1,15 @@
 package lantern.remote;
 
+import java.util.List;
+import lantern.meter.Refusals.Refused;
+
 /**
  * What a gateway tells its replica about itself, for operators. Totals count from its start.
  *
  * @param configId the same on processes whose config files agree
  * @param atEpochMillis by the gateway's clock; it only orders one gateway's own reports
  * @param stopping it was told to stop, so its absence will be no fault
+ * @param refused the projects that it has refused most in the last minute
  */
 public record Census(
     String version,
@@ -17,6 +21,7 @@ public record Census(
     long deliveries,
     long resets,
     long atEpochMillis,
-    boolean stopping) {
-  public static final Census NONE = new Census("", "", 0, 0, 0, 0, 0, 0, 0, false);
+    boolean stopping,
+    List<Refused> refused) {
+  public static final Census NONE = new Census("", "", 0, 0, 0, 0, 0, 0, 0, false, List.of());
 }

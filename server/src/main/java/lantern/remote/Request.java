@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import lantern.batch.TopicDigest;
 import lantern.cluster.LaneId;
 import lantern.log.LogId;
+import lantern.meter.Refusals.Refused;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
 import lantern.publish.Codec;
@@ -103,6 +104,7 @@ sealed interface Request extends Message {
         out.number(c.publishes()).number(c.deliveries()).number(c.resets());
         out.int64(c.atEpochMillis()).flag(c.stopping());
         taker.writeTo(out);
+        out.list(c.refused(), it -> out.text(it.project()).text(it.limit()).number(it.count()));
       }
       case StandBy(Taker taker) -> taker.writeTo(out.number(1));
       case Filter(Verb verb, LaneId lane, List<TopicDigest> topics) ->
@@ -128,7 +130,7 @@ sealed interface Request extends Message {
 
   static Request readFrom(WireReader in) {
     return switch (in.kind(7)) {
-      case 0 -> new Attach(readCensus(in), Taker.readFrom(in));
+      case 0 -> readAttach(in);
       case 1 -> new StandBy(Taker.readFrom(in));
       case 2 ->
           new Filter(
@@ -150,18 +152,38 @@ sealed interface Request extends Message {
     return text;
   }
 
-  private static Census readCensus(WireReader in) {
-    return new Census(
-        label(in.text()),
-        label(in.text()),
-        in.count(),
-        in.count(),
-        in.count(),
-        in.count(),
-        in.count(),
-        in.count(),
-        in.int64(),
-        in.flag());
+  private static Attach readAttach(WireReader in) {
+    String version = label(in.text());
+    String configId = label(in.text());
+    long uptimeMillis = in.count();
+    long connections = in.count();
+    long subscriptions = in.count();
+    long publishes = in.count();
+    long deliveries = in.count();
+    long resets = in.count();
+    long atEpochMillis = in.int64();
+    boolean stopping = in.flag();
+    var taker = Taker.readFrom(in);
+    List<Refused> refused = in.hasMore() ? in.list(() -> readRefused(in)) : List.of();
+    return new Attach(
+        new Census(
+            version,
+            configId,
+            uptimeMillis,
+            connections,
+            subscriptions,
+            publishes,
+            deliveries,
+            resets,
+            atEpochMillis,
+            stopping,
+            refused),
+        taker);
+  }
+
+  /** A project's name is a client's text, which is not always fit for a terminal. */
+  private static Refused readRefused(WireReader in) {
+    return new Refused(in.text().replaceAll("\\p{Cc}", "?"), label(in.text()), in.count());
   }
 
   private static Read readRead(WireReader in) {

@@ -51,7 +51,7 @@ public final class GatewayServer {
                 region,
                 upstream,
                 upstream,
-                (drafts, answer) -> upstream.publish(drafts, System.nanoTime(), answer),
+                upstream::publish,
                 () -> notReady().isEmpty(),
                 security.access(),
                 security.clientTls(),

@@ -8,7 +8,6 @@ import lantern.cluster.ReplicaId;
 import lantern.config.Config;
 import lantern.index.Indexes;
 import lantern.net.PeerNetwork;
-import lantern.publish.Door;
 import lantern.publish.InFlight;
 import lantern.remote.Departures;
 import lantern.remote.GatewayService;
@@ -42,9 +41,7 @@ final class GatewayThreads {
             () -> indexes.packedReader(PAGE_BUDGET_BYTES),
             new WatchLimit(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC),
             replica,
-            (drafts, askedAtNanos, answer) ->
-                new Door((some, then) -> replica.publish(some, askedAtNanos, then), publishBytes)
-                    .publish(drafts, answer),
+            publishBytes.bound(replica)::publish,
             replica::canPublish,
             replica::fitness,
             replica::serves,

@@ -61,6 +61,6 @@ class LostGatewaysTest {
   private static Gateway gateway(String name, long atEpochMs, boolean stopping, Long goneMinutes) {
     var clients = new ReplicaState.Clients(0, 0, 0, 0, 0);
     Long goneMs = goneMinutes == null ? null : (Long) MINUTES.toMillis(goneMinutes);
-    return new Gateway(name, "1.0", "same", 0, 0, clients, atEpochMs, stopping, goneMs);
+    return new Gateway(name, "1.0", "same", 0, 0, clients, atEpochMs, stopping, List.of(), goneMs);
   }
 }

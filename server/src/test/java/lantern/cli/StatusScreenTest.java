@@ -123,6 +123,25 @@ class StatusScreenTest {
   }
 
   @Test
+  void namesARegionThatIsRefusingAndTheProjectThatFloodsIt() {
+    var lisbon = new States("lisbon", 1);
+    lisbon.refused =
+        List.of(
+            new Refusals.Refused("sydney/bulk", Refusals.CAPACITY, 900),
+            new Refusals.Refused("lisbon/a", Refusals.CAPACITY, 10),
+            new Refusals.Refused("lisbon/b", Refusals.CAPACITY, 10),
+            new Refusals.Refused("sydney/c", Refusals.CAPACITY, 5));
+
+    String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
+
+    assertEquals(
+        List.of(
+            "! lisbon-1: refuses publishes of many projects: lisbon is past its capacity",
+            "! lisbon-1: refuses publishes, mostly of sydney/bulk: sydney is past its capacity"),
+        screen.lines().filter(line -> line.startsWith("!")).toList());
+  }
+
+  @Test
   void saysWhyAReplicaPublishesThroughANeighbour() {
     var lisbon = new States("lisbon", 1);
     lisbon.trouble = "cannot reach lisbon-2";

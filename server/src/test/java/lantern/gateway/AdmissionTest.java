@@ -302,7 +302,7 @@ class AdmissionTest {
 
   private static LinkedBlockingQueue<Runnable> holdAnswers(Port port) {
     var answers = new LinkedBlockingQueue<Runnable>();
-    port.publisher = (drafts, answer) -> answers.add(() -> answer.accept(port.store(drafts)));
+    port.publisher = (drafts, _, answer) -> answers.add(() -> answer.accept(port.store(drafts)));
     return answers;
   }
 

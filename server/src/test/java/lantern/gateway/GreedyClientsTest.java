@@ -85,7 +85,7 @@ class GreedyClientsTest {
       var threadMayGoOn = new CompletableFuture<Void>();
       var tokensCheckedAtEachPublish = new LinkedBlockingQueue<Integer>();
       port.publisher =
-          (drafts, answer) -> {
+          (drafts, _, answer) -> {
             tokensCheckedAtEachPublish.add(port.tokensChecked.get());
             threadMayGoOn.join();
             answer.accept(port.store(drafts));
@@ -109,7 +109,7 @@ class GreedyClientsTest {
     try (var port = new Port(Limits.of(2, 512 << 20, 20_000, false), Transport.best())) {
       var answers = new LinkedBlockingQueue<Runnable>();
       port.publisher =
-          (drafts, answer) -> {
+          (drafts, _, answer) -> {
             var outcomes = port.store(drafts);
             answers.add(() -> answer.accept(outcomes));
           };
@@ -118,7 +118,8 @@ class GreedyClientsTest {
         caller.post("{'topic':'lisbon/a/large','data':'" + "x".repeat(200_000) + "'}");
         caller.post("[{'topic':'lisbon/a/large','data':1},{'topic':'lisbon/other','data':1}]");
       }
-      Port.await(() -> answers.size() == 26);
+      // Each project of an array passes the door by itself.
+      Port.await(() -> answers.size() == 13 * 3);
       answers.forEach(Runnable::run);
       for (int seq = 1; seq <= 26; seq++) caller.expect(200, "large','seq':" + seq + ",");
       Port.await(() -> port.gateway.admission.publishes.get() == 0);

@@ -65,11 +65,11 @@ class HttpTest {
             new Case(Outcome.Refused.NO_DISK_SPACE, 429, "'overloaded'"),
             new Case(Outcome.Refused.HOME_UNREACHABLE, 503, "'home_unreachable'"),
             new Case(new Outcome.Unknown(), 504, "'outcome_unknown'"))) {
-      port.publisher = (_, answer) -> answer.accept(List.of(each.outcome));
+      port.publisher = (_, _, answer) -> answer.accept(List.of(each.outcome));
       caller.post(EVENT).expect(each.status, each.text);
       caller.post("[" + EVENT + "]").expect(424, each.text);
     }
-    port.publisher = (_, answer) -> answer.accept(List.of(Outcome.Refused.OVERLOADED));
+    port.publisher = (_, _, answer) -> answer.accept(List.of(Outcome.Refused.OVERLOADED));
     assertTrue(caller.post(EVENT).response().head().contains("retry-after: 1"));
   }
 
@@ -77,7 +77,7 @@ class HttpTest {
   void pipelinedRequestsAreAnsweredInTheirOrder() throws Exception {
     var answers = new LinkedBlockingDeque<Runnable>();
     port.publisher =
-        (drafts, answer) -> {
+        (drafts, _, answer) -> {
           List<Outcome> outcomes = port.store(drafts);
           answers.add(() -> answer.accept(outcomes));
         };
@@ -167,7 +167,7 @@ class HttpTest {
   @Test
   void requestsPastThePipelinesLimitWaitUndecoded() throws Exception {
     var answers = new LinkedBlockingDeque<Runnable>();
-    port.publisher = (drafts, answer) -> answers.add(() -> answer.accept(port.store(drafts)));
+    port.publisher = (drafts, _, answer) -> answers.add(() -> answer.accept(port.store(drafts)));
     port.grants.put("t", Grant.EVERYTHING);
     String head = "POST /v1/publish HTTP/1.1\r\nAuthorization: Bearer t\r\nContent-Length: ";
     caller.write((head + EVENT.length() + "\r\n\r\n" + EVENT).repeat(300));

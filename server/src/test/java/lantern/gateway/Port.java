@@ -66,7 +66,7 @@ final class Port implements AutoCloseable {
 
   volatile Duration clockJump = Duration.ZERO;
   final Path folder = Files.createTempDirectory("lantern-port");
-  volatile Publisher publisher = (drafts, answer) -> answer.accept(store(drafts));
+  volatile Publisher publisher = (drafts, _, answer) -> answer.accept(store(drafts));
 
   private SocketFactory sockets = SocketFactory.getDefault();
   private final List<Caller> callers = new ArrayList<>();
@@ -100,7 +100,7 @@ final class Port implements AutoCloseable {
             new Region("lisbon"),
             topics,
             _ -> new Standing(OptionalLong.of(System.nanoTime()), false),
-            (drafts, answer) -> publisher.publish(drafts, answer),
+            (drafts, askedAtNanos, answer) -> publisher.publish(drafts, askedAtNanos, answer),
             () -> ready,
             access,
             tls.map(context -> () -> context),

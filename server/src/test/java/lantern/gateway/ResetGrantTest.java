@@ -13,7 +13,7 @@ class ResetGrantTest {
       var all = List.of("*");
       port.grants.put("t", new Grant(all, all, List.of("lisbon/ours"), false, Long.MAX_VALUE));
       port.publisher =
-          (drafts, answer) ->
+          (drafts, _, answer) ->
               answer.accept(
                   drafts.getFirst().maySkip()
                       ? port.store(drafts)

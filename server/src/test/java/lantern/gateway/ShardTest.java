@@ -23,9 +23,7 @@ class ShardTest {
         var spill = new SpillFile(port.folder.resolve("other"), () -> true)) {
       var results = new Counters(Stream.of());
       var admission = port.gateway.admission;
-      var _ =
-          new Shard(
-              loop, port.parts, port.publisher, Port.ROOMY, admission, results, spill, pressure);
+      var _ = new Shard(loop, port.parts, false, Port.ROOMY, admission, results, spill, pressure);
       assertInstanceOf(NoSuchElementException.class, fault.get(20, SECONDS));
     } finally {
       loop.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();

@@ -1,120 +1,213 @@
 package lantern.publish;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import lantern.cluster.Region;
 import lantern.meter.Usage;
+import lantern.topic.Cursor;
+import lantern.topic.Epoch;
 import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One project's flood is refused, and another's publishes are not. */
+/** A door in front of a home that stores so many events a millisecond, in the order they come. */
 final class DoorTest {
   private static final Draft FLOOD = draft("lisbon/flood/a");
   private static final Draft QUIET = draft("lisbon/quiet/a");
-  private static final Outcome PASSED = new Outcome.Unknown();
+  private static final Outcome STORED = new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
+
+  private record Inside(int events, long atMillis, Consumer<List<Outcome>> answer) {}
+
+  /** How long each answer took, in milliseconds. */
+  private record Answers(List<Long> stored, List<Long> refused) {
+    Answers() {
+      this(new ArrayList<>(), new ArrayList<>());
+    }
+  }
+
+  private final ArrayDeque<Inside> queue = new ArrayDeque<>();
+  private final ArrayDeque<Inside> onTheWayBack = new ArrayDeque<>();
+  private long nowMillis;
+  private int capacity = 20;
+  private int roundTripMillis = 5;
+  private InFlight memory = new InFlight(32 << 20);
+  private Door door = newDoor();
+
+  private Door newDoor() {
+    return new Door(
+        (drafts, _, answer) -> queue.add(new Inside(drafts.size(), nowMillis, answer)),
+        memory,
+        new Region("lisbon"),
+        this::nowNanos);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lisbon, 20, 5", "lisbon, 5, 30", "lisbon, 100, 50", "sydney, 20, 400"})
+  void pastItsCapacityAHomeStaysBusyAndItsQueueShort(String home, int perMilli, int roundTrip) {
+    capacity = perMilli;
+    roundTripMillis = roundTrip;
+    var drafts = new ArrayList<Draft>();
+    for (int i = 0; i < 3 * capacity; i++) drafts.add(draft(home + "/p" + i + "/a"));
+    run(6000, () -> drafts.forEach(it -> offer(it, new Answers())));
+    var answers = new Answers();
+    run(2000, () -> drafts.forEach(it -> offer(it, answers)));
+    run(2000, () -> {});
+
+    assertTrue(answers.stored.size() > 0.95 * 2000 * capacity, answers.stored.size() + " stored");
+    assertTrue(Collections.max(answers.refused) <= 100);
+    long slowest = Collections.max(answers.stored);
+    assertTrue(slowest < (home.equals("lisbon") ? 250 : 1200), slowest + " ms");
+    assertEquals(0, memory.usage().used());
+  }
+
+  @Test
+  void aQuietProjectHardlyNoticesAFlood() {
+    capacity = 100;
+    var quiet = new Answers();
+    run(100, () -> offer(QUIET, quiet));
+    run(
+        3000,
+        () -> {
+          for (int i = 0; i < 10 * capacity; i++) offer(FLOOD, new Answers());
+          if (nowMillis % 10 == 0) offer(QUIET, quiet);
+        });
+    assertEquals(List.of(), quiet.refused);
+    assertTrue(Collections.max(quiet.stored) < 50, Collections.max(quiet.stored) + " ms");
+  }
+
+  @Test
+  void aBurstThatTakesHalfASecondIsOnlyDelayed() {
+    var answers = new Answers();
+    for (int i = 0; i < 500 * capacity; i++) offer(FLOOD, answers);
+    run(1000, () -> {});
+    assertEquals(500 * capacity, answers.stored.size());
+  }
+
+  @Test
+  void anElectionRefusesNothing() {
+    var answers = new Answers();
+    Runnable load = () -> List.of(FLOOD, FLOOD, FLOOD, QUIET).forEach(it -> offer(it, answers));
+    run(1000, load);
+    capacity = 0;
+    run(1500, load);
+    capacity = 20;
+    run(2000, load);
+    assertEquals(List.of(), answers.refused);
+  }
+
+  @Test
+  void anOverloadEndsWithItsCause() {
+    flood();
+    run(200, () -> {});
+    var answers = new Answers();
+    run(1000, () -> Collections.nCopies(capacity / 2, FLOOD).forEach(it -> offer(it, answers)));
+    for (int i = 0; i < 400 * capacity; i++) offer(FLOOD, answers);
+    run(1000, () -> {});
+    assertEquals(List.of(), answers.refused);
+  }
 
   @Test
   void onlyTheFloodsPartOfARequestIsRefused() {
-    var unanswered = new InFlight(32 << 20, 2, new Region("lisbon"), () -> 0);
-    var answers = new ArrayList<Runnable>();
-    var door =
-        new Door(
-            (drafts, answer) ->
-                answers.add(() -> answer.accept(Collections.nCopies(drafts.size(), PASSED))),
-            unanswered);
-    assertFalse(unanswered.isCrowded());
-    while (unanswered.admits("lisbon/flood")) door.publish(List.of(FLOOD), _ -> {});
-    assertTrue(unanswered.isCrowded());
-
+    flood();
+    for (int i = 0; i < 100 * capacity; i++) offer(FLOOD, new Answers());
     var outcomes = new ArrayList<Outcome>();
-    door.publish(List.of(FLOOD, QUIET, FLOOD), outcomes::addAll);
-    answers.forEach(Runnable::run);
-    assertEquals(List.of(Outcome.Refused.OVERLOADED, PASSED, Outcome.Refused.OVERLOADED), outcomes);
-    assertEquals(0, unanswered.usage().used());
+    door.publish(List.of(FLOOD, QUIET, FLOOD), nowNanos(), outcomes::addAll);
+    run(1000, () -> {});
+    assertEquals(List.of(Outcome.Refused.OVERLOADED, STORED, Outcome.Refused.OVERLOADED), outcomes);
+    assertEquals(0, memory.usage().used());
   }
 
   @Test
-  void aFloodIsHeldToLittleUntilItLetsUpUnlessItsHomeIsFar() {
-    long[] nowNanos = {0};
-    var inFlight = new InFlight(36 << 20, 2, new Region("lisbon"), () -> nowNanos[0]);
-    assertEquals(List.of(32, 2), List.of(fill(inFlight, "lisbon/a"), fill(inFlight, "lisbon/a")));
-    assertEquals(List.of(32, 32), List.of(fill(inFlight, "sydney/a"), fill(inFlight, "sydney/a")));
-    nowNanos[0] += 2_000_000_000;
-    assertEquals(32, fill(inFlight, "lisbon/a"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, 256", "32, 1000", "200, 2048"})
-  void aFloodGetsMoreWhereCommitsAreSlower(long commitMs, int expectedKib) {
-    long[] nowNanos = {0};
-    var inFlight = new InFlight(36 << 20, 2, new Region("lisbon"), () -> nowNanos[0]);
-    for (int i = 0; i < 100; i++) {
-      long sinceNanos = nowNanos[0];
-      nowNanos[0] += commitMs * 1_000_000;
-      inFlight.stored(sinceNanos);
-    }
-    fill(inFlight, "lisbon/flood");
-    inFlight.tryTake("lisbon/quiet", 0);
-    int kib = 0;
-    while (inFlight.tryTake("lisbon/flood", 1 << 10)) kib++;
-    assertEquals(expectedKib, kib);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"5, 32", "50, 2"})
-  void aBusyProjectGetsItsShareBackThoughAFewOfItsRequestsAreRefused(int refusals, int mibAfter) {
-    long[] nowNanos = {0};
-    var inFlight = new InFlight(36 << 20, 2, new Region("lisbon"), () -> nowNanos[0]);
-    fill(inFlight, "lisbon/busy");
-    for (int request = 0; request < 100; request++) {
-      assertTrue(inFlight.tryTake("lisbon/busy", 2 << 20));
-      if (request >= 100 - refusals) assertFalse(inFlight.tryTake("lisbon/busy", 2 << 20));
-      inFlight.giveBack("lisbon/busy", 2 << 20);
-      nowNanos[0] += 10_001_000;
-    }
-    assertEquals(mibAfter, fill(inFlight, "lisbon/busy"));
+  void aRetryGivesWayUnlessItsProjectIsLight() {
+    flood();
+    run(100, () -> {});
+    while (!door.hasWaiting()) offer(FLOOD, new Answers());
+    assertFalse(door.turnsAway(Party.of(List.of(FLOOD)), 1000, false, nowNanos()));
+    assertTrue(door.turnsAway(Party.of(List.of(FLOOD)), 1000, true, nowNanos()));
+    assertFalse(door.turnsAway(Party.of(List.of(QUIET)), 1000, true, nowNanos()));
   }
 
   @Test
-  void aSuddenFloodIsFoundOutBeforeMuchOfItIsParsed() {
-    var inFlight = new InFlight(36 << 20, 2, new Region("lisbon"), () -> 0);
-    inFlight.tryTake("lisbon/quiet", 0);
-    int parsedMib = 0;
-    int postponedMib = 0;
-    while (!inFlight.isCrowded() || inFlight.admits("lisbon/flood")) {
-      if (inFlight.tryPostpone("lisbon/flood", 1 << 20)) postponedMib++;
-      else if (inFlight.tryTake("lisbon/flood", 1 << 20)) parsedMib++;
-    }
-    assertEquals(List.of(2, 30), List.of(parsedMib, postponedMib));
-    assertFalse(inFlight.tryPostpone("lisbon/quiet", 1 << 20));
+  void aFloodThatPosesAsAnotherProjectWaitsUnderItsOwnName() {
+    flood();
+    for (int i = 0; i < 100 * capacity; i++) offer(FLOOD, new Answers());
+    var outcomes = new ArrayList<Outcome>();
+    var caller =
+        new Door.Caller() {
+          @Override
+          public List<Draft> drafts() {
+            return List.of(FLOOD);
+          }
 
-    for (int i = 0; i < postponedMib; i++) inFlight.resume("lisbon/flood", 1 << 20);
-    assertFalse(inFlight.admits("lisbon/flood"));
-    assertEquals(2 << 20, inFlight.usage().used());
+          @Override
+          public void answer(List<Outcome> answer) {
+            outcomes.addAll(answer);
+          }
+
+          @Override
+          public void refuse() {}
+        };
+    door.knock(Party.of(List.of(QUIET)), 1000, nowNanos(), caller);
+    run(1000, () -> {});
+    assertEquals(List.of(Outcome.Refused.OVERLOADED), outcomes);
   }
 
   @Test
   void largeRequestsLeaveRoomInASmallProcess() {
-    var inFlight = new InFlight(8 << 20, 2, new Region("lisbon"), () -> 0);
-    for (int i = 0; i < 10; i++) inFlight.tryTake("lisbon/flood", 3 << 20);
-    assertTrue(inFlight.tryTake("lisbon/quiet", 1000));
-    assertTrue(inFlight.tryTake("lisbon/quiet", 1000));
+    memory = new InFlight(8 << 20);
+    door = newDoor();
+    for (int i = 0; i < 10; i++) door.publish(Collections.nCopies(2500, FLOOD), 0, _ -> {});
+    var quiet = new Answers();
+    offer(QUIET, quiet);
+    offer(QUIET, quiet);
+    run(100, () -> {});
+    assertEquals(2, quiet.stored.size());
   }
 
-  /** Takes MiB until it is refused, and gives them back. */
-  private static int fill(InFlight inFlight, String project) {
-    int mib = 0;
-    while (inFlight.tryTake(project, 1 << 20)) mib++;
-    inFlight.giveBack(project, (long) mib << 20);
-    return mib;
+  private void flood() {
+    run(
+        2000,
+        () -> Collections.nCopies(3 * capacity, FLOOD).forEach(it -> offer(it, new Answers())));
+  }
+
+  private void offer(Draft draft, Answers answers) {
+    long askedMillis = nowMillis;
+    door.publish(
+        List.of(draft),
+        nowNanos(),
+        outcomes ->
+            (outcomes.contains(STORED) ? answers.stored : answers.refused)
+                .add(nowMillis - askedMillis));
+  }
+
+  private void run(int millis, Runnable eachMilli) {
+    for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis++) {
+      eachMilli.run();
+      for (int left = capacity; left > 0 && !queue.isEmpty(); ) {
+        var next = queue.remove();
+        left -= next.events;
+        onTheWayBack.add(new Inside(next.events, nowMillis + roundTripMillis, next.answer));
+      }
+      while (!onTheWayBack.isEmpty() && onTheWayBack.element().atMillis <= nowMillis) {
+        var done = onTheWayBack.remove();
+        done.answer.accept(Collections.nCopies(done.events, STORED));
+      }
+      door.turn(nowNanos());
+    }
+  }
+
+  private long nowNanos() {
+    return MILLISECONDS.toNanos(nowMillis);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import lantern.batch.TopicDigest;
 import lantern.cluster.LaneId;
 import lantern.log.LogId;
+import lantern.meter.Refusals;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
 import lantern.publish.Draft;
@@ -34,7 +35,19 @@ class MessageFuzzTest {
     var part = new Part(new byte[5], 1, new byte[9]);
     return Stream.<Message>of(
             new Request.Attach(
-                new Census("1.0", "c0ffee", 1, 2, 3, 4, 5, 6, 7, true), new Taker(true, 4)),
+                new Census(
+                    "1.0",
+                    "c0ffee",
+                    1,
+                    2,
+                    3,
+                    4,
+                    5,
+                    6,
+                    7,
+                    true,
+                    List.of(new Refusals.Refused("lisbon/é", "keys", 8))),
+                new Taker(true, 4)),
             new Request.Filter(Request.Verb.WATCH, lane, List.of(digest)),
             new Request.Follow(lane, position, 4),
             new Request.Read(1, new Topics.Read(topic, cursor, 10, 100, true).arrivedAt(-4), true),

@@ -6,6 +6,10 @@ import java.util.List;
 /** A cap on some paths together: one queue, which drops the datagrams that it has no room for. */
 final class Bottleneck {
   private static final Duration USUAL_QUEUE = Duration.ofMillis(100);
+
+  /** Connections drop nothing, but one whose bytes wait this long seems to have fallen silent. */
+  private static final Duration SILENCE = Duration.ofMillis(300);
+
   private static final int MIN_QUEUE_BYTES = 6000;
 
   private final World world;
@@ -68,7 +72,9 @@ final class Bottleneck {
   long enqueue(int bytes) {
     passedBytes += bytes;
     busyUntilNanos = Math.max(busyUntilNanos, world.time.nowNanos()) + nanosFor(bytes);
-    return busyUntilNanos - world.time.nowNanos();
+    long waitNanos = busyUntilNanos - world.time.nowNanos();
+    if (waitNanos > SILENCE.toNanos()) fullUntilNanos = busyUntilNanos;
+    return waitNanos;
   }
 
   private long nanosFor(int bytes) {

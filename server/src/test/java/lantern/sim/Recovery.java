@@ -74,15 +74,18 @@ final class Recovery {
   }
 
   /**
-   * Throws if recovery is late or takes too many moves, and otherwise gives its figures.
+   * Throws if recovery is late or takes too many moves, and otherwise gives its figures. An {@link
+   * Overload} comes first, in a world of its own.
    *
    * @param tight the planted trees have 1.3 times the room that they need, and not 1.5 to 3
    */
   static Map<String, Long> run(long seed, boolean tight) {
+    var figures = new TreeMap<>(Overload.run(seed));
     var recovery = new Recovery(seed, tight);
     Seeds.showProductLog(recovery.world);
     try (var _ = recovery.world) {
-      return recovery.play();
+      figures.putAll(recovery.play());
+      return figures;
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage() + "; " + recovery.scene, e);
     }

@@ -96,6 +96,7 @@ public final class Seeds {
           case "columns" -> seed -> run(seed, Settings::drawInColumns);
           case "recovery" -> seed -> Recovery.run(seed, false);
           case "tight" -> seed -> Recovery.run(seed, true);
+          case "overload" -> Overload::run;
           case "strain" -> Strain.named(args[3])::figures;
           default -> throw new IllegalArgumentException("no such kind of world: " + args[2]);
         };

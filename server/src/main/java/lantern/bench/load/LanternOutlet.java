@@ -62,7 +62,8 @@ final class LanternOutlet implements Publishers.Outlet {
   private final Publish settings;
   private final List<Address> replicas;
   private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
-  private final PriorityQueue<Attempt> resting = new PriorityQueue<>(Comparator.comparingLong(Attempt::dueMicros));
+  private final PriorityQueue<Attempt> resting =
+      new PriorityQueue<>(Comparator.comparingLong(Attempt::dueMicros));
   private final ArrayDeque<Line> free = new ArrayDeque<>();
   private final Set<Line> lines = new HashSet<>();
   private int dialled;

@@ -54,7 +54,14 @@ public record Workload(
    * @param tries the most attempts that such a publisher makes for an event
    */
   public record Publish(
-      double rate, double skew, boolean keys, int array, int lingerMs, int connections, int giveUpMs, int tries) {
+      double rate,
+      double skew,
+      boolean keys,
+      int array,
+      int lingerMs,
+      int connections,
+      int giveUpMs,
+      int tries) {
     public Publish {
       require(rate >= 0 && connections >= 1, "publish needs rate >= 0 and connections >= 1");
       require(array >= 1 && array <= 1000, "publish.array must be from 1 to 1000");

@@ -10,8 +10,12 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 
-/** Calls Linux's {@code send} on a channel's own socket, with no buffer, queue or promise. */
+/**
+ * Calls Linux's {@code send} and {@code recv} on a channel's own socket, with no buffer, queue or
+ * promise.
+ */
 final class DirectSocket {
+  private static final int MSG_PEEK = 0x2;
   private static final int MSG_EOR = 0x80;
   private static final int MSG_NOSIGNAL = 0x4000;
 
@@ -21,11 +25,8 @@ final class DirectSocket {
    */
   private static final int RECORD_BYTES = 12 * 1024;
 
-  private static final MethodHandle SEND =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("send"),
-              FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle SEND = function("send");
+  private static final MethodHandle RECV = function("recv");
 
   private final FileDescriptor descriptor;
   private int recordBytes;
@@ -48,6 +49,26 @@ final class DirectSocket {
     int sent = (int) Math.max(0, send(descriptor.intValue(), address, length, flags));
     direct.position(direct.position() + sent);
     recordBytes = endsRecord && sent == length ? 0 : Math.min(RECORD_BYTES, recordBytes + length);
+  }
+
+  /** Returns how many bytes it put at the buffer's position, which is 0 after any failure too. */
+  int receive(ByteBuffer direct, boolean leaveUnread) {
+    long address = MemorySegment.ofBuffer(direct).address();
+    long length = direct.remaining();
+    try {
+      int flags = leaveUnread ? MSG_PEEK : 0;
+      return (int)
+          Math.max(0, (long) RECV.invokeExact(descriptor.intValue(), address, length, flags));
+    } catch (Throwable e) {
+      throw new AssertionError("a C function throws nothing", e);
+    }
+  }
+
+  private static MethodHandle function(String name) {
+    return Linker.nativeLinker()
+        .downcallHandle(
+            Linker.nativeLinker().defaultLookup().findOrThrow(name),
+            FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   }
 
   private static long send(int descriptor, long address, long length, int flags) {

@@ -89,6 +89,13 @@ public final class Wire {
     return false;
   }
 
+  /**
+   * Whether a frame that carries this array can join what has been gathered, with none left over.
+   */
+  public boolean fitsWhole(byte[] array) {
+    return hasRoom() && array.length <= WriteBuffer.SMALL_BYTES && fits(2 * array.length);
+  }
+
   /** The caller must flush before it lets another connection run. */
   public void put(byte[] bytes) {
     if (fits(bytes.length)) gathered.put(bytes);

@@ -1,0 +1,87 @@
+package lantern.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.nio.ByteBuffer;
+import java.util.List;
+import lantern.cluster.Region;
+import lantern.fairness.RecentUse;
+import lantern.gateway.Turnstile.Toll;
+import lantern.gateway.wire.Newcomer;
+
+/**
+ * Looks at each socket as it is accepted. Once the {@link Turnstile}'s budget is spent, those of
+ * the projects that connect most are refused on the spot. That keeps the kernel's backlog moving,
+ * since returning subscribers wait there too. It belongs to the accepting thread.
+ */
+final class Screen {
+  /** Where a socket goes next. */
+  enum Verdict {
+    /** It has been closed. */
+    NOWHERE,
+    PUBLISHERS,
+    ANY_SHARD
+  }
+
+  private static final AttributeKey<Long> WAITED_NANOS = AttributeKey.valueOf("waitedNanos");
+
+  /** More would tell the door nothing new, and would eat into the time for storing a publish. */
+  private static final long WAITED_MAX_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** After a shorter wait in the backlog, a client has not given up, but only finished sending. */
+  private static final long BRIEF_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A project that has opened more sockets than this in about a second is one of the crowd. */
+  private static final int FEW_SOCKETS = 16;
+
+  private static final int PEEK_BYTES = 16 << 10;
+  private static final byte[] REFUSAL = PublishReplies.TURNED_AWAY.asLastOnItsConnection();
+
+  private final Admission admission;
+  private final Turnstile turnstile;
+  private final List<Region> homes;
+  private final ByteBuffer scratch = ByteBuffer.allocateDirect(PEEK_BYTES);
+  private final RecentUse<String> sockets =
+      new RecentUse<>(MILLISECONDS.toNanos(500), System.nanoTime());
+
+  Screen(Admission admission, List<Region> homes) {
+    this.admission = admission;
+    this.turnstile = admission.turnstile;
+    this.homes = homes;
+  }
+
+  /** How long the socket's first request waited to be accepted, if that was long; or 0. */
+  static long waitedNanos(Channel channel) {
+    return channel.hasAttr(WAITED_NANOS) ? channel.attr(WAITED_NANOS).get() : 0;
+  }
+
+  Verdict judge(Channel channel, long nowNanos) {
+    var newcomer = Newcomer.of(channel);
+    boolean isLate = newcomer.waitedNanos() > BRIEF_NANOS;
+    if (isLate && newcomer.hasLeft()) {
+      turnstile.charge(Toll.TURNED_AWAY, nowNanos);
+      Newcomer.close(channel);
+      return Verdict.NOWHERE;
+    }
+    String start = Newcomer.peek(channel, scratch);
+    boolean isPublisher = start.startsWith("POST /v1/publish ");
+    if (isPublisher && isOfTheCrowd(start, nowNanos) && turnstile.isSpent(nowNanos)) {
+      turnstile.charge(Toll.TURNED_AWAY, nowNanos);
+      admission.count(Admission.Reason.HANDSHAKES);
+      Newcomer.answerAndClose(channel, REFUSAL, scratch);
+      return Verdict.NOWHERE;
+    }
+    turnstile.charge(Toll.SERVED, nowNanos);
+    if (isLate) channel.attr(WAITED_NANOS).set(Math.min(newcomer.waitedNanos(), WAITED_MAX_NANOS));
+    return isPublisher ? Verdict.PUBLISHERS : Verdict.ANY_SHARD;
+  }
+
+  private boolean isOfTheCrowd(String request, long nowNanos) {
+    String project = Opening.of(request, homes) instanceof Opening it ? it.party().project() : "";
+    sockets.advanceTo(nowNanos);
+    sockets.add(project, 1);
+    return sockets.of(project) > FEW_SOCKETS;
+  }
+}

@@ -1,0 +1,163 @@
+package lantern.publish;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.LongSupplier;
+
+/**
+ * How many bytes one door may have on their way to one home, and whether that home is overloaded.
+ *
+ * <p>By Little's law, bytes in flight are the rate at which they are stored times the time that
+ * each takes. So a window of {@code rate × (quickest answer + QUEUE)} keeps the home busy, and
+ * keeps all the queues behind the door, wherever they form, to about {@code QUEUE} together. It
+ * grows while answers are quicker than that, and shrinks while they are slower.
+ *
+ * <p>A home is overloaded once its answers have been late for several rounds on end, as in CoDel,
+ * and the backlog is not shrinking. So a burst or an election only delays publishes.
+ */
+final class Window {
+  private static final long QUEUE_NANOS = MILLISECONDS.toNanos(80);
+
+  /** A project that has all of a shared window may queue only this part, for the others' sake. */
+  private static final double FLOOD_QUEUE_PART = 0.1;
+
+  /**
+   * The least for each of the window's two terms, and half that while much is being refused. An
+   * ordinary load has no more in flight even while answers take a second, so it is never refused.
+   */
+  private static final long MIN_BYTES = 256 << 10;
+
+  private static final long MIN_BYTES_ABROAD = 1 << 20;
+
+  /** Until a home is overloaded it is taken to store 10 MB/s at least, so a burst passes whole. */
+  private static final double PRESUMED_BYTES_PER_NANO = 0.01;
+
+  /** Under a lasting queue even the quickest answer is slow, and must not pass for distance. */
+  private static final long QUICKEST_MAX_NANOS = MILLISECONDS.toNanos(60);
+
+  private static final long QUICKEST_MAX_NANOS_ABROAD = MILLISECONDS.toNanos(1500);
+
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
+  private static final int ROUNDS_TO_FORGET_QUICKEST = 10;
+
+  /** Beyond the quickest answer, and from when the request was read. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(300);
+
+  private static final int LATE_ROUNDS = 3;
+  private static final double SHRUNK = 0.9;
+
+  /**
+   * An overload is over after a second with few refusals, which is how long clients are told to
+   * wait. If any refusal kept it going, the short patience that it brings would cause the next.
+   */
+  private static final long CALM_NANOS = MILLISECONDS.toNanos(1000);
+
+  private static final double FEW_REFUSALS = 0.25;
+
+  private final LongSupplier waiting;
+  private final LongSupplier inside;
+  private final long minBytes;
+  private final long quickestMaxNanos;
+
+  private double bytesPerNano;
+  private long quickestNanos;
+  private long quickestLatelyNanos = Long.MAX_VALUE;
+  private long overloadedUntilNanos;
+  private long rounds;
+  private int lateRounds;
+
+  private long backlogBeforeBytes;
+  private boolean isRefusingMuch;
+
+  // Of this round.
+  private long sinceNanos;
+  private long storedBytes;
+  private long refusedBytes;
+  private long lateBytes;
+  private long promptBytes;
+
+  Window(boolean isAbroad, LongSupplier waiting, LongSupplier inside, long nowNanos) {
+    this.inside = inside;
+    this.waiting = waiting;
+    this.minBytes = isAbroad ? MIN_BYTES_ABROAD : MIN_BYTES;
+    this.quickestMaxNanos = isAbroad ? QUICKEST_MAX_NANOS_ABROAD : QUICKEST_MAX_NANOS;
+    this.quickestNanos = quickestMaxNanos;
+    this.overloadedUntilNanos = nowNanos;
+    this.sinceNanos = nowNanos;
+  }
+
+  /**
+   * @param share how much of what is in flight is the asking project's, from 0 to 1
+   */
+  long bytes(double share, long nowNanos) {
+    double rate = isOverloaded(nowNanos) ? bytesPerNano : presumedRate();
+    long least = isRefusingMuch && isOverloaded(nowNanos) ? minBytes / 2 : minBytes;
+    double queuePart = 1 - share * (1 - FLOOD_QUEUE_PART);
+    return (long)
+        (Math.max(least, rate * quickestNanos) + Math.max(least, rate * QUEUE_NANOS) * queuePart);
+  }
+
+  long bytesStoredIn(long nanos) {
+    return (long) (bytesPerNano * nanos);
+  }
+
+  boolean isOverloaded(long nowNanos) {
+    return nowNanos - overloadedUntilNanos < 0;
+  }
+
+  void noteOverload(long nowNanos) {
+    overloadedUntilNanos = nowNanos + CALM_NANOS;
+  }
+
+  void noteStored(long bytes, long waitedNanos, long insideNanos, long nowNanos) {
+    storedBytes += bytes;
+    quickestNanos = Math.min(quickestNanos, insideNanos);
+    quickestLatelyNanos = Math.min(quickestLatelyNanos, insideNanos);
+    if (waitedNanos + insideNanos > quickestNanos + LATE_NANOS) lateBytes += bytes;
+    else promptBytes += bytes;
+    endRoundIfDue(nowNanos);
+  }
+
+  void noteRefused(long bytes) {
+    refusedBytes += bytes;
+  }
+
+  /** A queue behind the door has refused these, which is as bad as being late. */
+  void noteRefusedInside(long bytes, long nowNanos) {
+    lateBytes += bytes;
+    endRoundIfDue(nowNanos);
+  }
+
+  private double presumedRate() {
+    return Math.max(bytesPerNano, PRESUMED_BYTES_PER_NANO);
+  }
+
+  /** The backlog that a stall or a burst has left is late too, but it shrinks. */
+  private boolean staysLate() {
+    long waitingBytes = waiting.getAsLong();
+    boolean willBeLate = waitingBytes > presumedRate() * (quickestNanos + LATE_NANOS);
+    lateRounds = willBeLate || lateBytes > promptBytes ? lateRounds + 1 : 0;
+    long backlogBytes = waitingBytes + inside.getAsLong();
+    if (lateRounds <= 1 || backlogBytes < backlogBeforeBytes * SHRUNK) {
+      lateRounds = Math.min(lateRounds, 1);
+      backlogBeforeBytes = backlogBytes;
+    }
+    return lateRounds >= LATE_ROUNDS;
+  }
+
+  private void endRoundIfDue(long nowNanos) {
+    double lengthNanos = nowNanos - sinceNanos;
+    if (lengthNanos < ROUND_NANOS) return;
+    // A far home's answers come in a bunch for each round trip.
+    double weight = Math.min(1, lengthNanos / (2 * ROUND_NANOS + quickestNanos));
+    bytesPerNano += weight * (storedBytes / lengthNanos - bytesPerNano);
+    isRefusingMuch = isOverloaded(nowNanos) && refusedBytes > storedBytes * FEW_REFUSALS;
+    if (staysLate() || isRefusingMuch) noteOverload(nowNanos);
+    if (++rounds % ROUNDS_TO_FORGET_QUICKEST == 0) {
+      quickestNanos = Math.min(quickestLatelyNanos, quickestMaxNanos);
+      quickestLatelyNanos = Long.MAX_VALUE;
+    }
+    sinceNanos = nowNanos;
+    storedBytes = refusedBytes = lateBytes = promptBytes = 0;
+  }
+}
