@@ -1,0 +1,21 @@
+package lantern.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+
+class HeapTest {
+  private static final long MIB = 1 << 20;
+
+  @Test
+  void aSmallHeapIsLeftToGrowByItself() {
+    assertEquals(0, Heap.bytesToTouch(205 * MIB));
+    assertEquals(0, Heap.bytesToTouch(2048 * MIB));
+  }
+
+  @Test
+  void aLargeHeapStartsAtOneGibibyteHoweverLargeItMayGrow() {
+    assertEquals(1024 * MIB, Heap.bytesToTouch(3277 * MIB));
+    assertEquals(1024 * MIB, Heap.bytesToTouch(30_000 * MIB));
+  }
+}
