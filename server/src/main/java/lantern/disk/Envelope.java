@@ -15,7 +15,12 @@ final class Envelope {
   private Envelope() {}
 
   static ByteBuffer wrap(int bodyBytes, Consumer<ByteBuffer> body) {
-    var out = ByteBuffer.allocate(HEADER_BYTES + bodyBytes);
+    return fill(ByteBuffer.allocate(HEADER_BYTES + bodyBytes), body);
+  }
+
+  /** Makes the whole of a buffer into one record. */
+  static ByteBuffer fill(ByteBuffer out, Consumer<ByteBuffer> body) {
+    int bodyBytes = out.capacity() - HEADER_BYTES;
     body.accept(out.putInt(bodyBytes).putInt(0));
     return out.putInt(4, Checksum.of(out.slice(HEADER_BYTES, bodyBytes))).rewind();
   }
