@@ -32,12 +32,22 @@ against 0.2 on its neighbours. So the limit for coming back is far stricter than
 sick. It is waived after 128 s, since a replica with many more viewers than its neighbours might never
 meet it.
 
-The margin for falling sick is 10 ms and not 2. An heir has two duties where its neighbours have one,
-and under a tight limit it could fall sick in turn and pass on both. That is by reasoning: no such
-cascade was seen.
-
 One CUSUM test covers a long pause, a stutter and steady slowness. It replaced the sum of lost time,
 the processor-time meter and its system call, the worst stall, the settling time and the early release.
+
+## The hot potato
+
+The first version (24c8342) compared a replica with the median of all its neighbours, and passed every
+trial in regions of three. On 40 machines that were all near saturation it was worse than no rule. A
+replica with a duty waited 50 to 600 ms and one without 2, so each that fell sick lowered the median,
+and its heir fell next. 18 were sick within 4 s of a cold start, and nearly all after 50, when whole
+dozens flipped at once because no neighbour was well. The guess had been that a margin of 10 ms would
+prevent that.
+
+Now only replicas with duties set the standard, the sick count with the wait that made them so, and the
+bar is the upper quartile. The old rule had judged a sick replica by its worst stall for this very
+reason, and that was what let one stall hide another. The quartile is at least the second worst
+neighbour, so one old stall hides nothing.
 
 ## Behind
 

@@ -5,6 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /** Whether this replica stays so far behind most neighbours that its viewers should use those. */
 final class Backlog {
   private static final Limit LAG = new Limit(2, MILLISECONDS.toNanos(150));
+
+  /** Neighbours that are strained themselves are given more viewers only as a last resort. */
+  private static final Limit LAG_AMONG_STRAINED = new Limit(4, MILLISECONDS.toNanos(2000));
+
   private static final long CLEAR_EXCESS_NANOS = MILLISECONDS.toNanos(150);
 
   /** Time enough to catch up after a pause, or after a split has healed. */
@@ -22,11 +26,13 @@ final class Backlog {
     this.evidence = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
   }
 
-  void judge(Waits own, Waits usual, long nowNanos) {
+  void judge(Waits own, Usual usual, long nowNanos) {
+    var limit = usual.isStrained() ? LAG_AMONG_STRAINED : LAG;
     long excessNanos = -CLEAR_EXCESS_NANOS;
     for (String home : own.lagNanos().keySet()) {
       excessNanos =
-          Math.max(excessNanos, LAG.excessNanos(own.lagNanos(home), usual.lagNanos(home)));
+          Math.max(
+              excessNanos, limit.excessNanos(own.lagNanos(home), usual.median().lagNanos(home)));
     }
     evidence.note(excessNanos, nowNanos);
     isOverLimit = excessNanos > 0;

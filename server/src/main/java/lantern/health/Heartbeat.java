@@ -12,9 +12,11 @@ import lantern.peer.WireWriter;
  * @param isBusy its turns come late, so its silence proves less
  * @param lostNanos to pauses, lately. The release that has no waits judges itself against this.
  * @param duties how many lanes it leads or pulls
+ * @param sickAtNanos its wait for a processor when it fell sick; 0 while it is well
  */
-record Heartbeat(boolean isBusy, long lostNanos, State state, int duties, Waits waits) {
-  static final Heartbeat UNHEARD = new Heartbeat(false, 0, State.AWAY, 0, Waits.NONE);
+record Heartbeat(
+    boolean isBusy, long lostNanos, State state, int duties, long sickAtNanos, Waits waits) {
+  static final Heartbeat UNHEARD = new Heartbeat(false, 0, State.AWAY, 0, 0, Waits.NONE);
 
   /** A release that has no waits notices none shorter, so it is taken to wait this long. */
   private static final long UNNOTICED_NANOS = MILLISECONDS.toNanos(10);
@@ -31,19 +33,24 @@ record Heartbeat(boolean isBusy, long lostNanos, State state, int duties, Waits 
 
   static Heartbeat read(WireReader in) {
     boolean isBusy = in.flag();
-    long lostNanos = Math.min(in.count(), Waits.UNKNOWN);
+    long lostNanos = Waits.readFigure(in);
     if (!in.hasMore()) {
       long waitNanos = Math.max(UNNOTICED_NANOS, lostNanos / 4);
       return new Heartbeat(
-          isBusy, lostNanos, State.WELL, 0, new Waits(waitNanos, waitNanos, Map.of()));
+          isBusy, lostNanos, State.WELL, 0, 0, new Waits(waitNanos, waitNanos, Map.of()));
     }
     return new Heartbeat(
-        isBusy, lostNanos, in.choice(State.values()), in.below(Integer.MAX_VALUE), Waits.read(in));
+        isBusy,
+        lostNanos,
+        in.choice(State.values()),
+        in.below(Integer.MAX_VALUE),
+        Waits.readFigure(in),
+        Waits.read(in));
   }
 
   byte[] encode() {
     var out = new WireWriter().flag(isBusy).number(lostNanos).choice(state).number(duties);
-    waits.write(out);
+    waits.write(out.number(sickAtNanos));
     return out.toBytes();
   }
 
@@ -52,6 +59,7 @@ record Heartbeat(boolean isBusy, long lostNanos, State state, int duties, Waits 
         || lostNanos != told.lostNanos
         || state != told.state
         || duties != told.duties
+        || sickAtNanos != told.sickAtNanos
         || !waits.isNear(told.waits);
   }
 }

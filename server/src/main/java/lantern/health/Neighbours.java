@@ -1,12 +1,10 @@
 package lantern.health;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import lantern.cluster.ReplicaId;
 import lantern.health.Heartbeat.State;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +21,7 @@ final class Neighbours {
   private int busy;
 
   /** Worked out again after any news. */
-  private @Nullable Waits usual;
+  private @Nullable Usual usual;
 
   Neighbours(ReplicaId self, List<ReplicaId> ids) {
     this.self = self;
@@ -86,35 +84,9 @@ final class Neighbours {
     return before < Math.max(1, (ids.size() + 1) / SPARE_ONE_IN);
   }
 
-  /**
-   * The median waits of those who serve. For lags it is the median of all, and one that does not
-   * serve counts as far behind: viewers are sent away only if most replicas would do better.
-   */
-  Waits usual() {
-    if (usual != null) return usual;
-    Collection<Waits> serving =
-        heard.values().stream()
-            .filter(it -> it.state() != State.AWAY)
-            .map(Heartbeat::waits)
-            .toList();
-    var lagNanos = new LinkedHashMap<String, Long>();
-    for (var waits : serving) {
-      for (String home : waits.lagNanos().keySet()) {
-        lagNanos.computeIfAbsent(
-            home, _ -> median(serving.stream().mapToLong(it -> it.lagNanos(home)), ids.size()));
-      }
-    }
-    usual =
-        new Waits(
-            median(serving.stream().mapToLong(Waits::processorNanos), serving.size()),
-            median(serving.stream().mapToLong(Waits::diskNanos), serving.size()),
-            lagNanos);
+  Usual usual() {
+    if (usual == null) usual = Usual.of(heard.values(), ids.size());
     return usual;
-  }
-
-  /** Of two middle figures it is the worse, so a replica that is worse still is in a minority. */
-  private static long median(LongStream figures, int among) {
-    return figures.sorted().skip(among / 2).findFirst().orElse(Waits.UNKNOWN);
   }
 
   private int count(Predicate<Heartbeat> which) {

@@ -18,8 +18,11 @@ final class Sickness {
 
   private static final long PROVEN_IN_NANOS = MILLISECONDS.toNanos(250);
 
+  /** Among strained neighbours proof takes 2 s at least, since any of them may be next. */
+  private static final long STRAINED_EXCESS_NANOS = CLEAR_EXCESS_NANOS / 8;
+
   /** Far stricter, since a slow host with no duties may wait little. It still waits the most. */
-  private static final Limit KEEPING_UP = new Limit(2, MICROSECONDS.toNanos(500));
+  private static final Limit KEEPING_UP = new Limit(1, MICROSECONDS.toNanos(300));
 
   private static final long KEEP_UP_FOR_NANOS = SECONDS.toNanos(4);
   private static final long PROBATION_MIN_NANOS = SECONDS.toNanos(8);
@@ -31,6 +34,7 @@ final class Sickness {
   private final Evidence slowDisk;
   private final Evidence keepingUp;
   private Stall cause = Stall.NONE;
+  private long sickAtNanos;
   private long provenAtNanos;
   private long wellSinceNanos;
   private long probationNanos = PROBATION_MIN_NANOS;
@@ -45,18 +49,23 @@ final class Sickness {
   /**
    * @param found what makes it sick whatever its waits, if anything
    */
-  void judge(Waits own, Waits usual, Stall found, long nowNanos) {
+  void judge(Waits own, int duties, Usual usual, Stall found, long nowNanos) {
     long ownNanos = own.processorNanos();
-    slowProcessor.note(SLOW_PROCESSOR.excessNanos(ownNanos, usual.processorNanos()), nowNanos);
-    slowDisk.note(SLOW_DISK.excessNanos(own.diskNanos(), usual.diskNanos()), nowNanos);
-    keepingUp.note(-KEEPING_UP.excessNanos(ownNanos, usual.processorNanos()), nowNanos);
+    var median = usual.median();
+    slowProcessor.note(excessNanos(ownNanos, duties, usual), nowNanos);
+    slowDisk.note(SLOW_DISK.excessNanos(own.diskNanos(), median.diskNanos()), nowNanos);
+    keepingUp.note(-KEEPING_UP.excessNanos(ownNanos, median.processorNanos()), nowNanos);
     var proven = found == Stall.HUNG_DISK ? found : provenOr(found);
     if (proven != Stall.NONE) {
-      if (cause == Stall.NONE) startProbation(nowNanos);
+      if (cause == Stall.NONE) {
+        sickAtNanos = ownNanos;
+        startProbation(nowNanos);
+      }
       cause = proven;
       provenAtNanos = nowNanos;
     } else if (cause != Stall.NONE && isProbationOver(nowNanos)) {
       cause = Stall.NONE;
+      sickAtNanos = 0;
       wellSinceNanos = nowNanos;
     }
   }
@@ -64,6 +73,22 @@ final class Sickness {
   /** Why it is sick, through its probation too. */
   Stall cause() {
     return cause;
+  }
+
+  /** Its wait for a processor when it fell sick; 0 while it is well. */
+  long sickAtNanos() {
+    return sickAtNanos;
+  }
+
+  /**
+   * A wait grows faster than the load, so an heir with twice the duties may wait four times as
+   * long.
+   */
+  private static long excessNanos(long ownNanos, int duties, Usual usual) {
+    double load = Math.max(1, (double) duties / Math.max(1, usual.duties()));
+    long usualNanos = Math.max(usual.median().processorNanos(), usual.tailNanos());
+    long excessNanos = SLOW_PROCESSOR.excessNanos((long) (ownNanos / load / load), usualNanos);
+    return usual.isStrained() ? Math.min(excessNanos, STRAINED_EXCESS_NANOS) : excessNanos;
   }
 
   private Stall provenOr(Stall otherwise) {

@@ -62,15 +62,15 @@ record Waits(long processorNanos, long diskNanos, Map<String, Long> lagNanos) {
   }
 
   static Waits read(WireReader in) {
-    long processorNanos = figure(in);
-    long diskNanos = figure(in);
+    long processorNanos = readFigure(in);
+    long diskNanos = readFigure(in);
     var lagNanos = new LinkedHashMap<String, Long>();
-    in.list(() -> Map.entry(in.text(), figure(in)))
+    in.list(() -> Map.entry(in.text(), readFigure(in)))
         .forEach(lag -> lagNanos.put(lag.getKey(), lag.getValue()));
     return new Waits(processorNanos, diskNanos, lagNanos);
   }
 
-  private static long figure(WireReader in) {
+  static long readFigure(WireReader in) {
     return Math.min(in.count(), UNKNOWN);
   }
 }

@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * A machine whose processors are shared with other work. Its process runs for a quarter of the
@@ -11,29 +12,34 @@ final class SlowHost {
   private static final int OFF_FOR_EACH_ON = 3;
 
   private final Machine machine;
-  private final long waitNanos;
+  private final LongSupplier waitNanos;
+  private Runnable speedUpWorkers = () -> {};
   private boolean isOver;
 
-  private SlowHost(Machine machine, long waitNanos) {
+  private SlowHost(Machine machine, LongSupplier waitNanos) {
     this.machine = machine;
     this.waitNanos = waitNanos;
   }
 
   /** Any thread waits up to so long for a processor, until the result is run. */
   static Runnable begin(Machine machine, Duration wait) {
-    var host = new SlowHost(machine, wait.toNanos());
-    Runnable speedUpWorkers = machine.slowThreads(wait.toNanos());
+    return begin(machine, wait::toNanos);
+  }
+
+  /** The same, with a wait that may change. */
+  static Runnable begin(Machine machine, LongSupplier waitNanos) {
+    var host = new SlowHost(machine, waitNanos);
     host.deschedule();
-    return () -> {
-      host.isOver = true;
-      speedUpWorkers.run();
-    };
+    return () -> host.isOver = true;
   }
 
   private void deschedule() {
+    speedUpWorkers.run();
     if (isOver) return;
     var time = machine.world.time;
-    long offNanos = machine.world.random.nextLong(waitNanos / 2, waitNanos);
+    long mostNanos = waitNanos.getAsLong();
+    speedUpWorkers = machine.slowThreads(mostNanos);
+    long offNanos = machine.world.random.nextLong(mostNanos / 2, mostNanos);
     if (machine.process instanceof Instance process) {
       process.pause();
       time.after(offNanos, process::resume);

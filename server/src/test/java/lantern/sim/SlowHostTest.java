@@ -29,7 +29,11 @@ class SlowHostTest {
   private List<Machine> region;
 
   private void begin(int replicas) {
-    feeds = new Feeds(Settings.of(1, replicas).withLanes(4)).load(2_000);
+    begin(replicas, 4);
+  }
+
+  private void begin(int replicas, int lanes) {
+    feeds = new Feeds(Settings.of(1, replicas).withLanes(lanes)).load(2_000);
     world = feeds.world;
     region = world.in(VIRGINIA);
   }
@@ -69,6 +73,47 @@ class SlowHostTest {
 
       assertEquals(before, List.of(terms(), region.stream().map(HealthTest::duties).toList()));
     }
+  }
+
+  /** Each has a duty, which is all that makes it slow: by turns, and some far more than others. */
+  @Test
+  void aRegionThatItsDutiesSaturateDoesNotPassThemRound() {
+    begin(16, 8);
+    var before = List.of(terms(), region.stream().map(HealthTest::duties).toList());
+
+    region.forEach(it -> saturate(it, ofMillis(20)));
+
+    for (int second = 0; second < 30; second++) {
+      feeds.run(1);
+      assertEquals(before, List.of(terms(), region.stream().map(HealthTest::duties).toList()));
+      assertEquals(List.of(), unready());
+    }
+  }
+
+  @Test
+  void norIfMostOfItsReplicasHaveNone() {
+    begin(16, 2);
+    var before = terms();
+
+    region.forEach(it -> SlowHost.begin(it, () -> ofMillis(2 + 60L * duties(it)).toNanos()));
+    feeds.run(30);
+
+    assertEquals(before, terms());
+  }
+
+  @Test
+  void anHeirThatTwoDutiesStrainKeepsThem() {
+    begin(16, 8);
+    var slow = region.getFirst();
+    for (var machine : region) {
+      SlowHost.begin(
+          machine,
+          () -> ofMillis(machine.equals(slow) ? 100 : duties(machine) > 1 ? 9 : 2).toNanos());
+    }
+
+    feeds.run(30);
+
+    assertEquals(List.of(slow), region.stream().filter(it -> it.process.replica.isSick()).toList());
   }
 
   @Test
@@ -176,6 +221,18 @@ class SlowHostTest {
     heal.run();
 
     assertAllStayReady(10);
+  }
+
+  /** For each duty its threads wait from 1 to 10 times so long, drawn anew every second or so. */
+  private void saturate(Machine machine, Duration least) {
+    long waitNanos = (long) (least.toNanos() * Math.pow(10, world.random.nextDouble()));
+    Runnable end = SlowHost.begin(machine, () -> 2_000_000 + waitNanos * duties(machine));
+    world.time.after(
+        world.random.nextLong(ofSeconds(2).toNanos()),
+        () -> {
+          end.run();
+          saturate(machine, least);
+        });
   }
 
   private void assertAllStayReady(int seconds) {
