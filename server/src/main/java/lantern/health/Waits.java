@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Map;
 import lantern.peer.WireReader;
 import lantern.peer.WireWriter;
@@ -53,7 +52,7 @@ record Waits(long processorNanos, long diskNanos, Map<String, Long> lagNanos) {
   }
 
   private static String millis(long nanos) {
-    return nanos >= UNKNOWN ? " unknown" : String.format(Locale.ROOT, " %.1f ms", nanos / 1e6);
+    return nanos >= UNKNOWN ? " unknown" : " " + Math.round(nanos / 1e5) / 10.0 + " ms";
   }
 
   void write(WireWriter out) {
