@@ -26,7 +26,7 @@ public final class Wire {
   private final WriteBuffer writeBuffer;
   private final ByteBuffer gathered;
 
-  /** Null if bytes must pass through the pipeline. */
+  /** Null if Netty must do the writing. */
   private final @Nullable DirectSocket socket;
 
   private Runnable onDrained = () -> {};
@@ -47,7 +47,7 @@ public final class Wire {
     this.tls = channel.pipeline().get(Tls.class);
     this.writeBuffer = writeBuffer;
     this.gathered = writeBuffer.buffer;
-    this.socket = tls == null ? Transport.socketOf(channel) : null;
+    this.socket = Transport.socketOf(channel);
   }
 
   public Channel channel() {
@@ -188,17 +188,30 @@ public final class Wire {
 
   private void writeGathered() {
     gathered.flip();
-    ByteBuf rest;
     try {
-      if (socket != null) socket.send(gathered);
-      int left = gathered.remaining();
-      rest = left == 0 ? null : channel.alloc().ioBuffer(left).writeBytes(gathered);
+      if (tls == null) {
+        write(gathered);
+      } else if (tls.seal(writeBuffer.bufferAlone, writeBuffer.records.clear())) {
+        write(writeBuffer.records.flip());
+      } else {
+        blocked = true;
+        channel.eventLoop().execute(channel::close);
+      }
     } finally {
       writeBuffer.clear();
     }
-    if (rest == null) return;
-    int restBytes = rest.readableBytes();
-    ChannelFuture written = channel.writeAndFlush(rest);
+  }
+
+  /** Netty gets what the socket does not take now, and with it the job of waiting for room. */
+  private void write(ByteBuffer bytes) {
+    if (socket != null && (tls == null || !tls.hasQueuedWrites())) socket.send(bytes);
+    if (bytes.hasRemaining()) queue(bytes);
+  }
+
+  private void queue(ByteBuffer bytes) {
+    int restBytes = bytes.remaining();
+    ByteBuf rest = channel.alloc().ioBuffer(restBytes).writeBytes(bytes);
+    ChannelFuture written = tls == null ? channel.writeAndFlush(rest) : tls.writeSealed(rest);
     if (written.isSuccess()) return;
     blocked = true;
     writeBuffer.countUnsent(restBytes);

@@ -11,6 +11,11 @@ public final class WriteBuffer {
   private static final int BYTES = 20 * 1024;
 
   final ByteBuffer buffer = ByteBuffer.allocateDirect(BYTES);
+  final ByteBuffer[] bufferAlone = {buffer};
+
+  /** The buffer's bytes as TLS records, with room for those that TLS adds of its own. */
+  final ByteBuffer records = ByteBuffer.allocateDirect(2 * BYTES);
+
   final SpillBuffer spillBuffer;
 
   private final long unsentMaxBytes;
