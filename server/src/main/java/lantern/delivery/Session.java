@@ -12,7 +12,7 @@ import lantern.topic.Topics;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's subscriptions. Nothing is sent when it is asked for: the session waits for its
+ * One connection's turns. Nothing is sent when it is asked for: the session waits for its
  * turn, and then all that it has to say shares one write.
  */
 public final class Session extends Bag.Member {
@@ -53,10 +53,9 @@ public final class Session extends Bag.Member {
   private final Delivery delivery;
   private final Bag<Session> round;
   private final Outlet outlet;
-  private final Map<Topic, Subscription> subscriptions = new Object2ObjectOpenHashMap<>(2);
   private final Requests requests = new Requests();
   private final Statuses statuses = new Statuses();
-  private Predicate<Topic> permitted = _ -> true;
+  private final Subscriptions subscriptions;
 
   // The subscriptions that have something to send, linked in order.
   private @Nullable Subscription firstDue;
@@ -79,6 +78,7 @@ public final class Session extends Bag.Member {
     this.round = round;
     this.delivery = delivery;
     this.outlet = outlet;
+    this.subscriptions = new Subscriptions(this, requests, delivery, outlet);
     this.paging = new Paging(this, delivery);
     this.lastSentNanos = nowNanos;
   }
@@ -86,7 +86,7 @@ public final class Session extends Bag.Member {
   /** The topic's home must exist. */
   public void subscribe(Topic topic, Start start) {
     // So that the heads of all the topics that it asks for are fetched together.
-    if (flow != Flow.CLOSED) fetchHead(topic);
+    if (flow != Flow.CLOSED) subscriptions.fetchHead(topic);
     project = topic.project();
     ask(new Requests.Subscribe(topic, start, delivery.nowNanos()));
   }
@@ -111,14 +111,7 @@ public final class Session extends Bag.Member {
 
   /** Replaces what the client may read. No further event is sent on a topic that it has lost. */
   public void permit(Predicate<Topic> topics) {
-    permitted = topics;
-    for (Subscription subscription : List.copyOf(subscriptions.values())) {
-      Topic topic = subscription.feed.topic;
-      if (topics.test(topic)) continue;
-      remove(subscription);
-      requests.addFirst(new Requests.Say(forbidden(topic)));
-      askForTurn();
-    }
+    subscriptions.permit(topics);
   }
 
   /** Requests not yet taken up. The caller bounds them, by reading no more from the client. */
@@ -138,7 +131,7 @@ public final class Session extends Bag.Member {
   public void close() {
     if (flow == Flow.CLOSED) return;
     setFlow(Flow.CLOSED);
-    List.copyOf(subscriptions.values()).forEach(this::remove);
+    subscriptions.endAll();
     round.remove(this);
   }
 
@@ -146,7 +139,7 @@ public final class Session extends Bag.Member {
   void review(long nowNanos) {
     if (flow == Flow.BLOCKED) dropPages();
     // A head that was fetched is kept only for as long as someone asks for it.
-    if (requests.size() > 0) requests.forEachSubscribe(this::fetchHead);
+    if (requests.size() > 0) requests.forEachSubscribe(subscriptions::fetchHead);
     boolean behind = firstDue != null || !paging.isIdle();
     if (behind || statuses.hasNews(nowNanos) || isPingDue(nowNanos)) {
       awaitsReview = true;
@@ -157,16 +150,16 @@ public final class Session extends Bag.Member {
   /** Returns whether it wants another. */
   boolean takeTurn(long nowNanos) {
     if (!canSend()) return false;
-    answerRequests(nowNanos);
+    subscriptions.answerRequests(nowNanos);
     while (firstDue != null && hasRoom()) nextDue(firstDue).serve(nowNanos);
     boolean hasWritten = lastSentNanos == nowNanos;
     if (awaitsReview || statuses.isRepeatDue(hasWritten, nowNanos)) {
       awaitsReview = false;
-      statuses.tell(subscriptions.values(), hasWritten, nowNanos, this::send);
+      statuses.tell(subscriptions.all(), hasWritten, nowNanos, this::send);
       if (isPingDue(nowNanos)) send(new Frame.Ping());
     }
     flush();
-    return canSend() && (firstDue != null || nextRequest() != null);
+    return canSend() && (firstDue != null || subscriptions.canAnswerRequest());
   }
 
   /** It has only live events to send, and perhaps the answer to a round trip. */
@@ -237,15 +230,17 @@ public final class Session extends Bag.Member {
     awaitsReview |= statuses.follow(subscription.feed.home);
   }
 
+  void closed(Subscription subscription) {
+    statuses.unfollow(subscription.feed.home);
+  }
+
   void postpone(Subscription subscription) {
     awaitsReview = true;
     delivery.postpone(subscription);
   }
 
   void giveUp(Subscription subscription) {
-    remove(subscription);
-    String message = "the replica cannot read this topic just now; retry with the same cursor";
-    refuse(subscription.feed.topic, ErrorCode.OVERLOADED, message);
+    subscriptions.giveUp(subscription);
   }
 
   /** A reader that takes no bytes keeps its positions and nothing else. */
@@ -254,110 +249,10 @@ public final class Session extends Bag.Member {
     for (var due = firstDue; due != null && paging.hasPages(); due = due.nextDue) due.dropPage();
   }
 
-  // Requests.
-
   private void ask(Requests.Request request) {
     if (flow == Flow.CLOSED) return;
     requests.addLast(request);
     askForTurn();
-  }
-
-  private void fetchHead(Topic topic) {
-    if (permitted.test(topic)) delivery.feeds.fetch(topic, () -> {});
-  }
-
-  private void answerRequests(long nowNanos) {
-    while (hasRoom() && nextRequest() instanceof Requests.Request request) {
-      requests.removeFirst();
-      switch (request) {
-        case Requests.Subscribe subscribe -> open(subscribe, nowNanos);
-        case Requests.Unsubscribe(Topic topic) -> {
-          Subscription subscription = subscriptions.get(topic);
-          if (subscription != null) remove(subscription);
-          send(new Frame.Unsubscribed(topic.name()));
-        }
-        case Requests.Say(Frame frame) -> send(frame);
-      }
-    }
-  }
-
-  /** The first request, unless it has to wait. */
-  private Requests.@Nullable Request nextRequest() {
-    var first = requests.first();
-    boolean mustWait =
-        switch (first) {
-          case null -> false;
-          case Requests.Subscribe(Topic topic, _, _) -> lacksHead(topic) || owesAnswer(topic);
-          case Requests.Unsubscribe(Topic topic) -> owesAnswer(topic);
-          case Requests.Say _ -> false;
-        };
-    return mustWait ? null : first;
-  }
-
-  private boolean lacksHead(Topic topic) {
-    return permitted.test(topic) && requests.awaitsHead(topic, delivery.feeds, this::askForTurn);
-  }
-
-  /** A topic's requests are answered in order, and the one before may be waiting for a read. */
-  private boolean owesAnswer(Topic topic) {
-    return subscriptions.get(topic) instanceof Subscription earlier && !earlier.isAnswered();
-  }
-
-  private void open(Requests.Subscribe request, long nowNanos) {
-    Topic topic = request.topic();
-    if (subscriptions.containsKey(topic)) {
-      refuse(topic, ErrorCode.ALREADY_SUBSCRIBED, "unsubscribe first to use another cursor");
-    } else if (!permitted.test(topic)) {
-      send(forbidden(topic));
-    } else if (request.start() instanceof Start.Malformed) {
-      refuse(topic, ErrorCode.BAD_CURSOR, Start.RULE);
-    } else if (subscriptions.size() >= MAX_TOPICS) {
-      refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
-    } else if (!outlet.tryTakeSubscription(topic)) {
-      refuse(
-          topic,
-          ErrorCode.OVERLOADED,
-          "no room for more subscriptions of this user or project; retry later, or on another replica");
-    } else if (delivery.feeds.join(topic).orElse(null)
-        instanceof Feeds.Joined(var feed, var head)) {
-      add(feed, request, head, nowNanos);
-    } else {
-      outlet.giveBackSubscription(topic);
-      refuse(
-          topic,
-          ErrorCode.NOT_READY,
-          "that home is not yet heard here, or no replica that keeps the topic is reached; retry");
-    }
-  }
-
-  private void add(Feed feed, Requests.Subscribe request, Cursor head, long nowNanos) {
-    Cursor at = request.start().on(head);
-    var subscription = new Subscription(this, feed, at, request, nowNanos);
-    subscriptions.put(feed.topic, subscription);
-    feed.subscriptions.add(subscription);
-    delivery.counts.addSubscriptions(1);
-    subscription.open(head);
-    if (at.epoch().equals(head.epoch()) && at.seq() > head.seq()) {
-      delivery.judgeLater(subscription, at);
-    }
-  }
-
-  private void remove(Subscription subscription) {
-    subscriptions.remove(subscription.feed.topic);
-    delivery.feeds.leave(subscription.feed, subscription);
-    delivery.counts.addSubscriptions(-1);
-    outlet.giveBackSubscription(subscription.feed.topic);
-    if (subscription.isAnswered()) statuses.unfollow(subscription.feed.home);
-    subscription.end();
-  }
-
-  private void refuse(Topic topic, ErrorCode code, String message) {
-    send(new Frame.Failure(code, message, topic.name()));
-  }
-
-  private static Frame forbidden(Topic topic) {
-    String message = "the token's subscribe patterns do not cover this topic";
-    return new Frame.Failure(ErrorCode.FORBIDDEN, message, topic.name());
   }
 
   // Waiting in line.
@@ -374,7 +269,7 @@ public final class Session extends Bag.Member {
         >= MILLISECONDS.toNanos(heartbeatSeconds * 1000L - PING_EARLY_MILLIS);
   }
 
-  private void askForTurn() {
+  void askForTurn() {
     if (canSend()) delivery.enqueue(this, false);
   }
 
