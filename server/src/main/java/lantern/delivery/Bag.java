@@ -26,6 +26,10 @@ final class Bag<T extends Bag.Member> {
     members[size] = null;
   }
 
+  static int placeOf(Member member) {
+    return member.place;
+  }
+
   int size() {
     return size;
   }

@@ -32,6 +32,9 @@ public final class Delivery {
 
   final Feeds feeds;
 
+  /** For each session, its subscriptions that have something to send. */
+  final Chains<Subscription> due = new Chains<>();
+
   // Sessions that replay many topics at once have a budget apart, so that nobody waits for them.
   final Replays narrowReplays;
   final Replays broadReplays;

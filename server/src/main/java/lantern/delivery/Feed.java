@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A watched topic: its head, its subscriptions, and a tail of the frames that end at the head. */
 final class Feed extends Bag.Member {
-  private static final Frame.@Nullable Published[] NO_TAIL = {};
-  private static final int SMALL_TAIL = 4;
-
   final Topic topic;
   final HomeStanding home;
   final Bag<Subscription> subscriptions = new Bag<>();
@@ -29,9 +26,7 @@ final class Feed extends Bag.Member {
   private Epoch epoch;
   private long head;
 
-  /** A ring whose length is a power of two, indexed by seq. */
-  private Frame.@Nullable Published[] tail = NO_TAIL;
-
+  /** While this is not 0, {@link Tails#ringOf} has the frames. */
   private int tailLength;
 
   Feed(Topic topic, HomeStanding home, Cursor head, Tails tails) {
@@ -64,16 +59,17 @@ final class Feed extends Bag.Member {
 
   /** Takes the event that follows the head. */
   void append(Frame.Published frame) {
-    if (tailLength == tail.length) grow();
-    if (tailLength++ == 0) tails.feeds.add(this);
-    tail[slot(++head)] = frame;
+    if (tailLength == 0) tails.open(this);
+    else if (tailLength == tails.ringOf(this).length) grow();
+    tailLength++;
+    put(++head, frame);
     tails.count(frame, 1);
   }
 
   /** The frame that follows that position, if the tail has it. */
   Frame.@Nullable Published after(Epoch readerEpoch, long seq) {
     boolean held = seq < head && seq >= head - tailLength && readerEpoch.value() == epoch.value();
-    return held ? tail[slot(seq + 1)] : null;
+    return held ? get(seq + 1) : null;
   }
 
   /** One subscription is no longer behind. */
@@ -91,26 +87,32 @@ final class Feed extends Bag.Member {
   }
 
   private Frame.Published oldest() {
-    return requireNonNull(tail[slot(head - tailLength + 1)]);
+    return requireNonNull(get(head - tailLength + 1));
   }
 
   private void forgetOldest() {
     tails.count(oldest(), -1);
-    tail[slot(head - --tailLength)] = null;
-    if (tailLength > 0) return;
-    tails.feeds.remove(this);
-    if (tail.length > SMALL_TAIL) tail = NO_TAIL;
+    put(head - --tailLength, null);
+    if (tailLength == 0) tails.close(this);
   }
 
   private void grow() {
-    var larger = new Frame.Published[Math.max(SMALL_TAIL, tail.length * 2)];
-    for (long seq = head - tailLength + 1; seq <= head; seq++) {
-      larger[(int) seq & (larger.length - 1)] = tail[slot(seq)];
-    }
-    tail = larger;
+    var larger = new Frame.Published[tailLength * 2];
+    for (long seq = head - tailLength + 1; seq <= head; seq++) larger[slot(seq, larger)] = get(seq);
+    tails.setRing(this, larger);
   }
 
-  private int slot(long seq) {
-    return (int) seq & (tail.length - 1);
+  private Frame.@Nullable Published get(long seq) {
+    var ring = tails.ringOf(this);
+    return ring[slot(seq, ring)];
+  }
+
+  private void put(long seq, Frame.@Nullable Published frame) {
+    var ring = tails.ringOf(this);
+    ring[slot(seq, ring)] = frame;
+  }
+
+  private static int slot(long seq, Frame.@Nullable Published[] ring) {
+    return (int) seq & (ring.length - 1);
   }
 }

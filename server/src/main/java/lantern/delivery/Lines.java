@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The two lines in which sessions wait for a turn. Those that have only live events to send go
- * first, in the order that they came. Those with requests or replays go project by project.
+ * first, in the order that they came. Those with requests or replays go project by project. One that
+ * makes a request while in the live line, or is overdue there, is in both. A turn from either does
+ * all that the session has to do.
  */
 final class Lines {
   // While any live delivery waits, sessions that are catching up get a small share.
@@ -22,15 +24,6 @@ final class Lines {
 
   /** A live line that is this long is some project's flood, which the others need not wait out. */
   private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(250);
-
-  /** Where a session waits. A turn from either line does all that it has to do. */
-  enum Place {
-    NOWHERE,
-    LIVE,
-    CATCHING_UP,
-    /** It made a request while in the live line, or is overdue there. */
-    BOTH
-  }
 
   /** The way into the live line while writes are dear. */
   final Linger linger = new Linger();
@@ -53,18 +46,10 @@ final class Lines {
    * @param mayLinger it has only just fallen behind, in this call to {@link Delivery#work}
    */
   void add(Session session, boolean mayLinger, long nowNanos) {
-    if (session.equals(served)) return;
-    switch (session.place) {
-      case NOWHERE -> {
-        if (session.isLive()) joinLive(session, mayLinger, nowNanos);
-        else joinCatchingUp(session, Place.CATCHING_UP);
-      }
-      case LIVE -> {
-        boolean isOverdue = nowNanos - session.liveSinceNanos > OVERDUE_NANOS;
-        if (isOverdue || !session.isLive()) joinCatchingUp(session, Place.BOTH);
-      }
-      case CATCHING_UP, BOTH -> {}
-    }
+    if (session.equals(served) || session.isCatchingUp) return;
+    boolean isOverdue = session.isInLiveLine && nowNanos - session.liveSinceNanos > OVERDUE_NANOS;
+    if (isOverdue || !session.isLive()) joinCatchingUp(session);
+    else if (!session.isInLiveLine) joinLive(session, mayLinger, nowNanos);
   }
 
   /** Gives a bounded number of turns. Returns how many were on offer to those catching up. */
@@ -75,13 +60,17 @@ final class Lines {
         i < LIVE_TURNS && !live.isEmpty() && counts.deliveredBytes() < untilBytes;
         i++) {
       liveTurns++;
-      serve(live.removeFirst(), Place.CATCHING_UP, nowNanos);
+      Session session = live.removeFirst();
+      session.isInLiveLine = false;
+      serve(session, nowNanos);
     }
     int others = live.isEmpty() ? OTHER_TURNS_WHEN_IDLE : OTHER_TURNS_WHEN_BUSY;
     untilBytes = counts.deliveredBytes() + OTHER_BYTES;
     for (int i = 0; i < others && counts.deliveredBytes() < untilBytes; i++) {
       if (!(catchingUp.next(_ -> true) instanceof String project)) break;
-      serve(catchingUp.take(project), Place.LIVE, nowNanos);
+      Session session = catchingUp.take(project);
+      session.isCatchingUp = false;
+      serve(session, nowNanos);
     }
     return others;
   }
@@ -102,7 +91,7 @@ final class Lines {
   }
 
   private void joinLive(Session session, boolean mayLinger, long nowNanos) {
-    session.place = Place.LIVE;
+    session.isInLiveLine = true;
     session.liveSinceNanos = nowNanos;
     if (mayLinger && linger.isOn()) {
       linger.add(session);
@@ -112,14 +101,13 @@ final class Lines {
     }
   }
 
-  private void joinCatchingUp(Session session, Place place) {
-    session.place = place;
+  private void joinCatchingUp(Session session) {
+    session.isCatchingUp = true;
     if (areEmpty()) wake.run();
     catchingUp.add(session.project(), session);
   }
 
-  private void serve(Session session, Place otherLine, long nowNanos) {
-    session.place = session.place == Place.BOTH ? otherLine : Place.NOWHERE;
+  private void serve(Session session, long nowNanos) {
     served = session;
     boolean wantsAnother = session.takeTurn(nowNanos);
     served = null;

@@ -47,7 +47,8 @@ public final class Session extends Bag.Member {
   final Paging paging;
 
   // For the lines alone.
-  Lines.Place place = Lines.Place.NOWHERE;
+  boolean isInLiveLine;
+  boolean isCatchingUp;
   long liveSinceNanos;
 
   private final Delivery delivery;
@@ -57,9 +58,8 @@ public final class Session extends Bag.Member {
   private final Statuses statuses = new Statuses();
   private final Subscriptions subscriptions;
 
-  // The subscriptions that have something to send, linked in order.
-  private @Nullable Subscription firstDue;
-  private @Nullable Subscription lastDue;
+  /** The subscriptions that have something to send, as a chain in {@link Delivery#due}. */
+  private int due = Chains.EMPTY;
 
   /** Whose turn its reads take. Sessions of no known user each count as one. */
   private Object user = this;
@@ -132,6 +132,7 @@ public final class Session extends Bag.Member {
     if (flow == Flow.CLOSED) return;
     setFlow(Flow.CLOSED);
     subscriptions.endAll();
+    while (hasDue()) takeDue();
     round.remove(this);
   }
 
@@ -140,7 +141,7 @@ public final class Session extends Bag.Member {
     if (flow == Flow.BLOCKED) dropPages();
     // A head that was fetched is kept only for as long as someone asks for it.
     if (requests.size() > 0) requests.forEachSubscribe(subscriptions::fetchHead);
-    boolean behind = firstDue != null || !paging.isIdle();
+    boolean behind = hasDue() || !paging.isIdle();
     if (behind || statuses.hasNews(nowNanos) || isPingDue(nowNanos)) {
       awaitsReview = true;
       askForTurn();
@@ -151,7 +152,7 @@ public final class Session extends Bag.Member {
   boolean takeTurn(long nowNanos) {
     if (!canSend()) return false;
     subscriptions.answerRequests(nowNanos);
-    while (firstDue != null && hasRoom()) nextDue(firstDue).serve(nowNanos);
+    while (hasDue() && hasRoom()) takeDue().serve(nowNanos);
     boolean hasWritten = lastSentNanos == nowNanos;
     if (awaitsReview || statuses.isRepeatDue(hasWritten, nowNanos)) {
       awaitsReview = false;
@@ -159,7 +160,7 @@ public final class Session extends Bag.Member {
       if (isPingDue(nowNanos)) send(new Frame.Ping());
     }
     flush();
-    return canSend() && (firstDue != null || subscriptions.canAnswerRequest());
+    return canSend() && (hasDue() || subscriptions.canAnswerRequest());
   }
 
   /** It has only live events to send, and perhaps the answer to a round trip. */
@@ -215,15 +216,13 @@ public final class Session extends Bag.Member {
   }
 
   void enqueue(Subscription subscription, Cause cause) {
-    if (lastDue == null) firstDue = subscription;
-    else lastDue.nextDue = subscription;
-    lastDue = subscription;
+    due = delivery.due.addLast(due, subscription);
     if (!canSend() || (cause == Cause.SHORT_REPLAY && paging.hasPagesOnTheWay())) return;
     delivery.enqueue(this, cause == Cause.NEWS);
   }
 
   void sendWhatIsDue() {
-    if (firstDue != null) askForTurn();
+    if (hasDue()) askForTurn();
   }
 
   void opened(Subscription subscription) {
@@ -246,7 +245,7 @@ public final class Session extends Bag.Member {
   /** A reader that takes no bytes keeps its positions and nothing else. */
   private void dropPages() {
     paging.noteStalled();
-    for (var due = firstDue; due != null && paging.hasPages(); due = due.nextDue) due.dropPage();
+    if (paging.hasPages()) delivery.due.forEach(due, Subscription::dropPage);
   }
 
   private void ask(Requests.Request request) {
@@ -257,10 +256,13 @@ public final class Session extends Bag.Member {
 
   // Waiting in line.
 
-  private Subscription nextDue(Subscription first) {
-    firstDue = first.nextDue;
-    first.nextDue = null;
-    if (firstDue == null) lastDue = null;
+  private boolean hasDue() {
+    return due != Chains.EMPTY;
+  }
+
+  private Subscription takeDue() {
+    Subscription first = delivery.due.first(due);
+    due = delivery.due.removeFirst(due);
     return first;
   }
 

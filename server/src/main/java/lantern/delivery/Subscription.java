@@ -23,15 +23,21 @@ final class Subscription extends Bag.Member {
 
   private static final long ANSWER_WITHIN_NANOS = SECONDS.toNanos(5);
 
-  private enum State {
-    /** At or past the feed's head. */
-    IDLE,
-    /** In its session's queue for a turn. */
-    DUE,
-    /** Waiting for a page, or for its turn to ask for one. */
-    READING,
-    ENDED
-  }
+  // What changes with every event is kept in primitives, since storing even an enum or an Optional
+  // in an old object makes work for the collector. See journal/port-costs.md.
+
+  /** At or past the feed's head. */
+  private static final byte IDLE = 0;
+
+  /** In its session's queue for a turn. */
+  private static final byte DUE = 1;
+
+  /** Waiting for a page, or for its turn to ask for one. */
+  private static final byte READING = 2;
+
+  private static final byte ENDED = 3;
+
+  private static final long UNKNOWN_NANOS = Long.MIN_VALUE;
 
   final Feed feed;
   private final Session session;
@@ -45,10 +51,7 @@ final class Subscription extends Bag.Member {
   /** When its session took it up. */
   private long presentedNanos;
 
-  /** The link of its session's queue of due subscriptions. */
-  @Nullable Subscription nextDue;
-
-  private State state = State.IDLE;
+  private byte state = IDLE;
   private Epoch epoch;
   private long seq;
   private boolean answered;
@@ -57,16 +60,16 @@ final class Subscription extends Bag.Member {
   private int pageBytes = 2 * PAGE_MIN_BYTES;
 
   /**
-   * While behind: it has been sent every event that the home acknowledged before this. Empty if it
+   * While behind: it has been sent every event that the home acknowledged before this. Unknown if it
    * brought an old cursor, or fell behind before the home was heard, so that what it lacks may be
    * of any age.
    */
-  private OptionalLong completeAsOfNanos = OptionalLong.empty();
+  private long completeAsOfNanos = UNKNOWN_NANOS;
 
   /** On reaching this seq it will be complete as of {@link #milestoneNanos}. */
   private long milestoneSeq;
 
-  private OptionalLong milestoneNanos = OptionalLong.empty();
+  private long milestoneNanos = UNKNOWN_NANOS;
 
   Subscription(Session session, Feed feed, Cursor at, Requests.Subscribe request, long nowNanos) {
     this.suitsAnyEpoch = request.start() instanceof Start.First;
@@ -95,21 +98,21 @@ final class Subscription extends Bag.Member {
 
   /** The feed may have moved. */
   void stir() {
-    if (state != State.IDLE || isCaughtUp()) return;
-    completeAsOfNanos = milestoneNanos = feed.home.asOfNanos();
+    if (state != IDLE || isCaughtUp()) return;
+    completeAsOfNanos = milestoneNanos = feed.home.asOfNanos().orElse(UNKNOWN_NANOS);
     milestoneSeq = seq;
     feed.behind++;
-    state = State.DUE;
+    state = DUE;
     session.enqueue(this, Session.Cause.NEWS);
   }
 
   /** Sends what the outlet has room for, and arranges for the rest. */
   void serve(long nowNanos) {
-    if (state == State.ENDED) return;
+    if (state == ENDED) return;
     if (page != null && !sendPage(page, nowNanos)) return;
     if (answered && page == null) sendTail();
     if (isCaughtUp() && page == null) {
-      state = State.IDLE;
+      state = IDLE;
       feed.caughtUp();
       return;
     }
@@ -117,14 +120,14 @@ final class Subscription extends Bag.Member {
     if (page != null || (answered && feed.after(epoch, seq) != null)) {
       becomeDue();
     } else {
-      state = State.READING;
+      state = READING;
       session.paging.want(this);
     }
   }
 
   /** The read that would move it on, or null if it has ended while waiting. */
   Topics.@Nullable Read nextRead() {
-    if (state == State.ENDED) return null;
+    if (state == ENDED) return null;
     return new Topics.Read(
         feed.topic,
         new Cursor(epoch, seq),
@@ -137,9 +140,9 @@ final class Subscription extends Bag.Member {
 
   void receive(Page received) {
     page = received;
-    if (!session.paging.hold(received) || state == State.ENDED) dropPage();
-    if (state == State.READING && !answered && isShortAndLast(received)) {
-      state = State.DUE;
+    if (!session.paging.hold(received) || state == ENDED) dropPage();
+    if (state == READING && !answered && isShortAndLast(received)) {
+      state = DUE;
       session.enqueue(this, Session.Cause.SHORT_REPLAY);
     } else {
       retry();
@@ -147,7 +150,7 @@ final class Subscription extends Bag.Member {
   }
 
   void retry() {
-    if (state == State.READING) becomeDue();
+    if (state == READING) becomeDue();
   }
 
   void dropPage() {
@@ -163,9 +166,9 @@ final class Subscription extends Bag.Member {
    */
   boolean judgeAhead(Cursor presented, Topics topics) {
     // A cursor that has moved was good, though a page may have carried it past the feed's head.
-    if (state == State.ENDED || !presented.equals(new Cursor(epoch, seq))) return true;
+    if (state == ENDED || !presented.equals(new Cursor(epoch, seq))) return true;
     if (epoch.equals(feed.epoch()) && seq <= feed.head()) return true;
-    if (state != State.IDLE || !Certainty.covers(feed.home.standing, presentedNanos)) return false;
+    if (state != IDLE || !Certainty.covers(feed.home.standing, presentedNanos)) return false;
     if (!topics.fetch(feed.topic, () -> {})) return false;
     Cursor head = topics.head(feed.topic).orElse(null);
     if (head == null || !session.canSend()) return false;
@@ -183,12 +186,14 @@ final class Subscription extends Bag.Member {
 
   /** A moment before which it lacks nothing that the home acknowledged, if one is known. */
   OptionalLong completeAsOfNanos() {
-    return state == State.IDLE ? feed.home.asOfNanos() : completeAsOfNanos;
+    if (state == IDLE) return feed.home.asOfNanos();
+    boolean isKnown = completeAsOfNanos != UNKNOWN_NANOS;
+    return isKnown ? OptionalLong.of(completeAsOfNanos) : OptionalLong.empty();
   }
 
   void end() {
-    if (state != State.IDLE) feed.caughtUp();
-    state = State.ENDED;
+    if (state != IDLE) feed.caughtUp();
+    state = ENDED;
     dropPage();
   }
 
@@ -210,7 +215,7 @@ final class Subscription extends Bag.Member {
   }
 
   private void becomeDue() {
-    state = State.DUE;
+    state = DUE;
     session.enqueue(this, Session.Cause.BACKLOG);
   }
 
@@ -258,7 +263,7 @@ final class Subscription extends Bag.Member {
     if (!answered && nowNanos - presentedNanos > ANSWER_WITHIN_NANOS) {
       session.giveUp(this);
     } else {
-      state = State.READING;
+      state = READING;
       session.postpone(this);
     }
     return false;
@@ -280,7 +285,7 @@ final class Subscription extends Bag.Member {
    * reached both this head and the feed's.
    */
   private void startBehind(Cursor head) {
-    completeAsOfNanos = OptionalLong.empty();
+    completeAsOfNanos = UNKNOWN_NANOS;
     milestoneSeq = Math.max(head.seq(), feed.head());
   }
 
@@ -305,6 +310,6 @@ final class Subscription extends Bag.Member {
     if (seq < milestoneSeq) return;
     completeAsOfNanos = milestoneNanos;
     milestoneSeq = feed.head();
-    milestoneNanos = feed.home.asOfNanos();
+    milestoneNanos = feed.home.asOfNanos().orElse(UNKNOWN_NANOS);
   }
 }

@@ -2,6 +2,9 @@ package lantern.delivery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Bounds the tails of all feeds. A tail only bridges the wait for a turn, and whoever needs more
  * reads the log. Being short, tails cost the collector little.
@@ -17,13 +20,38 @@ final class Tails {
   private static final int FRAME_OVERHEAD_BYTES = 192;
 
   /** Those that have a tail. */
-  final Bag<Feed> feeds = new Bag<>();
+  private final Bag<Feed> feeds = new Bag<>();
+
+  /** By their places in that bag. A feed does not hold its own, for the reason in {@link Chains}. */
+  private Frame.@Nullable Published[][] rings = new Frame.Published[64][];
 
   private final long maxBytes;
   private long bytes;
 
   Tails(long maxBytes) {
     this.maxBytes = maxBytes;
+  }
+
+  void open(Feed feed) {
+    if (feeds.size() == rings.length) rings = Arrays.copyOf(rings, 2 * rings.length);
+    feeds.add(feed);
+    setRing(feed, new Frame.Published[2]);
+  }
+
+  /** Its length is a power of two, and it is indexed by seq. */
+  Frame.@Nullable Published[] ringOf(Feed feed) {
+    return rings[Bag.placeOf(feed)];
+  }
+
+  void setRing(Feed feed, Frame.@Nullable Published[] ring) {
+    rings[Bag.placeOf(feed)] = ring;
+  }
+
+  void close(Feed feed) {
+    int last = feeds.size() - 1;
+    setRing(feed, rings[last]);
+    rings[last] = null;
+    feeds.remove(feed);
   }
 
   void count(Frame.Published frame, int sign) {
