@@ -25,6 +25,7 @@ final class Feeds {
   private final Map<Topic, Feed> feeds = new Object2ObjectOpenHashMap<>();
   private final Map<Region, HomeStanding> homes = new LinkedHashMap<>();
   private final List<Feed> moved = new ArrayList<>();
+  private long stateChanges;
 
   Feeds(Topics topics, Freshness freshness, Inbox inbox, Tails tails) {
     this.topics = topics;
@@ -73,8 +74,17 @@ final class Feeds {
     var standings = homes.keySet().stream().map(freshness::of).toList().iterator();
     catchUp.run();
     boolean badNews = false;
-    for (HomeStanding home : homes.values()) badNews |= home.adopt(standings.next(), nowNanos);
+    for (HomeStanding home : homes.values()) {
+      Frame.State before = home.state();
+      badNews |= home.adopt(standings.next(), nowNanos);
+      if (home.state() != before) stateChanges++;
+    }
     return badNews;
+  }
+
+  /** How often any home's state has changed. */
+  long stateChanges() {
+    return stateChanges;
   }
 
   /** See {@link Topics.Tap#setBusy}. */

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The two lines in which sessions wait for a turn. Those that have only live events to send go
- * first, in the order that they came. Those with requests or replays go project by project. One that
- * makes a request while in the live line, or is overdue there, is in both. A turn from either does
- * all that the session has to do.
+ * first, in the order that they came. Those with requests or replays go project by project. One
+ * that makes a request while in the live line, or is overdue there, is in both. A turn from either
+ * does all that the session has to do.
  */
 final class Lines {
   // While any live delivery waits, sessions that are catching up get a small share.

@@ -2,18 +2,14 @@ package lantern.delivery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
-import lantern.topic.Cursor;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's turns. Nothing is sent when it is asked for: the session waits for its
- * turn, and then all that it has to say shares one write.
+ * One connection's turns. Nothing is sent when it is asked for: the session waits for its turn, and
+ * then all that it has to say shares one write.
  */
 public final class Session extends Bag.Member {
   public static final int MAX_TOPICS = 1000;
@@ -45,6 +41,9 @@ public final class Session extends Bag.Member {
   }
 
   final Paging paging;
+
+  /** Subscriptions that are short of their heads. */
+  int behind;
 
   // For the lines alone.
   boolean isInLiveLine;
@@ -141,8 +140,9 @@ public final class Session extends Bag.Member {
     if (flow == Flow.BLOCKED) dropPages();
     // A head that was fetched is kept only for as long as someone asks for it.
     if (requests.size() > 0) requests.forEachSubscribe(subscriptions::fetchHead);
-    boolean behind = hasDue() || !paging.isIdle();
-    if (behind || statuses.hasNews(nowNanos) || isPingDue(nowNanos)) {
+    if (behind > 0
+        || statuses.hasNews(delivery.feeds.stateChanges(), nowNanos)
+        || isPingDue(nowNanos)) {
       awaitsReview = true;
       askForTurn();
     }
@@ -156,7 +156,7 @@ public final class Session extends Bag.Member {
     boolean hasWritten = lastSentNanos == nowNanos;
     if (awaitsReview || statuses.isRepeatDue(hasWritten, nowNanos)) {
       awaitsReview = false;
-      statuses.tell(subscriptions.all(), hasWritten, nowNanos, this::send);
+      statuses.tell(behind > 0 ? subscriptions.all() : List.of(), hasWritten, nowNanos, this::send);
       if (isPingDue(nowNanos)) send(new Frame.Ping());
     }
     flush();

@@ -34,12 +34,16 @@ final class Statuses {
 
   private boolean hasAnyToRepeat;
 
+  /** The count of homes' changes when it was last found to know each home's state, or -1. */
+  private long agreedAtChange = -1;
+
   /** True for the connection's first subscription to that home. */
   boolean follow(HomeStanding home) {
     Told told = find(home);
     if (told == null) {
       told = new Told(home);
       homes.add(told);
+      agreedAtChange = -1;
     }
     return ++told.subscriptions == 1;
   }
@@ -49,10 +53,17 @@ final class Statuses {
     if (told != null && --told.subscriptions == 0) homes.remove(told);
   }
 
-  /** Whether a connection with no backlog of its own has something to be told. */
-  boolean hasNews(long nowNanos) {
-    for (Told told : homes) {
-      if (told.state != told.home.state()) return true;
+  /**
+   * Whether a connection with no backlog of its own has something to be told.
+   *
+   * @param stateChanges see {@link Feeds#stateChanges}
+   */
+  boolean hasNews(long stateChanges, long nowNanos) {
+    if (agreedAtChange != stateChanges) {
+      for (Told told : homes) {
+        if (told.state != told.home.state()) return true;
+      }
+      agreedAtChange = stateChanges;
     }
     return isRepeatDue(false, nowNanos);
   }
@@ -65,6 +76,9 @@ final class Statuses {
         && nowNanos - beatNanos >= (sharesWrite ? MAY_REPEAT_NANOS : REPEAT_NANOS);
   }
 
+  /**
+   * @param subscriptions at least those that are behind
+   */
   void tell(
       Collection<Subscription> subscriptions,
       boolean sharesWrite,
@@ -83,8 +97,8 @@ final class Statuses {
       hasAnyToRepeat |= status.state() != Frame.State.LIVE;
       boolean repeat = told.state != Frame.State.LIVE && isBeat;
       if (status.state() == told.state && !repeat) continue;
+      if (told.state != status.state()) agreedAtChange = -1;
       told.state = status.state();
-
       send.accept(status);
     }
   }

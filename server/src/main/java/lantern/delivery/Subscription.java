@@ -60,9 +60,9 @@ final class Subscription extends Bag.Member {
   private int pageBytes = 2 * PAGE_MIN_BYTES;
 
   /**
-   * While behind: it has been sent every event that the home acknowledged before this. Unknown if it
-   * brought an old cursor, or fell behind before the home was heard, so that what it lacks may be
-   * of any age.
+   * While behind: it has been sent every event that the home acknowledged before this. Unknown if
+   * it brought an old cursor, or fell behind before the home was heard, so that what it lacks may
+   * be of any age.
    */
   private long completeAsOfNanos = UNKNOWN_NANOS;
 
@@ -102,6 +102,7 @@ final class Subscription extends Bag.Member {
     completeAsOfNanos = milestoneNanos = feed.home.asOfNanos().orElse(UNKNOWN_NANOS);
     milestoneSeq = seq;
     feed.behind++;
+    session.behind++;
     state = DUE;
     session.enqueue(this, Session.Cause.NEWS);
   }
@@ -113,7 +114,7 @@ final class Subscription extends Bag.Member {
     if (answered && page == null) sendTail();
     if (isCaughtUp() && page == null) {
       state = IDLE;
-      feed.caughtUp();
+      noteCaughtUp();
       return;
     }
     passMilestone();
@@ -192,7 +193,7 @@ final class Subscription extends Bag.Member {
   }
 
   void end() {
-    if (state != IDLE) feed.caughtUp();
+    if (state != IDLE) noteCaughtUp();
     state = ENDED;
     dropPage();
   }
@@ -212,6 +213,11 @@ final class Subscription extends Bag.Member {
 
   private boolean isCaughtUp() {
     return answered && feed.isCoveredBy(epoch, seq);
+  }
+
+  private void noteCaughtUp() {
+    feed.caughtUp();
+    session.behind--;
   }
 
   private void becomeDue() {

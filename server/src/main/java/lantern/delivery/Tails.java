@@ -22,7 +22,9 @@ final class Tails {
   /** Those that have a tail. */
   private final Bag<Feed> feeds = new Bag<>();
 
-  /** By their places in that bag. A feed does not hold its own, for the reason in {@link Chains}. */
+  /**
+   * By their places in that bag. A feed does not hold its own, for the reason in {@link Chains}.
+   */
   private Frame.@Nullable Published[][] rings = new Frame.Published[64][];
 
   private final long maxBytes;

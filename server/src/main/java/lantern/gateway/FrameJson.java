@@ -2,7 +2,9 @@ package lantern.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import lantern.cluster.Region;
 import lantern.delivery.ErrorCode;
 import lantern.delivery.Frame;
@@ -12,11 +14,18 @@ import lantern.topic.Topic;
 
 /**
  * A frame's JSON text, in parts, so that an event's data goes to each socket straight from the
- * array that the log gave. Any other frame is all opening.
+ * array that the log gave. The number is an event's seq or a status's lag, whose openings are
+ * encoded once for all. Any other frame is all opening.
  */
-record FrameJson(byte[] opening, long seq, byte[] data) {
+record FrameJson(byte[] opening, long number, byte[] data) {
   private static final byte[] DATA_NAME = ",\"data\":".getBytes(UTF_8);
   private static final byte[] NO_DATA = {};
+  private static final long NO_NUMBER = -1;
+  private static final FrameJson PING = withoutData(typed("ping"));
+
+  private record StatusKind(Region home, Frame.State state) {}
+
+  private static final Map<StatusKind, byte[]> STATUS_OPENINGS = new ConcurrentHashMap<>();
 
   static FrameJson of(Frame frame) {
     return switch (frame) {
@@ -29,11 +38,9 @@ record FrameJson(byte[] opening, long seq, byte[] data) {
       case Frame.Unsubscribed(String topic) ->
           withoutData(typed("unsubscribed").member("topic", topic));
       case Frame.Status(Region home, Frame.State state, OptionalLong lagMillis) ->
-          withoutData(
-              typed("status")
-                  .member("home", home.name())
-                  .member("state", state)
-                  .member("lag_ms", lagMillis));
+          lagMillis.isPresent()
+              ? new FrameJson(statusOpening(home, state), lagMillis.getAsLong(), NO_DATA)
+              : withoutData(status(home, state).member("lag_ms", lagMillis));
       case Frame.Failure(ErrorCode code, String message, var topic) -> {
         var json = typed("error").member("error", code).member("message", message);
         yield withoutData(topic == null ? json : json.member("topic", topic));
@@ -42,7 +49,7 @@ record FrameJson(byte[] opening, long seq, byte[] data) {
         var json = typed("authed");
         yield withoutData(millis.isEmpty() ? json : json.member("expires_in_ms", millis));
       }
-      case Frame.Ping() -> withoutData(typed("ping"));
+      case Frame.Ping() -> PING;
     };
   }
 
@@ -51,21 +58,29 @@ record FrameJson(byte[] opening, long seq, byte[] data) {
   }
 
   int length() {
-    return opening.length + (isEvent() ? Wire.digits(seq) + DATA_NAME.length + data.length : 0) + 1;
+    int numberBytes = number == NO_NUMBER ? 0 : Wire.digits(number);
+    int dataBytes = data.length == 0 ? 0 : DATA_NAME.length + data.length;
+    return opening.length + numberBytes + dataBytes + 1;
   }
 
   void writeTo(Wire wire) {
     wire.put(opening);
-    if (isEvent()) {
-      wire.putDecimal(seq);
+    if (number != NO_NUMBER) wire.putDecimal(number);
+    if (data.length > 0) {
       wire.put(DATA_NAME);
       wire.put(data);
     }
     wire.put('}');
   }
 
-  private boolean isEvent() {
-    return seq > 0;
+  private static byte[] statusOpening(Region home, Frame.State state) {
+    return STATUS_OPENINGS.computeIfAbsent(
+        new StatusKind(home, state),
+        kind -> status(kind.home, kind.state).name("lag_ms").toBytes());
+  }
+
+  private static JsonWriter status(Region home, Frame.State state) {
+    return typed("status").member("home", home.name()).member("state", state);
   }
 
   private static byte[] opening(Topic topic) {
@@ -73,7 +88,7 @@ record FrameJson(byte[] opening, long seq, byte[] data) {
   }
 
   private static FrameJson withoutData(JsonWriter json) {
-    return new FrameJson(json.toBytes(), 0, NO_DATA);
+    return new FrameJson(json.toBytes(), NO_NUMBER, NO_DATA);
   }
 
   private static JsonWriter positioned(String type, Topic topic, Cursor at) {
