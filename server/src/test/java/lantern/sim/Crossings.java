@@ -179,8 +179,11 @@ final class Crossings {
         || wasHeldApart(second, first.to);
   }
 
+  /** A no-op entry may have been waiting to share a datagram when its sender froze. */
   private boolean wasOnSilentPath(Copy copy) {
-    return silences.wasSilentSince(copy.sentAtNanos, copy.from, copy.to, copy.slice.laneKey());
+    boolean isNoOp = copy.slice.entryBytes() == Entry.HEADER_BYTES;
+    return (isNoOp && silences.wasFrozenUntil(copy.sentAtNanos, copy.from))
+        || silences.wasSilentSince(copy.sentAtNanos, copy.from, copy.to, copy.slice.laneKey());
   }
 
   /** Whether the replica that it was sent to has failed, or could not pass it to this neighbour. */

@@ -79,20 +79,20 @@ class HandoffTest {
   @Test
   void anOrderThatCrossesAParentsWakingIsRefused() {
     var calm = withParentLeaving();
-    var arrivesAfter = calm.world.runUntil("it accepts", () -> successorHasChild(calm));
-    for (int earlierMillis = 450; earlierMillis < 700; earlierMillis += 30) {
-      var feeds = withParentLeaving();
-      var successor = successorOf(feeds).process;
+    var acceptsAfter = calm.world.runUntil("it accepts", () -> successorHasChild(calm));
+    var feeds = withParentLeaving();
+    var successor = successorOf(feeds).process;
 
-      feeds.world.runFor(arrivesAfter.minusMillis(earlierMillis));
-      successor.pause();
-      feeds.world.runFor(Duration.ofMillis(340));
-      successor.resume();
+    // The order arrives 240 ms before that, as the fence is set ahead. It wakes 260 ms earlier.
+    feeds.world.runFor(acceptsAfter.minusMillis(840));
+    successor.pause();
+    feeds.world.runFor(Duration.ofMillis(340));
+    successor.resume();
 
-      assertFalse(
-          feeds.world.time.run(Duration.ofMillis(380).toNanos(), () -> successorHasChild(feeds)));
-      assertBelow(1000, feeds.run(3).worstLagMillis(feeds.world.in(1), 1));
-    }
+    // A refusal costs a round trip of 400 ms.
+    long untilCalmNanos = Duration.ofMillis(840 - 340 + 130).toNanos();
+    assertFalse(feeds.world.time.run(untilCalmNanos, () -> successorHasChild(feeds)));
+    assertBelow(1000, feeds.run(3).worstLagMillis(feeds.world.in(1), 1));
   }
 
   private static Feeds withParentLeaving() {

@@ -45,6 +45,7 @@ final class Silences {
   private final long[][] silentUntilNanos;
   private final long[] lostToNeighbourAtNanos;
   private final long[] failedAtNanos;
+  private final long[] frozenAtNanos;
   private final long[] diedAtNanos;
   private final long[] troubledAtNanos;
 
@@ -60,6 +61,7 @@ final class Silences {
     this.silentUntilNanos = new long[machines][machines];
     this.lostToNeighbourAtNanos = new long[machines];
     this.failedAtNanos = new long[machines];
+    this.frozenAtNanos = new long[machines];
     this.diedAtNanos = new long[machines];
     this.troubledAtNanos = new long[regions.size()];
     if (regions.size() > 1) survey();
@@ -99,6 +101,11 @@ final class Silences {
         || laneSilentUntilNanos.getOrDefault(new LanePath(from, to, laneKey), -1L) >= nanos;
   }
 
+  /** Whether a replica stood still, for over 300 ms, until this very moment. */
+  boolean wasFrozenUntil(long nanos, Machine machine) {
+    return Math.abs(nanos - frozenAtNanos[machine.number]) <= SURVEY_NANOS;
+  }
+
   /** Whether a replica has failed, or could not be heard by this neighbour. */
   boolean wasApartSince(long nanos, Machine machine, Machine neighbour) {
     return failedAtNanos[machine.number] >= nanos
@@ -118,6 +125,7 @@ final class Silences {
       boolean isAway = !isSame || process.isPaused();
       boolean isFrozen = isAway && (!isSame || nowNanos - process.disturbedAtNanos > SILENCE_NANOS);
       if (isFrozen || from.isDiskAiling() || isDamaged(process)) noteFailure(from);
+      if (isFrozen) frozenAtNanos[from.number] = nowNanos;
       if (!isSame) diedAtNanos[from.number] = nowNanos;
       processes[from.number] = process;
       for (var to : world.machines) {
