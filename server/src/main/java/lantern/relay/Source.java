@@ -125,12 +125,9 @@ final class Source {
     return Math.min(promisedAtNanos, Math.max(forgetAtNanos, answerAtNanos));
   }
 
-  /** Whether this neighbour of another source has lost sight of it, and named a successor. */
+  /** Whether this neighbour of another source says that it has just lost sight of it. */
   boolean hasGivenUp(Source other) {
-    return advert != null
-        && other.advert != null
-        && advert.side().size() < other.advert.side().size()
-        && !other.link.peer().equals(advert.puller());
+    return advert != null && advert.lost().contains(other.link.peer());
   }
 
   /** The last position that it is known to have. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
+import lantern.cluster.ReplicaId;
 import lantern.log.Checksum;
 import lantern.log.Entry;
 import lantern.peer.WireReader;
@@ -111,7 +112,8 @@ final class WanCodec {
               rate(in),
               span(in),
               new Path(in.list(() -> new Region(in.text())), span(in)),
-              MessageCodec.bulletins(in));
+              MessageCodec.bulletins(in),
+              in.hasMore() ? in.list(() -> new ReplicaId(in.text())) : List.of());
       case PIECE -> piece(in);
       case PROGRESS ->
           new Progress(
@@ -134,7 +136,8 @@ final class WanCodec {
     var path = m.path();
     out.list(path.upstream(), region -> out.text(region.name()));
     out.number(path.delayNanos());
-    return MessageCodec.write(out, m.bulletins());
+    MessageCodec.write(out, m.bulletins());
+    return m.lost().isEmpty() ? out : out.list(m.lost(), id -> out.text(id.name()));
   }
 
   private static WireWriter write(WireWriter out, Head m) {

@@ -63,6 +63,7 @@ sealed interface WanMessage {
    * @param rate the lane's bytes a second
    * @param unfedNanos how long it has had no sign of a working home
    * @param bulletins of regions that are split, so that their sides hear of each other
+   * @param lost the neighbours that it has just stopped hearing
    */
   record Advert(
       @Nullable ReplicaId puller,
@@ -73,7 +74,8 @@ sealed interface WanMessage {
       long rate,
       long unfedNanos,
       Path path,
-      List<Bulletin> bulletins)
+      List<Bulletin> bulletins,
+      List<ReplicaId> lost)
       implements Downstream {}
 
   /**

@@ -1,6 +1,7 @@
 package lantern.relay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.LinkedHashMap;
@@ -11,12 +12,17 @@ import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
 import lantern.peer.Datagrams;
+import lantern.peer.WireReader;
+import lantern.relay.WanMessage.Advert;
 import lantern.relay.WanMessage.Head;
+import lantern.relay.WanMessage.Path;
+import lantern.topic.Epoch;
 import lantern.wan.Wan;
 import org.junit.jupiter.api.Test;
 
 class SourceTest {
   private static final ReplicaId PARENT = new ReplicaId("lisbon-1");
+  private static final ReplicaId WITNESS = new ReplicaId("lisbon-2");
   private static final ReplicaId CHILD = new ReplicaId("sydney-1");
   private static final WanCodec CODEC = new WanCodec(new LaneId(new Region("lisbon"), 0));
 
@@ -42,6 +48,30 @@ class SourceTest {
     assertTrue(source.dueAtNanos(nowNanos) < nowNanos + Beats.SLOW_NANOS);
   }
 
+  /** A neighbour that hears fewer replicas, and names another puller, may have lost a third. */
+  @Test
+  void aNeighboursWordCountsOnlyForTheReplicaThatItNames() {
+    var parent = new Source(child.link(PARENT), CODEC, true, random);
+    var witness = new Source(child.link(WITNESS), CODEC, true, random);
+    parent.receive(advert(4, List.of()));
+
+    witness.receive(advert(3, List.of(new ReplicaId("lisbon-3"))));
+    assertFalse(witness.hasGivenUp(parent));
+
+    witness.receive(advert(3, List.of(PARENT)));
+    assertTrue(witness.hasGivenUp(parent));
+  }
+
+  /** As it is read from the wire. */
+  private static Advert advert(int sideSize, List<ReplicaId> lost) {
+    var side = new Side(true, sideSize, PARENT);
+    var head = new Head(1, 0, 0);
+    var sent = new Advert(WITNESS, true, side, Epoch.NONE, head, 0, 0, Path.NONE, List.of(), lost);
+    var in = new WireReader(CODEC.write(sent));
+    in.int32();
+    return (Advert) WanCodec.read(in);
+  }
+
   private void hearANewProcess() {
     var parent = wan(PARENT);
     CODEC.send(parent.link(CHILD), new Head(0, 0, 0), nowNanos);
@@ -50,7 +80,7 @@ class SourceTest {
 
   private Wan wan(ReplicaId self) {
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
-    regions.put(new Region("lisbon"), List.of(PARENT));
+    regions.put(new Region("lisbon"), List.of(PARENT, WITNESS));
     regions.put(new Region("sydney"), List.of(CHILD));
     var toChild =
         new Datagrams() {

@@ -40,6 +40,7 @@ class WanCodecTest {
               2,
               3,
               new WanMessage.Path(List.of(REGION), 4),
+              List.of(),
               List.of()),
           new WanMessage.Head(1, 2, 3),
           new Piece(3, Offsets.startOf(9) + 5, 100, new byte[] {1, 2, 3}, 1, 2),

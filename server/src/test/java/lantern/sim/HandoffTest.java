@@ -60,19 +60,18 @@ class HandoffTest {
 
   /** It is given up on that word after 120 ms, and what was on its way then comes twice. */
   @Test
-  void aParentThatItsNeighboursHaveLostHasFallenSilent() {
+  void aParentThatANeighbourHasLostHasFallenSilent() {
     var feeds = new Feeds(Settings.of(3, 1).withLanes(1)).load(40_000);
     var world = feeds.world;
     var child = world.in(VIRGINIA).getFirst();
     var parent = parentOf(feeds, child);
-    var others = world.in(LISBON).stream().filter(it -> !it.equals(parent)).toList();
-    others.forEach(other -> world.wires.path(parent, other).cuts++);
-    for (int step = 0; step < 8; step++) {
-      world.wires.path(parent, child).extraNanos += Duration.ofMillis(250).toNanos();
-      world.runFor(Duration.ofMillis(280));
-    }
+    world.cutOneWay(List.of(parent), List.of(successorOf(feeds)));
+    world.runFor(Duration.ofMillis(900));
+
+    world.wires.path(parent, child).extraNanos = Duration.ofMillis(260).toNanos();
 
     assertBelow(1000, feeds.run(5).worstLagMillis(List.of(child), 1));
+    assertTrue(world.relayJudge.secondCopies() > 0);
   }
 
   /** The puller that sent it had not heard the parent for a while, and may have given it up. */
