@@ -279,7 +279,7 @@ final class Puller {
       writeOff(source, nowNanos);
     } else if (source.subscription() instanceof Subscription subscription) {
       if (subscription.verdict() == Verdict.NEEDS_SNAPSHOT) startAfresh(source, nowNanos);
-      else if (!stays) subscription.stop(mayStopSoon(source, nowNanos) ? Stop.SOON : Stop.NOW);
+      else if (!stays) subscription.stop(whenToStop(source, subscription, nowNanos));
     }
   }
 
@@ -292,11 +292,14 @@ final class Puller {
         || !policy.allHaveAnswered(nowNanos);
   }
 
-  private boolean mayStopSoon(Source parent, long nowNanos) {
-    return mayPull
-        && changes.reason() == Reason.PLANNED
-        && sources.behindNanos(parent, nowNanos) == 0
-        && !parent.link().inbound().limited();
+  /** A parent that has come to a standstill might never reach a fence that is set ahead. */
+  private Stop whenToStop(Source parent, Subscription subscription, long nowNanos) {
+    boolean isCalm =
+        mayPull
+            && sources.behindNanos(parent, nowNanos) == 0
+            && subscription.stalledNanos(nowNanos) < Beats.LEASE_NANOS
+            && !parent.link().inbound().limited();
+    return isCalm && changes.reason() == Reason.PLANNED ? Stop.SOON : Stop.NOW;
   }
 
   /** What is held past the snapshot is still of use, unless the lane's history is replaced. */

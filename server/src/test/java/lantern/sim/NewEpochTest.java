@@ -184,6 +184,28 @@ class NewEpochTest {
     }
   }
 
+  /** In some rounds it is a planned move, and the parent sets its fence past all that it has. */
+  @Test
+  void aRegionLeavesAParentThatIsStuckInTheOldEpoch() {
+    for (int millis = 0; millis < 4000; millis += 400) {
+      try (var world = new Feeds(Settings.of(1, 1, 1).withLanes(1)).world) {
+        var home = world.machines.getFirst();
+        var child = world.machines.getLast().kill();
+        world.runFor(ofSeconds(2)).cut(List.of(home), world.in(1));
+        Runnable mend = world.cut(List.of(home), List.of(child));
+        world.runFor(ofSeconds(1)).judge.excuseLoss(home.region);
+        home.restore(home.kill().snapshot()).start();
+        world.runFor(ofSeconds(5));
+        child.start();
+        world.runFor(ofMillis(millis));
+
+        mend.run();
+
+        world.settle();
+      }
+    }
+  }
+
   private static List<Viewer> viewersOnEach(World world, List<Machine> machines) {
     var topics = List.of(world.topics.getFirst());
     return machines.stream().map(machine -> world.view(topics, List.of(machine))).toList();
