@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,9 @@ final class Fanout {
 
   /** For so long, one that was late is sent to directly, and one that was slow is passed over. */
   private static final long REMEMBER_NANOS = MILLISECONDS.toNanos(3000);
+
+  /** Among 40, no replica need send more lanes than this, so being prompt earns it no more. */
+  private static final int FAIR_LANES = 2;
 
   /** Each lane's starts at another follower, so that they share the work. */
   private final List<FollowerStream> order;
@@ -77,7 +81,7 @@ final class Fanout {
       }
     }
     while (shares.size() < forwardersWanted
-        && steadiest(nowNanos) instanceof FollowerStream stream) {
+        && bestCandidate(nowNanos) instanceof FollowerStream stream) {
       takeOut(stream, nowNanos);
       direct.remove(stream);
       shares.put(stream, new ArrayList<>());
@@ -97,19 +101,22 @@ final class Fanout {
   private boolean isHoldingUp(FollowerStream forwarder, long nowNanos) {
     if (!forwarder.pace().isSlow()) return false;
     return shares.getOrDefault(forwarder, List.of()).stream().allMatch(it -> it.pace().isSlow())
-        || (steadiest(nowNanos) instanceof FollowerStream other && isSteady(other, nowNanos));
+        || (bestCandidate(nowNanos) instanceof FollowerStream other
+            && isSteady(other, nowNanos)
+            && lanesSent(other) < FAIR_LANES);
   }
 
-  /** The best of those who could become a forwarder. */
-  private @Nullable FollowerStream steadiest(long nowNanos) {
-    FollowerStream best = null;
-    for (var stream : order) {
-      if (shares.containsKey(stream) || stream.pace().isSlow() || !mayForward(stream, nowNanos))
-        continue;
-      if (isSteady(stream, nowNanos)) return stream;
-      if (best == null || stream.pace().slowAtNanos() < best.pace().slowAtNanos()) best = stream;
-    }
-    return best;
+  /** Of those who could become a forwarder: a prompt one with room, or else the least busy. */
+  private @Nullable FollowerStream bestCandidate(long nowNanos) {
+    long forgottenNanos = nowNanos - REMEMBER_NANOS;
+    return order.stream()
+        .filter(it -> !shares.containsKey(it) && !it.pace().isSlow() && mayForward(it, nowNanos))
+        .min(
+            Comparator.comparing(
+                    (FollowerStream it) -> !isSteady(it, nowNanos) || lanesSent(it) >= FAIR_LANES)
+                .thenComparingInt(Fanout::lanesSent)
+                .thenComparingLong(it -> Math.max(forgottenNanos, it.pace().slowAtNanos())))
+        .orElse(null);
   }
 
   /** No share grows past an even one, so what a missing forwarder would pass on goes directly. */
@@ -144,9 +151,13 @@ final class Fanout {
   }
 
   private static boolean mayShare(FollowerStream stream, long nowNanos) {
-    return stream.ack().knowsForwarding()
+    return stream.ack().lanesSent().isPresent()
         && stream.isFit(nowNanos)
         && nowNanos - stream.pace().lateAtNanos() > REMEMBER_NANOS;
+  }
+
+  private static int lanesSent(FollowerStream stream) {
+    return stream.ack().lanesSent().orElse(0);
   }
 
   private static boolean isSteady(FollowerStream stream, long nowNanos) {

@@ -2,6 +2,7 @@ package lantern.consensus;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import lantern.cluster.ReplicaId;
@@ -37,6 +38,7 @@ final class Group {
   private long grewAtNanos;
   private long elections;
   private boolean hasMetAll;
+  private long forwardsUntilNanos = Long.MIN_VALUE;
 
   Group(Host host, Lane lane, long nowNanos) {
     this.host = host;
@@ -87,6 +89,7 @@ final class Group {
 
   /** What is dropped here is sent again by the leader, which misses its acknowledgement. */
   private void passOn(Link leader, Forward forward, long nowNanos) {
+    forwardsUntilNanos = nowNanos + 2 * FollowerStream.HEARTBEAT_NANOS;
     var forwarded = new Forwarded(leader.peer(), forward.append().translated(leader::toLocalNanos));
     for (var id : forward.to()) {
       var link = host.mesh.link(id);
@@ -108,6 +111,11 @@ final class Group {
     if (!follower.hasGonePast(append)) {
       follower.receive(leader, append.translated(forwarder::toLocalNanos), nowNanos);
     }
+  }
+
+  /** Whether this replica sends the lane's entries to others, as its leader or as a forwarder. */
+  boolean sendsEntries(long nowNanos) {
+    return role instanceof Leader || nowNanos < forwardsUntilNanos;
   }
 
   void advance(long nowNanos) {
@@ -286,6 +294,6 @@ final class Group {
 
   /** Tells a leader of an earlier term that it is over. */
   private Ack refusal() {
-    return new Ack(term(), incarnation(), false, 1, 0, host.room.get(), false, true);
+    return new Ack(term(), incarnation(), false, 1, 0, host.room.get(), false, OptionalInt.empty());
   }
 }

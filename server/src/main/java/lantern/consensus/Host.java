@@ -30,6 +30,9 @@ final class Host {
    */
   boolean willingToLead;
 
+  /** How many lanes it leads or passes on. Leaders choose the forwarders that have fewest. */
+  int lanesSent;
+
   /** The replicas that an operator has declared gone for good. */
   List<ReplicaId> gone = List.of();
 

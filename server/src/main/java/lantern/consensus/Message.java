@@ -1,6 +1,7 @@
 package lantern.consensus;
 
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import lantern.cluster.ReplicaId;
@@ -81,7 +82,8 @@ sealed interface Message {
    * @param inStep the latest append fitted its log. If not, it needs those from {@code
    *     nextPosition}.
    * @param syncedThrough it has this leader's entries on disk through here
-   * @param knowsForwarding false from a release that has no {@link Forward} or {@link Forwarded}
+   * @param lanesSent how many it leads or passes on. Empty from a release that has no {@link
+   *     Forward} or {@link Forwarded}.
    */
   record Ack(
       long term,
@@ -91,7 +93,7 @@ sealed interface Message {
       long syncedThrough,
       Room room,
       boolean willingToLead,
-      boolean knowsForwarding)
+      OptionalInt lanesSent)
       implements Message {}
 
   /**
@@ -133,7 +135,8 @@ sealed interface Message {
       case Ack m -> {
         m.incarnation.write(out.number(1).number(m.term));
         out.flag(m.inStep).number(m.nextPosition).number(m.syncedThrough);
-        out.choice(m.room).flag(m.willingToLead).flag(m.knowsForwarding);
+        out.choice(m.room).flag(m.willingToLead);
+        m.lanesSent.ifPresent(out::number);
       }
       case RequestVote m -> {
         out.number(2).number(m.term).flag(m.preVote).int64(m.round);
@@ -165,7 +168,7 @@ sealed interface Message {
               in.count(),
               in.choice(Room.values()),
               in.flag(),
-              in.hasMore() && in.flag());
+              in.hasMore() ? OptionalInt.of(in.below(Integer.MAX_VALUE)) : OptionalInt.empty());
       case 2 ->
           new RequestVote(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
       case 3 -> new RequestVoteReply(in.count(), in.int64(), Incarnation.read(in), in.flag());

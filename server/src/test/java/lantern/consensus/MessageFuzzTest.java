@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import lantern.cluster.ReplicaId;
@@ -23,7 +24,8 @@ class MessageFuzzTest {
             append,
             new Message.Forward(List.of(new ReplicaId("b"), new ReplicaId("c")), append),
             new Message.Forwarded(new ReplicaId("a"), append),
-            new Message.Ack(1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true, true),
+            new Message.Ack(
+                1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true, OptionalInt.of(2)),
             new Message.Committed(2, entry.logId()),
             new Message.RequestVote(2, true, -9, 1, 300, 2),
             new Message.RequestVoteReply(2, -9, new Incarnation(2, 0), true),

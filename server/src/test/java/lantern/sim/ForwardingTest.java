@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -128,6 +129,27 @@ class ForwardingTest {
     }
   }
 
+  @Test
+  void theFewThatNeverPauseAreNotGivenEveryLane() {
+    try (var _ = start(Settings.of(40).withLanes(8))) {
+      var steady = world.machines.subList(20, 24);
+      for (var machine : world.machines) if (!steady.contains(machine)) keepPausing(machine);
+      world.runFor(ofSeconds(20));
+      var senders = new ArrayList<Machine>();
+      for (var each : world.topology.lanes()) {
+        lane = each;
+        leader = world.leaders(lane).getFirst();
+        publish();
+        senders.addAll(forwarders());
+        senders.add(leader);
+      }
+      for (var machine : world.machines) {
+        int lanes = Collections.frequency(senders, machine);
+        assertTrue(lanes <= 3, machine + " sends " + lanes);
+      }
+    }
+  }
+
   /** For 20 to 80 ms, about twice a second. */
   private void keepPausing(Machine machine) {
     long pauseNanos = MILLISECONDS.toNanos(world.random.nextInt(20, 80));
@@ -191,7 +213,11 @@ class ForwardingTest {
   }
 
   private World start(int replicas) {
-    world = World.running(Settings.of(replicas).withLanes(1), 1).runFor(ofSeconds(5));
+    return start(Settings.of(replicas).withLanes(1));
+  }
+
+  private World start(Settings settings) {
+    world = World.running(settings, 1).runFor(ofSeconds(5));
     lane = world.topology.lanes().getFirst();
     leader = world.leaders(lane).getFirst();
     world.watchers.add(
@@ -211,7 +237,7 @@ class ForwardingTest {
     byte[] data = new byte[EVENT_BYTES];
     world.random.nextBytes(data);
     long startNanos = world.time.nowNanos();
-    var draft = new Draft(world.topics.getFirst(), data, null, OptionalLong.empty());
+    var draft = new Draft(world.topicsOf(lane).getFirst(), data, null, OptionalLong.empty());
     assertInstanceOf(Outcome.Stored.class, world.publish(leader, List.of(draft)).getFirst());
     var took = Duration.ofNanos(world.time.nowNanos() - startNanos);
     world.runFor(ofMillis(100));
