@@ -33,6 +33,10 @@ final class Group {
   private final Encoder<Message> encoder;
   private Role role;
   private Configuration configuration;
+
+  /** This replica's own line of the configuration, which every turn looks at. */
+  private Configuration.Voter voter = Configuration.Voter.VACANT;
+
   private Entry configurationEntry = Entry.NONE;
   private Entry last = Entry.NONE;
   private long grewAtNanos;
@@ -168,6 +172,7 @@ final class Group {
     if (entry.chain() == configurationEntry.chain()) return;
     configurationEntry = entry;
     configuration = entry.position() == 0 ? seed() : Configuration.decode(entry);
+    voter = configuration.voter(host.self).orElse(Configuration.Voter.VACANT);
   }
 
   private boolean isConfigurationCommitted() {
@@ -176,7 +181,6 @@ final class Group {
 
   private void takeJoinToken() {
     var hardState = log.hardState();
-    var voter = configuration.voter(host.self).orElse(Configuration.Voter.VACANT);
     if (voter.incarnation() != hardState.incarnation()
         || voter.joinToken() == hardState.joinToken()) return;
     if (lane.survivesRestart() && (voter.trusted() || isConfigurationCommitted())) {

@@ -23,6 +23,7 @@ final class DigestTable implements AutoCloseable {
   static final int MAX_ENTRY_BYTES = 44;
 
   private static final long SLOT_BYTES = SLOT_WORDS * Long.BYTES;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int LOW = Long.BYTES;
   private static final int VALUE = 2 * Long.BYTES;
   private static final double FRESH_LOAD = 0.55;
@@ -69,16 +70,20 @@ final class DigestTable implements AutoCloseable {
 
   /** Starts fetching these digests' slots, so that the cache misses overlap. */
   synchronized <T> void touch(List<T> items, ToLongFunction<T> highOf) {
-    long[] slots = new long[items.size()];
+    long[] slots = new long[2 * items.size()];
     int found = 0;
     for (var item : items) {
       long high = highOf.applyAsLong(item);
       int shard = shardOf(high);
-      if (counts[shard] > 0) slots[found++] = firstSlotOf(shard, high);
+      if (counts[shard] == 0) continue;
+      long slot = firstSlotOf(shard, high);
+      slots[found++] = slot;
+      // A slot may lie across two cache lines, and a probe often goes on to the next.
+      slots[found++] = Math.min(slot + CACHE_LINE_BYTES, endOf(shard) - Long.BYTES);
     }
     // Nothing else is in this loop, so the processor has many loads under way at once.
     long sum = 0;
-    for (int i = 0; i < found; i++) sum += load(slots[i] + VALUE);
+    for (int i = 0; i < found; i++) sum += load(slots[i]);
     touched = sum;
   }
 

@@ -244,6 +244,7 @@ public final class Lane {
 
   /** Has the index apply some committed entries. Returns whether more can be applied at once. */
   public boolean apply() {
+    if (!isKept()) return false;
     index.startOverIfUnfit();
     clearIfHeadsAreLost();
     noteApplied();
