@@ -31,8 +31,8 @@ final class Cadence {
   private boolean hasFirst;
 
   /**
-   * Those that later turns brought. Only they gain by a wait, so a client that sends one request at a
-   * time is never made to wait longer.
+   * Those that later turns brought. Only they gain by a wait, so a client that sends one request at
+   * a time is never made to wait longer.
    */
   private long laterEvents;
 
