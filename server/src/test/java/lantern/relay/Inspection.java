@@ -54,12 +54,13 @@ public final class Inspection {
         || reassembly.missing(from, from + slice.bytes.length).isEmpty();
   }
 
-  /** Gives the lane's key for each message to a puller, and then each piece. */
-  public static void readDownstream(byte[] datagram, IntConsumer lanes, Consumer<Slice> slices) {
+  /** Gives the lane's key for each message from a puller or from a source, and then each piece. */
+  public static void read(
+      byte[] datagram, IntConsumer fromPuller, IntConsumer fromSource, Consumer<Slice> slices) {
     for (var in : Datagram.messages(datagram, Wan.User.RELAY)) {
       int laneKey = in.int32();
       var message = WanCodec.read(in);
-      if (message instanceof WanMessage.Downstream) lanes.accept(laneKey);
+      (message instanceof WanMessage.Upstream ? fromPuller : fromSource).accept(laneKey);
       if (message instanceof WanMessage.Piece piece) {
         long position = Offsets.position(piece.offset());
         int from = Offsets.inEntry(piece.offset());

@@ -106,9 +106,10 @@ final class Crossings {
     long newestNanos = Math.max(newestSentAtNanos[from.number][to.number], sentAtNanos);
     newestSentAtNanos[from.number][to.number] = newestNanos;
     boolean wasLost = newestNanos - sentAtNanos > REORDER_NANOS;
-    Inspection.readDownstream(
+    Inspection.read(
         datagram,
-        laneKey -> silences.heardLane(from, to, laneKey),
+        laneKey -> silences.heardPuller(from, to, laneKey),
+        laneKey -> silences.heardSource(from, to, laneKey),
         slice -> {
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
           requireOneCopy(copy);

@@ -45,7 +45,7 @@ class HandoffTest {
     var feeds = new Feeds(Settings.of(3, 3, 3).withLanes(3));
     var world = feeds.world;
     feeds.loadLanes(LISBON, 300_000, 1, 2, 3);
-    Bottleneck.capEgress(world, world.in(LISBON), 280_000);
+    var egress = Bottleneck.capEgress(world, world.in(LISBON), 280_000);
     for (int index = 0; index < 3; index++) {
       int place = index;
       var leavers = List.of(0, 1, 2).stream().map(it -> world.in(it).get(place)).toList();
@@ -55,7 +55,8 @@ class HandoffTest {
       feeds.run(3);
     }
 
-    assertTrue(feeds.bytesReceived(VIRGINIA) > 0);
+    egress.lift();
+    assertBelow(1000, feeds.run(10).worstLagMillis(world.machines, 1));
   }
 
   /** It is given up on that word after 120 ms, and what was on its way then comes twice. */

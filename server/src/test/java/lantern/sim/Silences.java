@@ -31,12 +31,17 @@ final class Silences {
 
   private record LanePath(Machine from, Machine to, int laneKey) {}
 
+  private static final class Polling {
+    long polledAtNanos = Long.MIN_VALUE / 2;
+    long unansweredSinceNanos;
+    long silentUntilNanos = -1;
+  }
+
   private final World world;
   private final List<Region> regions;
   private final int[] regionOf;
   private final Instance[] processes;
-  private final Map<LanePath, Long> laneHeardAtNanos = new HashMap<>();
-  private final Map<LanePath, Long> laneSilentUntilNanos = new HashMap<>();
+  private final Map<LanePath, Polling> pollings = new HashMap<>();
 
   // By the numbers of machines, the sender's first, and of regions.
   private final long[][] heardAtNanos;
@@ -82,15 +87,27 @@ final class Silences {
     regionHeardAtNanos[regionOf[from.number]][to.number] = world.time.nowNanos();
   }
 
-  /** A datagram has brought something that a lane's source says to a puller. */
-  void heardLane(Machine from, Machine to, int laneKey) {
-    var path = new LanePath(from, to, laneKey);
-    Long lastNanos = laneHeardAtNanos.put(path, world.time.nowNanos());
-    if (lastNanos != null
-        && world.time.nowNanos() - lastNanos > LANE_SILENCE_NANOS
-        && isFaulty(from, to)) {
-      laneSilentUntilNanos.put(path, toldAtNanos(from, to));
+  /** A datagram has brought a puller's word on a lane to a source, which owes it adverts. */
+  void heardPuller(Machine puller, Machine source, int laneKey) {
+    long nowNanos = world.time.nowNanos();
+    var polling = polling(source, puller, laneKey);
+    if (nowNanos - polling.polledAtNanos > LANE_SILENCE_NANOS)
+      polling.unansweredSinceNanos = nowNanos;
+    polling.polledAtNanos = nowNanos;
+  }
+
+  /** A datagram has brought a source's word on a lane to a puller. */
+  void heardSource(Machine source, Machine puller, int laneKey) {
+    long nowNanos = world.time.nowNanos();
+    var polling = polling(source, puller, laneKey);
+    if (nowNanos - polling.unansweredSinceNanos > LANE_SILENCE_NANOS && isFaulty(source, puller)) {
+      polling.silentUntilNanos = toldAtNanos(source, puller);
     }
+    polling.unansweredSinceNanos = nowNanos;
+  }
+
+  private Polling polling(Machine source, Machine puller, int laneKey) {
+    return pollings.computeIfAbsent(new LanePath(source, puller, laneKey), _ -> new Polling());
   }
 
   /** A path is silent too if orders cannot cross it, or if its sender has died. */
@@ -98,7 +115,7 @@ final class Silences {
     return diedAtNanos[from.number] >= nanos
         || silentUntilNanos[from.number][to.number] >= nanos
         || silentUntilNanos[to.number][from.number] >= nanos
-        || laneSilentUntilNanos.getOrDefault(new LanePath(from, to, laneKey), -1L) >= nanos;
+        || polling(from, to, laneKey).silentUntilNanos >= nanos;
   }
 
   /** Whether a replica stood still, for over 300 ms, until this very moment. */
