@@ -13,7 +13,10 @@ final class Staging {
 
   private Staging() {}
 
-  /** A buffer of exactly that size, with stale contents. It is good until the thread asks again. */
+  /**
+   * A buffer of exactly that size, with stale contents. It is good until the thread asks again, so
+   * write it before any other I/O: the simulator's workers share a thread, and take turns at each.
+   */
   static ByteBuffer of(int bytes) {
     return bytes <= BYTES ? OF_THREAD.get().slice(0, bytes) : ByteBuffer.allocate(bytes);
   }

@@ -206,7 +206,9 @@ public final class FaultyVolume implements Volume {
   }
 
   @Override
-  public void write(String name, long offset, ByteBuffer bytes) throws IOException {
+  public void write(String name, long offset, ByteBuffer staged) throws IOException {
+    // While this worker waits for the device, another may use the same thread's staging buffer.
+    var bytes = ByteBuffer.allocate(staged.remaining()).put(staged.duplicate()).flip();
     CachedFile file = open(name);
     int half = random.nextInt(bytes.remaining() + 1);
     put(file, (int) offset, bytes.slice(bytes.position(), half));
