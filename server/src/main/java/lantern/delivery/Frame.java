@@ -16,7 +16,10 @@ public sealed interface Frame {
   /** Events were missed for good. The next one follows {@code at}. */
   record Reset(Topic topic, Cursor at, Reason reason) implements Frame {}
 
-  record Unsubscribed(String topic) implements Frame {}
+  record Unsubscribed(String topic) implements Frame {
+    /** Every page unsubscribes from no topic every few seconds, to prove that it keeps up. */
+    public static final Unsubscribed ROUND_TRIP = new Unsubscribed("");
+  }
 
   record Status(Region home, State state, OptionalLong lagMillis) implements Frame {}
 

@@ -37,11 +37,6 @@ final class Requests {
     if (queue().isEmpty()) queue = null;
   }
 
-  /** Every page asks for one frame every few seconds, to prove that it keeps up. */
-  boolean isRoundTripAtMost() {
-    return size() == 0 || (size() == 1 && first() instanceof Say(Frame.Unsubscribed _));
-  }
-
   int size() {
     return queue == null ? 0 : queue.size();
   }

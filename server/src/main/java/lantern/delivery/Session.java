@@ -73,6 +73,9 @@ public final class Session extends Bag.Member {
   /** Its next turn also looks for a status or a ping to send. */
   private boolean awaitsReview;
 
+  /** It was asked before any request that is waiting. */
+  private boolean owesRoundTrip;
+
   Session(Delivery delivery, Bag<Session> round, Outlet outlet, long nowNanos) {
     this.round = round;
     this.delivery = delivery;
@@ -97,6 +100,13 @@ public final class Session extends Bag.Member {
   /** Sends a frame in its place among the answers to requests. */
   public void say(Frame frame) {
     ask(new Requests.Say(frame));
+  }
+
+  /** Says {@link Frame.Unsubscribed#ROUND_TRIP}. One that comes alone is not queued. */
+  public void answerRoundTrip() {
+    if (owesRoundTrip || requests.size() > 0) say(Frame.Unsubscribed.ROUND_TRIP);
+    else owesRoundTrip = true;
+    askForTurn();
   }
 
   public void setUser(String name) {
@@ -151,7 +161,9 @@ public final class Session extends Bag.Member {
   /** Returns whether it wants another. */
   boolean takeTurn(long nowNanos) {
     if (!canSend()) return false;
-    subscriptions.answerRequests(nowNanos);
+    if (owesRoundTrip) send(Frame.Unsubscribed.ROUND_TRIP);
+    owesRoundTrip = false;
+    if (requests.size() > 0) subscriptions.answerRequests(nowNanos);
     while (hasDue() && hasRoom()) takeDue().serve(nowNanos);
     boolean hasWritten = lastSentNanos == nowNanos;
     if (awaitsReview || statuses.isRepeatDue(hasWritten, nowNanos)) {
@@ -160,12 +172,12 @@ public final class Session extends Bag.Member {
       if (isPingDue(nowNanos)) send(new Frame.Ping());
     }
     flush();
-    return canSend() && (hasDue() || subscriptions.canAnswerRequest());
+    return canSend() && (hasDue() || (requests.size() > 0 && subscriptions.canAnswerRequest()));
   }
 
   /** It has only live events to send, and perhaps the answer to a round trip. */
   boolean isLive() {
-    return requests.isRoundTripAtMost() && paging.isIdle();
+    return requests.size() == 0 && paging.isIdle();
   }
 
   String project() {

@@ -22,6 +22,7 @@ record FrameJson(byte[] opening, long number, byte[] data) {
   private static final byte[] NO_DATA = {};
   private static final long NO_NUMBER = -1;
   private static final FrameJson PING = withoutData(typed("ping"));
+  private static final FrameJson ROUND_TRIP = unsubscribed("");
 
   private record StatusKind(Region home, Frame.State state) {}
 
@@ -35,8 +36,7 @@ record FrameJson(byte[] opening, long number, byte[] data) {
           withoutData(positioned("subscribed", topic, at).member("head", head));
       case Frame.Reset(Topic topic, Cursor at, Frame.Reason reason) ->
           withoutData(positioned("reset", topic, at).member("reason", reason));
-      case Frame.Unsubscribed(String topic) ->
-          withoutData(typed("unsubscribed").member("topic", topic));
+      case Frame.Unsubscribed(String topic) -> topic.isEmpty() ? ROUND_TRIP : unsubscribed(topic);
       case Frame.Status(Region home, Frame.State state, OptionalLong lagMillis) ->
           lagMillis.isPresent()
               ? new FrameJson(statusOpening(home, state), lagMillis.getAsLong(), NO_DATA)
@@ -71,6 +71,10 @@ record FrameJson(byte[] opening, long number, byte[] data) {
       wire.put(data);
     }
     wire.put('}');
+  }
+
+  private static FrameJson unsubscribed(String topic) {
+    return withoutData(typed("unsubscribed").member("topic", topic));
   }
 
   private static byte[] statusOpening(Region home, Frame.State state) {

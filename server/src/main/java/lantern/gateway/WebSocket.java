@@ -200,6 +200,7 @@ final class WebSocket extends Subscriber {
           session.say(new Frame.Ping());
         }
         case ClientFrame.Subscribe(String name, Start start) -> subscribe(name, start, session);
+        case ClientFrame.Unsubscribe(String name) when name.isEmpty() -> session.answerRoundTrip();
         case ClientFrame.Unsubscribe(String name) ->
             Topic.parse(name)
                 .ifPresentOrElse(
