@@ -32,6 +32,7 @@ import lantern.bench.workload.Stamp;
 abstract sealed class LanternSession extends Session {
   private static final JsonFactory JSON = new JsonFactory();
   private static final byte[] EVENT = "{\"type\":\"event\",\"topic\":\"".getBytes(US_ASCII);
+  private static final byte[] ROUND_TRIP = "{\"type\":\"unsubscribed\",\"topic\":\"\"}".getBytes(US_ASCII);
   private static final int SEQ_LABEL_BYTES = "\",\"seq\":".length();
   private static final int DATA_LABEL_BYTES = ",\"data\":".length();
 
@@ -47,6 +48,8 @@ abstract sealed class LanternSession extends Session {
     byte[] frame = copy(bytes, length);
     if (length > EVENT.length && Arrays.equals(frame, 0, EVENT.length, EVENT, 0, EVENT.length)) {
       event(frame, length);
+    } else if (Arrays.equals(frame, 0, length, ROUND_TRIP, 0, ROUND_TRIP.length)) {
+      viewer.crew.tally.add(Count.ROUND_TRIPS, 1);
     } else {
       control(frame, length);
     }
@@ -139,6 +142,10 @@ abstract sealed class LanternSession extends Session {
             subscribe(subscription);
             channel().flush();
           });
+    }
+
+    void askRoundTrip() {
+      channel().writeAndFlush(new TextWebSocketFrame("{\"type\":\"unsubscribe\",\"topic\":\"\"}"));
     }
 
     void replace(Subscription old, Subscription next) {

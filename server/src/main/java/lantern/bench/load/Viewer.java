@@ -37,6 +37,7 @@ final class Viewer {
   private @Nullable Session session;
   private int replica;
   private int failures;
+  private int sweeps;
   private boolean shakingHands;
   private boolean opening;
   private boolean away;
@@ -154,7 +155,15 @@ final class Viewer {
       if (id / crew.workload.slow().replicas() % 2 == 1) session.sip();
     } else if (nowMicros - heardMicros > SILENCE_MAX_MICROS) {
       session.close();
+    } else if (session instanceof LanternSession.Socket socket && isRoundTripDue() && !opening) {
+      socket.askRoundTrip();
     }
+  }
+
+  /** Sweeps come once a second. Viewers' ids spread their round trips over the period. */
+  private boolean isRoundTripDue() {
+    int periodS = crew.workload.viewers().roundTripS();
+    return periodS > 0 && (id + ++sweeps) % periodS == 0;
   }
 
   private void hangUp() {

@@ -24,6 +24,7 @@ public final class Summary {
     Count.REPLAYED,
     Count.RESETS,
     Count.NOT_LIVE,
+    Count.ROUND_TRIPS,
     Count.VIOLATIONS
   };
 

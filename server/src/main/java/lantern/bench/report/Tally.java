@@ -36,6 +36,7 @@ public final class Tally {
     TURNED_AWAY,
     RESETS,
     NOT_LIVE,
+    ROUND_TRIPS,
     VIOLATIONS
   }
 

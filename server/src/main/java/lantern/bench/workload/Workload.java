@@ -30,6 +30,8 @@ public record Workload(
   /**
    * @param skew the Zipf exponent of the topics' popularity; 0 deals them out evenly
    * @param switchesPerS how many viewers swap one of their topics for another
+   * @param roundTripS how often each WebSocket asks for an answer, as the browser client does every
+   *     5 s; 0 for never
    * @param poll their thread never sleeps on its sockets, so a server on this machine does not pay
    *     for waking it
    */
@@ -40,9 +42,11 @@ public record Workload(
       double sseShare,
       double reconnectsPerS,
       double switchesPerS,
+      int roundTripS,
       boolean poll) {
     public Viewers {
       require(count >= 0 && topicsEach >= 1, "viewers need count >= 0 and topics_each >= 1");
+      require(roundTripS >= 0, "round_trip_s must not be negative");
     }
   }
 
