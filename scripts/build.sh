@@ -13,20 +13,6 @@ is_built() {
   [[ -f $1/fingerprint ]] && read -r built <"$1/fingerprint" && [[ $built == "$2" ]]
 }
 
-# The lock is a link to its holder's pid: made in one step, and macOS has no flock.
-take_lock() {
-  local holder
-  until ln -s "$$" "$1" 2>/dev/null; do
-    if holder=$(readlink "$1"); then
-      kill -0 "$holder" 2>/dev/null || [[ $(readlink "$1") != "$holder" ]] || rm -f "$1"
-      sleep 0.2
-    elif [[ ! -w ${1%/*} ]]; then
-      echo "lantern: the sources changed, and ${1%/*} cannot be written" >&2
-      exit 1
-    fi
-  done
-}
-
 # Replicas that are running keep the old files open, so those are unlinked and never written over.
 build() {
   local root=$1 app=$2 target=$1/server/target
@@ -49,7 +35,7 @@ build_if_changed() {
   wanted=$(fingerprint "$root")
   is_built "$app" "$wanted" && return 0
   mkdir -p "${app%/*}"
-  take_lock "$app.lock"
+  take_lock "$app.lock" "the sources changed, and ${app%/*} cannot be written"
   (
     trap 'rm -f "$app.lock"' EXIT
     is_built "$app" "$wanted" && exit 0

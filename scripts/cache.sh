@@ -12,14 +12,12 @@ cache_of() {
 prepare() (
   file=$(cache_of "$1") work=$1/training
   [[ -f $file ]] && exit 0
-  if [[ ! -w $1 ]]; then
-    echo "lantern: cannot write to $1; run this as its owner" >&2
-    exit 1
-  fi
+  take_lock "$work.lock" "cannot write to $1; run this as its owner"
+  trap 'rm -rf "$work" "$work.lock"' EXIT
+  [[ -f $file ]] && exit 0 # Whoever had the lock has made it.
   echo "lantern: training the JVM, so that replicas and gateways start fast" >&2
   rm -rf "$work"
   mkdir "$work"
-  trap 'rm -rf "$work"' EXIT
   # The cache may be made in an image and used on another processor, so it must hold no machine
   # code. Before 25.0.5 the JDK does not check (JDK-8388703).
   if ! "$JAVA_HOME/bin/java" "@$1/jvm.options" -Xmx1g "-XX:AOTCacheOutput=$work/new.aot" \

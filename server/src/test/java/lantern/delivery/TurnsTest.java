@@ -141,7 +141,7 @@ class TurnsTest {
     var stayed = scene.following(BOARD);
     var storm = Stream.generate(scene::reader).limit(2000).toList();
     storm.forEach(reader -> reader.session.subscribe(BOARD, LATEST));
-    stayed.session.say(new Frame.Unsubscribed(""));
+    stayed.session.answerRoundTrip();
     scene.step();
     assertEquals(List.of(new Frame.Unsubscribed("")), stayed.frames);
   }
