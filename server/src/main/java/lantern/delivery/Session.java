@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's turns. Nothing is sent when it is asked for: the session waits for its turn, and
@@ -75,6 +76,9 @@ public final class Session extends Bag.Member {
 
   /** It was asked before any request that is waiting. */
   private boolean owesRoundTrip;
+
+  /** Until anything else is sent, the replay comes, or the next review. Nothing overtakes them. */
+  private @Nullable HeldAnswers held;
 
   Session(Delivery delivery, Bag<Session> round, Outlet outlet, long nowNanos) {
     this.round = round;
@@ -151,6 +155,7 @@ public final class Session extends Bag.Member {
     // A head that was fetched is kept only for as long as someone asks for it.
     if (requests.size() > 0) requests.forEachSubscribe(subscriptions::fetchHead);
     if (behind > 0
+        || held != null
         || statuses.hasNews(delivery.feeds.stateChanges(), nowNanos)
         || isPingDue(nowNanos)) {
       awaitsReview = true;
@@ -161,18 +166,25 @@ public final class Session extends Bag.Member {
   /** Returns whether it wants another. */
   boolean takeTurn(long nowNanos) {
     if (!canSend()) return false;
+    if (held != null) releaseHeld();
+    else if (requests.size() > 0 && !awaitsReview && behind == 0) held = new HeldAnswers();
     if (owesRoundTrip) send(Frame.Unsubscribed.ROUND_TRIP);
     owesRoundTrip = false;
     if (requests.size() > 0) subscriptions.answerRequests(nowNanos);
     while (hasDue() && hasRoom()) takeDue().serve(nowNanos);
-    boolean hasWritten = lastSentNanos == nowNanos;
-    if (awaitsReview || statuses.isRepeatDue(hasWritten, nowNanos)) {
-      awaitsReview = false;
-      statuses.tell(behind > 0 ? subscriptions.all() : List.of(), hasWritten, nowNanos, this::send);
-      if (isPingDue(nowNanos)) send(new Frame.Ping());
-    }
+    boolean goesOnHolding = held != null && !paging.isIdle() && !hasDue() && requests.size() == 0;
+    if (!goesOnHolding) endTurn(nowNanos);
     flush();
     return canSend() && (hasDue() || (requests.size() > 0 && subscriptions.canAnswerRequest()));
+  }
+
+  private void endTurn(long nowNanos) {
+    releaseHeld();
+    boolean hasWritten = lastSentNanos == nowNanos;
+    if (!awaitsReview && !statuses.isRepeatDue(hasWritten, nowNanos)) return;
+    awaitsReview = false;
+    statuses.tell(behind > 0 ? subscriptions.all() : List.of(), hasWritten, nowNanos, this::send);
+    if (isPingDue(nowNanos)) send(new Frame.Ping());
   }
 
   /** It has only live events to send, and perhaps the answer to a round trip. */
@@ -195,6 +207,7 @@ public final class Session extends Bag.Member {
   }
 
   boolean hasRoomFor(byte[] data) {
+    releaseHeld();
     return outlet.hasRoomFor(data);
   }
 
@@ -213,6 +226,8 @@ public final class Session extends Bag.Member {
   }
 
   void send(Frame frame) {
+    if (held != null && held.offer(frame)) return;
+    releaseHeld();
     if (frame instanceof Frame.Reset reset) delivery.counts.addReset(reset.reason());
     lastSentNanos = delivery.nowNanos();
     outlet.send(frame);
@@ -252,6 +267,13 @@ public final class Session extends Bag.Member {
 
   void giveUp(Subscription subscription) {
     subscriptions.giveUp(subscription);
+  }
+
+  private void releaseHeld() {
+    if (held == null) return;
+    List<Frame> frames = held.frames();
+    held = null;
+    frames.forEach(this::send);
   }
 
   /** A reader that takes no bytes keeps its positions and nothing else. */

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.topic.Topic;
@@ -144,6 +145,20 @@ class TurnsTest {
     stayed.session.answerRoundTrip();
     scene.step();
     assertEquals(List.of(new Frame.Unsubscribed("")), stayed.frames);
+  }
+
+  @Test
+  void aReturningViewersAnswersShareTheWriteOfItsReplay() {
+    topics.publish(OTHER, 3);
+    scene.pass(2000);
+    var reader = scene.reader();
+    reader.session.say(new Frame.Authed(OptionalLong.empty()));
+    reader.session.subscribe(BOARD, scene.after(BOARD, 0));
+    reader.session.subscribe(OTHER, scene.after(OTHER, 1));
+    assertEquals(
+        List.of("authed", "subscribed 0 of 0", "subscribed 1 of 3", "2", "3", "LIVE"),
+        reader.take());
+    assertEquals(1, reader.writes);
   }
 
   @Test
