@@ -1,15 +1,22 @@
 package lantern.cli;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import lantern.access.Authority;
+import lantern.cluster.Layout;
+import lantern.cluster.ReplicaId;
+import lantern.config.Config;
 import lantern.config.Config.KeyFile;
 import lantern.dev.Ports;
+import lantern.server.GatewayServer;
+import lantern.server.Server;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -24,7 +31,10 @@ import picocli.CommandLine.Parameters;
       "Run it once after installing or upgrading Lantern or the JDK. It runs a small cluster on loopback for some seconds, and keeps the JVM's ahead-of-time cache beside Lantern's jar."
     })
 final class PrepareCommand implements Callable<Void> {
-  private static final List<String> REPLICAS = List.of("a-1", "a-2", "b-1");
+  private static final List<String> REPLICAS = List.of("a-1", "a-2", "a-3", "b-1");
+
+  /** Region a stands in two columns, and one follower passes entries on to the other. */
+  private static final Layout AS_IF_LARGE = new Layout(3, Integer.MAX_VALUE, 1, 3, 1);
 
   private static final String CONFIG =
       """
@@ -35,17 +45,34 @@ final class PrepareCommand implements Callable<Void> {
         a:
           - {id: a-1, client: "%s", peer: "%s", admin: "%s"}
           - {id: a-2, client: "%s", peer: "%s", admin: "%s"}
+          - {id: a-3, client: "%s", peer: "%s", admin: "%s"}
         b:
           - {id: b-1, client: "%s", peer: "%s", admin: "%s"}
       """;
 
+  /**
+   * The compiler leaves out what it has never seen happen, and starts again when it does. So this
+   * has a little of all that comes with trouble: storms, full sockets, lag and large events.
+   */
   private static final String WORKLOAD =
       """
-      topics: 2000
-      viewers: {count: 100, topics_each: 6, sse_share: 0.2, reconnects_per_s: 20, switches_per_s: 200}
-      publish: {rate: 4000, array: 4, connections: 32}
-      phases: [{name: training, seconds: 4}]
-      settle_s: 5
+      topics: 6000
+      viewers: {count: 400, topics_each: 6, sse_share: 0.1, reconnects_per_s: 200, switches_per_s: 300, round_trip_s: 1}
+      publish: {rate: 4000, array: 8, linger_ms: 1, connections: 32}
+      board: {viewers: 100, rate: 5}
+      slow: {viewers: 8, topics: 2, rate: 100, replicas: 4}
+      payloads:
+        - {kind: edit, bytes: 360, weight: 979}
+        - {kind: text, bytes: 1500, weight: 20}
+        - {kind: blob, bytes: 30000, weight: 1}
+      phases:
+        - {name: start, seconds: 2, rate: 0.3}
+        - {name: calm, seconds: 3}
+        - {name: away, seconds: 2, away: 0.8, stall: true}
+        - {name: return, seconds: 2, stall: true}
+        - {name: away, seconds: 2, away: 0.8}
+        - {name: return, seconds: 3}
+      settle_s: 30
       """;
 
   /** An empty folder to work in, which the launcher gives. */
@@ -60,12 +87,13 @@ final class PrepareCommand implements Callable<Void> {
     while (addresses.size() < 3 * REPLICAS.size() + 2) addresses.add("127.0.0.1:" + ports.free());
     String text = CONFIG.formatted(addresses.toArray());
     String config = write("lantern.yaml", text);
+    Config large = Config.load(Path.of(config)).with(AS_IF_LARGE);
     for (String id : REPLICAS) {
-      start("serve", "--config", config, "--replica", id, "--data", dir.resolve(id).toString());
+      start(() -> Server.run(large, new ReplicaId(id), dir.resolve(id), Optional.empty()));
     }
     String client = addresses.removeLast();
     String admin = addresses.removeLast();
-    start("gateway", "--config", config, "--region", "a", "--client", client, "--admin", admin);
+    start(() -> GatewayServer.run(large, large.region("a"), address(client), address(admin)));
 
     // The generator is a process of its own, and takes the gateway for the first replica.
     String target = write("target.yaml", text.replace(addresses.getFirst(), client));
@@ -94,9 +122,28 @@ final class PrepareCommand implements Callable<Void> {
     return Files.writeString(dir.resolve(name), text).toString();
   }
 
-  /** These commands return only if they fail. */
-  private static void start(String... arguments) {
-    Thread.ofPlatform().daemon().start(() -> Runtime.getRuntime().halt(run(arguments)));
+  private static InetSocketAddress address(String hostAndPort) {
+    int port = Integer.parseInt(hostAndPort.substring(hostAndPort.indexOf(':') + 1));
+    return new InetSocketAddress("127.0.0.1", port);
+  }
+
+  private interface Service {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** These return only if they fail. */
+  private static void start(Service service) {
+    Runnable untilItFails =
+        () -> {
+          try {
+            service.run();
+          } catch (IOException | InterruptedException | RuntimeException e) {
+            System.getLogger(PrepareCommand.class.getName())
+                .log(System.Logger.Level.ERROR, "failed", e);
+          }
+          Runtime.getRuntime().halt(1);
+        };
+    Thread.ofPlatform().daemon().start(untilItFails);
   }
 
   private static int run(String... arguments) {

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import lantern.cluster.Layout;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
@@ -21,6 +22,7 @@ import lantern.cluster.Topology;
  * @param allowedOrigins as a browser writes them in {@code Origin}
  * @param allowedHosts names in lower case, without ports
  * @param replicas in the file's order
+ * @param layout no setting changes it
  */
 public record Config(
     Optional<String> cluster,
@@ -32,7 +34,8 @@ public record Config(
     Optional<MutualTls> peerTls,
     List<String> allowedOrigins,
     List<String> allowedHosts,
-    List<Replica> replicas) {
+    List<Replica> replicas,
+    Layout layout) {
 
   /** The addresses are unresolved, so that a name is looked up again on each reconnect. */
   public record Replica(
@@ -92,7 +95,23 @@ public record Config(
       regions.computeIfAbsent(
           replica.region(), region -> in(region).stream().map(Replica::id).toList());
     }
-    return new Topology(regions, Topology.LANES_PER_HOME);
+    return new Topology(regions, Topology.LANES_PER_HOME, layout);
+  }
+
+  /** For the training run, whose few replicas must do what those of a large region do. */
+  public Config with(Layout other) {
+    return new Config(
+        cluster,
+        retention,
+        maxHold,
+        drain,
+        auth,
+        clientTls,
+        peerTls,
+        allowedOrigins,
+        allowedHosts,
+        replicas,
+        other);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import lantern.cluster.Layout;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
 import lantern.cluster.Topology;
@@ -48,7 +49,8 @@ final class ConfigReader {
         unlessNone(top, "peer_tls", "{ca: FILE, cert: FILE, key: FILE}").map(ConfigReader::peerTls),
         list(top, "allowed_origins", Notation::origin),
         list(top, "allowed_hosts", Notation::hostName),
-        replicas(top.get("regions")));
+        replicas(top.get("regions")),
+        Layout.DEFAULT);
   }
 
   private static Duration retention(Setting setting) {

@@ -32,7 +32,8 @@ import lantern.bench.workload.Stamp;
 abstract sealed class LanternSession extends Session {
   private static final JsonFactory JSON = new JsonFactory();
   private static final byte[] EVENT = "{\"type\":\"event\",\"topic\":\"".getBytes(US_ASCII);
-  private static final byte[] ROUND_TRIP = "{\"type\":\"unsubscribed\",\"topic\":\"\"}".getBytes(US_ASCII);
+  private static final byte[] ROUND_TRIP =
+      "{\"type\":\"unsubscribed\",\"topic\":\"\"}".getBytes(US_ASCII);
   private static final int SEQ_LABEL_BYTES = "\",\"seq\":".length();
   private static final int DATA_LABEL_BYTES = ",\"data\":".length();
 
