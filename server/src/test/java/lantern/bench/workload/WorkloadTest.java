@@ -37,7 +37,7 @@ class WorkloadTest {
   @Test
   void readsEveryCommittedWorkload() throws IOException {
     try (var files = Files.list(WORKLOADS)) {
-      for (Path file : files.toList()) {
+      for (Path file : files.filter(it -> !it.toString().endsWith(".faults")).toList()) {
         assertTrue(WorkloadFile.parse(Files.readString(file), List.of()).schedule().size() > 1);
       }
     }
