@@ -29,10 +29,6 @@ final class FlapDamping {
     return (nowNanos - excusedAtNanos) / 1e6;
   }
 
-  boolean isUp() {
-    return isUp;
-  }
-
   /** Infinite while the link is down. */
   double priceMillis() {
     return isUp ? priceMillis.value() : Double.POSITIVE_INFINITY;

@@ -66,10 +66,6 @@ final class LaneTree {
     return demand;
   }
 
-  boolean hasMovedLately(long nowNanos) {
-    return nowNanos - movedAtNanos < FORGIVE_NANOS / 2;
-  }
-
   /** Until a region reports, it is taken to have followed the last planner's advice. */
   void assume(Route route) {
     if (!route.lane().equals(lane) || route.region().equals(lane.home())) return;

@@ -1,7 +1,5 @@
 package lantern.plan;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,9 +22,6 @@ final class Planner {
   /** No plan fits if the best leaves a resource fuller than this. */
   private static final double SHORT_SHARE = 0.9;
 
-  /** After this long over capacity, with no link come back, more moves would only chase noise. */
-  private static final long HOPE_NANOS = SECONDS.toNanos(20);
-
   /** Searching one lane takes about the cube of the regions. This is all 40 lanes of five. */
   private static final int SEARCH_BUDGET = 5000;
 
@@ -35,14 +30,12 @@ final class Planner {
   private final List<Outbound> outbound = new ArrayList<>();
   private final List<LaneTree> trees = new ArrayList<>();
   private long fittedAtNanos;
-  private long hopefulAtNanos;
   private int nextTurn;
 
   Planner(Topology topology, Plan last, long nowNanos) {
     this.regions = topology.regions();
     this.lanesPerHome = topology.lanesPerHome();
     this.fittedAtNanos = nowNanos;
-    this.hopefulAtNanos = nowNanos;
     regions.forEach(_ -> outbound.add(new Outbound(regions.size(), nowNanos)));
     topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, regions, outbound, nowNanos)));
     last.routes().forEach(route -> trees.forEach(tree -> tree.assume(route)));
@@ -73,18 +66,15 @@ final class Planner {
         .noneMatch(it -> it.full() && it.load() > SHORT_SHARE * it.capacity())) {
       fittedAtNanos = nowNanos;
     }
-    if (bottlenecks.stream().noneMatch(it -> it.load() > it.capacity())) hopefulAtNanos = nowNanos;
     return new Plan(routes, bottlenecks);
   }
 
   /** Among many regions the lanes take turns, so that a round stays short. */
   private List<TreeSearch.Lane> lanes(double meanUrgency, long nowNanos) {
     int turns = Math.max(lanesPerHome, (int) (SEARCH_BUDGET / Math.pow(regions.size(), 3)));
-    boolean isHopeless = nowNanos - hopefulAtNanos > HOPE_NANOS;
     var lanes = new ArrayList<TreeSearch.Lane>();
     for (int i = 0; i < trees.size(); i++) {
       boolean hasTurn = Math.floorMod(i - nextTurn, trees.size()) < turns;
-      if (isHopeless && trees.get(i).hasMovedLately(nowNanos)) hasTurn = false;
       lanes.add(trees.get(i).toSearch(meanUrgency, hasTurn, nowNanos));
     }
     nextTurn = (nextTurn + turns) % trees.size();
@@ -98,9 +88,7 @@ final class Planner {
       // Orders and requests go the other way.
       boolean isUp = inflows[to] != null && inflow(surveys[from], to) != null;
       boolean endsAreHeard = surveys[from] != null && surveys[to] != null;
-      var flaps = outbound.get(from).link(to).flaps;
-      if (isUp && !flaps.isUp()) hopefulAtNanos = nowNanos;
-      flaps.observe(isUp, endsAreHeard, nowNanos);
+      outbound.get(from).link(to).flaps.observe(isUp, endsAreHeard, nowNanos);
     }
     // While findings are still coming in, a plan often does not fit for a moment.
     boolean isShort = nowNanos - fittedAtNanos > 4 * Capacity.MEMORY_NANOS;

@@ -50,9 +50,6 @@ final class TreeSearch {
    */
   private static final double THIN_WEIGHT = 1;
 
-  /** A lane with less than this part of the average rate frees nothing by moving. */
-  private static final double IDLE_SHARE = 0.1;
-
   private static final int MAX_PASSES = 4;
 
   private final int regions;
@@ -61,7 +58,6 @@ final class TreeSearch {
   private final double[][] loads;
   private final double[][] presentLoads;
   private double leastWeight;
-  private double idleRate;
 
   /**
    * @param delayMillis [from][to]
@@ -82,7 +78,6 @@ final class TreeSearch {
     Arrays.setAll(presentLoads, from -> loads[from].clone());
     double allFeeds = lanes.stream().mapToDouble(Lane::rate).sum();
     leastWeight = THIN_WEIGHT * allFeeds;
-    idleRate = IDLE_SHARE * allFeeds / lanes.size();
     Integer[] order = new Integer[trees.length];
     Arrays.setAll(order, i -> i);
     Arrays.sort(order, Comparator.comparingDouble(i -> -lanes.get(i).rate));
@@ -145,9 +140,7 @@ final class TreeSearch {
       if (child == lane.home) continue;
       int parent = tree[child];
       millis += delayFromHome(lane, tree, child) + lane.edgeMillis[parent][child];
-      boolean isMoved = parent != lane.tree[child];
-      if (isMoved) millis += lane.moveMillis[parent][child];
-      if (!isMoved && lane.rate < idleRate) continue;
+      if (parent != lane.tree[child]) millis += lane.moveMillis[parent][child];
       children[parent]++;
       millis += price(lane, parent, child, 1);
     }

@@ -85,9 +85,6 @@ final class RoutePolicy {
     Predicate<Source> hasMore = source -> hasMoreThan(source, parent);
     // If nobody has more, it is the home that has paused, and no other way would help.
     if (!sources.isHeard(parent, nowNanos)) {
-      // When a cut of every link heals, nearer regions are heard before the parent can be.
-      boolean wasCutOff = nowNanos - parent.spokeAtNanos() > Beats.LEASE_NANOS;
-      if (wasCutOff && !allHaveAnswered(nowNanos)) return null;
       // One that went quiet at the same moment is behind the same cut.
       long dueAtNanos = parent.dueAtNanos(nowNanos);
       return move(
@@ -107,8 +104,6 @@ final class RoutePolicy {
     var ahead = isUsable(parent, nowNanos) ? null : move(hasMore, Reason.BEHIND, nowNanos);
     if (outrun.note(ahead != null, nowNanos).hasLasted(FAR_NANOS, nowNanos)) return ahead;
 
-    // Links come back from a cut one by one, so the first plans know only of some.
-    if (nowNanos - parent.link().resumedAtNanos() < Beats.LEASE_NANOS) return null;
     var route = routing.route(supply.id());
     var wanted = route.present().equals(parent.region()) ? route.advised() : parent.region();
     if (wanted.equals(parent.region())) {

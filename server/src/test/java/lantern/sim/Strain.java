@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import java.util.logging.Level;
 import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
@@ -40,6 +41,7 @@ enum Strain {
 
   long p99Millis(long seed) {
     var settings = Settings.of(Collections.nCopies(regions, 3).toArray(Integer[]::new));
+    Seeds.PRODUCT_LOG.setLevel(Level.OFF);
     var feeds =
         regions == 5
             ? Feeds.justStarted(settings.withLanes(8), seed)
