@@ -29,6 +29,10 @@ final class Outbound {
     final FlapDamping flaps;
     final Average queueMillis;
     double delayMillis;
+
+    /** When a lane was last moved off it for being full. */
+    long leftAtNanos;
+
     private long suspectSinceNanos;
     private long suspectAtNanos;
 
@@ -37,6 +41,7 @@ final class Outbound {
       flaps = new FlapDamping(nowNanos);
       queueMillis = new Average(Capacity.MEMORY_NANOS / 2, 0, nowNanos);
       suspectAtNanos = nowNanos - Capacity.MEMORY_NANOS;
+      leftAtNanos = nowNanos - 2 * Capacity.MEMORY_NANOS;
     }
 
     /** Returns for how long it has been, allowing for short breaks. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import lantern.cluster.Region;
 import lantern.cluster.Topology;
 import lantern.plan.Plan.Bottleneck;
@@ -21,6 +22,9 @@ final class Planner {
 
   /** No plan fits if the best leaves a resource fuller than this. */
   private static final double SHORT_SHARE = 0.9;
+
+  /** How long a move takes to land, and to show in the surveys. */
+  private static final long MOVE_GAP_NANOS = 2 * Capacity.MEMORY_NANOS;
 
   /** Searching one lane takes about the cube of the regions. This is all 40 lanes of five. */
   private static final int SEARCH_BUDGET = 5000;
@@ -58,7 +62,11 @@ final class Planner {
       Demand.followBurst(demands.subList(first, first + lanesPerHome));
     }
 
-    int[][] better = newSearch(nowNanos).improve(lanes(Demand.meanUrgency(demands), nowNanos));
+    var lanes = lanes(Demand.meanUrgency(demands), nowNanos);
+    int[][] better = newSearch(nowNanos).improve(lanes);
+    for (int i = 0; i < better.length; i++) {
+      if (!mayMoveNow(lanes.get(i).tree(), better[i], nowNanos)) better[i] = lanes.get(i).tree();
+    }
     var routes = new ArrayList<Route>();
     for (int i = 0; i < better.length; i++) routes.addAll(trees.get(i).advise(better[i], nowNanos));
     var bottlenecks = bottlenecks(nowNanos);
@@ -67,6 +75,23 @@ final class Planner {
       fittedAtNanos = nowNanos;
     }
     return new Plan(routes, bottlenecks);
+  }
+
+  /**
+   * Repairs already carry what a full link cannot. So its lanes leave one at a time, and each shows
+   * whether the detour has room before the next goes. A full egress leaves no such time.
+   */
+  private boolean mayMoveNow(int[] tree, int[] better, long nowNanos) {
+    if (outbound.stream().anyMatch(it -> it.egress().isFull(nowNanos))) return true;
+    var left =
+        IntStream.range(0, tree.length)
+            .filter(to -> better[to] != tree[to])
+            .mapToObj(to -> outbound.get(tree[to]).link(to))
+            .filter(link -> link.capacity.isFull(nowNanos))
+            .toList();
+    if (left.stream().anyMatch(link -> nowNanos - link.leftAtNanos < MOVE_GAP_NANOS)) return false;
+    left.forEach(link -> link.leftAtNanos = nowNanos);
+    return true;
   }
 
   /** Among many regions the lanes take turns, so that a round stays short. */

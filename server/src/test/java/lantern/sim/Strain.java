@@ -1,6 +1,5 @@
 package lantern.sim;
 
-import java.util.logging.Level;
 import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
+import java.util.logging.Level;
 
 /** Times the first 5 s of a link fault, with three replicas a region and a busy home in Lisbon. */
 enum Strain {
