@@ -39,6 +39,10 @@ record Inflow(long delayMillis, long rate, long queueMillis, boolean full, long 
         lossMillis);
   }
 
+  Inflow asFull() {
+    return new Inflow(delayMillis, rate, queueMillis, true, lossMillis);
+  }
+
   private long waitMillis() {
     return Math.max(0, queueMillis - lossMillis);
   }

@@ -33,6 +33,8 @@ final class Outbound {
     /** When a lane was last moved off it for being full. */
     long leftAtNanos;
 
+    private @Nullable Inflow worst;
+    private long worstAtNanos;
     private long suspectSinceNanos;
     private long suspectAtNanos;
 
@@ -42,6 +44,16 @@ final class Outbound {
       queueMillis = new Average(Capacity.MEMORY_NANOS / 2, 0, nowNanos);
       suspectAtNanos = nowNanos - Capacity.MEMORY_NANOS;
       leftAtNanos = nowNanos - 2 * Capacity.MEMORY_NANOS;
+    }
+
+    /** Gives the recent report with the longest queue, which shedding keeps from growing old. */
+    private Inflow noteWorst(Inflow inflow, boolean isShedding, long nowNanos) {
+      boolean isOld = !isShedding && nowNanos - worstAtNanos > Capacity.MEMORY_NANOS;
+      if (worst == null || isOld || inflow.queueMillis() >= worst.queueMillis()) {
+        worst = inflow;
+        worstAtNanos = nowNanos;
+      }
+      return worst;
     }
 
     /** Returns for how long it has been, allowing for short breaks. */
@@ -72,9 +84,10 @@ final class Outbound {
 
   /**
    * @param inflows what each region receives from this one, if that is known
+   * @param isShedding the region has emptied its queue itself, by leaving some links idle
    * @param isShort no plan fits the findings
    */
-  void learn(@Nullable Inflow[] inflows, boolean isShort, long nowNanos) {
+  void learn(@Nullable Inflow[] inflows, boolean isShedding, boolean isShort, long nowNanos) {
     var readings = new ArrayList<Reading>();
     double total = 0;
     for (int to = 0; to < inflows.length; to++) {
@@ -82,16 +95,19 @@ final class Outbound {
       var link = link(to);
       link.capacity.read(inflow == null ? 0 : (double) inflow.rate(), isShort, nowNanos);
       if (inflow == null) continue;
+      total += (double) inflow.rate();
       link.delayMillis = (double) inflow.delayMillis();
+      var worst = link.noteWorst(inflow, isShedding, nowNanos);
+      if (isShedding) inflow = worst.asFull();
       link.queueMillis.add((double) inflow.queueMillis(), nowNanos);
       readings.add(new Reading(link, inflow));
-      total += (double) inflow.rate();
     }
     egress.read(total, isShort, nowNanos);
-    blame(readings, total, nowNanos);
+    blame(readings, nowNanos);
   }
 
-  private void blame(List<Reading> readings, double total, long nowNanos) {
+  private void blame(List<Reading> readings, long nowNanos) {
+    double total = readings.stream().mapToDouble(it -> it.inflow.rate()).sum();
     double sharedMillis = readings.size() < 2 ? 0 : Double.MAX_VALUE;
     double meanNowMillis = 0;
     for (var it : readings) {

@@ -84,6 +84,7 @@ final class PlanCodec {
           out.list(
               survey.inflows().entrySet(), it -> write(write(out, it.getKey()), it.getValue()));
           out.list(survey.feeds().entrySet(), it -> write(write(out, it.getKey()), it.getValue()));
+          out.number(survey.shedRate());
         });
   }
 
@@ -130,12 +131,13 @@ final class PlanCodec {
     }
 
     Survey survey() {
-      var survey = new Survey(new LinkedHashMap<>(), new LinkedHashMap<>());
-      in.list(() -> survey.inflows().put(region(), inflow()));
-      in.list(() -> survey.feeds().put(lane(), new Feed(region(), size(), size(), size())));
-      survey.inflows().keySet().retainAll(topology.regions());
-      survey.feeds().entrySet().removeIf(it -> !knows(it.getKey().home(), it.getValue().parent()));
-      return survey;
+      var inflows = new LinkedHashMap<Region, Inflow>();
+      var feeds = new LinkedHashMap<LaneId, Feed>();
+      in.list(() -> inflows.put(region(), inflow()));
+      in.list(() -> feeds.put(lane(), new Feed(region(), size(), size(), size())));
+      inflows.keySet().retainAll(topology.regions());
+      feeds.entrySet().removeIf(it -> !knows(it.getKey().home(), it.getValue().parent()));
+      return new Survey(inflows, feeds, in.hasMore() ? size() : 0);
     }
 
     private Inflow inflow() {

@@ -117,7 +117,8 @@ final class Planner {
     }
     // While findings are still coming in, a plan often does not fit for a moment.
     boolean isShort = nowNanos - fittedAtNanos > 4 * Capacity.MEMORY_NANOS;
-    outbound.get(from).learn(inflows, isShort, nowNanos);
+    boolean isShedding = surveys[from] instanceof Survey own && own.isShedding();
+    outbound.get(from).learn(inflows, isShedding, isShort, nowNanos);
   }
 
   private @Nullable Inflow inflow(@Nullable Survey survey, int from) {

@@ -20,6 +20,7 @@ import lantern.peer.Link;
 import lantern.peer.WireReader;
 import lantern.plan.Plan.Bottleneck;
 import lantern.plan.Plan.Route;
+import lantern.wan.Egress;
 import lantern.wan.Priority;
 import lantern.wan.Wan;
 import lantern.wan.WanLink;
@@ -49,6 +50,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private final Topology topology;
   private final Channel neighbours;
   private final Meter meter;
+  private final Egress egress;
   private final PlanCodec codec;
   private final Map<ReplicaId, Dated> surveys = new LinkedHashMap<>();
   private final Map<Region, LinkState> states = new LinkedHashMap<>();
@@ -70,6 +72,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     this.topology = topology;
     this.neighbours = neighbours;
     this.meter = new Meter(region, topology, wan, nowNanos);
+    this.egress = wan.egress();
     this.codec = new PlanCodec(topology);
     this.planAtNanos =
         surveyedAtNanos = floodedAtNanos = floodedAllAtNanos = toldAtNanos = nowNanos;
@@ -154,7 +157,9 @@ public final class Routing implements Endpoint, Wan.Listener {
   }
 
   private void survey(Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
-    var survey = new Survey(meter.read(nowNanos), feeds.get());
+    var pulled = feeds.get();
+    long shedRate = egress.isShedding() ? Survey.homeRate(pulled) : 0;
+    var survey = new Survey(meter.read(nowNanos), pulled, shedRate);
     heard = List.copyOf(survey.inflows().keySet());
     if (!isDue(survey.isCongested(), surveyedAtNanos, nowNanos)) return;
     surveyedAtNanos = nowNanos;

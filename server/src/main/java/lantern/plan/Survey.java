@@ -8,8 +8,12 @@ import java.util.Map;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 
-/** What one replica, or a whole region, receives and pulls. */
-record Survey(Map<Region, Inflow> inflows, Map<LaneId, Feed> feeds) {
+/**
+ * What one replica, or a whole region, receives and pulls.
+ *
+ * @param shedRate the rate of the home's own lanes whose senders are shedding
+ */
+record Survey(Map<Region, Inflow> inflows, Map<LaneId, Feed> feeds, long shedRate) {
   private static final long QUEUED_MILLIS = 8;
   private static final long LOSSY_MILLIS = 150;
 
@@ -23,11 +27,21 @@ record Survey(Map<Region, Inflow> inflows, Map<LaneId, Feed> feeds) {
     }
     var inflows = new LinkedHashMap<Region, Inflow>();
     flows.forEach((from, each) -> inflows.put(from, Inflow.sum(each)));
-    return new Survey(inflows, feeds);
+    return new Survey(inflows, feeds, surveys.stream().mapToLong(Survey::shedRate).sum());
+  }
+
+  static long homeRate(Map<LaneId, Feed> feeds) {
+    return feeds.values().stream().mapToLong(Feed::rate).sum();
+  }
+
+  /** A few senders may have met their own machines' limits, but most have met the region's. */
+  boolean isShedding() {
+    return 2 * shedRate > homeRate(feeds);
   }
 
   boolean isCongested() {
-    return inflows.values().stream().anyMatch(it -> it.full() || it.queueMillis() > QUEUED_MILLIS);
+    return shedRate > 0
+        || inflows.values().stream().anyMatch(it -> it.full() || it.queueMillis() > QUEUED_MILLIS);
   }
 
   /** Whether what this region sends straight here is likely to arrive. */

@@ -6,7 +6,9 @@ import lantern.relay.WanMessage.Order;
 import lantern.relay.WanMessage.Piece;
 import lantern.relay.WanMessage.Report;
 import lantern.relay.WanMessage.Request;
+import lantern.relay.WanMessage.Shedding;
 import lantern.relay.WanMessage.Upstream;
+import lantern.wan.Egress;
 import lantern.wan.Priority;
 import lantern.wan.WanLink;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ final class Child {
   private static final long LOAD_NANOS = Beats.FAST_NANOS / 5;
 
   private final WanLink link;
+  private final Egress egress;
   private final Supply supply;
   private final LaneRate rate;
   private final WanCodec codec;
@@ -40,6 +43,7 @@ final class Child {
 
   Child(WanLink link, Supply supply, LaneRate rate, Context context, long nowNanos) {
     this.link = link;
+    this.egress = context.wan().egress();
     this.supply = supply;
     this.rate = rate;
     this.codec = new WanCodec(supply.id());
@@ -147,6 +151,10 @@ final class Child {
 
   /** The kind of piece that it would send now, if any. */
   @Nullable Priority due(long nowNanos) {
+    if (outflow != null && shedding(nowNanos) == Shedding.THIS_PULLER) {
+      outflow.shed(nowNanos);
+      requests.clear();
+    }
     if (requests.due(isSubscribed(), nowNanos) != null) return Priority.BACKLOG;
     var entry = outflow == null ? null : outflow.due(nowNanos);
     if (outflow == null || entry == null) return null;
@@ -158,6 +166,7 @@ final class Child {
     if (entry != null) {
       requests.pass(entry, send(0, entry, requests.next(), requests.until(), priority, nowNanos));
     } else if (outflow != null && outflow.due(nowNanos) instanceof Entry due) {
+      if (outflow.isBacklog(due)) egress.catchesUp(nowNanos);
       int tag = Piece.tagOf(outflow.id());
       outflow.pass(due, send(tag, due, outflow.next(), Offsets.END, priority, nowNanos));
     }
@@ -172,13 +181,16 @@ final class Child {
     if (served != null) codec.send(link, served, nowNanos);
     if (outflow == null || !outflow.isWatched(nowNanos)) return nextNanos;
 
-    if (!linkIsReady) nextNanos = Math.min(nextNanos, outflow.skip(nowNanos));
+    var shedding = shedding(nowNanos);
+    if (!linkIsReady && shedding == Shedding.NOBODY) {
+      nextNanos = Math.min(nextNanos, outflow.skip(nowNanos));
+    }
     long beatNanos = beatNanos();
     boolean hasMoved = outflow.next() != toldNext;
     // Going early with a piece saves a datagram of its own. Any lane's datagram serves as a beat.
     boolean mayRide = hasMoved && nowNanos - toldAtNanos >= beatNanos / 2;
     if (mayRide || nowNanos >= beatAtNanos || link.idleNanos(nowNanos) >= promisedBeatNanos) {
-      codec.send(link, outflow.progress(beatNanos, nowNanos), nowNanos);
+      codec.send(link, outflow.progress(beatNanos, shedding, nowNanos), nowNanos);
       promisedBeatNanos = beatNanos;
       toldAtNanos = nowNanos;
       toldNext = outflow.next();
@@ -188,6 +200,13 @@ final class Child {
     }
     long idleAtNanos = nowNanos - link.idleNanos(nowNanos) + promisedBeatNanos;
     return Math.min(nextNanos, Math.min(beatAtNanos, idleAtNanos));
+  }
+
+  private Shedding shedding(long nowNanos) {
+    if (outflow != null && outflow.mayBeShed() && egress.sheds(nowNanos)) {
+      return Shedding.THIS_PULLER;
+    }
+    return supply.isHome() && egress.isShedding() ? Shedding.OTHERS : Shedding.NOBODY;
   }
 
   private int send(int tag, Entry entry, long from, long until, Priority priority, long nowNanos) {

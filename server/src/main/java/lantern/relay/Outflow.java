@@ -6,6 +6,7 @@ import lantern.log.Entry;
 import lantern.log.LogId;
 import lantern.relay.WanMessage.Order;
 import lantern.relay.WanMessage.Progress;
+import lantern.relay.WanMessage.Shedding;
 import lantern.relay.WanMessage.Stop;
 import lantern.relay.WanMessage.Verdict;
 import lantern.relay.WanMessage.Watermark;
@@ -30,6 +31,7 @@ final class Outflow {
   private @Nullable LogId passed;
   private long passedBytes;
   private long creditBytes;
+  private boolean mayBeShed;
   private long skipRate;
   private long skipAtNanos;
   private long orderedAtNanos;
@@ -80,6 +82,7 @@ final class Outflow {
     renewLease(nowNanos);
     creditBytes = order.creditBytes();
     skipRate = order.skipRate();
+    mayBeShed = order.mayBeShed();
     wasLeft = isOver();
     if (order.stop() == Stop.NOW || (order.stop() == Stop.SOON && !isAccepted())) end();
     if (order.stop() == Stop.SOON && fence == Offsets.END) {
@@ -127,6 +130,11 @@ final class Outflow {
     return ageNanos(entry) < Beats.SLOW_NANOS;
   }
 
+  /** Whether it is older than a moment's congestion would make it. */
+  boolean isBacklog(Entry entry) {
+    return ageNanos(entry) > 2 * Beats.POLL_NANOS;
+  }
+
   private long ageNanos(Entry entry) {
     return MILLISECONDS.toNanos(supply.lane().committed().clockMillis() - entry.clockMillis());
   }
@@ -135,6 +143,17 @@ final class Outflow {
     passedBytes += bytes;
     next = Offsets.after(next, bytes, entry.sizeBytes());
     if (Offsets.inEntry(next) == 0) passed = entry.logId();
+  }
+
+  boolean mayBeShed() {
+    return mayBeShed && isAccepted();
+  }
+
+  /** Leaves all that is due for another region to send. */
+  void shed(long nowNanos) {
+    while (due(nowNanos) instanceof Entry entry) {
+      pass(entry, entry.sizeBytes() - Offsets.inEntry(next));
+    }
   }
 
   /** Leaves part of a backlog for other regions to send, and returns when it may leave more. */
@@ -151,12 +170,13 @@ final class Outflow {
     return Long.MAX_VALUE;
   }
 
-  Progress progress(long beatNanos, long nowNanos) {
+  Progress progress(long beatNanos, Shedding shedding, long nowNanos) {
     var mark = Offsets.position(next) > supply.position() ? supply.mark() : passed;
     var point = mark == null ? null : supply.timeline().through(mark.position());
     var watermark = mark == null || point == null ? null : new Watermark(mark, point.asOfNanos());
     long unfedNanos = supply.unfedNanos(nowNanos);
-    return new Progress(id, verdict, next, fence, passedBytes, watermark, unfedNanos, beatNanos);
+    return new Progress(
+        id, verdict, next, fence, passedBytes, watermark, unfedNanos, beatNanos, shedding);
   }
 
   /**

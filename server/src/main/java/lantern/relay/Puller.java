@@ -170,6 +170,7 @@ final class Puller {
     startOverIfNeeded(nowNanos);
     sources.allowFor(context.neighbourhood().health().graceNanos(nowNanos));
     policy.observe(nowNanos);
+    repairs.chooseFallback(nowNanos);
     steer(nowNanos);
   }
 
@@ -314,7 +315,8 @@ final class Puller {
   private void order(Source source, Subscription subscription, long nowNanos) {
     long roomBytes = windowBytes - reassembly.heldBytesBefore(subscription.next());
     long skipRate = repairs.skipRate(source, nowNanos);
-    var order = subscription.order(supply.mark(), roomBytes, skipRate, nowNanos);
+    var order =
+        subscription.order(supply.mark(), roomBytes, skipRate, repairs.mayBeShed(source), nowNanos);
     if (order != null) codec.send(source.link(), order, nowNanos);
     if (order != null && !sources.isHeard(source, nowNanos))
       subscription.repeatOrder(nowNanos + Beats.SLOW_NANOS);

@@ -6,11 +6,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import lantern.cluster.Region;
 import lantern.plan.Routing;
+import lantern.relay.WanMessage.Shedding;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for the holes in a lane from whichever region has them and would send them soonest. The same
  * serves loss, a cut, and a feed that no one link has room for: the parent then skips a share.
+ *
+ * <p>A puller that the home feeds also keeps a <b>fallback</b>: a region that is nearer to the home
+ * and could pass the whole lane on. When the home's link overflows, holes are asked for there
+ * before that region has them, and it sends them the moment that it does.
  */
 final class Repairs {
   /** What asking over a full link costs beside its queue, since much of it will be lost again. */
@@ -21,9 +26,13 @@ final class Repairs {
 
   private static final double MIN_SHARE = 1.0 / 8;
 
+  /** Two regions that measure their distances from the home may differ by this much by chance. */
+  private static final long NEARER_NANOS = Beats.FAST_NANOS / 5;
+
   private final Routing routing;
   private final Supply supply;
   private final Sources sources;
+  private @Nullable Source fallback;
   private long askAtNanos;
   private long waitingHole = Offsets.END;
   private long waitingSinceNanos;
@@ -35,6 +44,37 @@ final class Repairs {
     this.askAtNanos = nowNanos;
   }
 
+  /** The nearest to the home will itself be sent the lane. Nearness also rules out a loop. */
+  void chooseFallback(long nowNanos) {
+    var kept = fallback;
+    fallback = null;
+    var home =
+        sources.all().stream()
+            .filter(it -> it.isHome() && it.subscription() != null)
+            .findAny()
+            .orElse(null);
+    if (home == null) return;
+    long nearestNanos = home.link().steadyDelayNanos() - NEARER_NANOS;
+    for (var source : helpers(home, nowNanos)) {
+      var advert = source.advert();
+      if (advert == null || !advert.path().upstream().equals(List.of(home.region()))) continue;
+      // Once it carries the lane its link will queue, and the home's egress will be known as full.
+      boolean isInUse = source.equals(kept) && shedding(home) == Shedding.THIS_PULLER;
+      boolean hasRoom =
+          !source.link().inbound().limited()
+              && sources.behindNanos(source, nowNanos) == 0
+              && routing.hasRoom(source.region(), advert.rate());
+      if ((isInUse || hasRoom) && advert.path().delayNanos() < nearestNanos) {
+        nearestNanos = advert.path().delayNanos();
+        fallback = source;
+      }
+    }
+  }
+
+  boolean mayBeShed(Source parent) {
+    return fallback != null && parent.isHome();
+  }
+
   /** Returns when to call again. */
   long ask(Reassembly reassembly, @Nullable Source parent, long nowNanos) {
     long firstHole = reassembly.firstHole();
@@ -44,6 +84,35 @@ final class Repairs {
     if (nowNanos < askAtNanos) return askAtNanos;
     askAtNanos = nowNanos + GATHER_NANOS;
 
+    if (duringOverflow(nowNanos) instanceof Source only) {
+      request(only, reassembly, Offsets.END, false, nowNanos);
+    } else {
+      askQuickest(reassembly, parent, nowNanos);
+    }
+    return reassembly.firstHole() == Offsets.END ? Long.MAX_VALUE : nowNanos + Beats.FAST_NANOS;
+  }
+
+  /** Whom to ask for everything, if the home is shedding or may be about to. */
+  private @Nullable Source duringOverflow(long nowNanos) {
+    for (var source : sources.all()) {
+      if (!source.isHome() || source.subscription() == null) continue;
+      var only =
+          switch (shedding(source)) {
+            case THIS_PULLER -> fallback;
+            case OTHERS -> source;
+            case NOBODY -> source.link().inbound().overflowing() ? fallback : null;
+          };
+      return only != null && sources.offer(only, nowNanos) != null ? only : null;
+    }
+    return null;
+  }
+
+  private static Shedding shedding(Source source) {
+    var subscription = source.subscription();
+    return subscription == null ? Shedding.NOBODY : subscription.shedding();
+  }
+
+  private void askQuickest(Reassembly reassembly, @Nullable Source parent, long nowNanos) {
     var helpers = helpers(parent, nowNanos);
     boolean hasOtherWay = helpers.size() > 1;
     boolean willServe = parent != null && willServe(parent, nowNanos);
@@ -65,7 +134,6 @@ final class Repairs {
     if (parent != null && willServe && parent.isSubscribed() && waitedNanos >= Beats.SLOW_NANOS) {
       request(parent, reassembly, Offsets.END, false, nowNanos);
     }
-    return reassembly.firstHole() == Offsets.END ? Long.MAX_VALUE : nowNanos + Beats.FAST_NANOS;
   }
 
   /**

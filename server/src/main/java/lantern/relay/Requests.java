@@ -12,6 +12,9 @@ final class Requests {
   /** A request past this counts as served, and is made again. */
   private static final int MAX_RANGES = 16_384;
 
+  /** How long a region that is not the parent waits for an entry: one repair on a long link. */
+  private static final long WAIT_NANOS = 2 * Beats.POLL_NANOS;
+
   private record Wanted(long number, long from, long until, long atNanos) {}
 
   private final EntryCursor entries;
@@ -65,9 +68,9 @@ final class Requests {
   /**
    * The entry that holds the next byte wanted.
    *
-   * @param waits for entries that are yet to come, which are otherwise passed over
+   * @param isParent it waits for as long as it takes for entries that are yet to come
    */
-  @Nullable Entry due(boolean waits, long nowNanos) {
+  @Nullable Entry due(boolean isParent, long nowNanos) {
     for (; !queue.isEmpty(); queue.removeFirst(), next = 0) {
       next = Math.max(next, queue.getFirst().from);
       while (next < until() && entries.holds(Offsets.position(next))) {
@@ -75,6 +78,7 @@ final class Requests {
         if (entry == null || Offsets.inEntry(next) < entry.sizeBytes()) return entry;
         next = Offsets.roundUp(next);
       }
+      boolean waits = isParent || nowNanos - queue.getFirst().atNanos < WAIT_NANOS;
       if (waits && next < until() && entries.isToCome(Offsets.position(next))) return null;
     }
     entries.release();

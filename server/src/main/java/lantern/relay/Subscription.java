@@ -4,6 +4,7 @@ import lantern.log.LogId;
 import lantern.relay.WanMessage.Order;
 import lantern.relay.WanMessage.Piece;
 import lantern.relay.WanMessage.Progress;
+import lantern.relay.WanMessage.Shedding;
 import lantern.relay.WanMessage.Stop;
 import lantern.relay.WanMessage.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class Subscription {
   private long fence = Offsets.END;
   private Verdict verdict = Verdict.PARKED;
   private Stop stop = Stop.NO;
+  private Shedding shedding = Shedding.NOBODY;
   private long passedBytes;
   private long beatNanos;
   private long movedAtNanos;
@@ -38,6 +40,10 @@ final class Subscription {
 
   Verdict verdict() {
     return verdict;
+  }
+
+  Shedding shedding() {
+    return shedding;
   }
 
   long next() {
@@ -80,6 +86,7 @@ final class Subscription {
 
   void receive(Progress progress, Reassembly reassembly, long nowNanos) {
     verdict = progress.verdict();
+    shedding = progress.shedding();
     passedBytes = progress.passedBytes();
     beatNanos = progress.beatNanos();
     advance(progress.next(), reassembly, nowNanos);
@@ -95,11 +102,16 @@ final class Subscription {
    *
    * @param roomBytes how much more the puller could hold
    */
-  @Nullable Order order(LogId mark, long roomBytes, long skipRate, long nowNanos) {
+  @Nullable Order order(
+      LogId mark, long roomBytes, long skipRate, boolean mayBeShed, long nowNanos) {
     if (roomBytes <= 0) movedAtNanos = nowNanos;
-    var order = new Order(id, mark, next, stop, Math.max(0, passedBytes + roomBytes), skipRate);
+    var order =
+        new Order(id, mark, next, stop, Math.max(0, passedBytes + roomBytes), skipRate, mayBeShed);
     boolean isNews =
-        sent == null || sent.stop() != stop || (sent.skipRate() == 0) != (skipRate == 0);
+        sent == null
+            || sent.stop() != stop
+            || (sent.skipRate() == 0) != (skipRate == 0)
+            || sent.mayBeShed() != mayBeShed;
     boolean needsCredit =
         sent != null && roomBytes > 0 && order.creditBytes() - sent.creditBytes() > roomBytes / 8;
     if (!isNews && !needsCredit && nowNanos < orderAtNanos) return null;

@@ -21,6 +21,7 @@ import lantern.relay.WanMessage.Progress;
 import lantern.relay.WanMessage.Report;
 import lantern.relay.WanMessage.Request;
 import lantern.relay.WanMessage.Served;
+import lantern.relay.WanMessage.Shedding;
 import lantern.relay.WanMessage.Stop;
 import lantern.relay.WanMessage.Verdict;
 import lantern.relay.WanMessage.Watermark;
@@ -76,14 +77,7 @@ final class WanCodec {
               MessageCodec.write(
                   out.choice(Tag.REPORT).number(m.subscription()).flag(m.wantsHeads()),
                   m.bulletins());
-          case Order m ->
-              out.choice(Tag.ORDER)
-                  .number(m.subscription())
-                  .logId(m.mark())
-                  .number(m.from())
-                  .choice(m.stop())
-                  .number(m.creditBytes())
-                  .number(m.skipRate());
+          case Order m -> write(out.choice(Tag.ORDER), m);
           case Request m ->
               write(out.choice(Tag.REQUEST).number(m.series()).number(m.number()), m.ranges());
           case Advert m -> write(out.choice(Tag.ADVERT), m);
@@ -100,7 +94,14 @@ final class WanCodec {
     return switch (in.choice(TAGS)) {
       case REPORT -> new Report(id(in), in.flag(), MessageCodec.bulletins(in));
       case ORDER ->
-          new Order(id(in), in.logId(), offset(in), in.choice(Stop.values()), in.count(), rate(in));
+          new Order(
+              id(in),
+              in.logId(),
+              offset(in),
+              in.choice(Stop.values()),
+              in.count(),
+              rate(in),
+              in.hasMore() && in.flag());
       case REQUEST -> new Request(id(in), in.count(), ranges(in));
       case ADVERT ->
           new Advert(
@@ -124,10 +125,17 @@ final class WanCodec {
               in.count(),
               in.flag() ? new Watermark(in.logId(), in.int64()) : null,
               span(in),
-              span(in));
+              span(in),
+              in.hasMore() ? in.choice(Shedding.values()) : Shedding.NOBODY);
       case HEAD -> head(in);
       case SERVED -> new Served(id(in), in.count());
     };
+  }
+
+  private static WireWriter write(WireWriter out, Order m) {
+    out.number(m.subscription()).logId(m.mark()).number(m.from()).choice(m.stop());
+    out.number(m.creditBytes()).number(m.skipRate());
+    return m.mayBeShed() ? out.flag(true) : out;
   }
 
   private static WireWriter write(WireWriter out, Advert m) {
@@ -155,7 +163,8 @@ final class WanCodec {
     var watermark = m.watermark();
     out.number(m.passedBytes()).flag(watermark != null);
     if (watermark != null) out.logId(watermark.mark()).int64(watermark.asOfNanos());
-    return out.number(m.unfedNanos()).number(m.beatNanos());
+    out.number(m.unfedNanos()).number(m.beatNanos());
+    return m.shedding() == Shedding.NOBODY ? out : out.choice(m.shedding());
   }
 
   /** Each offset is given as its distance from the one before. */

@@ -35,8 +35,16 @@ sealed interface WanMessage {
    * @param from the first offset that is still due
    * @param creditBytes how much the subscription may have passed in all
    * @param skipRate how many bytes a second of a backlog may be left for other regions to send
+   * @param mayBeShed a region that is nearer to the home could send all of it
    */
-  record Order(int subscription, LogId mark, long from, Stop stop, long creditBytes, long skipRate)
+  record Order(
+      int subscription,
+      LogId mark,
+      long from,
+      Stop stop,
+      long creditBytes,
+      long skipRate,
+      boolean mayBeShed)
       implements Upstream {}
 
   /** The order is part of the peer format. */
@@ -49,7 +57,7 @@ sealed interface WanMessage {
 
   /**
    * Asks for bytes that were lost or skipped. Requests are served in order, once each. A parent
-   * waits for what it does not have yet, and any other passes over it.
+   * waits for what it does not have yet, and any other does for a moment.
    *
    * @param series a new one cancels all earlier requests
    */
@@ -128,8 +136,19 @@ sealed interface WanMessage {
       long passedBytes,
       @Nullable Watermark watermark,
       long unfedNanos,
-      long beatNanos)
+      long beatNanos,
+      Shedding shedding)
       implements Downstream {}
+
+  /**
+   * Whom a home sends nothing, since its egress overflows. The order is part of the peer format.
+   */
+  enum Shedding {
+    NOBODY,
+    /** They wait for this puller's copy, so it has the room that they leave. */
+    OTHERS,
+    THIS_PULLER
+  }
 
   /** The order is part of the peer format. */
   enum Verdict {

@@ -49,6 +49,12 @@ final class Gauge {
   /** A delay that has lasted for one or two of these is the path's own, and no queue. */
   private static final long BASE_NANOS = SECONDS.toNanos(5);
 
+  /** So many datagrams that go missing behind a long queue are no stray loss. */
+  private static final int OVERFLOW_DATAGRAMS = 3;
+
+  /** A deep buffer drops nothing, but this much of it delays as a drop would. */
+  private static final long OVERFLOW_NANOS = 6 * RateControl.QUEUE_NANOS;
+
   private long startNanos;
   private long heardAtNanos;
   private long countedFrom;
@@ -62,6 +68,8 @@ final class Gauge {
   private long leastDelayNanos = Long.MAX_VALUE;
 
   private Queue queue = Queue.SHORT;
+  private long missedInQueue;
+  private boolean isOverflowing;
   private long longerSinceNanos = Long.MAX_VALUE;
   private long extraDelayNanos;
   private long baseSinceNanos;
@@ -90,6 +98,10 @@ final class Gauge {
     return queue;
   }
 
+  boolean isOverflowing() {
+    return isOverflowing;
+  }
+
   /**
    * Gives the window that this datagram ends, if any.
    *
@@ -102,6 +114,8 @@ final class Gauge {
             && number - highestNumber > 3
             && delayNanos - lastingDelayNanos() < WINDOW_NANOS / 10;
     heardAtNanos = nowNanos;
+    // One that was only overtaken takes back its own gap.
+    long missed = number > highestNumber ? number - highestNumber - 1 : -1;
     highestNumber = Math.max(highestNumber, number);
     if (wasCut) {
       countedFrom = number;
@@ -110,6 +124,10 @@ final class Gauge {
     }
     long extraNanos = Math.max(0, delayNanos); // Less only after a clock has jumped.
     noteQueue(extraNanos - lastingDelayNanos(), nowNanos);
+    missedInQueue = queue == Queue.NEARLY_FULL ? missedInQueue + missed : 0;
+    isOverflowing =
+        missedInQueue >= OVERFLOW_DATAGRAMS
+            || (queue == Queue.NEARLY_FULL && extraNanos - lastingDelayNanos() > OVERFLOW_NANOS);
     received++;
     if (header.isData()) bytes += sizeBytes;
     if (header.pace() != Header.Pace.FREE) paced++;

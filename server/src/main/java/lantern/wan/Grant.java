@@ -8,12 +8,19 @@ package lantern.wan;
  *     and what is fresh goes at once
  * @param lossy it has lately lost more than the odd datagram
  * @param queue how long the queue is at this moment
+ * @param overflowing that queue is dropping datagrams, or is longer than a repair would take
  * @param yieldsAt the queue, on a link of the sender's to another region, at which this flow is to
  *     hold back
  * @param extraDelayNanos how much longer datagrams now take than the quickest ever did
  */
 public record Grant(
-    long rate, boolean limited, boolean lossy, Queue queue, Queue yieldsAt, long extraDelayNanos) {
+    long rate,
+    boolean limited,
+    boolean lossy,
+    Queue queue,
+    boolean overflowing,
+    Queue yieldsAt,
+    long extraDelayNanos) {
   /** The order is part of the peer format. */
   public enum Queue {
     SHORT,
@@ -26,7 +33,7 @@ public record Grant(
   private static final long THIN_RATE = 40_000;
 
   static final Grant INITIAL =
-      new Grant(RateControl.START_RATE, false, false, Queue.SHORT, Queue.LONG, 0);
+      new Grant(RateControl.START_RATE, false, false, Queue.SHORT, false, Queue.LONG, 0);
 
   /** The rate for a backlog, given the rate that would only keep up. */
   public long backlogRate(long demand, long roundTripNanos) {

@@ -54,6 +54,7 @@ record Header(
   private static final int DATA = 1;
   private static final int LIMITED = 2;
   private static final int LOSSY = 4;
+  private static final int OVERFLOWING = 128;
   private static final Grant.Queue[] QUEUES = Grant.Queue.values();
   private static final double RATE_STEPS = 1024;
   private static final long NANOS_PER_MILLI = 1_000_000;
@@ -61,6 +62,7 @@ record Header(
   void write(ByteBuffer out) {
     int flags = (isData ? DATA : 0) | (grant.limited() ? LIMITED : 0) | (grant.lossy() ? LOSSY : 0);
     flags |= grant.queue().ordinal() << 3 | grant.yieldsAt().ordinal() << 5;
+    if (grant.overflowing()) flags |= OVERFLOWING;
     out.putInt(session).putInt(peerSession).putInt(number);
     out.put((byte) (kind.ordinal() << 4 | pace.ordinal()))
         .put((byte) flags)
@@ -100,6 +102,7 @@ record Header(
             (flags & LIMITED) != 0,
             (flags & LOSSY) != 0,
             QUEUES[flags >> 3 & 3],
+            (flags & OVERFLOWING) != 0,
             QUEUES[flags >> 5 & 3],
             unpackSpan(in.getShort())));
   }

@@ -84,7 +84,14 @@ final class RateControl {
         nowNanos < liveUntilNanos
             ? Queue.ENDLESS
             : !limited ? Queue.LONG : hasSurplus ? Queue.NEARLY_FULL : Queue.ENDLESS;
-    return new Grant(rate, limited, lossy, gauge.queue(), yieldsAt, gauge.extraDelayNanos());
+    return new Grant(
+        rate,
+        limited,
+        lossy,
+        gauge.queue(),
+        gauge.isOverflowing(),
+        yieldsAt,
+        gauge.extraDelayNanos());
   }
 
   /** Whether the network held back waiting bytes in the last window. */

@@ -39,6 +39,15 @@ final class Sender {
 
   private static final long MAX_BURST_BYTES = 256 << 10;
 
+  /** What has lately been sent is averaged over this long. */
+  private static final double RECENT_NANOS = 200e6;
+
+  /** When other flows are shed, the rest may send this many times as much, to make up for drops. */
+  private static final double FREED_GAIN = Double.parseDouble(System.getProperty("gain", "1.5"));
+
+  /** By then their receivers have seen the room, and raised their grants. */
+  private static final long FREED_NANOS = SECONDS.toNanos(1);
+
   private final ReplicaId peer;
   private final Datagrams datagrams;
   private final Headers headers;
@@ -58,6 +67,9 @@ final class Sender {
   private long heldBackUntilNanos = Long.MIN_VALUE;
   private boolean sawQueue = true;
   private long roundTripNanos;
+  private double recentBytes;
+  private long freedRate;
+  private long freedUntilNanos = Long.MIN_VALUE;
   private boolean isWaiting;
 
   /** The turn that ended a wait, and how late it came. */
@@ -97,6 +109,17 @@ final class Sender {
       sawQueue = false;
     }
     heldBackUntilNanos = nowNanos + roundTripNanos + Gauge.WINDOW_NANOS;
+  }
+
+  /** The grant is about to fall, for drops that were other flows' doing. Those have now stopped. */
+  void takeFreedRoom(long nowNanos) {
+    double recentRate = fadedBytes(nowNanos) * 1e9 / RECENT_NANOS;
+    freedRate = (long) (FREED_GAIN * Math.max(recentRate, (double) demand));
+    freedUntilNanos = freedRate > 0 ? nowNanos + FREED_NANOS : Long.MIN_VALUE;
+  }
+
+  private double fadedBytes(long nowNanos) {
+    return recentBytes * Math.exp((sentAtNanos - nowNanos) / RECENT_NANOS);
   }
 
   long demand() {
@@ -215,6 +238,7 @@ final class Sender {
               ? rate * 3 / 4
               : Math.min(rate, Math.max(demand / 2, RateControl.START_RATE / 10));
     }
+    if (nowNanos < freedUntilNanos) rate = Math.max(freedRate, RateControl.START_RATE / 4);
     long burstNanos = Math.min(BURST_NANOS, nanosFor(MAX_BURST_BYTES, rate));
     if (nowNanos == resumedAtNanos) burstNanos = Math.max(burstNanos, lateNanos);
     paidPriority = priority;
@@ -238,6 +262,7 @@ final class Sender {
     boolean isData = priority != Priority.CONTROL;
     if (isData) pay(datagram.length, priority, nowNanos);
     headers.next(kind, place, isData, pace(nowNanos), nowNanos).write(ByteBuffer.wrap(datagram));
+    recentBytes = fadedBytes(nowNanos) + datagram.length;
     sentAtNanos = nowNanos;
     datagrams.sendTimed(peer, datagram, Header.SENT_AT_OFFSET);
   }

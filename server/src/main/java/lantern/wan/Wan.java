@@ -52,6 +52,7 @@ public final class Wan {
   private final Set<WanLink> stirred = new LinkedHashSet<>();
 
   private final Map<Region, Long> heardAtNanos = new HashMap<>();
+  private final Egress egress;
   private long slackNanos;
   private long tendAtNanos;
   private long overflows;
@@ -66,6 +67,7 @@ public final class Wan {
     this.datagrams = datagrams;
     this.random = random;
     this.overflowedAtNanos = nowNanos - OVERFLOW_NANOS;
+    this.egress = new Egress(links.values(), nowNanos);
     this.tendAtNanos = nowNanos;
     for (var _ : User.values()) listeners.add((_, _, _, _) -> {});
     for (var region : topology.regions()) {
@@ -82,6 +84,10 @@ public final class Wan {
 
   public WanLink link(ReplicaId ofAnotherRegion) {
     return Objects.requireNonNull(links.get(ofAnotherRegion));
+  }
+
+  public Egress egress() {
+    return egress;
   }
 
   public void receive(ReplicaId from, byte[] datagram, long nowNanos) {
@@ -111,6 +117,7 @@ public final class Wan {
 
   /** Starts a turn: delivers what has waited for long enough behind a lost datagram. */
   public void advance(long nowNanos) {
+    egress.tend(nowNanos);
     if (!stirred.isEmpty()) for (var link : List.copyOf(stirred)) link.advance(nowNanos);
   }
 

@@ -157,6 +157,10 @@ public final class WanLink {
     if (queue.compareTo(outbound().yieldsAt()) >= 0) sender.holdBack(nowNanos);
   }
 
+  void takeFreedRoom(long nowNanos) {
+    sender.takeFreedRoom(nowNanos);
+  }
+
   /** Sends a header at the end of this turn, if nothing else. */
   void ping() {
     sender.openIfNeeded();
@@ -260,6 +264,7 @@ public final class WanLink {
       if (knowsUs && reported.compareTo(outbound().queue()) > 0)
         wan.queueGrew(region, reported, nowNanos);
       if (knowsUs) sender.obey(header.grant(), roundTripNanos());
+      if (knowsUs) wan.egress().hear(WanLink.this, header.grant(), nowNanos);
       peerDemand = header.demand();
       peerSlackNanos = header.slackNanos();
       long number = resequencer.widen(header.number());
@@ -293,6 +298,7 @@ public final class WanLink {
       var before = grant;
       grant = rates.grant(gauge, nowNanos);
       if (grant.rate() != before.rate()
+          || (grant.overflowing() && !before.overflowing())
           || grant.lossy() != before.lossy()
           || grant.queue().compareTo(before.queue()) > 0) ping();
     }

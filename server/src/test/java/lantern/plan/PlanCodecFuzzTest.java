@@ -26,7 +26,7 @@ class PlanCodecFuzzTest {
   private static final Inflow FLOW = new Inflow(200, 1_000_000, 30, true, 10);
   private static final Bottleneck EGRESS = new Bottleneck(LISBON, null, 9, 8, true);
   private static final Survey SURVEY =
-      new Survey(Map.of(LISBON, FLOW, OREGON, FLOW), Map.of(LANE, new Feed(OREGON, 1, 2, 3)));
+      new Survey(Map.of(LISBON, FLOW, OREGON, FLOW), Map.of(LANE, new Feed(OREGON, 1, 2, 3)), 4);
   private static final Plan PLAN =
       new Plan(
           List.of(new Route(LANE, SYDNEY, LISBON, OREGON)),
@@ -48,7 +48,7 @@ class PlanCodecFuzzTest {
     var reordered = new PlanCodec(topology(SYDNEY, OREGON, LISBON));
     assertEquals(new PlanCodec.OfRegion(STATE), reordered.read(new WireReader(bytes)));
 
-    var survey = new Survey(Map.of(LISBON, FLOW), Map.of());
+    var survey = new Survey(Map.of(LISBON, FLOW), Map.of(), 0);
     var known = new LinkState(SYDNEY, -5, survey, List.of(), new Plan(List.of(), List.of(EGRESS)));
     var smaller = new PlanCodec(topology(LISBON, SYDNEY));
     assertEquals(new PlanCodec.OfRegion(known), smaller.read(new WireReader(bytes)));

@@ -40,7 +40,8 @@ class OutflowTest {
   }
 
   private static Outflow subscribe(Supply child, Supply parent) {
-    var order = new Order(1, child.mark(), Offsets.startOf(child.position() + 1), Stop.NO, 999, 0);
+    var order =
+        new Order(1, child.mark(), Offsets.startOf(child.position() + 1), Stop.NO, 999, 0, false);
     var outflow = new Outflow(order, parent, new DiskThrottle(0), 0);
     outflow.obey(order, 0, 0);
     return outflow;

@@ -29,7 +29,7 @@ class WanCodecTest {
   private static final List<WanMessage> MESSAGES =
       List.of(
           new WanMessage.Report(7, true, List.of()),
-          new WanMessage.Order(7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4),
+          new WanMessage.Order(7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4, false),
           new WanMessage.Request(5, 6, List.of(new Range(10, 20), new Range(1L << 40, 1L << 41))),
           new WanMessage.Advert(
               ID,
@@ -45,8 +45,17 @@ class WanCodecTest {
           new WanMessage.Head(1, 2, 3),
           new Piece(3, Offsets.startOf(9) + 5, 100, new byte[] {1, 2, 3}, 1, 2),
           new WanMessage.Progress(
-              7, Verdict.ACCEPTED, 1, 2, 3, new WanMessage.Watermark(MARK, -4), 5, 6),
-          new WanMessage.Progress(7, Verdict.PARKED, 1, Offsets.END, 3, null, 5, 6),
+              7,
+              Verdict.ACCEPTED,
+              1,
+              2,
+              3,
+              new WanMessage.Watermark(MARK, -4),
+              5,
+              6,
+              WanMessage.Shedding.NOBODY),
+          new WanMessage.Progress(
+              7, Verdict.PARKED, 1, Offsets.END, 3, null, 5, 6, WanMessage.Shedding.NOBODY),
           new WanMessage.Served(5, 6));
 
   @Test
@@ -70,6 +79,19 @@ class WanCodecTest {
         var in = new WireReader(Arrays.copyOf(bytes, length));
         assertThrows(WireReader.Malformed.class, () -> read(in));
       }
+    }
+  }
+
+  @Test
+  void whatIsSaidOfSheddingFollowsAllThatAnOlderPeerReads() {
+    var shed = WanMessage.Shedding.THIS_PULLER;
+    var order = new WanMessage.Order(7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4, true);
+    var progress = new WanMessage.Progress(7, Verdict.PARKED, 1, Offsets.END, 3, null, 5, 6, shed);
+    for (var message : List.of(order, progress)) {
+      byte[] bytes = CODEC.write(message);
+
+      assertEquals(message, read(new WireReader(bytes)));
+      assertTrue(MESSAGES.contains(read(new WireReader(Arrays.copyOf(bytes, bytes.length - 1)))));
     }
   }
 
