@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class Gauge {
   /**
    * @param bytes of data alone
+   * @param lost by the link
+   * @param stray others that went missing: those that parity rebuilt, and the hosts' share
    * @param queueNanos the least that any datagram queued, so that only a standing queue shows
    * @param paced the granted rate held the sender back for most of the window
    * @param yielded for some of it the sender chose to send less than it might
@@ -20,7 +22,7 @@ final class Gauge {
       long bytes,
       long sent,
       long lost,
-      long rebuilt,
+      long stray,
       long queueNanos,
       boolean paced,
       boolean yielded,
@@ -55,6 +57,12 @@ final class Gauge {
   /** A deep buffer drops nothing, but this much of it delays as a drop would. */
   private static final long OVERFLOW_NANOS = 6 * RateControl.QUEUE_NANOS;
 
+  /** Hosts that stall for this long may also drop {@link #MAX_HOST_LOSS} of their datagrams. */
+  private static final double LOSSY_SLACK_NANOS = 200e6;
+
+  private static final double MAX_HOST_LOSS = 0.25;
+
+  private long slackNanos;
   private long startNanos;
   private long heardAtNanos;
   private long countedFrom;
@@ -94,6 +102,20 @@ final class Gauge {
     return Math.min(baseNanos, olderBaseNanos);
   }
 
+  /**
+   * A host that is short of processors also holds and drops datagrams below its socket, in its
+   * kernel or in a tunnel. Sending less would not help. So while either end stalls, as much delay
+   * as the two have asked for as slack, and some loss, are not put down to the link.
+   */
+  void allowFor(long slackNanos) {
+    this.slackNanos = slackNanos;
+  }
+
+  /** The part of a datagram's extra delay that is a queue on the link. */
+  long queueIn(long extraNanos) {
+    return Math.max(0, extraNanos - lastingDelayNanos() - slackNanos);
+  }
+
   Queue queue() {
     return queue;
   }
@@ -123,11 +145,11 @@ final class Gauge {
       return null;
     }
     long extraNanos = Math.max(0, delayNanos); // Less only after a clock has jumped.
-    noteQueue(extraNanos - lastingDelayNanos(), nowNanos);
+    noteQueue(queueIn(extraNanos), nowNanos);
     missedInQueue = queue == Queue.NEARLY_FULL ? missedInQueue + missed : 0;
     isOverflowing =
         missedInQueue >= OVERFLOW_DATAGRAMS
-            || (queue == Queue.NEARLY_FULL && extraNanos - lastingDelayNanos() > OVERFLOW_NANOS);
+            || (queue == Queue.NEARLY_FULL && queueIn(extraNanos) > OVERFLOW_NANOS);
     received++;
     if (header.isData()) bytes += sizeBytes;
     if (header.pace() != Header.Pace.FREE) paced++;
@@ -138,14 +160,16 @@ final class Gauge {
     if (nanos < (received < MIN_DATAGRAMS ? 5 * WINDOW_NANOS : WINDOW_NANOS)) return null;
 
     noteDelay(leastDelayNanos, nowNanos);
+    double hostsShare = MAX_HOST_LOSS * Math.min(1, slackNanos / LOSSY_SLACK_NANOS);
+    long hostsLost = Math.min(lost, (long) (hostsShare * (double) (received + lost)));
     var window =
         new Window(
             nanos,
             bytes,
             received + lost,
-            lost,
-            rebuilt,
-            extraDelayNanos - lastingDelayNanos(),
+            lost - hostsLost,
+            rebuilt + hostsLost,
+            queueIn(extraDelayNanos),
             2 * paced > received,
             yielded,
             header.demand(),

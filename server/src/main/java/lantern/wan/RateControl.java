@@ -167,7 +167,7 @@ final class RateControl {
   /** One window counts for little, so that a burst of loss at a full link does not linger. */
   private void noteStrayLoss(Window window) {
     recentlyLost *= Math.exp(-window.sent() / LOSSY_SAMPLE);
-    recentlyLost += Math.min(LOSSY_COUNT - 1, window.lost() + window.rebuilt());
+    recentlyLost += Math.min(LOSSY_COUNT - 1, window.lost() + window.stray());
     lossy = recentlyLost >= (lossy ? LOSSY_COUNT / 2.0 : LOSSY_COUNT);
   }
 

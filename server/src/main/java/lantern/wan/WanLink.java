@@ -22,6 +22,11 @@ public final class WanLink {
   /** The least time after which Linux resends, and the least that BBR probes for. */
   private static final long TCP_RESEND_NANOS = MILLISECONDS.toNanos(200);
 
+  /** A flow that is held below its feeds' rate for this long is worth a line in the log. */
+  private static final long WARN_AFTER_NANOS = MILLISECONDS.toNanos(3000);
+
+  private static final System.Logger LOG = System.getLogger(WanLink.class.getName());
+
   private final Wan wan;
   private final ReplicaId peer;
   private final Region region;
@@ -120,8 +125,8 @@ public final class WanLink {
   /** Of what the peer has lately sent. */
   public Congestion congestion() {
     if (receiver == null) return new Congestion(false, 0, 0);
-    long queueNanos = receiver.queue.delayNanos() - receiver.gauge.lastingDelayNanos();
-    return new Congestion(receiver.rates.isFull(), Math.max(0, queueNanos), receiver.loss);
+    long queueNanos = receiver.gauge.queueIn(receiver.queue.delayNanos());
+    return new Congestion(receiver.rates.isFull(), queueNanos, receiver.loss);
   }
 
   /** With the queues as they are now. */
@@ -237,6 +242,7 @@ public final class WanLink {
     long peerSlackNanos;
     final StandingQueue queue = new StandingQueue();
     double loss;
+    long warnAtNanos = Long.MIN_VALUE;
 
     /** How much longer than the quickest the last datagram took to reach this host. */
     long delayNanos;
@@ -269,6 +275,7 @@ public final class WanLink {
       peerSlackNanos = header.slackNanos();
       long number = resequencer.widen(header.number());
       noteDelay(nowNanos);
+      gauge.allowFor(wan.slackNanos() + (datagrams.isReliable(peer) ? 0 : peerSlackNanos));
       var window = gauge.add(header, number, datagram.length, delayNanos, nowNanos);
       queue.add(delayNanos, nowNanos);
       if (window != null) review(window, nowNanos);
@@ -291,7 +298,23 @@ public final class WanLink {
     private void review(Gauge.Window window, long nowNanos) {
       rates.review(window, roundTripNanos() + Gauge.WINDOW_NANOS, nowNanos);
       loss = (double) window.lost() / window.sent();
+      warnIfHeldBack(window, nowNanos);
       if (window.demand() > 0 && idleNanos(nowNanos) > Gauge.WINDOW_NANOS) ping();
+    }
+
+    private void warnIfHeldBack(Gauge.Window window, long nowNanos) {
+      if (!window.paced() || !grant.isFull(window.demand()))
+        warnAtNanos = Math.max(warnAtNanos, nowNanos + WARN_AFTER_NANOS);
+      if (nowNanos < warnAtNanos) return;
+      warnAtNanos = nowNanos + 5 * WARN_AFTER_NANOS;
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "the way from {0} carries {1} kB/s of the {2} needed: it queues for {3} ms and loses {4}%",
+          peer,
+          window.rate() / 1000,
+          window.demand() / 1000,
+          gauge.extraDelayNanos() / 1_000_000,
+          Math.round(100 * loss));
     }
 
     private void renewGrant(long nowNanos) {

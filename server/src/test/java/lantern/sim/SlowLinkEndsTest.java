@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
+import static lantern.sim.RoutingTest.assertBelow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
@@ -57,6 +58,19 @@ class SlowLinkEndsTest {
     stallAndReadSlowly(sydney);
     sydney.socketDatagrams = 150;
     assertNothingIsFoundOrMoved();
+  }
+
+  @Test
+  void aStarvedHostsOwnTunnelHoldsNoFeedBack() {
+    start(1);
+    var sydney = world.in(2).getFirst();
+    stallAndReadSlowly(sydney);
+    feeds.run(1).loadLanes(2, FEED / 4.0, 1, 1, 1, 1, 1, 1, 1, 1);
+    starveTunnel(sydney, 0);
+
+    var found = findings();
+    assertBelow(3000, feeds.lagMillis(sydney));
+    assertEquals(Set.of(), found);
   }
 
   @Test
@@ -122,6 +136,18 @@ class SlowLinkEndsTest {
           stallAtNanos[0] = world.time.nowNanos() + stallNanos + about(400);
           return stallNanos;
         };
+  }
+
+  /** Each way it drops a tenth, and its queue wanders up to 100 ms, whatever the load. */
+  private void starveTunnel(Machine machine, long queueNanos) {
+    for (var other : world.machines) {
+      for (var path : List.of(world.wires.path(machine, other), world.wires.path(other, machine))) {
+        path.loss = 0.1;
+        path.extraNanos = queueNanos;
+      }
+    }
+    long next = Math.clamp(queueNanos + random.nextLong(-8_000_000, 8_000_000), 0, 100_000_000);
+    world.time.after(10_000_000, () -> starveTunnel(machine, next));
   }
 
   private long about(int millis) {
