@@ -1,73 +1,78 @@
 package lantern.plan;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static lantern.cluster.Invariants.check;
 
 /**
- * What is known of one link or egress. It has room until it is seen full, and its capacity is then
- * what it delivered. Traffic that exceeds such a finding refutes it. One that has not been
- * confirmed for long is doubted: it grows, so that lanes try the resource again one at a time.
+ * What is known of one link or egress, in the lanes' own bytes a second.
+ *
+ * <p>The model is a server of fixed rate behind a queue. While that queue stands, what comes out is
+ * the rate itself. At any other time it is only a lower bound. So:
+ *
+ * <ul>
+ *   <li>The capacity is unknown, and taken as endless, until a queue is seen.
+ *   <li>Only a queue can lower it, and the longer the queue, the more a report counts.
+ *   <li>Whatever gets through can raise it: the lanes, or a {@link ProbeSchedule probe}.
+ * </ul>
  */
 final class Capacity {
   /** Rates are averaged over this long, and a resource counts as full for as long again. */
   static final long MEMORY_NANOS = MILLISECONDS.toNanos(500);
 
-  /** How long a finding is trusted while no plan fits. Each relapse doubles it. */
-  private static final long SHORT_TRUST_NANOS = SECONDS.toNanos(4);
+  /** Two measurements of one rate differ by up to this factor. More means that it has changed. */
+  private static final double NOISE = 1.25;
 
-  /** The same while there is room elsewhere, since trying again can delay a lane. */
-  private static final long TRUST_NANOS = 15 * SHORT_TRUST_NANOS;
+  /**
+   * Rate control steers a queue to about 30 ms, at which it often runs empty. This one does not.
+   */
+  private static final double STANDING_MILLIS = 50;
 
-  private static final double MIN_RATE = 4000;
-  private static final int MAX_RELAPSES = 4;
-
-  /** A queue this long has not run empty, so the rate was all that the resource can carry. */
-  private static final double DEEP_MILLIS = 50;
-
-  /** How much one report counts for. */
+  /**
+   * One report's weight. Five come in {@link #MEMORY_NANOS}, and move a finding most of the way.
+   */
   private static final double GAIN = 0.3;
 
-  /** Traffic that exceeds a finding by this much refutes it. */
-  private static final double REFUTED = 1.25;
+  /** Under this part of its capacity, what a resource delivers is what is left, and no limit. */
+  private static final double DESERTED = 0.1;
 
-  /** A finding that has grown by this much is dropped. */
-  private static final double MAX_DOUBT = 64;
+  /** The least that rate control grants. It keeps shares of a capacity finite. */
+  private static final double MIN_RATE = 4000;
 
   private final Average recent;
   private final Average peak;
-  private double capacity = Double.POSITIVE_INFINITY;
+  private double rate = Double.POSITIVE_INFINITY;
+  private double rateWhenFull = Double.POSITIVE_INFINITY;
   private double load;
-  private double doubt = 1;
-  private boolean isRefuted;
-  private int relapses;
   private long fullSinceNanos;
   private long fullAtNanos;
-  private long readAtNanos;
 
   Capacity(long nowNanos) {
     this.recent = new Average(MEMORY_NANOS, 0, nowNanos);
     this.peak = new Average(20 * MEMORY_NANOS, 0, nowNanos);
     this.fullAtNanos = nowNanos - MEMORY_NANOS;
-    this.readAtNanos = nowNanos;
   }
 
-  /** In bytes a second, and infinite unless it has been seen full. */
+  /** Infinite while it is unknown. */
   double rate() {
-    return capacity * doubt;
+    return rate;
   }
 
   boolean isFull(long nowNanos) {
     return nowNanos - fullAtNanos < MEMORY_NANOS;
   }
 
+  long fullAtNanos() {
+    return fullAtNanos;
+  }
+
+  /** For longer than one large event, or one report's echo, would keep it so. */
   boolean hasLongBeenFull() {
     return fullAtNanos - fullSinceNanos > 3 * MEMORY_NANOS / 2;
   }
 
   /** It is full, or carries nearly what it did when it was. */
   boolean isTight(long nowNanos) {
-    return isFull(nowNanos) || recent.value() * REFUTED > rate();
+    return isFull(nowNanos) || recent.value() * NOISE > rate;
   }
 
   /** The most that it has lately carried. */
@@ -80,53 +85,41 @@ final class Capacity {
     this.load = load;
   }
 
-  void assume(double capacity) {
-    check(Double.isFinite(capacity), "a finding is a number");
-    this.capacity = Math.max(MIN_RATE, capacity);
+  /** Takes over a finding, as from the last planner. */
+  void assume(double found) {
+    check(Double.isFinite(found), "a finding is a number");
+    rate = Math.max(MIN_RATE, found);
+    rateWhenFull = rate;
   }
 
-  /**
-   * Call it in every round.
-   *
-   * @param isShort no plan fits the findings
-   */
-  void read(double delivered, boolean isShort, long nowNanos) {
-    double rate = recent.add(delivered, nowNanos);
-    peak.raise(Math.max(0, rate - peak.add(0, nowNanos)));
-    if (!isFull(nowNanos) && rate > REFUTED * capacity) isRefuted = true;
-    long trustNanos = (isShort ? SHORT_TRUST_NANOS : TRUST_NANOS) << relapses;
-    // One that is given all it can carry is being tried already.
-    if (isRefuted || (nowNanos - fullAtNanos > trustNanos && load < rate())) {
-      doubt *= Math.pow(4, (double) (nowNanos - readAtNanos) / SHORT_TRUST_NANOS);
-      doubt = Math.max(doubt, rate / capacity);
-    }
-    readAtNanos = nowNanos;
-    if (doubt > MAX_DOUBT) capacity = Double.POSITIVE_INFINITY;
-    if (Double.isInfinite(capacity)) trust();
+  /** It has been shown to carry this much. Infinity drops the finding. */
+  void raise(double atLeast) {
+    rate = Math.max(rate, atLeast);
   }
 
-  /** The shorter the queue, the less a low rate proves. */
+  /** Call it in every round. */
+  void read(double delivered, long nowNanos) {
+    double carried = recent.add(delivered, nowNanos);
+    peak.raise(Math.max(0, carried - peak.add(0, nowNanos)));
+    if (!isFull(nowNanos) && carried > NOISE * rateWhenFull) raise(carried);
+  }
+
+  /** Call it in a round in which it held back bytes that were waiting. */
   void foundFull(double delivered, double queueMillis, long nowNanos) {
-    double certainty = Math.pow(Math.clamp(queueMillis / DEEP_MILLIS, 0, 1), 2);
-    if (nowNanos - fullAtNanos > (2 * TRUST_NANOS) << relapses) relapses = 0;
-    else if (doubt > 2) relapses = Math.min(MAX_RELAPSES, relapses + 1);
-    if (isRefuted || doubt > 2 || Double.isInfinite(capacity)) {
+    // The chance that the queue never ran empty, by a curve that was fitted in the simulator.
+    double certainty = Math.pow(Math.clamp(queueMillis / STANDING_MILLIS, 0, 1), 2);
+    if (Double.isInfinite(rate) || rate > rateWhenFull) {
+      // With no finding to correct, the truth lies between this report and the most ever carried.
       assume(Math.max(delivered, peak() + (delivered - peak()) * certainty));
     }
-    assume(capacity + (delivered - capacity) * GAIN * weight(delivered, certainty));
-    trust();
+    assume(rate + (delivered - rate) * GAIN * weight(delivered, certainty));
     if (!isFull(nowNanos)) fullSinceNanos = nowNanos;
     fullAtNanos = nowNanos;
   }
 
-  /** A slight dip is mostly chance, and what is left once the lanes have gone tells nothing. */
+  /** A rise is proof. A dip may be chance, and counts in full only if it halves the rate. */
   private double weight(double delivered, double certainty) {
-    if (delivered > capacity) return 1;
-    return load < capacity / 10 ? 0 : certainty * Math.min(1, 2 * (1 - delivered / capacity));
-  }
-
-  private void trust() {
-    isRefuted = false;
-    doubt = 1;
+    if (delivered > rate) return 1;
+    return load < DESERTED * rate ? 0 : certainty * Math.min(1, 2 * (1 - delivered / rate));
   }
 }

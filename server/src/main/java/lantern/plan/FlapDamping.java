@@ -29,6 +29,10 @@ final class FlapDamping {
     return (nowNanos - excusedAtNanos) / 1e6;
   }
 
+  boolean isUp() {
+    return isUp;
+  }
+
   /** Infinite while the link is down. */
   double priceMillis() {
     return isUp ? priceMillis.value() : Double.POSITIVE_INFINITY;

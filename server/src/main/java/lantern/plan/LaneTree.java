@@ -66,6 +66,11 @@ final class LaneTree {
     return demand;
   }
 
+  /** What the lane's moves were for has ended, so they must not keep it from going back. */
+  void forgive(long nowNanos) {
+    for (var node : nodes) node.forgivenAtNanos = nowNanos;
+  }
+
   /** Until a region reports, it is taken to have followed the last planner's advice. */
   void assume(Route route) {
     if (!route.lane().equals(lane) || route.region().equals(lane.home())) return;
@@ -104,9 +109,12 @@ final class LaneTree {
     int parent = regions.indexOf(feed.parent());
     boolean isUnderWay = parent == node.reported && nowNanos - movedAtNanos < MOVE_NANOS;
     if (parent != node.advised && !isUnderWay) {
+      boolean hasFailedOver = parent != node.reported;
       // The puller has failed over, or cannot follow the advice.
       if (node.isKnown) outbound.get(node.advised).link(region).flaps.failed(nowNanos);
       node.advised = parent;
+      // The way back is priced by that link's own failures.
+      if (hasFailedOver) node.forgivenAtNanos = nowNanos;
     }
     node.reported = parent;
     node.lagMillis = (double) feed.lagMillis();

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import lantern.cluster.Region;
 import lantern.cluster.Topology;
 import lantern.wan.Wan;
@@ -43,9 +42,13 @@ final class Meter {
     bytes.computeIfAbsent(link, _ -> new long[1])[0] += pieceBytes;
   }
 
+  List<WanLink> links(Region region) {
+    return links.getOrDefault(region, List.of());
+  }
+
   /** The link to the replica of a region that was heard last. */
   WanLink freshestLink(Region region, long nowNanos) {
-    var toRegion = Objects.requireNonNull(links.get(region));
+    var toRegion = links(region);
     var freshest = toRegion.getFirst();
     for (var link : toRegion) {
       if (link.silenceNanos(nowNanos) < freshest.silenceNanos(nowNanos)) freshest = link;

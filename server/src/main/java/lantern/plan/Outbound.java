@@ -1,7 +1,11 @@
 package lantern.plan;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import lantern.cluster.Region;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +27,13 @@ final class Outbound {
   /** Two regions at one distance may report the same moment this far apart. */
   private static final double SKEW_MILLIS = 200;
 
+  /** At least what control messages take of a link, each second. */
+  private static final double CONTROL_RATE = 100_000;
+
   /** The link to one other region. */
   static final class Link {
     final Capacity capacity;
+    final ProbeSchedule probes;
     final FlapDamping flaps;
     final Average queueMillis;
     double delayMillis;
@@ -40,6 +48,7 @@ final class Outbound {
 
     Link(long nowNanos) {
       capacity = new Capacity(nowNanos);
+      probes = new ProbeSchedule(capacity, CONTROL_RATE, nowNanos);
       flaps = new FlapDamping(nowNanos);
       queueMillis = new Average(Capacity.MEMORY_NANOS / 2, 0, nowNanos);
       suspectAtNanos = nowNanos - Capacity.MEMORY_NANOS;
@@ -67,10 +76,12 @@ final class Outbound {
   private record Reading(Link link, Inflow inflow) {}
 
   private final Capacity egress;
+  private final ProbeSchedule egressProbes;
   private final List<Link> links = new ArrayList<>();
 
   Outbound(int regions, long nowNanos) {
     this.egress = new Capacity(nowNanos);
+    this.egressProbes = new ProbeSchedule(egress, (regions - 1) * CONTROL_RATE, nowNanos);
     for (int to = 0; to < regions; to++) links.add(new Link(nowNanos));
   }
 
@@ -85,15 +96,14 @@ final class Outbound {
   /**
    * @param inflows what each region receives from this one, if that is known
    * @param isShedding the region has emptied its queue itself, by leaving some links idle
-   * @param isShort no plan fits the findings
    */
-  void learn(@Nullable Inflow[] inflows, boolean isShedding, boolean isShort, long nowNanos) {
+  void learn(@Nullable Inflow[] inflows, boolean isShedding, long nowNanos) {
     var readings = new ArrayList<Reading>();
     double total = 0;
     for (int to = 0; to < inflows.length; to++) {
       var inflow = inflows[to];
       var link = link(to);
-      link.capacity.read(inflow == null ? 0 : (double) inflow.rate(), isShort, nowNanos);
+      link.capacity.read(inflow == null ? 0 : (double) inflow.rate(), nowNanos);
       if (inflow == null) continue;
       total += (double) inflow.rate();
       link.delayMillis = (double) inflow.delayMillis();
@@ -102,8 +112,37 @@ final class Outbound {
       link.queueMillis.add((double) inflow.queueMillis(), nowNanos);
       readings.add(new Reading(link, inflow));
     }
-    egress.read(total, isShort, nowNanos);
+    egress.read(total, nowNanos);
     blame(readings, nowNanos);
+  }
+
+  /**
+   * Returns whether any finding has been dropped.
+   *
+   * @param allFeeds the rate of all homes together
+   */
+  boolean reviewProbes(Map<Long, Long> delayMicros, double allFeeds, long nowNanos) {
+    double ampleRate = allFeeds / TreeSearch.FREE_SHARE;
+    boolean hasDropped = egressProbes.review(delayMicros, (links.size() - 1) * ampleRate, nowNanos);
+    for (var link : links) hasDropped |= link.probes.review(delayMicros, ampleRate, nowNanos);
+    return hasDropped;
+  }
+
+  /** One at a time, since they share the egress. That is probed through the widest link. */
+  @Nullable Probe probe(Region from, List<Region> regions, long nowNanos) {
+    if (egress.isFull(nowNanos)) return null;
+    Link widest = null;
+    var schedules = new LinkedHashMap<ProbeSchedule, Link>();
+    for (var link : links) {
+      if (!link.flaps.isUp()) continue;
+      schedules.put(link.probes, link);
+      if (widest == null || link.capacity.rate() > widest.capacity.rate()) widest = link;
+    }
+    if (widest != null) schedules.put(egressProbes, widest);
+    for (var it : schedules.keySet()) if (it.pending() != null) return it.pending();
+    var next = schedules.keySet().stream().min(Comparator.comparingLong(ProbeSchedule::dueAtNanos));
+    if (next.isEmpty() || nowNanos < next.get().dueAtNanos()) return null;
+    return next.get().start(from, regions.get(links.indexOf(schedules.get(next.get()))), nowNanos);
   }
 
   private void blame(List<Reading> readings, long nowNanos) {

@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  * A planner's advice.
  *
  * @param routes all but those that come straight from the home and are to stay so
+ * @param probes those that are under way
  */
-public record Plan(List<Route> routes, List<Bottleneck> bottlenecks) {
-  static final Plan NONE = new Plan(List.of(), List.of());
+public record Plan(List<Route> routes, List<Bottleneck> bottlenecks, List<Probe> probes) {
+  static final Plan NONE = new Plan(List.of(), List.of(), List.of());
 
   /**
    * Where a region should pull a lane. A move applies only while the region still pulls from {@code

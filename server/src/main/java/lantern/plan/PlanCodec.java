@@ -27,11 +27,22 @@ final class PlanCodec {
   /** From a designated replica to its neighbours. */
   record Advice(Plan plan) implements Message {}
 
+  /** One of a {@link Probe}'s datagrams. */
+  record Padding(long id, long count) implements Message {
+    /** As many of the lanes' bytes as a small datagram holds. */
+    static final int BYTES = 1000;
+  }
+
+  /** The answer to a probe that has arrived whole. */
+  record Echo(long id, long delayMicros) implements Message {}
+
   /** The order is part of the format. */
   private enum Tag {
     OF_REPLICA,
     OF_REGION,
-    ADVICE
+    ADVICE,
+    PADDING,
+    ECHO
   }
 
   private final Topology topology;
@@ -45,6 +56,11 @@ final class PlanCodec {
     switch (message) {
       case OfReplica(var survey) -> write(start(out, Tag.OF_REPLICA), survey);
       case Advice(var plan) -> write(start(out, Tag.ADVICE), plan);
+      case Echo(long id, long micros) -> start(out, Tag.ECHO).int64(id).number(micros);
+      case Padding(long id, long count) -> {
+        start(out, Tag.PADDING).int64(id).number(count);
+        out.bytes(new byte[Math.max(0, Padding.BYTES - out.sizeBytes())]);
+      }
       case OfRegion(var state) -> {
         write(start(out, Tag.OF_REGION), state.region()).int64(state.atNanos());
         write(out, state.survey()).packed(state.known(), region -> write(out, region));
@@ -62,6 +78,8 @@ final class PlanCodec {
     return switch (tag) {
       case OF_REPLICA -> new OfReplica(in.nested(reader::survey));
       case ADVICE -> new Advice(reader.plan());
+      case PADDING -> new Padding(in.int64(), in.count());
+      case ECHO -> new Echo(in.int64(), in.count());
       case OF_REGION -> new OfRegion(reader.linkState());
     };
   }
@@ -85,6 +103,8 @@ final class PlanCodec {
               survey.inflows().entrySet(), it -> write(write(out, it.getKey()), it.getValue()));
           out.list(survey.feeds().entrySet(), it -> write(write(out, it.getKey()), it.getValue()));
           out.number(survey.shedRate());
+          out.list(
+              survey.probeMicros().entrySet(), it -> out.int64(it.getKey()).number(it.getValue()));
         });
   }
 
@@ -109,6 +129,9 @@ final class PlanCodec {
           write(write(out, from), to == null ? from : to);
           out.number(it.capacity()).number(it.load()).flag(it.full());
         });
+    out.list(
+        plan.probes(),
+        it -> write(write(out.int64(it.id()), it.from()), it.to()).number(it.bytes()));
   }
 
   private final class Reader {
@@ -137,7 +160,10 @@ final class PlanCodec {
       in.list(() -> feeds.put(lane(), new Feed(region(), size(), size(), size())));
       inflows.keySet().retainAll(topology.regions());
       feeds.entrySet().removeIf(it -> !knows(it.getKey().home(), it.getValue().parent()));
-      return new Survey(inflows, feeds, in.hasMore() ? size() : 0);
+      long shedRate = in.hasMore() ? size() : 0;
+      var probeMicros = new LinkedHashMap<Long, Long>();
+      if (in.hasMore()) in.list(() -> probeMicros.put(in.int64(), size()));
+      return new Survey(inflows, feeds, shedRate, probeMicros);
     }
 
     private Inflow inflow() {
@@ -157,7 +183,11 @@ final class PlanCodec {
                 new Bottleneck(from, to.equals(from) ? null : to, size(), size(), in.flag());
             return knows(from, to) && bottlenecks.add(bottleneck);
           });
-      return new Plan(routes, bottlenecks);
+      var probes = new ArrayList<Probe>();
+      if (in.hasMore())
+        in.list(() -> probes.add(new Probe(in.int64(), region(), region(), size())));
+      probes.removeIf(it -> !knows(it.from(), it.to()) || it.from().equals(it.to()));
+      return new Plan(routes, bottlenecks, probes);
     }
 
     private boolean knows(Region... regions) {

@@ -20,7 +20,7 @@ final class Planner {
   /** What passing through a region adds to a lane's delay. */
   private static final double HOP_MILLIS = 20;
 
-  /** No plan fits if the best leaves a resource fuller than this. */
+  /** Lanes leave a full resource at once if their feeds need more than this part of it. */
   private static final double SHORT_SHARE = 0.9;
 
   /** How long a move takes to land, and to show in the surveys. */
@@ -33,13 +33,11 @@ final class Planner {
   private final int lanesPerHome;
   private final List<Outbound> outbound = new ArrayList<>();
   private final List<LaneTree> trees = new ArrayList<>();
-  private long fittedAtNanos;
   private int nextTurn;
 
   Planner(Topology topology, Plan last, long nowNanos) {
     this.regions = topology.regions();
     this.lanesPerHome = topology.lanesPerHome();
-    this.fittedAtNanos = nowNanos;
     regions.forEach(_ -> outbound.add(new Outbound(regions.size(), nowNanos)));
     topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, regions, outbound, nowNanos)));
     last.routes().forEach(route -> trees.forEach(tree -> tree.assume(route)));
@@ -69,12 +67,21 @@ final class Planner {
     }
     var routes = new ArrayList<Route>();
     for (int i = 0; i < better.length; i++) routes.addAll(trees.get(i).advise(better[i], nowNanos));
-    var bottlenecks = bottlenecks(nowNanos);
-    if (bottlenecks.stream()
-        .noneMatch(it -> it.full() && it.load() > SHORT_SHARE * it.capacity())) {
-      fittedAtNanos = nowNanos;
+    return new Plan(routes, bottlenecks(nowNanos), probes(surveys, nowNanos));
+  }
+
+  private List<Probe> probes(@Nullable Survey[] surveys, long nowNanos) {
+    double allFeeds = trees.stream().mapToDouble(tree -> tree.demand().rate()).sum();
+    var probes = new ArrayList<Probe>();
+    for (int from = 0; from < regions.size(); from++) {
+      if (!(surveys[from] instanceof Survey survey)) continue;
+      var out = outbound.get(from);
+      if (out.reviewProbes(survey.probeMicros(), allFeeds, nowNanos)) {
+        trees.forEach(tree -> tree.forgive(nowNanos));
+      }
+      if (out.probe(regions.get(from), regions, nowNanos) instanceof Probe it) probes.add(it);
     }
-    return new Plan(routes, bottlenecks);
+    return probes;
   }
 
   /**
@@ -115,10 +122,8 @@ final class Planner {
       boolean endsAreHeard = surveys[from] != null && surveys[to] != null;
       outbound.get(from).link(to).flaps.observe(isUp, endsAreHeard, nowNanos);
     }
-    // While findings are still coming in, a plan often does not fit for a moment.
-    boolean isShort = nowNanos - fittedAtNanos > 4 * Capacity.MEMORY_NANOS;
     boolean isShedding = surveys[from] instanceof Survey own && own.isShedding();
-    outbound.get(from).learn(inflows, isShedding, isShort, nowNanos);
+    outbound.get(from).learn(inflows, isShedding, nowNanos);
   }
 
   private @Nullable Inflow inflow(@Nullable Survey survey, int from) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
@@ -52,6 +53,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private final Meter meter;
   private final Egress egress;
   private final PlanCodec codec;
+  private final Prober prober;
   private final Map<ReplicaId, Dated> surveys = new LinkedHashMap<>();
   private final Map<Region, LinkState> states = new LinkedHashMap<>();
   private final Map<LaneId, Route> routes = new HashMap<>();
@@ -74,6 +76,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     this.meter = new Meter(region, topology, wan, nowNanos);
     this.egress = wan.egress();
     this.codec = new PlanCodec(topology);
+    this.prober = new Prober(codec);
     this.planAtNanos =
         surveyedAtNanos = floodedAtNanos = floodedAllAtNanos = toldAtNanos = nowNanos;
     wan.listen(Wan.User.PLAN, this);
@@ -96,8 +99,7 @@ public final class Routing implements Endpoint, Wan.Listener {
    */
   public boolean hasRoom(Region from, long rate) {
     for (var it : plan.bottlenecks()) {
-      var to = it.to();
-      boolean isOnTheWay = it.from().equals(from) && (to == null || to.equals(region));
+      boolean isOnTheWay = it.from().equals(from) && leadsHere(it);
       if (isOnTheWay && it.load() + rate > TreeSearch.FREE_SHARE * it.capacity()) return false;
     }
     return true;
@@ -138,14 +140,23 @@ public final class Routing implements Endpoint, Wan.Listener {
       case PlanCodec.OfRegion(var state) ->
           take(state.at(link.toLocalNanos(state.atNanos())), nowNanos);
       case PlanCodec.Advice(var advice) -> adopt(advice, nowNanos);
+      case PlanCodec.Padding _, PlanCodec.Echo _ -> {}
+    }
+  }
+
+  @Override
+  public void receive(WanLink link, WireReader in, boolean late, long nowNanos) {
+    switch (codec.read(in)) {
+      case PlanCodec.OfRegion(var state) ->
+          passOn(state.at(link.toLocalNanos(state.atNanos())), nowNanos);
+      case PlanCodec.Padding padding -> prober.receive(link, padding, nowNanos);
+      case PlanCodec.Echo echo -> prober.receive(echo);
+      case PlanCodec.OfReplica _, PlanCodec.Advice _ -> {}
     }
   }
 
   /** Whoever hears a link state passes it to its own region's designated replica. */
-  @Override
-  public void receive(WanLink link, WireReader in, boolean late, long nowNanos) {
-    if (!(codec.read(in) instanceof PlanCodec.OfRegion(var sent))) return;
-    var state = sent.at(link.toLocalNanos(sent.atNanos()));
+  private void passOn(LinkState state, long nowNanos) {
     if (self.equals(designated)) take(state, nowNanos);
     else if (designated != null)
       neighbours.send(designated, codec.write(new PlanCodec.OfRegion(state)), nowNanos);
@@ -159,7 +170,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private void survey(Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
     var pulled = feeds.get();
     long shedRate = egress.isShedding() ? Survey.homeRate(pulled) : 0;
-    var survey = new Survey(meter.read(nowNanos), pulled, shedRate);
+    var survey = new Survey(meter.read(nowNanos), pulled, shedRate, prober.delayMicros());
     heard = List.copyOf(survey.inflows().keySet());
     if (!isDue(survey.isCongested(), surveyedAtNanos, nowNanos)) return;
     surveyedAtNanos = nowNanos;
@@ -246,15 +257,37 @@ public final class Routing implements Endpoint, Wan.Listener {
   private void follow(Plan next, long nowNanos) {
     var before = Map.copyOf(routes);
     adopt(next, nowNanos);
+    var probes = next.probes().stream().filter(it -> it.from().equals(region)).toList();
+    prober.send(probes, to -> meter.freshestLink(to, nowNanos), nowNanos);
     if (routes.equals(before) && nowNanos - toldAtNanos < STALE_NANOS / 2) return;
     toldAtNanos = nowNanos;
     var part =
-        new Plan(next.routes().stream().filter(routes::containsValue).toList(), next.bottlenecks());
+        new Plan(
+            next.routes().stream().filter(routes::containsValue).toList(),
+            next.bottlenecks(),
+            List.of());
     byte[] message = codec.write(new PlanCodec.Advice(part));
     for (var id : topology.neighbours(self)) neighbours.send(id, message, nowNanos);
   }
 
+  /** Lanes that come back to a mended link must not meet the rates that it was left with. */
+  private void liftLimits(Plan next, long nowNanos) {
+    for (var old : plan.bottlenecks()) {
+      boolean stands =
+          next.bottlenecks().stream()
+              .filter(it -> it.from().equals(old.from()) && Objects.equals(it.to(), old.to()))
+              .anyMatch(it -> it.full() || it.capacity() < 2 * old.capacity());
+      if (stands || !leadsHere(old)) continue;
+      for (var link : meter.links(old.from())) link.forgetLimit(nowNanos);
+    }
+  }
+
+  private boolean leadsHere(Bottleneck bottleneck) {
+    return bottleneck.to() == null || region.equals(bottleneck.to());
+  }
+
   private void adopt(Plan next, long nowNanos) {
+    if (nowNanos - planAtNanos < STALE_NANOS) liftLimits(next, nowNanos);
     plan = next;
     planAtNanos = nowNanos;
     routes.clear();

@@ -12,22 +12,30 @@ import lantern.cluster.Region;
  * What one replica, or a whole region, receives and pulls.
  *
  * @param shedRate the rate of the home's own lanes whose senders are shedding
+ * @param probeMicros by id, the delays of the {@link Probe}s that it has sent
  */
-record Survey(Map<Region, Inflow> inflows, Map<LaneId, Feed> feeds, long shedRate) {
+record Survey(
+    Map<Region, Inflow> inflows,
+    Map<LaneId, Feed> feeds,
+    long shedRate,
+    Map<Long, Long> probeMicros) {
   private static final long QUEUED_MILLIS = 8;
   private static final long LOSSY_MILLIS = 150;
 
   static Survey sum(Collection<Survey> surveys) {
     var flows = new LinkedHashMap<Region, List<Inflow>>();
     var feeds = new LinkedHashMap<LaneId, Feed>();
+    var probeMicros = new LinkedHashMap<Long, Long>();
     for (var survey : surveys) {
+      probeMicros.putAll(survey.probeMicros);
       survey.inflows.forEach(
           (from, flow) -> flows.computeIfAbsent(from, _ -> new ArrayList<>()).add(flow));
       feeds.putAll(survey.feeds);
     }
     var inflows = new LinkedHashMap<Region, Inflow>();
     flows.forEach((from, each) -> inflows.put(from, Inflow.sum(each)));
-    return new Survey(inflows, feeds, surveys.stream().mapToLong(Survey::shedRate).sum());
+    return new Survey(
+        inflows, feeds, surveys.stream().mapToLong(Survey::shedRate).sum(), probeMicros);
   }
 
   static long homeRate(Map<LaneId, Feed> feeds) {

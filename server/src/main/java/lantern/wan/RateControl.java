@@ -155,13 +155,17 @@ final class RateControl {
     } else if ((window.paced() || isStale) && !isBackingOff) {
       rise(window, rounds);
     } else if (calmNanos > FORGET_NANOS) {
-      limited = false;
-      hasRisen = false;
-      rate = START_RATE;
-      step = MAX_STEP;
+      forgetLimit();
     }
     hasSurplus = rate > LIVE_SHARE * window.demand();
     if (limited && isLive) rate = Math.clamp((long) (LIVE_SHARE * window.demand()), rate, MAX_RATE);
+  }
+
+  void forgetLimit() {
+    limited = false;
+    hasRisen = false;
+    rate = START_RATE;
+    step = MAX_STEP;
   }
 
   /** One window counts for little, so that a burst of loss at a full link does not linger. */

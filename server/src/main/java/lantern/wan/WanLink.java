@@ -129,6 +129,19 @@ public final class WanLink {
     return new Congestion(receiver.rates.isFull(), queueNanos, receiver.loss);
   }
 
+  /** How long the last datagram queued on its way here. */
+  public long lastQueueNanos() {
+    if (receiver == null) return 0;
+    return Math.max(0, receiver.delayNanos - receiver.gauge.lastingDelayNanos());
+  }
+
+  /** The way here has been shown to have more room than when its rate was last limited. */
+  public void forgetLimit(long nowNanos) {
+    if (receiver == null) return;
+    receiver.rates.forgetLimit();
+    receiver.renewGrant(nowNanos);
+  }
+
   /** With the queues as they are now. */
   public long roundTripNanos() {
     if (receiver == null) return 0;

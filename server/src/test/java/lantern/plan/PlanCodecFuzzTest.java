@@ -26,17 +26,24 @@ class PlanCodecFuzzTest {
   private static final Inflow FLOW = new Inflow(200, 1_000_000, 30, true, 10);
   private static final Bottleneck EGRESS = new Bottleneck(LISBON, null, 9, 8, true);
   private static final Survey SURVEY =
-      new Survey(Map.of(LISBON, FLOW, OREGON, FLOW), Map.of(LANE, new Feed(OREGON, 1, 2, 3)), 4);
+      new Survey(
+          Map.of(LISBON, FLOW, OREGON, FLOW),
+          Map.of(LANE, new Feed(OREGON, 1, 2, 3)),
+          4,
+          Map.of(-5L, 6L));
   private static final Plan PLAN =
       new Plan(
           List.of(new Route(LANE, SYDNEY, LISBON, OREGON)),
-          List.of(EGRESS, new Bottleneck(OREGON, SYDNEY, 7, 6, false)));
+          List.of(EGRESS, new Bottleneck(OREGON, SYDNEY, 7, 6, false)),
+          List.of(new Probe(-5, OREGON, SYDNEY, 4)));
   private static final LinkState STATE = new LinkState(SYDNEY, -5, SURVEY, List.of(OREGON), PLAN);
 
   static Stream<byte[]> samples() {
     return Stream.<PlanCodec.Message>of(
             new PlanCodec.OfReplica(SURVEY),
             new PlanCodec.OfRegion(STATE),
+            new PlanCodec.Padding(-5, 4),
+            new PlanCodec.Echo(-5, 6),
             new PlanCodec.Advice(PLAN))
         .map(new PlanCodec(THREE)::write);
   }
@@ -48,8 +55,10 @@ class PlanCodecFuzzTest {
     var reordered = new PlanCodec(topology(SYDNEY, OREGON, LISBON));
     assertEquals(new PlanCodec.OfRegion(STATE), reordered.read(new WireReader(bytes)));
 
-    var survey = new Survey(Map.of(LISBON, FLOW), Map.of(), 0);
-    var known = new LinkState(SYDNEY, -5, survey, List.of(), new Plan(List.of(), List.of(EGRESS)));
+    var survey = new Survey(Map.of(LISBON, FLOW), Map.of(), 4, SURVEY.probeMicros());
+    var known =
+        new LinkState(
+            SYDNEY, -5, survey, List.of(), new Plan(List.of(), List.of(EGRESS), List.of()));
     var smaller = new PlanCodec(topology(LISBON, SYDNEY));
     assertEquals(new PlanCodec.OfRegion(known), smaller.read(new WireReader(bytes)));
   }
