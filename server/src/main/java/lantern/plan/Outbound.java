@@ -52,7 +52,7 @@ final class Outbound {
       flaps = new FlapDamping(nowNanos);
       queueMillis = new Average(Capacity.MEMORY_NANOS / 2, 0, nowNanos);
       suspectAtNanos = nowNanos - Capacity.MEMORY_NANOS;
-      leftAtNanos = nowNanos - 2 * Capacity.MEMORY_NANOS;
+      leftAtNanos = nowNanos - Capacity.MEMORY_NANOS;
     }
 
     /** Gives the recent report with the longest queue, which shedding keeps from growing old. */

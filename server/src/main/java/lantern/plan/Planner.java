@@ -23,8 +23,8 @@ final class Planner {
   /** Lanes leave a full resource at once if their feeds need more than this part of it. */
   private static final double SHORT_SHARE = 0.9;
 
-  /** How long a move takes to land, and to show in the surveys. */
-  private static final long MOVE_GAP_NANOS = 2 * Capacity.MEMORY_NANOS;
+  /** A lane that moves brings a round trip of backlog. The detour clears that in this time. */
+  private static final long MOVE_GAP_NANOS = Capacity.MEMORY_NANOS;
 
   /** Searching one lane takes about the cube of the regions. This is all 40 lanes of five. */
   private static final int SEARCH_BUDGET = 5000;

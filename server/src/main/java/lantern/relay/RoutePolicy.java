@@ -104,6 +104,8 @@ final class RoutePolicy {
     var ahead = isUsable(parent, nowNanos) ? null : move(hasMore, Reason.BEHIND, nowNanos);
     if (outrun.note(ahead != null, nowNanos).hasLasted(FAR_NANOS, nowNanos)) return ahead;
 
+    // Links come back from a cut one by one, so the first plans know only of some.
+    if (nowNanos - parent.link().resumedAtNanos() < Beats.LEASE_NANOS) return null;
     var route = routing.route(supply.id());
     var wanted = route.present().equals(parent.region()) ? route.advised() : parent.region();
     if (wanted.equals(parent.region())) {
