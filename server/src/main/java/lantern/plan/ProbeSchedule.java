@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Tests whether one finding still holds. The lanes cannot, since they have left.
  *
  * <p>A {@link Probe} is as many bytes as the finding would carry in 40 ms, so if that holds, the
- * probe costs a queue of 40 ms and no loss. If it gets through much sooner, the finding is raised
- * and tested again at once, until it is too large to matter.
+ * probe costs a queue of 40 ms and no loss. If several in a row get through much sooner, the
+ * finding is raised and tested again at once, until it is too large to matter.
  */
 final class ProbeSchedule {
   private static final double BURST_SECONDS = 0.04;
@@ -24,6 +24,14 @@ final class ProbeSchedule {
   private static final double MAX_GAIN = 4;
 
   private static final long EVERY_NANOS = SECONDS.toNanos(5);
+
+  /**
+   * A cap may come and go. So it takes this many quick probes, this far apart, to raise a finding.
+   */
+  private static final int QUICK_PROBES = 3;
+
+  private static final long RETRY_NANOS = SECONDS.toNanos(2);
+
   private static final long ANSWER_NANOS = MILLISECONDS.toNanos(2500);
 
   /** A finding that is too large for a probe is dropped after this long, and the lanes test it. */
@@ -39,6 +47,7 @@ final class ProbeSchedule {
   private final double controlRate;
   private @Nullable Probe pending;
   private long triedAtNanos;
+  private int quickProbes;
   private double raisedTo;
   private long raisedAtNanos;
   private int relapses;
@@ -60,13 +69,17 @@ final class ProbeSchedule {
    */
   boolean review(Map<Long, Long> delayMicros, double ampleRate, long nowNanos) {
     noteRelapse(nowNanos);
-    if (capacity.isFull(nowNanos) || nowNanos - triedAtNanos > ANSWER_NANOS) pending = null;
+    if (capacity.isFull(nowNanos) || (pending != null && nowNanos - triedAtNanos > ANSWER_NANOS)) {
+      pending = null;
+      quickProbes = 0;
+    }
     if (Double.isInfinite(capacity.rate())) return false;
     if (pending != null && delayMicros.get(pending.id()) instanceof Long micros) {
       double wireRate = capacity.rate() + controlRate;
       double gain = Math.min(MAX_GAIN, pending.bytes() * 1e6 / Math.max(1, micros) / wireRate);
       pending = null;
-      if (gain < MIN_GAIN) return false;
+      quickProbes = gain < MIN_GAIN ? 0 : quickProbes + 1;
+      if (quickProbes < QUICK_PROBES) return false;
       raise(gain * wireRate - controlRate, nowNanos);
       if (capacity.rate() > ampleRate || isTooLarge()) raise(Double.POSITIVE_INFINITY, nowNanos);
     } else if (isTooLarge() && nowNanos - capacity.fullAtNanos() > UNTESTED_NANOS << relapses) {
@@ -81,9 +94,7 @@ final class ProbeSchedule {
 
   long dueAtNanos() {
     if (Double.isInfinite(capacity.rate()) || isTooLarge()) return Long.MAX_VALUE;
-    boolean wasJustRaised =
-        raisedTo > 0 && raisedAtNanos > Math.max(triedAtNanos, capacity.fullAtNanos());
-    if (wasJustRaised) return raisedAtNanos;
+    if (quickProbes > 0) return triedAtNanos + (quickProbes < QUICK_PROBES ? RETRY_NANOS : 0);
     return Math.max(triedAtNanos, capacity.fullAtNanos()) + (EVERY_NANOS << relapses);
   }
 

@@ -43,7 +43,7 @@ final class Sender {
   private static final double RECENT_NANOS = 200e6;
 
   /** When other flows are shed, the rest may send this many times as much, to make up for drops. */
-  private static final double FREED_GAIN = Double.parseDouble(System.getProperty("gain", "1.5"));
+  private static final double FREED_GAIN = 1.5;
 
   /** By then their receivers have seen the room, and raised their grants. */
   private static final long FREED_NANOS = SECONDS.toNanos(1);
