@@ -197,7 +197,7 @@ final class Gauge {
   }
 
   private static Queue lengthOf(long queueNanos) {
-    if (queueNanos > 3 * RateControl.QUEUE_NANOS / 2) return Queue.NEARLY_FULL;
+    if (queueNanos > 5 * RateControl.QUEUE_NANOS / 4) return Queue.NEARLY_FULL;
     return queueNanos > RateControl.QUEUE_NANOS ? Queue.LONG : Queue.SHORT;
   }
 

@@ -38,8 +38,8 @@ final class RateControl {
   private static final double BACK_OFF = 0.9;
 
   // A link is lossy once it has lost this many of about so many datagrams: one in 500.
-  private static final int LOSSY_COUNT = 3;
-  private static final double LOSSY_SAMPLE = 1500;
+  private static final int LOSSY_COUNT = 2;
+  private static final double LOSSY_SAMPLE = 1000;
 
   // With no queue the rate rises each round: gently near the capacity last found, and then faster.
   private static final double MIN_STEP = 1.0 / 16;
