@@ -145,14 +145,14 @@ final class Failover {
     if (nowNanos - forgetAtNanos >= 0) setPatience(patienceNanos / 2, nowNanos);
     hangUp(nowNanos);
     var spares = spares(nowNanos);
+    commonLag.note(spares, nowNanos);
     findSpares(spares.size(), isDue, nowNanos);
     var best = spares.stream().reduce((one, other) -> better(one, other, nowNanos)).orElse(null);
     if (best == null || active == null || best.reach() <= active.reach()) {
       reachedAsManyAtNanos = nowNanos;
     }
     if (best == null) return Optional.empty();
-    commonLag.note(best, nowNanos);
-    boolean mayShop = isDue && isCalm && commonLag.isSlight();
+    boolean mayShop = isDue && isCalm && commonLag.mostNanos() < BEHIND_NANOS;
     var reason = reasonToTake(best, lagNanos, mayShop, nowNanos);
     if (reason.isEmpty()) return Optional.empty();
     if (reason.get() == Reason.BEHIND) {
@@ -187,6 +187,7 @@ final class Failover {
     int slack = share.taker().isReplica() ? 2 : 1;
     boolean evens =
         nowNanos - steadyAtNanos >= 0
+            && commonLag.mostNanos() < BEHIND_NANOS / 4
             && spare.status().gateways() + slack < active.status().gateways();
     return evens ? Optional.of(Reason.CROWDED) : Optional.empty();
   }

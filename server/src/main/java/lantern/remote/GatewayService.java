@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,6 +44,11 @@ public final class GatewayService implements Endpoint {
   private static final long PASS_NANOS_PER_NEIGHBOUR = MICROSECONDS.toNanos(1500);
 
   private static final long MAX_PASS_NANOS = MILLISECONDS.toNanos(10);
+
+  /** When processors are short, passes rest longer by so many times the wait for one. */
+  private static final int TIMES_LATE = 4;
+
+  private static final long MAX_LATE_NANOS = MILLISECONDS.toNanos(4);
 
   /** Watches and reads: some milliseconds of them, so that a storm delays no slice by more. */
   private static final int CHORES_PER_TURN = 2048;
@@ -81,6 +87,7 @@ public final class GatewayService implements Endpoint {
   public record Attached(String name, Taker taker, Census census, int topics) {}
 
   private final Source source;
+  private final Runnable wake;
   private final Inbox inbox;
   private final Map<LaneId, Slicer> slicers = new LinkedHashMap<>();
 
@@ -93,6 +100,15 @@ public final class GatewayService implements Endpoint {
   private long reportAtNanos;
   private long passAtNanos;
   private long restNanos;
+
+  /** How late the passes that were due have lately begun. */
+  private long lateNanos;
+
+  private final AtomicBoolean hasNews = new AtomicBoolean();
+
+  /** The next pass has its time already, so news need not wake the thread. */
+  private volatile boolean isResting;
+
   private volatile List<Attached> attached = List.of();
 
   /**
@@ -100,6 +116,7 @@ public final class GatewayService implements Endpoint {
    */
   public GatewayService(Source source, Runnable wake, long nowNanos) {
     this.source = source;
+    this.wake = wake;
     this.inbox = new Inbox(wake, POLL_NANOS);
     this.reportAtNanos = nowNanos;
     this.passAtNanos = nowNanos;
@@ -118,7 +135,7 @@ public final class GatewayService implements Endpoint {
 
   /** Says, from any thread, that some lane has applied entries. */
   public void noteApplied() {
-    if (!attached.isEmpty()) inbox.nudge();
+    if (!attached.isEmpty() && !hasNews.getAndSet(true) && !isResting) wake.run();
   }
 
   @Override
@@ -132,9 +149,8 @@ public final class GatewayService implements Endpoint {
     boolean reports = nowNanos - reportAtNanos >= 0;
     if (reports) rotation.forEach(Slicer::mark);
     long waitNanos = inbox.drain(nowNanos);
-    if (!reports && nowNanos - passAtNanos < 0)
-      waitNanos = Math.min(waitNanos, passAtNanos - nowNanos);
-    else if (pass(nowNanos)) waitNanos = 0;
+    if (reports || nowNanos - passAtNanos >= 0) pass(nowNanos);
+    if (isResting) waitNanos = Math.min(waitNanos, passAtNanos - nowNanos);
     if (reports) report(nowNanos);
     for (var gateway : gateways.values()) {
       if (gateway.work(Math.ceilDiv(CHORES_PER_TURN, gateways.size()), nowNanos)) waitNanos = 0;
@@ -143,13 +159,19 @@ public final class GatewayService implements Endpoint {
     return nowNanos + Math.min(waitNanos, reportAtNanos - nowNanos);
   }
 
-  /** Returns whether gateways that lag can be sent more at once. */
-  private boolean pass(long nowNanos) {
+  /** Sends slices. After news, or while takers lag, it sets the time of the next pass. */
+  private void pass(long nowNanos) {
+    if (isResting)
+      lateNanos += (Math.clamp(nowNanos - passAtNanos, 0, MAX_LATE_NANOS) - lateNanos) / 16;
+    // In this order, news either is seen here or wakes the thread.
+    isResting = false;
+    boolean hadNews = hasNews.getAndSet(false);
     boolean hasMore = false;
     rotation.add(rotation.removeFirst());
     for (var slicer : rotation) hasMore |= slicer.turn(nowNanos);
-    passAtNanos = nowNanos + (hasMore ? 0 : Math.min(MAX_PASS_NANOS, restNanos));
-    return hasMore;
+    isResting = hadNews || hasMore;
+    long pauseNanos = Math.min(MAX_PASS_NANOS, restNanos) + TIMES_LATE * lateNanos;
+    passAtNanos = nowNanos + (hadNews && !hasMore ? pauseNanos : 0);
   }
 
   private Downstream admit(Link link, long nowNanos) {

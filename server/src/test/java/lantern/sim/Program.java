@@ -69,7 +69,7 @@ abstract class Program {
         world.topology,
         (peer, service) -> world.wires.dial(this, peer, service),
         1000,
-        world.any(List.of(1, 1000, 2 << 20)),
+        world.any(world.windowBytes),
         this::wake,
         world.random.split());
   }

@@ -49,6 +49,9 @@ final class World implements AutoCloseable {
   /** The same. Only its layout ever changes. */
   Topology topology;
 
+  /** Each taker of slices that starts from now on draws its window from these. */
+  List<Integer> windowBytes = List.of(1, 1000, 2 << 20);
+
   final List<Viewer> viewers = new ArrayList<>();
   final List<Watcher> watchers = new ArrayList<>();
 
