@@ -133,12 +133,6 @@ public final class Upstream implements Endpoint, Topics, Freshness {
         parts, taker, lanes, topology.neighbours(self), () -> Census.NONE, nowNanos);
   }
 
-  static Upstream ofSelf(Parts parts, ReplicaId self, long nowNanos) {
-    var lanes = parts.topology.lanes();
-    return new Upstream(
-        parts, Taker.OF_ALL_LANES, lanes, List.of(self), () -> Census.NONE, nowNanos);
-  }
-
   /** It reaches some replica, or did so a moment ago. Safe on any thread. */
   public boolean isReady() {
     for (var source : sources) if (source.isReachable()) return true;

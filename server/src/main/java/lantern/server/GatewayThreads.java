@@ -3,7 +3,6 @@ package lantern.server;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import lantern.access.PeerTls;
 import lantern.cluster.ReplicaId;
 import lantern.config.Config;
@@ -11,10 +10,7 @@ import lantern.index.Indexes;
 import lantern.net.PeerNetwork;
 import lantern.publish.InFlight;
 import lantern.remote.Departures;
-import lantern.remote.Fitness;
 import lantern.remote.GatewayService;
-import lantern.remote.Loopback;
-import lantern.remote.Upstream;
 import lantern.remote.WatchLimit;
 
 /**
@@ -64,36 +60,6 @@ final class GatewayThreads {
     }
     threads.forEach(thread -> indexes.whenApplied(thread.core::noteApplied));
     threads.forEach(LinkThread::start);
-  }
-
-  /** Serves a replica's own clients from slices of its own log. */
-  static Upstream loopback(Config config, ReplicaId self, Indexes indexes, RunningReplica replica) {
-    long heapBytes = Runtime.getRuntime().maxMemory();
-    var source =
-        new GatewayService.Source(
-            config.topology(),
-            indexes::applied,
-            () -> indexes.packedReader(2 * PAGE_BUDGET_BYTES),
-            new WatchLimit(heapBytes / HEAP_BYTES_PER_TOPIC),
-            replica,
-            replica::publish,
-            replica::canPublish,
-            () -> Fitness.WELL,
-            _ -> true,
-            List::of,
-            _ -> {});
-    var thread = new CoreThread("loopback");
-    var loopback =
-        new Loopback(
-            source,
-            self,
-            heapBytes / 1536,
-            thread::wake,
-            new SplittableRandom(),
-            System.nanoTime());
-    indexes.whenApplied(loopback.service::noteApplied);
-    thread.start(loopback::turn);
-    return loopback.upstream;
   }
 
   List<PeerNetwork> networks() {

@@ -61,12 +61,6 @@ public final class Server {
     var routed = others.map(it -> it.beside(indexes.topics(), replica));
     Topics topics = routed.isPresent() ? routed.get() : indexes.topics();
     Freshness freshness = routed.isPresent() ? routed.get() : replica;
-    // An experiment: see journal/one-way-to-serve.md.
-    if (Boolean.getBoolean("lantern.loopback") && routed.isEmpty()) {
-      var own = GatewayThreads.loopback(config, self, indexes, replica);
-      topics = own;
-      freshness = own;
-    }
     gateway =
         Gateway.start(
             binding.of(listed.client()),
