@@ -36,7 +36,7 @@ final class Fetcher implements AutoCloseable {
 
   /** The page may be answered already, from the cache. */
   OpenPage open(WaitingRead request, View view) {
-    var page = new OpenPage(request, view, cache);
+    var page = new OpenPage(request, view);
     fillFromCache(page);
     return page;
   }

@@ -28,11 +28,11 @@ final class OpenPage {
   private long bytes;
   private boolean isAnswered;
 
-  OpenPage(WaitingRead request, View view, EventCache cache) {
+  OpenPage(WaitingRead request, View view) {
     this.request = request;
     this.view = view;
     this.topic = TopicDigest.of(request.read().topic());
-    this.isShared = !request.account().isPacked && cache.isShared(topic);
+    this.isShared = request.isShared();
     this.nextSeq = request.read().after().seq() + 1;
     this.maxBytes = request.read().maxBytes();
     this.throughSeq = request.read().after().seq() + request.eventsWanted(view);

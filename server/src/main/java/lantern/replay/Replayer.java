@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import lantern.batch.TopicDigest;
 import lantern.cluster.LaneId;
 import lantern.cluster.Topology;
 import lantern.disk.SerialExecutor;
@@ -176,8 +177,10 @@ public final class Replayer implements AutoCloseable {
     waiting.incrementAndGet();
     long nowNanos = workers.nanoTime();
     var lane = read.topic().lane(topology);
+    boolean isShared = !account.isPacked && cache.isShared(TopicDigest.of(read.topic()));
     var request =
-        new WaitingRead(lane, read, callback, view.orElseThrow(), nowNanos, account, rank, waiting);
+        new WaitingRead(
+            lane, read, callback, view.orElseThrow(), nowNanos, account, rank, isShared, waiting);
     if (coldCursors.contains(read.topic(), read.after().seq())) addToOld(request);
     else if (account.arrivesAlone(rank, !read.underWay(), nowNanos)) loneRecent.add(request);
     else addToRecent(request);
