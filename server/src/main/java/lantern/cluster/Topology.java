@@ -25,7 +25,9 @@ public final class Topology {
 
   private final Map<Region, List<ReplicaId>> replicas = new LinkedHashMap<>();
   private final Map<ReplicaId, Region> regionOf = new HashMap<>();
+  private final Map<Region, List<LaneId>> lanesByHome = new HashMap<>();
   private final List<Region> regions;
+  private final List<LaneId> lanes;
   private final int lanesPerHome;
   private final Layout layout;
 
@@ -41,7 +43,13 @@ public final class Topology {
         (region, ids) -> {
           this.replicas.put(region, List.copyOf(ids));
           ids.forEach(id -> regionOf.put(id, region));
+          lanesByHome.put(region, newLanes(region, lanesPerHome));
         });
+    this.lanes = regions.stream().flatMap(home -> lanes(home).stream()).toList();
+  }
+
+  private static List<LaneId> newLanes(Region home, int count) {
+    return IntStream.range(0, count).mapToObj(number -> new LaneId(home, number)).toList();
   }
 
   public List<Region> regions() {
@@ -74,11 +82,11 @@ public final class Topology {
   }
 
   public List<LaneId> lanes(Region home) {
-    return IntStream.range(0, lanesPerHome).mapToObj(number -> new LaneId(home, number)).toList();
+    return lanesByHome.get(home) instanceof List<LaneId> known ? known : newLanes(home, lanesPerHome);
   }
 
   public List<LaneId> lanes() {
-    return regions.stream().flatMap(home -> lanes(home).stream()).toList();
+    return lanes;
   }
 
   public Layout layout() {
