@@ -13,6 +13,7 @@ final class Vitals {
   /** A longer pause counts as this long, so that it is soon forgotten once it is over. */
   private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(500);
 
+  private static final long CALM_NANOS = MILLISECONDS.toNanos(5);
   private static final long HUNG_NANOS = MILLISECONDS.toNanos(1500);
   private static final long STAYS_HUNG_NANOS = SECONDS.toNanos(2);
 
@@ -25,6 +26,7 @@ final class Vitals {
   private final Map<String, Long> lagNanos = new LinkedHashMap<>();
   private long turnedAtNanos;
   private long tickedAtNanos;
+  private long lagsAtNanos;
   private long hungUntilNanos;
   private boolean isSampleDue;
 
@@ -34,6 +36,7 @@ final class Vitals {
     this.diskWatch = new DiskWatch(homeLanes, lanes);
     this.turnedAtNanos = nowNanos;
     this.tickedAtNanos = nowNanos;
+    this.lagsAtNanos = nowNanos;
     this.hungUntilNanos = nowNanos;
   }
 
@@ -56,12 +59,11 @@ final class Vitals {
     long diskWaitNanos = diskWatch.waitNanos(elapsedNanos);
     disk.note(diskWaitNanos, elapsedNanos);
     if (diskWaitNanos > HUNG_NANOS) hungUntilNanos = nowNanos + STAYS_HUNG_NANOS;
-    measureLags(nowNanos);
     tickedAtNanos = nowNanos;
     isSampleDue = true;
   }
 
-  private void measureLags(long nowNanos) {
+  void measureLags(long nowNanos) {
     lagNanos.clear();
     for (var lane : lanes) {
       var asOfNanos = lane.asOfNanos();
@@ -75,7 +77,12 @@ final class Vitals {
         (home, nanos) ->
             meanLags
                 .computeIfAbsent(home, _ -> new WaitMeter())
-                .note(nanos, nowNanos - tickedAtNanos));
+                .note(nanos, nowNanos - lagsAtNanos));
+    lagsAtNanos = nowNanos;
+  }
+
+  boolean isCalm() {
+    return Math.max(processor.nanos(), disk.nanos()) < CALM_NANOS;
   }
 
   boolean isDiskHung() {

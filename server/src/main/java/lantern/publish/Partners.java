@@ -134,11 +134,16 @@ final class Partners {
   void tick(boolean leaving, boolean sick, Predicate<Link> busy, long nowNanos) {
     boolean beats = nowNanos >= beatAtNanos;
     if (beats) beatAtNanos = nowNanos + BEAT_NANOS - TELL_NANOS / 10;
-    partners.forEach(partner -> tend(partner, beats, busy, nowNanos));
+    boolean tells = nowNanos >= tellAtNanos;
+    for (var partner : partners) {
+      // Finding routes takes time, and an idle tunnel's can wait for the next news of them.
+      boolean isIdle = partner.tunnel != null && !busy.test(partner.tunnel.link);
+      if (beats || tells || !isIdle) tend(partner, beats, busy, nowNanos);
+    }
     var inTouch = sick ? Status.SICK : Status.IN_TOUCH;
     var status = paths.unseenNanos(region, nowNanos) < BEAT_NANOS ? inTouch : Status.OUT_OF_TOUCH;
     tell(leaving ? Status.LEAVING : status, beats, nowNanos);
-    if (nowNanos >= tellAtNanos) {
+    if (tells) {
       tellAtNanos = nowNanos + TELL_NANOS - TELL_NANOS / 10;
       paths.tell(!leaving, sick, tunnels::isStrained, nowNanos);
     }
