@@ -101,6 +101,11 @@ public final class Link {
     return clock.toLocalNanos(peerNanos);
   }
 
+  /** Whether a frame only shows that the peer lives, so that no turn need follow it. */
+  public boolean isOnlySignOfLife(byte[] frame) {
+    return frame.length == HEAD_BYTES && isUp();
+  }
+
   /** The edge hands over each frame that arrives. */
   public void deliver(byte[] frame, Endpoint endpoint, long nowNanos) {
     try {

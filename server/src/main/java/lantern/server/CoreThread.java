@@ -15,6 +15,8 @@ import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import lantern.net.Sockets;
+import lantern.peer.Endpoint;
+import lantern.peer.Link;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that owns cores. It takes all waiting input, and then runs one turn. */
@@ -82,6 +84,13 @@ final class CoreThread {
   void run(LongConsumer input) {
     guarded(input);
     wake();
+  }
+
+  /** Hands a link's frame to its endpoint, on the core thread. */
+  void deliver(Link link, byte[] frame, Endpoint endpoint) {
+    boolean needsTurn = !link.isOnlySignOfLife(frame);
+    guarded(nowNanos -> link.deliver(frame, endpoint, nowNanos));
+    if (needsTurn) wake();
   }
 
   <T> CompletableFuture<T> ask(LongFunction<T> question) {

@@ -83,7 +83,7 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
   @Override
   public void receive(Service service, Link link, byte[] frame) {
     receivedBytes.add(frame.length);
-    thread.run(nowNanos -> link.deliver(frame, core, nowNanos));
+    thread.deliver(link, frame, core);
   }
 
   @Override
