@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import lantern.delivery.ErrorCode;
 import lantern.meter.Meters;
@@ -48,6 +49,9 @@ final class Admission {
   final InFlight publishBytes;
   final HeldPages historyPages;
   final Counters refusals = new Counters(Stream.of(Reason.values()).map(JsonWriter::wireName));
+
+  /** How many subscribers each shard should send away in each of its ticks. */
+  volatile LongSupplier dismissalsPerTick = () -> 0;
 
   private final BooleanSupplier ready;
   private volatile boolean stopping;

@@ -192,14 +192,9 @@ public final class Gateway implements AutoCloseable {
    * @param perSecond called on the port's threads, so it must not block
    */
   public void dismissSubscribersAt(IntSupplier perSecond) {
-    long tickMillis = Delivery.TICK.toMillis();
-    for (Shard shard : shards.subList(0, limits.shards())) {
-      Runnable tick =
-          () ->
-              shard.subscribers.dismissSome(
-                  Math.ceilDiv(perSecond.getAsInt() * tickMillis, 1000L * limits.shards()));
-      shard.loop.scheduleAtFixedRate(tick, tickMillis, tickMillis, MILLISECONDS);
-    }
+    long ticksPerSecond = Duration.ofSeconds(1).dividedBy(Delivery.TICK);
+    admission.dismissalsPerTick =
+        () -> Math.ceilDiv(perSecond.getAsInt(), ticksPerSecond * limits.shards());
   }
 
   public GatewayReport report() {

@@ -130,6 +130,7 @@ final class Shard {
     freezes.noteRunning(nowNanos);
     delivery.setLinger(
         pressure.lingerNanos(delivery.takeLiveTurns(), nowNanos), Pressure.WRITE_NANOS);
+    subscribers.dismissSome(admission.dismissalsPerTick.getAsLong());
     tally = delivery.tally();
     publishes.replies.report(nowNanos);
     wake();
