@@ -67,6 +67,7 @@ final class Handover {
     boolean staying = host.willingToLead && group.configuration().has(host.self);
     int round = group.lane.id().number() / group.configuration().ids().size();
     long steadyNanos = staying ? STEADY_NANOS + round * BETWEEN_LANES_NANOS : 0;
+    ReplicaId slowHeir = null;
     for (var id : host.topology.preferenceOrder(group.configuration().ids(), group.lane.id())) {
       if (staying && id.equals(host.self)) return null;
       var stream = streams.get(id);
@@ -75,9 +76,10 @@ final class Handover {
           && stream.ack().syncedThrough() >= group.log.committedThrough() - 2
           && stream.steadyNanos(nowNanos) >= steadyNanos
           && (!staying || host.health.evensLoadToGive(id))) {
-        return id;
+        if (staying || host.health.isQuick(id)) return id;
+        if (slowHeir == null) slowHeir = id;
       }
     }
-    return null;
+    return slowHeir;
   }
 }

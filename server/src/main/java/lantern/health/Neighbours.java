@@ -67,6 +67,10 @@ final class Neighbours {
     return said.getOrDefault(id, Heartbeat.UNHEARD).duties();
   }
 
+  long processorNanos(ReplicaId id) {
+    return said.getOrDefault(id, Heartbeat.UNHEARD).waits().processorNanos();
+  }
+
   int takingViewers() {
     return count(it -> it.state() == State.WELL || it.state() == State.SICK);
   }

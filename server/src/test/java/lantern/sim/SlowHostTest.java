@@ -7,6 +7,7 @@ import static lantern.sim.HealthTest.duties;
 import static lantern.sim.HealthTest.stutter;
 import static lantern.sim.RoutingTest.assertBelow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -137,6 +138,27 @@ class SlowHostTest {
     world.settle().runFor(ofSeconds(30));
 
     assertEquals(heir, world.leaders(lane));
+  }
+
+  @Test
+  void aLeadGoesToOneOfTheQuickerHalf() {
+    begin(5);
+    var lane = world.topology.lanes(region.getFirst().region).getFirst();
+    var leader = world.leaders(lane).getFirst();
+    var heir =
+        world.topology.preferenceOrder(lane.home(), lane).stream()
+            .map(world::machine)
+            .filter(it -> !it.equals(leader))
+            .findFirst()
+            .orElseThrow();
+    SlowHost.begin(heir, ofMillis(10));
+    feeds.run(3);
+
+    leader.process.input(() -> leader.process.replica.drain(leader.nowNanos()));
+    feeds.run(1);
+
+    assertFalse(heir.process.replica.isSick());
+    assertFalse(List.of(leader, heir).contains(world.leaders(lane).getFirst()));
   }
 
   @Test
