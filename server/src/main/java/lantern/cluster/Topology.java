@@ -82,7 +82,9 @@ public final class Topology {
   }
 
   public List<LaneId> lanes(Region home) {
-    return lanesByHome.get(home) instanceof List<LaneId> known ? known : newLanes(home, lanesPerHome);
+    return lanesByHome.get(home) instanceof List<LaneId> known
+        ? known
+        : newLanes(home, lanesPerHome);
   }
 
   public List<LaneId> lanes() {
