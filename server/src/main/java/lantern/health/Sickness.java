@@ -85,7 +85,7 @@ final class Sickness {
    * long.
    */
   private static long excessNanos(long ownNanos, int duties, Usual usual) {
-    double load = Math.max(1, (double) duties / Math.max(1, usual.duties()));
+    double load = usual.duties() == 0 ? 1 : Math.max(1, (double) duties / usual.duties());
     long usualNanos = Math.max(usual.median().processorNanos(), usual.tailNanos());
     long excessNanos = SLOW_PROCESSOR.excessNanos((long) (ownNanos / load / load), usualNanos);
     return usual.isStrained() ? Math.min(excessNanos, STRAINED_EXCESS_NANOS) : excessNanos;

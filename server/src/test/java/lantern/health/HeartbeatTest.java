@@ -26,6 +26,19 @@ class HeartbeatTest {
   }
 
   @Test
+  void aSlowReplicaFallsSickAmongOldOnes() {
+    var old = Heartbeat.read(new WireReader(new WireWriter().flag(false).number(0).toBytes()));
+    var usual = Usual.of(List.of(old, old), 2);
+    var sickness = new Sickness(0);
+
+    for (long nowNanos : List.of(0L, 1_000_000_000L)) {
+      sickness.judge(new Waits(100_000_000, 0, Map.of()), 3, usual, Stall.NONE, nowNanos);
+    }
+
+    assertEquals(Stall.PROCESSOR, sickness.cause());
+  }
+
+  @Test
   void oldNeighboursThatPausedExcuseAWaitAndAreSentNoViewers() {
     var old =
         Heartbeat.read(new WireReader(new WireWriter().flag(true).number(LOST_NANOS).toBytes()));
