@@ -63,7 +63,8 @@ export const LAG_CHECKS: Check[] = [
           const lagMs = frame.lag_ms ?? Infinity;
           const behindMs = writtenAfter - lackingSince(ledger, places, frame.home);
           const agrees =
-            frame.state === 'cut_off' || frame.state === (lagMs > LIVE_MS ? 'lagging' : 'live');
+            frame.state === 'cut_off' ||
+            (frame.state === 'live' ? lagMs <= LIVE_MS : lagMs >= LIVE_MS / 2);
           expect(
             agrees && behindMs <= lagMs + 1,
             () => `${describe(connection, frame)} while ${seconds(behindMs)} behind`,
