@@ -70,8 +70,9 @@ final class Fanout {
     long slowNanos = Math.clamp(SLOW_IN_COMMITS * usualCommitNanos, MIN_SLOW_NANOS, LATE_NANOS);
     for (var stream : order) stream.pace().judge(slowNanos, LATE_NANOS, nowNanos);
     for (var forwarder : List.copyOf(shares.keySet())) {
-      if (!mayForward(forwarder, nowNanos) || isHoldingUp(forwarder, nowNanos))
-        dismiss(forwarder, nowNanos);
+      if (!mayForward(forwarder, nowNanos)
+          || isHoldingUp(forwarder, nowNanos)
+          || isOverloaded(forwarder, nowNanos)) dismiss(forwarder, nowNanos);
     }
     for (var share : shares.entrySet()) {
       for (var stream : List.copyOf(share.getValue())) {
@@ -104,6 +105,13 @@ final class Fanout {
         || (bestCandidate(nowNanos) instanceof FollowerStream other
             && isSteady(other, nowNanos)
             && lanesSent(other) < FAIR_LANES);
+  }
+
+  /** Several leaders may choose the same forwarder before any hears of the others' choice. */
+  private boolean isOverloaded(FollowerStream forwarder, long nowNanos) {
+    return lanesSent(forwarder) > FAIR_LANES + 1
+        && bestCandidate(nowNanos) instanceof FollowerStream other
+        && lanesSent(other) < FAIR_LANES;
   }
 
   /** Of those who could become a forwarder: a prompt one with room, or else the least busy. */
