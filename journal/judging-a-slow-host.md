@@ -21,13 +21,18 @@ from 5 s on.
 | How long publishes wait at their leader, against other leaders | Not built. A hot lane would look like a slow host and hop from replica to replica. It also ends with the duty, so it cannot say when to give the lane back |
 | The kernel's run-queue time | Not built. It misses time stolen from a virtual machine, and the simulator cannot run it |
 | How long committed entries wait to be applied, and timers to fire | Sick after 6 s, and 50 ms. The wait was only 5 to 13 ms while the lanes were 100 to 340 ms late |
-| That, and how long a batch waits to be prepared | Kept. Sick after 1.6 s; 42 and 39 ms |
+| That, and how long a batch waits to be prepared | Sick after 1.6 s; 42 and 39 ms. But in later runs only after 17 s, or never: 197, 84 and 70 ms |
+| The same, with a second, far lower limit among neighbours that hardly wait | Kept. Sick after about 4 s; 37 and 39 ms |
 
 The wrong guess was that a slow host is slow at everything. Linux runs a thread that mostly sleeps
 almost at once, so applying stayed quick, and only the thread that compresses was starved. A batch is
 at most 1 MiB, so its wait does not grow with a lane's backlog as a publish's does.
 
-For the same reason a slow host with no duty looks nearly well: 0.4 to 4 ms between its bad spells,
+A mean hides stalls, too. In the runs that it missed, the slow host waited 0.5 to 2.5 ms on average,
+and its neighbours under 0.1. That is a few stalls of tens of milliseconds in each second, which is
+all that a p99 needs. The leader of one topic at 76,000 events a second waited 0.2 to 0.6 ms.
+
+A slow host with no duty looks nearly well: 0.4 to 4 ms between its bad spells,
 against 0.2 on its neighbours. So the limit for coming back is far stricter than the one for falling
 sick. It is waived after 128 s, since a replica with many more viewers than its neighbours might never
 meet it.

@@ -43,10 +43,6 @@ final class Membership {
     return Optional.ofNullable(joined);
   }
 
-  boolean isChangeWanted() {
-    return wanted != null;
-  }
-
   /** It is confirmed, and answers. */
   boolean isPresent(ReplicaId id, long nowNanos) {
     return group.configuration().counts(id, incarnation(id, nowNanos));

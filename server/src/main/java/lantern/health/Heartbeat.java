@@ -1,6 +1,8 @@
 package lantern.health;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
 import lantern.peer.WireReader;
@@ -20,6 +22,15 @@ record Heartbeat(
 
   /** A release that has no waits notices none shorter, so it is taken to wait this long. */
   private static final long UNNOTICED_NANOS = MILLISECONDS.toNanos(10);
+
+  // Each heartbeat is a packet to every neighbour, so only a large change is told at once.
+  private static final Waits.Tolerance LARGE =
+      new Waits.Tolerance(
+          60, MILLISECONDS.toNanos(3), MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(60));
+  private static final Waits.Tolerance SMALL =
+      new Waits.Tolerance(
+          25, MICROSECONDS.toNanos(30), MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(30));
+  private static final long SMALL_NEWS_EVERY_NANOS = SECONDS.toNanos(1);
 
   /** The order is part of the peer format. */
   enum State {
@@ -54,12 +65,15 @@ record Heartbeat(
     return out.toBytes();
   }
 
-  boolean isNewsAfter(Heartbeat told) {
+  /**
+   * @param toldNanos how long ago the other was sent
+   */
+  boolean isNewsAfter(Heartbeat told, long toldNanos) {
     return isBusy != told.isBusy
         || lostNanos != told.lostNanos
         || state != told.state
         || duties != told.duties
         || sickAtNanos != told.sickAtNanos
-        || !waits.isNear(told.waits);
+        || !waits.isNear(told.waits, toldNanos < SMALL_NEWS_EVERY_NANOS ? LARGE : SMALL);
   }
 }

@@ -18,8 +18,22 @@ final class Sickness {
 
   private static final long PROVEN_IN_NANOS = MILLISECONDS.toNanos(250);
 
-  /** Among strained neighbours proof takes 2 s at least, since any of them may be next. */
+  /**
+   * While some neighbours are strained too, proof takes 2 s at least, since any of them may be
+   * next.
+   */
   private static final long STRAINED_EXCESS_NANOS = CLEAR_EXCESS_NANOS / 8;
+
+  /**
+   * Among neighbours that hardly wait, a move costs little. A mean of 1 ms is then worth one: it is
+   * a stall of 45 ms in every second.
+   */
+  private static final Limit SLOW_AMONG_QUICK = new Limit(10, MICROSECONDS.toNanos(400));
+
+  private static final long SLOW_AMONG_QUICK_FOR_NANOS = SECONDS.toNanos(3);
+
+  /** A process that has just started is that slow while it compiles. */
+  private static final long WARM_UP_NANOS = SECONDS.toNanos(15);
 
   /** Far stricter, since a slow host with no duties may wait little. It still waits the most. */
   private static final Limit KEEPING_UP = new Limit(1, MICROSECONDS.toNanos(300));
@@ -31,8 +45,10 @@ final class Sickness {
   private static final long PROBATION_MAX_NANOS = SECONDS.toNanos(128);
 
   private final Evidence slowProcessor;
+  private final Evidence slowAmongQuick;
   private final Evidence slowDisk;
   private final Evidence keepingUp;
+  private final long warmAtNanos;
   private Stall cause = Stall.NONE;
   private long sickAtNanos;
   private long provenAtNanos;
@@ -41,6 +57,9 @@ final class Sickness {
 
   Sickness(long nowNanos) {
     this.slowProcessor = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
+    this.slowAmongQuick =
+        new Evidence(SLOW_AMONG_QUICK.marginNanos() / 2, SLOW_AMONG_QUICK_FOR_NANOS, nowNanos);
+    this.warmAtNanos = nowNanos + WARM_UP_NANOS;
     this.slowDisk = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
     this.keepingUp = new Evidence(KEEPING_UP.marginNanos() / 2, KEEP_UP_FOR_NANOS, nowNanos);
     this.wellSinceNanos = nowNanos - PROBATION_MAX_NANOS;
@@ -53,6 +72,9 @@ final class Sickness {
     long ownNanos = own.processorNanos();
     var median = usual.median();
     slowProcessor.note(excessNanos(ownNanos, duties, usual), nowNanos);
+    boolean isComparable = nowNanos >= warmAtNanos && duties <= Math.max(1, usual.duties());
+    slowAmongQuick.note(
+        SLOW_AMONG_QUICK.excessNanos(isComparable ? ownNanos : 0, usual.barNanos()), nowNanos);
     slowDisk.note(SLOW_DISK.excessNanos(own.diskNanos(), median.diskNanos()), nowNanos);
     keepingUp.note(-KEEPING_UP.excessNanos(ownNanos, median.processorNanos()), nowNanos);
     var proven = found == Stall.HUNG_DISK ? found : provenOr(found);
@@ -86,13 +108,13 @@ final class Sickness {
    */
   private static long excessNanos(long ownNanos, int duties, Usual usual) {
     double load = usual.duties() == 0 ? 1 : Math.max(1, (double) duties / usual.duties());
-    long usualNanos = Math.max(usual.median().processorNanos(), usual.tailNanos());
-    long excessNanos = SLOW_PROCESSOR.excessNanos((long) (ownNanos / load / load), usualNanos);
-    return usual.isStrained() ? Math.min(excessNanos, STRAINED_EXCESS_NANOS) : excessNanos;
+    long excessNanos =
+        SLOW_PROCESSOR.excessNanos((long) (ownNanos / load / load), usual.barNanos());
+    return usual.areSomeStrained() ? Math.min(excessNanos, STRAINED_EXCESS_NANOS) : excessNanos;
   }
 
   private Stall provenOr(Stall otherwise) {
-    if (slowProcessor.isProof()) return Stall.PROCESSOR;
+    if (slowProcessor.isProof() || slowAmongQuick.isProof()) return Stall.PROCESSOR;
     return slowDisk.isProof() ? Stall.SLOW_DISK : otherwise;
   }
 

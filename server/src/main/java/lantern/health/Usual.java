@@ -50,6 +50,15 @@ record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
         ranked(peers, Heartbeat::duties, middle));
   }
 
+  boolean areSomeStrained() {
+    return tailNanos > STRAINED_NANOS;
+  }
+
+  /** The wait for a processor that a replica's own is held against. */
+  long barNanos() {
+    return Math.max(median.processorNanos(), tailNanos);
+  }
+
   /** The figure that so many are smaller than. */
   private static long ranked(List<Heartbeat> among, ToLongFunction<Heartbeat> figure, int rank) {
     return among.stream().mapToLong(figure).sorted().skip(rank).findFirst().orElse(Waits.UNKNOWN);

@@ -1,8 +1,5 @@
 package lantern.health;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.LinkedHashMap;
 import java.util.Map;
 import lantern.peer.WireReader;
@@ -22,25 +19,27 @@ record Waits(long processorNanos, long diskNanos, Map<String, Long> lagNanos) {
   /** Stands for a figure that a neighbour has not given. Nobody is worse than this. */
   static final long UNKNOWN = Long.MAX_VALUE / 16;
 
-  // A change of less than a quarter, and this much more, is not worth a heartbeat.
-  private static final long PROCESSOR_NOISE_NANOS = MICROSECONDS.toNanos(300);
-  private static final long DISK_NOISE_NANOS = MILLISECONDS.toNanos(20);
-  private static final long LAG_NOISE_NANOS = MILLISECONDS.toNanos(30);
+  /**
+   * How much figures may change before the neighbours should be told.
+   *
+   * @param percent of the smaller, besides the margin for each kind of figure
+   */
+  record Tolerance(int percent, long processorNanos, long diskNanos, long lagNanos) {
+    private boolean allows(long one, long other, long marginNanos) {
+      return Math.abs(one - other) <= Math.min(one, other) / 100 * percent + marginNanos;
+    }
+  }
 
   long lagNanos(String home) {
     return lagNanos.getOrDefault(home, UNKNOWN);
   }
 
-  boolean isNear(Waits other) {
-    return isNear(processorNanos, other.processorNanos, PROCESSOR_NOISE_NANOS)
-        && isNear(diskNanos, other.diskNanos, DISK_NOISE_NANOS)
+  boolean isNear(Waits other, Tolerance within) {
+    return within.allows(processorNanos, other.processorNanos, within.processorNanos)
+        && within.allows(diskNanos, other.diskNanos, within.diskNanos)
         && lagNanos.size() == other.lagNanos.size()
         && lagNanos.keySet().stream()
-            .allMatch(home -> isNear(lagNanos(home), other.lagNanos(home), LAG_NOISE_NANOS));
-  }
-
-  private static boolean isNear(long one, long other, long noiseNanos) {
-    return Math.abs(one - other) <= Math.min(one, other) / 4 + noiseNanos;
+            .allMatch(home -> within.allows(lagNanos(home), other.lagNanos(home), within.lagNanos));
   }
 
   /** For the log. */

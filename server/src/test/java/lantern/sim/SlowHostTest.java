@@ -64,6 +64,18 @@ class SlowHostTest {
   }
 
   @Test
+  void soDoesOneThatIsOnlyALittleSlowWhereItsNeighboursHardlyWait() {
+    begin(3);
+    feeds.run(5);
+    var slow = region.getFirst();
+
+    SlowHost.begin(slow, ofMillis(8));
+
+    feeds.run(5);
+    assertEquals(0, duties(slow));
+  }
+
+  @Test
   void whenMostAreAsSlowNothingMoves() {
     for (int replicas : List.of(3, 5)) {
       begin(replicas);
@@ -152,7 +164,7 @@ class SlowHostTest {
             .findFirst()
             .orElseThrow();
     SlowHost.begin(heir, ofMillis(10));
-    feeds.run(3);
+    world.runFor(ofMillis(1500));
 
     leader.process.input(() -> leader.process.replica.drain(leader.nowNanos()));
     feeds.run(1);
