@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +55,7 @@ class PureCoresTest {
           "java\\.time\\.Duration",
           "java\\.util\\.\\w*(List|Set|Map|Map\\$Entry|Queue|Deque|Collection|Iterator)",
           "java\\.util\\.(Arrays|BitSet|Collections|Comparator|Objects|Optional\\w*|zip\\.CRC32C)",
-          "java\\.util\\.(function\\..*|stream\\..*|random\\.RandomGenerator)",
+          "java\\.util\\.(function\\..*|stream\\..*|random\\.RandomGenerator|SplittableRandom)",
           "java\\.util\\.concurrent\\.(CompletableFuture|ConcurrentLinkedQueue|Executor|TimeUnit)",
           "java\\.util\\.concurrent\\.atomic\\..*",
           "java\\.util\\.concurrent\\.CopyOnWriteArrayList",
@@ -69,6 +70,7 @@ class PureCoresTest {
           "java\\.lang\\.(Math\\.random|Integer\\.getInteger|Long\\.getLong|Boolean\\.getBoolean).*",
           "java\\.lang\\.Class\\.(forName|getResource).*",
           "java\\.util\\.random\\.RandomGenerator\\.(getDefault|of)\\(.*",
+          "java\\.util\\.SplittableRandom\\.<init>\\(\\)",
           "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
           "java\\.util\\.concurrent\\.TimeUnit\\.(sleep|timed).*",
           "java\\.util\\.concurrent\\.CompletableFuture\\.(get\\(|join|delayed|\\w+Timeout).*",
@@ -178,6 +180,10 @@ class PureCoresTest {
 
     Object dice() {
       return RandomGenerator.getDefault();
+    }
+
+    Object unseededDice() {
+      return new SplittableRandom();
     }
 
     void shuffle(List<?> items) {
