@@ -143,7 +143,7 @@ export class Channel {
   }
 
   #ask(candidates = [...this.#subscribers]): void {
-    if (this.#host.connection.state !== 'connected' || candidates.length === 0) return;
+    if (!this.#host.connection.isOpen || candidates.length === 0) return;
     const placed = candidates.filter(({ cursor }) => cursor !== undefined);
     this.#cursor = placed.sort((a, b) => a.seq - b.seq)[0]?.cursor;
     this.#phase = 'asked';

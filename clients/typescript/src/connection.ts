@@ -35,6 +35,8 @@ export interface ConnectionOptions {
 }
 
 interface Listener {
+  /** A new socket takes requests. They follow its token without waiting for the answer to that. */
+  opened(): void;
   state(state: ConnectionState): void;
   frame(frame: Frame, text: string): void;
   /** The lease has run out, is still out, or is back. */
@@ -72,6 +74,7 @@ export class Connection {
   readonly #explained = new Set<string>();
   #state: ConnectionState = 'connecting';
   #socket: Socket | undefined;
+  #isOpen = false;
   #sentToken: string | undefined;
   /** One that came while the socket was being opened with the last. */
   #unsentToken: string | undefined;
@@ -107,9 +110,14 @@ export class Connection {
     return this.#state;
   }
 
-  /** Does nothing while there is no connection: each new one is told everything afresh. */
+  /** It may be so a round trip before it is `connected`. */
+  get isOpen(): boolean {
+    return this.#isOpen;
+  }
+
+  /** Does nothing while no socket is open: each new one is told everything afresh. */
   send(request: Request): void {
-    if (this.#state === 'connected') this.#socket?.send(JSON.stringify(request));
+    if (this.#isOpen) this.#socket?.send(JSON.stringify(request));
   }
 
   /** Gives up on this replica, and tries the next after a random wait. */
@@ -170,8 +178,10 @@ export class Connection {
     this.#watchdog.start();
     socket.addEventListener('open', () => {
       if (socket !== this.#socket) return;
+      this.#isOpen = true;
+      if (token !== undefined) this.send({ type: 'auth', token });
+      this.#listener.opened();
       if (token === undefined) this.#connected();
-      else socket.send(JSON.stringify({ type: 'auth', token } satisfies Request));
     });
     socket.addEventListener('message', ({ data }) => {
       this.lease.check(); // The application may hear of it, and close the client.
@@ -283,6 +293,7 @@ export class Connection {
   #abandonSocket(): void {
     const socket = this.#socket;
     this.#socket = undefined;
+    this.#isOpen = false;
     this.#watchdog.stop();
     this.lease.stop();
     socket?.close();

@@ -42,6 +42,7 @@ export class Lantern {
   constructor(options: LanternOptions) {
     this.#options = options;
     const connection = new Connection(options, {
+      opened: () => this.#startAfresh(),
       state: (state) => this.#entered(state),
       frame: (frame, text) => this.#receive(frame, text),
       lease: () => {
@@ -115,15 +116,19 @@ export class Lantern {
     return handle(topic, subscriber, () => channel.remove(subscriber));
   }
 
-  #entered(state: ConnectionState): void {
-    Object.assign(this, { state });
-    const lost = state === 'connecting' ? [...this.#homes.keys()] : [];
+  #startAfresh(): void {
     this.#homes.clear();
     this.#unwatched.clear();
     this.#leaving.clear();
-    // Every channel is up to date before the application hears anything.
     for (const channel of this.#channels.values()) channel.restart();
+  }
+
+  #entered(state: ConnectionState): void {
+    Object.assign(this, { state });
+    const lost = state === 'connecting' ? [...this.#homes.keys()] : [];
+    // Every channel is up to date before the application hears anything.
     if (state === 'connected') this.#retryRefused();
+    else this.#startAfresh();
     for (const channel of this.#channels.values()) channel.settle();
     for (const home of lost)
       notify(this.#options.onStatus, { home, state: 'cut_off', lagMs: null });

@@ -129,9 +129,10 @@ test('authenticates before it subscribes, and renews before the token expires', 
   const { lantern, accepted, idle, handlers } = scene(t, { token: async () => jwt(20) });
   lantern.subscribe(TOPIC, handlers);
   const socket = await accepted();
-  deepEqual(socket.requests(), [{ type: 'auth', token: jwt(20) }]);
+  deepEqual(socket.requests(), [{ type: 'auth', token: jwt(20) }, subscribe()]);
+  equal(lantern.state, 'connecting');
   socket.say(AUTHED);
-  deepEqual(socket.requests(), [subscribe()]);
+  equal(lantern.state, 'connected');
   await idle(socket, 9);
   deepEqual(socket.requests(), []);
   await idle(socket, 7);
@@ -141,6 +142,19 @@ test('authenticates before it subscribes, and renews before the token expires', 
   );
   socket.say(AUTHED);
   deepEqual(socket.requests(), []);
+});
+
+test('what was asked of a socket that closed before `authed` is asked afresh', async (t) => {
+  const { lantern, accepted, handlers } = scene(t, { token: () => jwt(3_600) });
+  const first = lantern.subscribe(TOPIC, handlers);
+  const refusing = await accepted();
+  first.close();
+  const second = lantern.subscribe(TOPIC, handlers);
+  refusing.hangUp(1013);
+  const socket = await accepted();
+  deepEqual(socket.requests().slice(1), [subscribe()]);
+  socket.say(AUTHED, { type: 'subscribed', topic: TOPIC, epoch: 'e', seq: 4, head: 4 });
+  equal(second.cursor, 'e-4');
 });
 
 test('reuses its token on a reconnect, unless the replica refused it', async (t) => {
