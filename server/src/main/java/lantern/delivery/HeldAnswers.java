@@ -5,10 +5,13 @@ import java.util.List;
 
 /**
  * A returning viewer's first answers, while they wait to share a write with its replay. Most of its
- * cursors lack nothing and can be answered at once, and the others need a read.
+ * cursors lack nothing and can be answered at once, and the others need a read or a head.
  */
 final class HeldAnswers {
   private static final int MAX_FRAMES = 8;
+
+  /** A review has come by, so they go in the next turn. */
+  boolean isOverdue;
 
   private final List<Frame> frames = new ArrayList<>();
 

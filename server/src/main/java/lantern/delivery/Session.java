@@ -77,7 +77,7 @@ public final class Session extends Bag.Member {
   /** It was asked before any request that is waiting. */
   private boolean owesRoundTrip;
 
-  /** Until anything else is sent, the replay comes, or the next review. Nothing overtakes them. */
+  /** Until anything else is sent, all are answered, or the next review. Nothing overtakes them. */
   private @Nullable HeldAnswers held;
 
   Session(Delivery delivery, Bag<Session> round, Outlet outlet, long nowNanos) {
@@ -154,6 +154,7 @@ public final class Session extends Bag.Member {
     if (flow == Flow.BLOCKED) dropPages();
     // A head that was fetched is kept only for as long as someone asks for it.
     if (requests.size() > 0) requests.forEachSubscribe(subscriptions::fetchHead);
+    if (held != null) held.isOverdue = true;
     if (behind > 0
         || held != null
         || statuses.hasNews(delivery.feeds.stateChanges(), nowNanos)
@@ -166,16 +167,24 @@ public final class Session extends Bag.Member {
   /** Returns whether it wants another. */
   boolean takeTurn(long nowNanos) {
     if (!canSend()) return false;
-    if (held != null) releaseHeld();
-    else if (requests.size() > 0 && !awaitsReview && behind == 0) held = new HeldAnswers();
+    if (requests.size() > 0 && held == null && !awaitsReview && behind == 0)
+      held = new HeldAnswers();
     if (owesRoundTrip) send(Frame.Unsubscribed.ROUND_TRIP);
     owesRoundTrip = false;
     if (requests.size() > 0) subscriptions.answerRequests(nowNanos);
     while (hasDue() && hasRoom()) takeDue().serve(nowNanos);
-    boolean goesOnHolding = held != null && !paging.isIdle() && !hasDue() && requests.size() == 0;
-    if (!goesOnHolding) endTurn(nowNanos);
+    if (!goesOnHolding()) endTurn(nowNanos);
     flush();
-    return canSend() && (hasDue() || (requests.size() > 0 && subscriptions.canAnswerRequest()));
+    return canSend() && hasMoreNow();
+  }
+
+  private boolean hasMoreNow() {
+    return hasDue() || (requests.size() > 0 && subscriptions.canAnswerRequest());
+  }
+
+  /** A head or a page is on its way, and will bring a write of its own. */
+  private boolean goesOnHolding() {
+    return held != null && !held.isOverdue && !isLive() && !hasMoreNow();
   }
 
   private void endTurn(long nowNanos) {

@@ -162,6 +162,44 @@ class TurnsTest {
   }
 
   @Test
+  void anAnswerWaitsForASlowReplayOnlyUntilTheNextReview() {
+    var reader = awaitingAReplay();
+    scene.pass(500);
+    assertEquals(List.of("subscribed 0 of 0"), reader.take().subList(0, 1));
+  }
+
+  @Test
+  void anAnswerThatWaitsHoldsUpNoEventAndNoRoundTripAndGoesBeforeThem() {
+    var reader = awaitingAReplay();
+    var asker = awaitingAReplay();
+    asker.session.answerRoundTrip();
+    assertEquals(List.of("subscribed 0 of 0", "unsubscribed"), asker.take().subList(0, 2));
+    topics.publish(BOARD, 1);
+    assertEquals(List.of("subscribed 0 of 0", "1"), reader.take().subList(0, 2));
+  }
+
+  @Test
+  void roundTripsKeepTheirPlacesAmongRequests() {
+    var reader = scene.following(BOARD);
+    reader.session.answerRoundTrip();
+    reader.session.say(new Frame.Ping());
+    reader.session.answerRoundTrip();
+    reader.session.answerRoundTrip();
+    assertEquals(List.of("unsubscribed", "ping", "unsubscribed", "unsubscribed"), reader.take());
+  }
+
+  /** It lacks nothing of one topic, and the read for its other has yet to end. */
+  private Scene.Reader awaitingAReplay() {
+    if (topics.headOf(OTHER).seq() == 0) topics.publish(OTHER, 3);
+    topics.holdReads();
+    var reader = scene.reader();
+    reader.session.subscribe(BOARD, scene.after(BOARD, 0));
+    reader.session.subscribe(OTHER, scene.after(OTHER, 1));
+    assertEquals(List.of(), reader.take());
+    return reader;
+  }
+
+  @Test
   void liveDeliveryOvertakesAStormOfReplays() {
     topics.publish(OTHER, 50);
     var stayed = scene.following(BOARD);
