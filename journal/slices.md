@@ -85,7 +85,7 @@ A cursor can still wait for its own connection's window, or for the port's. Givi
 cursor's age would be exact, but a replica would have to remember how far each lane had expired at
 every past moment. Sending every first read at once would make pages only to drop them. So a cursor
 that has waited half a second gets a read of one event, and events outlive `retention` by 1.5 s, of
-the 5 s that the promise allows.
+the 5 s that the promise allows. That proved [not to be enough](one-view-of-a-cursor.md).
 
 ## What it cost
 
