@@ -137,6 +137,7 @@ final class Rig {
     Fitness fitness = Fitness.WELL;
     final WatchLimit watches = new WatchLimit(MAX_TOPICS);
     boolean canPublish = true;
+    boolean keepsItsLane = true;
     boolean isFrozen;
     int publishes;
 
@@ -161,7 +162,7 @@ final class Rig {
               this::publish,
               _ -> canPublish,
               () -> fitness,
-              _ -> fitness != Fitness.NOT_READY,
+              _ -> keepsItsLane && fitness != Fitness.NOT_READY,
               List::of,
               _ -> {});
       this.service = new GatewayService(source, () -> {}, nowNanos);

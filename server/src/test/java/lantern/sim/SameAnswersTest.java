@@ -21,9 +21,11 @@ import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
 
 /**
- * Gives the same cursors to a well replica and to a troubled gateway, and compares the answers.
+ * Gives the same cursors to a well replica and to a troubled taker of slices, and compares the
+ * answers. By the seed, that is a gateway of a small region, a gateway of two columns, or a replica
+ * in one of them.
  *
- * <p>The replica is asked twice, just before and just after the gateway, since a cursor's fate may
+ * <p>The replica is asked twice, just before and just after the taker, since a cursor's fate may
  * change in between. {@code -Dseeds=N} runs more seeds.
  */
 class SameAnswersTest {
@@ -37,16 +39,17 @@ class SameAnswersTest {
 
   @Test
   void throughResetsExpiryEpochsLoadAndMoves() {
-    LongStream.rangeClosed(1, Long.getLong("seeds", 8)).parallel().forEach(this::run);
+    LongStream.rangeClosed(1, Long.getLong("seeds", 9)).parallel().forEach(this::run);
     for (var kind : List.of("SUBSCRIBED", "EXPIRED", "REQUESTED", "UNKNOWN_CURSOR")) {
       assertTrue(equalAnswers.getOrDefault(kind, 0L) >= 100, "compared: " + equalAnswers);
     }
   }
 
   private void run(long seed) {
-    var settings = Settings.of(1, 3).withLanes(2).withRetention(ofSeconds(4), ofMinutes(30));
+    var shape = seed % 3 == 0 ? Settings.of(1, 3) : Settings.of(1, 4).inColumns();
+    var settings = shape.withLanes(2).withRetention(ofSeconds(4), ofMinutes(30));
     try (var world = World.running(settings, seed)) {
-      var trial = new Trial(world);
+      var trial = new Trial(world, seed % 3 == 2);
       for (int round = 0; round < 12; round++) trial.round();
       world.runFor(ofSeconds(10));
       trial.probes.forEach(probe -> compare(probe, world, "seed " + seed + ": " + probe));
@@ -56,7 +59,7 @@ class SameAnswersTest {
   private void compare(Probe probe, World world, String story) {
     var before = probe.before.answer;
     var after = probe.after.answer;
-    var answer = probe.onGateway.answer;
+    var answer = probe.onTaker.answer;
     assertNotEquals(null, answer, story);
     if (answer.head() == null || before.head() == null || after.head() == null) return;
     var cursor = probe.cursor;
@@ -77,12 +80,11 @@ class SameAnswersTest {
     }
   }
 
-  private record Probe(
-      Topic topic, Cursor cursor, Visitor before, Visitor onGateway, Visitor after) {
+  private record Probe(Topic topic, Cursor cursor, Visitor before, Visitor onTaker, Visitor after) {
     @Override
     public String toString() {
       return "%s at %s got %s, between %s and %s"
-          .formatted(topic, cursor, onGateway.answer, before.answer, after.answer);
+          .formatted(topic, cursor, onTaker.answer, before.answer, after.answer);
     }
   }
 
@@ -93,18 +95,21 @@ class SameAnswersTest {
 
     private final World world;
     private final Machine home;
-    private final Machine replica;
-    private final GatewayHost gateway;
+    private final Host taker;
     private final List<Topic> topics;
     private final List<Issued> issued = new ArrayList<>();
 
-    Trial(World world) {
+    Trial(World world, boolean isReplica) {
       this.world = world;
       this.home = world.in(0).getFirst();
-      this.replica = world.in(1).getFirst();
-      this.gateway = world.addGateway(replica.region);
-      this.topics = world.topics.stream().filter(it -> it.home().equals(home.region)).toList();
-      world.view(topics.subList(0, 2), List.of(gateway));
+      var last = world.in(1).getLast();
+      this.taker = isReplica ? last : world.addGateway(last.region);
+      this.topics =
+          world.topics.stream()
+              .filter(it -> it.home().equals(home.region))
+              .filter(taker.running().upstream()::takes)
+              .toList();
+      world.view(topics.subList(0, 2), List.of(taker));
       world.settle();
       topics.forEach(this::publish);
     }
@@ -127,7 +132,7 @@ class SameAnswersTest {
     }
 
     private Runnable trouble() {
-      var port = gateway.running().topics();
+      var port = taker.running().topics();
       switch (world.random.nextInt(6)) {
         case 0 -> {
           var tap = port.tap(_ -> {});
@@ -139,17 +144,17 @@ class SameAnswersTest {
           return () -> port.backlog(-1 << 30);
         }
         case 2 -> {
-          var used = gateway.upstream();
-          return used == null ? () -> {} : world.cut(List.of(gateway), List.of(used));
+          var used = taker.running().upstream().report(taker.nowNanos()).replica();
+          return world.cut(List.of(taker), used.map(world::machine).stream().toList());
         }
         case 3 -> {
-          var paths = world.in(1).stream().map(one -> world.wires.path(one, gateway)).toList();
+          var paths = world.in(1).stream().map(one -> world.wires.path(one, taker)).toList();
           paths.forEach(path -> path.extraNanos = ofMillis(150).toNanos());
           return () -> paths.forEach(path -> path.extraNanos = 0);
         }
         case 4 -> {
-          gateway.running().pause();
-          return gateway.running()::resume;
+          taker.running().pause();
+          return taker.running()::resume;
         }
         default -> {
           var backup = home.snapshot();
@@ -177,16 +182,22 @@ class SameAnswersTest {
 
     private void probe(Issued one) {
       var start = new Start.After(one.cursor);
+      int lane = one.topic.lane(world.topology).number();
+      var replica =
+          world.in(1).stream()
+              .filter(it -> world.topology.presumedColumn(it.id).keeps(lane))
+              .findFirst()
+              .orElseThrow();
       var before = new Visitor(replica).ask(one.topic, start);
       world.time.after(
           BEFORE.toNanos(),
           () -> {
-            // A frozen gateway cannot know when a cursor reached its socket.
-            if (gateway.running().isPaused()) return;
-            var onGateway = new Visitor(gateway).ask(one.topic, start);
+            // A frozen process cannot know when a cursor reached its socket.
+            if (taker.running().isPaused()) return;
+            var onTaker = new Visitor(taker).ask(one.topic, start);
             var after = new Visitor(replica);
             world.time.after(AFTER.toNanos(), () -> after.ask(one.topic, start));
-            probes.add(new Probe(one.topic, one.cursor, before, onGateway, after));
+            probes.add(new Probe(one.topic, one.cursor, before, onTaker, after));
           });
     }
   }
