@@ -1,13 +1,11 @@
 package lantern.consensus;
 
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import lantern.cluster.ReplicaId;
 import lantern.log.Entry;
 import lantern.peer.WireReader;
@@ -89,12 +87,10 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences)
         && incarnation.joinToken() == voter.joinToken;
   }
 
-  /** The highest value that a majority of the voters reach. */
-  <T extends Comparable<T>> T reachedByMajority(Function<ReplicaId, T> value) {
-    var values = new ArrayList<T>(voters.size());
-    for (var id : voters.keySet()) values.add(value.apply(id));
-    values.sort(Collections.reverseOrder());
-    return values.get(majority() - 1);
+  boolean holdsForMajority(Predicate<ReplicaId> test) {
+    int count = 0;
+    for (var id : voters.keySet()) if (test.test(id)) count++;
+    return count >= majority();
   }
 
   Configuration with(ReplicaId id, Voter voter) {
