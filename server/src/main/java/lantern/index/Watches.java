@@ -72,7 +72,8 @@ final class Watches {
 
   /** With room for at least half as many again, so that the cost is spread over those. */
   private void markAfresh() {
-    maybeWatched = new long[2 * Integer.highestOneBit(byDigestHigh.size() * 3 / 2 / TOPICS_PER_WORD + 1)];
+    maybeWatched =
+        new long[2 * Integer.highestOneBit(byDigestHigh.size() * 3 / 2 / TOPICS_PER_WORD + 1)];
     marks = 0;
     byDigestHigh.keySet().forEach((long digestHigh) -> mark(digestHigh));
   }

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,7 +28,7 @@ import lantern.peer.WireReader;
 final class Acceptor {
   /** Takes each connection that has been admitted. */
   interface Sink {
-    Consumer<byte[]> framesOf(Connection connection, Greeting greeting);
+    Consumer<ByteBuffer> framesOf(Connection connection, Greeting greeting);
 
     void opened(Connection connection, Greeting greeting);
   }
@@ -130,9 +131,9 @@ final class Acceptor {
       Channel channel, ByteBuf firstBytes, boolean isGateway, Future<?> deadline) {
     channels.tls.ifPresent(
         peerTls -> channel.pipeline().addLast(peerTls.accepting(channel.alloc())));
-    Consumer<byte[]> firstFrame =
+    Consumer<ByteBuffer> firstFrame =
         frame -> {
-          var greeting = Greeting.decode(frame);
+          var greeting = Greeting.decode(Receiver.copyOf(frame));
           checkFormat(channel, greeting);
           String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
           if (!channels.isOfCluster(greeting, host)) {
@@ -151,7 +152,7 @@ final class Acceptor {
   }
 
   private Connection answer(
-      Channel channel, Greeting greeting, Function<Connection, Consumer<byte[]>> framesOf) {
+      Channel channel, Greeting greeting, Function<Connection, Consumer<ByteBuffer>> framesOf) {
     var connection = channels.newConnection(greeting.from());
     channels.attach(channel, connection, framesOf.apply(connection));
     connection.connected(channel);

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -64,7 +65,7 @@ final class Channels {
     return channel.pipeline().get(SslHandler.class).engine().getSession();
   }
 
-  void attach(Channel channel, Connection connection, Consumer<byte[]> frames) {
+  void attach(Channel channel, Connection connection, Consumer<ByteBuffer> frames) {
     Sockets.tune(channel);
     connection.attach(channel);
     channel
@@ -86,7 +87,7 @@ final class Channels {
             });
   }
 
-  Receiver receiver(Channel channel, Consumer<byte[]> firstFrame) {
+  Receiver receiver(Channel channel, Consumer<ByteBuffer> firstFrame) {
     return new Receiver(
         Greeting.MAX_BYTES,
         firstFrame,

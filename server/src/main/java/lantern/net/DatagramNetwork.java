@@ -112,7 +112,8 @@ final class DatagramNetwork implements Datagrams {
   }
 
   /** A datagram brings on a turn, and so a flush. Other frames may need an answer without one. */
-  void receive(Connection connection, byte[] frame) {
+  void receive(Connection connection, ByteBuffer view) {
+    byte[] frame = Receiver.copyOf(view);
     sessions.receiveFrame(connection, frame, System.nanoTime());
     if (Signal.isCarried(frame)) return;
     flush();

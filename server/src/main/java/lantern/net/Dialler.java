@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
 import lantern.cluster.ReplicaId;
@@ -38,7 +39,10 @@ final class Dialler {
    * @param greeted runs once frames may be sent; if they never may, the connection closes
    */
   void dial(
-      Connection connection, @Nullable Service service, Consumer<byte[]> frames, Runnable greeted) {
+      Connection connection,
+      @Nullable Service service,
+      Consumer<ByteBuffer> frames,
+      Runnable greeted) {
     var greeting =
         new Greeting(self, connection.peer(), channels.cluster, Optional.ofNullable(service));
     if (!hasDialled) {
@@ -62,7 +66,7 @@ final class Dialler {
       InetSocketAddress address,
       Connection connection,
       Greeting greeting,
-      Consumer<byte[]> frames,
+      Consumer<ByteBuffer> frames,
       Runnable greeted) {
     if (connection.isClosed()) return;
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
@@ -94,20 +98,21 @@ final class Dialler {
   }
 
   /** Passes frames on once the first has shown that the peer is of this cluster. */
-  private Consumer<byte[]> afterAnswer(
-      InetSocketAddress address, Connection connection, Consumer<byte[]> frames) {
+  private Consumer<ByteBuffer> afterAnswer(
+      InetSocketAddress address, Connection connection, Consumer<ByteBuffer> frames) {
     return new Consumer<>() {
       private boolean isAnswered;
 
       @Override
-      public void accept(byte[] frame) {
+      public void accept(ByteBuffer frame) {
         if (isAnswered) {
           frames.accept(frame);
           return;
         }
         isAnswered = true;
         String where = address.getHostString() + ":" + address.getPort();
-        if (!channels.isOfCluster(Greeting.decode(frame), where)) connection.close();
+        if (!channels.isOfCluster(Greeting.decode(Receiver.copyOf(frame)), where))
+          connection.close();
       }
     };
   }

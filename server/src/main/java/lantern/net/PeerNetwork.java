@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,7 +21,8 @@ import lantern.peer.Service;
 public final class PeerNetwork implements Network, Datagrams {
   /** Takes each frame and datagram that arrives. */
   public interface Inbox {
-    void receive(Service service, Link link, byte[] frame);
+    /** The frame is good only until this returns. */
+    void receive(Service service, Link link, ByteBuffer frame);
 
     void receive(ReplicaId from, byte[] datagram);
   }
@@ -122,7 +124,7 @@ public final class PeerNetwork implements Network, Datagrams {
 
   private final class Accepted implements Acceptor.Sink {
     @Override
-    public Consumer<byte[]> framesOf(Connection connection, Greeting greeting) {
+    public Consumer<ByteBuffer> framesOf(Connection connection, Greeting greeting) {
       if (greeting.isForDatagrams()) return frame -> datagrams.receive(connection, frame);
       var link = new Link(connection);
       var service = greeting.service().orElseThrow();

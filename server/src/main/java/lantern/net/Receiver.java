@@ -3,24 +3,34 @@ package lantern.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import lantern.peer.WireReader;
 
-/** The receiving half of a pipe: cuts the bytes into frames, each led by its length. */
+/**
+ * The receiving half of a pipe: cuts the bytes into frames, each led by its length. A frame is a
+ * view of the socket's buffer, and is good only until its sink returns.
+ */
 final class Receiver extends ByteToMessageDecoder {
   private final Consumer<Throwable> failed;
   private int maxFrameBytes;
-  private Consumer<byte[]> sink;
+  private Consumer<ByteBuffer> sink;
 
-  Receiver(int maxFrameBytes, Consumer<byte[]> sink, Consumer<Throwable> failed) {
+  Receiver(int maxFrameBytes, Consumer<ByteBuffer> sink, Consumer<Throwable> failed) {
     this.maxFrameBytes = maxFrameBytes;
     this.sink = sink;
     this.failed = failed;
   }
 
+  static byte[] copyOf(ByteBuffer frame) {
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(bytes);
+    return bytes;
+  }
+
   /** From the next frame on. */
-  void redirect(int maxFrameBytes, Consumer<byte[]> sink) {
+  void redirect(int maxFrameBytes, Consumer<ByteBuffer> sink) {
     this.maxFrameBytes = maxFrameBytes;
     this.sink = sink;
   }
@@ -33,8 +43,8 @@ final class Receiver extends ByteToMessageDecoder {
         throw new WireReader.Malformed("it is not a Lantern replica, or only one end uses TLS");
       }
       if (in.readableBytes() < Integer.BYTES + length) return;
-      byte[] frame = new byte[length];
-      in.skipBytes(Integer.BYTES).readBytes(frame);
+      var frame = in.nioBuffer(in.readerIndex() + Integer.BYTES, length);
+      in.skipBytes(Integer.BYTES + length);
       sink.accept(frame);
     }
   }

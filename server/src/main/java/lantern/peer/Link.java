@@ -102,12 +102,16 @@ public final class Link {
   }
 
   /** Whether a frame only shows that the peer lives, so that no turn need follow it. */
-  public boolean isOnlySignOfLife(byte[] frame) {
-    return frame.length == HEAD_BYTES && isUp();
+  public boolean isOnlySignOfLife(ByteBuffer frame) {
+    return frame.remaining() == HEAD_BYTES && isUp();
   }
 
-  /** The edge hands over each frame that arrives. */
   public void deliver(byte[] frame, Endpoint endpoint, long nowNanos) {
+    deliver(ByteBuffer.wrap(frame), endpoint, nowNanos);
+  }
+
+  /** The edge hands over each frame that arrives. No endpoint may keep its reader. */
+  public void deliver(ByteBuffer frame, Endpoint endpoint, long nowNanos) {
     try {
       var in = new WireReader(frame);
       boolean wasUp = isUp();

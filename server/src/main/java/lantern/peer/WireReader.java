@@ -36,7 +36,12 @@ public final class WireReader {
   private final ByteBuffer in;
 
   public WireReader(byte[] message) {
-    this.in = ByteBuffer.wrap(message);
+    this(ByteBuffer.wrap(message));
+  }
+
+  /** Nothing that is read from it keeps a hold on the buffer. */
+  WireReader(ByteBuffer message) {
+    this.in = message;
   }
 
   /**

@@ -8,6 +8,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ScheduledFuture;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -87,7 +88,7 @@ final class CoreThread {
   }
 
   /** Hands a link's frame to its endpoint, on the core thread. */
-  void deliver(Link link, byte[] frame, Endpoint endpoint) {
+  void deliver(Link link, ByteBuffer frame, Endpoint endpoint) {
     boolean needsTurn = !link.isOnlySignOfLife(frame);
     guarded(nowNanos -> link.deliver(frame, endpoint, nowNanos));
     if (needsTurn) wake();

@@ -1,5 +1,6 @@
 package lantern.server;
 
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -81,8 +82,8 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
   }
 
   @Override
-  public void receive(Service service, Link link, byte[] frame) {
-    receivedBytes.add(frame.length);
+  public void receive(Service service, Link link, ByteBuffer frame) {
+    receivedBytes.add(frame.remaining());
     thread.deliver(link, frame, core);
   }
 

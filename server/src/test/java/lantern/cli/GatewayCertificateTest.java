@@ -11,6 +11,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -120,7 +121,7 @@ class GatewayCertificateTest {
     var inbox =
         new PeerNetwork.Inbox() {
           @Override
-          public void receive(Service service, Link link, byte[] frame) {
+          public void receive(Service service, Link link, ByteBuffer frame) {
             admitted.add(service);
           }
 

@@ -7,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -39,7 +40,7 @@ final class Loopback implements AutoCloseable {
     var inbox =
         new PeerNetwork.Inbox() {
           @Override
-          public void receive(Service service, Link link, byte[] frame) {
+          public void receive(Service service, Link link, ByteBuffer frame) {
             link.close();
           }
 
