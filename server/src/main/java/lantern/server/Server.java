@@ -108,7 +108,7 @@ public final class Server {
   public static void run(Config config, ReplicaId self, Path data, Optional<String> bindHost)
       throws IOException, InterruptedException {
     prepareProcess();
-    Heap.growInBackground();
+    Heap.growInBackground(config.replicas().size());
     var server = new Server(config, self, data, bindHost);
     Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
     LOG.log(System.Logger.Level.INFO, "{0} started on {1}", self, data);

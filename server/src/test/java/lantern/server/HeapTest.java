@@ -9,13 +9,18 @@ class HeapTest {
 
   @Test
   void aSmallHeapIsLeftToGrowByItself() {
-    assertEquals(0, Heap.bytesToTouch(205 * MIB));
-    assertEquals(0, Heap.bytesToTouch(2048 * MIB));
+    assertEquals(0, Heap.bytesToTouch(40, 205 * MIB));
+    assertEquals(0, Heap.bytesToTouch(40, 2048 * MIB));
+  }
+
+  @Test
+  void soIsAnyHeapInASmallCluster() {
+    assertEquals(0, Heap.bytesToTouch(15, 3277 * MIB));
   }
 
   @Test
   void aLargeHeapStartsAtOneGibibyteHoweverLargeItMayGrow() {
-    assertEquals(1024 * MIB, Heap.bytesToTouch(3277 * MIB));
-    assertEquals(1024 * MIB, Heap.bytesToTouch(30_000 * MIB));
+    assertEquals(1024 * MIB, Heap.bytesToTouch(40, 3277 * MIB));
+    assertEquals(1024 * MIB, Heap.bytesToTouch(40, 30_000 * MIB));
   }
 }
