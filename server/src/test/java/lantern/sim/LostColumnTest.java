@@ -11,10 +11,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import lantern.cluster.LaneId;
 import lantern.cluster.Layout;
 import lantern.consensus.Retention;
+import lantern.publish.Draft;
 import lantern.publish.Outcome;
 import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
@@ -110,16 +112,22 @@ class LostColumnTest {
       world.runFor(ofSeconds(40));
       keepers.forEach(Machine::wipe);
       long seq = publish(topic);
-      world.author.fields = 600;
-      for (int i = 0; i < 150; i++) publish(topic);
+      // A minute of the capped link, in events that do not compress.
+      for (int i = 0; i < 180; i++) {
+        byte[] noise = new byte[20_000];
+        world.random.nextBytes(noise);
+        world.publish(home, List.of(new Draft(topic, noise, null, OptionalLong.empty())));
+      }
       Runnable lift = Bottleneck.cap(world, world.in(0), world.in(1), 60_000);
 
       keepers.forEach(Machine::start);
 
-      world.runFor(RETENTION.plusSeconds(10));
       var index = keepers.getFirst().process.lane(lane).index();
+      long position = world.judge.newest(topic).event(topic, seq).position();
+      world.runUntil("it has the event", () -> index.appliedThrough() >= position);
+
+      world.runFor(RETENTION.plusSeconds(5));
       assertFalse(index.isWhole());
-      assertTrue(index.appliedThrough() >= world.judge.newest(topic).event(topic, seq).position());
       assertFalse(world.judge.hasExpired(topic, seq));
       lift.run();
       assertTrue(world.settle().runFor(RETENTION.plusSeconds(3)).judge.hasExpired(topic, seq));

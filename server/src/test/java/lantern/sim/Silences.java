@@ -11,7 +11,7 @@ import lantern.cluster.Region;
 /**
  * Knows which paths have fallen silent, and which replicas have failed. A path is silent when what
  * was due on it is 300 ms late, or 120 ms if its sender's whole region is quiet or a neighbour has
- * lost the sender. Between regions only the network's silence counts, so a pause excuses nothing.
+ * lost the sender. Between regions it takes a fault of the network too, so a pause excuses nothing.
  */
 final class Silences {
   /** A sender that cannot be told to stop goes on for this long, and a trip's time. */
@@ -22,6 +22,9 @@ final class Silences {
 
   private static final long SILENCE_NANOS = MILLISECONDS.toNanos(300);
   private static final long WITNESSED_SILENCE_NANOS = MILLISECONDS.toNanos(120) - SURVEY_NANOS;
+
+  /** The fastest beat, and 120 ms more. */
+  private static final long BEAT_MISSED_NANOS = MILLISECONDS.toNanos(25) + WITNESSED_SILENCE_NANOS;
 
   /** A choked link may bring other lanes, and none of one lane's four adverts a second. */
   private static final long LANE_SILENCE_NANOS = MILLISECONDS.toNanos(3900);
@@ -49,6 +52,7 @@ final class Silences {
   private final long[][] faultUntilNanos;
   private final long[][] silentUntilNanos;
   private final long[] lostToNeighbourAtNanos;
+  private final long[] justCutOffAtNanos;
   private final long[] failedAtNanos;
   private final long[] frozenAtNanos;
   private final long[] diedAtNanos;
@@ -65,6 +69,7 @@ final class Silences {
     this.faultUntilNanos = new long[machines][machines];
     this.silentUntilNanos = new long[machines][machines];
     this.lostToNeighbourAtNanos = new long[machines];
+    this.justCutOffAtNanos = new long[machines];
     this.failedAtNanos = new long[machines];
     this.frozenAtNanos = new long[machines];
     this.diedAtNanos = new long[machines];
@@ -173,6 +178,8 @@ final class Silences {
       if (lateNanos <= SILENCE_NANOS || from.equals(to) || !isTroubled(to.region)) return;
       silentUntilNanos[from.number][to.number] = nowNanos;
       if (to.isUp()) lostToNeighbourAtNanos[from.number] = nowNanos;
+      if (world.wires.path(from, to).cuts > 0 && quietNanos < 2 * LEASE_NANOS)
+        justCutOffAtNanos[from.number] = nowNanos;
       return;
     }
     long regionQuietNanos = nowNanos - regionHeardAtNanos[regionOf[from.number]][to.number];
@@ -180,7 +187,11 @@ final class Silences {
     boolean isSilent =
         quietNanos > (isReportedGone ? WITNESSED_SILENCE_NANOS : SILENCE_NANOS)
             || regionQuietNanos > WITNESSED_SILENCE_NANOS;
-    if (isSilent && isFaulty(from, to)) {
+    // A neighbour that the network has just cut off reports the sender gone, whatever its link
+    // does.
+    boolean isLateAndCutOff =
+        quietNanos > BEAT_MISSED_NANOS && nowNanos - justCutOffAtNanos[from.number] < SILENCE_NANOS;
+    if ((isSilent && isFaulty(from, to)) || isLateAndCutOff) {
       silentUntilNanos[from.number][to.number] = toldAtNanos(from, to);
     }
   }
