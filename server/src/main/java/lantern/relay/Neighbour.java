@@ -15,13 +15,17 @@ final class Neighbour {
   private final Status status;
   private final Map<LaneId, Peer> lanes;
 
-  Neighbour(Link link, Status status) {
+  /**
+   * @param ownIds this replica's own object for each lane. Every lane looks itself up in every
+   *     neighbour 20 times a second, and the same object is found without comparing names.
+   */
+  Neighbour(Link link, Status status, Map<LaneId, LaneId> ownIds) {
     this.link = link;
     this.status = status;
     this.lanes = HashMap.newHashMap(status.lanes().size());
     for (var lane : status.lanes()) {
       var rank = new Peer.Rank(status.hearsMajority(), lane.fitness(), lane.turn(), link.peer());
-      lanes.put(lane.lane(), new Peer(link, rank, lane));
+      lanes.put(ownIds.getOrDefault(lane.lane(), lane.lane()), new Peer(link, rank, lane));
     }
   }
 
