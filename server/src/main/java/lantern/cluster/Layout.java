@@ -10,9 +10,7 @@ package lantern.cluster;
  */
 public record Layout(
     int twoColumnsFrom, int fourColumnsFrom, int wholeKeepers, int forwardingFrom, int forwarders) {
-  private static final int NEVER = Integer.MAX_VALUE;
-
-  public static final Layout DEFAULT = new Layout(NEVER, NEVER, 3, 16, 6);
+  public static final Layout DEFAULT = new Layout(16, 32, 3, 16, 6);
 
   int columns(int replicas) {
     if (replicas >= fourColumnsFrom) return 4;
