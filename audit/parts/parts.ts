@@ -1,6 +1,7 @@
 import type { Settings } from '../record.ts';
 import type { Stage } from '../stage.ts';
 import type { Blueprint } from '../world/blueprint.ts';
+import { LARGE_REGION, playColumns } from './columns.ts';
 import { playCrowd } from './crowd.ts';
 import { playExpiry } from './expiry.ts';
 import { playFaults } from './faults.ts';
@@ -63,6 +64,14 @@ export const PARTS = {
     },
     blueprint: USUAL,
     play: playGateways,
+  },
+  columns: {
+    settings: {
+      ...settings({ lisbon: 3, [LARGE_REGION]: 17 }),
+      gateways: gateways({ [LARGE_REGION]: 1 }),
+    },
+    blueprint: { ...USUAL, heapMib: 256 },
+    play: playColumns,
   },
   restore: {
     settings: {
@@ -127,4 +136,5 @@ export const SCHEDULE: PartName[][][] = [
     ['pressure', 'pressure-tls', 'repair'],
   ],
   [['crowd'], ['trees']],
+  [['columns']],
 ];

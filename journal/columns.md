@@ -1,0 +1,53 @@
+# Columns
+
+## The problem
+
+Every replica took, wrote and indexed the whole world's feed, 30 MB/s at the full load, though its viewers
+watch about a tenth of it. On 40 machines that left no slack: a storm took 24 s to clear, and one slow host
+cost seconds. With a fifth of the foreign feed, standing in for this design, the storm took under 5 s.
+
+The old way is 2733247, or any later commit with `Layout.DEFAULT` set to one column.
+
+## Options, by arithmetic
+
+| | As it was | 8 keep all | 8 columns of 5 | 4 columns of 10 |
+|---|---|---|---|---|
+| MB/s into a replica | 30 | 30; the others 8 | 10.5 | 13.3 |
+| Ten minutes on disk, GB | 18 | 18 | 5.4 | 7.2 |
+| 13 random deaths leave a lane with no keeper | never | 0.002% | 1.6% | 0.0001% |
+
+Eight that keep all would put every replay of a storm on those eight. Eight columns would need a replica
+to be promoted when one is lost. Four need no promotion, so only they were built.
+
+## Decisions
+
+**A client's route never changes.** The plan was to switch subscribers from the local index to slices when
+a lane was deleted. But the last release already admits a replica's certificate as a gateway's. So a new
+replica takes slices from its first moment, from old neighbours if need be, and deleting a lane is nothing
+to its own clients.
+
+**The folder stores a number from 0 to 3, and no count.** The column is that modulo the count, so growing
+from 31 to 32 only deletes. It is an empty file whose loss costs one copy, so the format did not change.
+
+**The config's guess at a column orders the pullers.** With the old order, the first keeper in each lane's
+list would have been anyone, and some would have pulled three lanes. Listing the presumed keepers first
+deals one lane each, and makes first contacts and donors keepers with no further code.
+
+**Old gateways need not go first.** A replica that one uses says so, and nobody deletes until it has gone.
+
+## What the first version got wrong
+
+- It gave a taker one source for each column. While a region went from four columns to two, the first
+  replica to restart found nobody with a whole column of the new kind. A taker now always splits the lanes
+  four ways.
+- It counted as keepers only those with a whole column. While a region went from two columns to four, the
+  last old replicas then saw too few, and `/stopz` never let them stop. It now counts lane by lane.
+- A home of the last release asks any three replicas of a region what they hold, and three cannot cover four
+  columns. So a replica answers for a lane that it does not keep with what that lane's puller last said.
+
+All three came from reading the operator's procedures against the code, or from the scenario written for
+the first. Random seeds never change the layout, and found none.
+
+## Measured
+
+MEASURED
