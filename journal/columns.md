@@ -44,9 +44,12 @@ deals one lane each, and makes first contacts and donors keepers with no further
   last old replicas then saw too few, and `/stopz` never let them stop. It now counts lane by lane.
 - A home of the last release asks any three replicas of a region what they hold, and three cannot cover four
   columns. So a replica answers for a lane that it does not keep with what that lane's puller last said.
+- A gateway took its own region's lanes from the columns too, and lost them with a column, though every
+  replica has them. They now have a source of their own.
 
-All three came from reading the operator's procedures against the code, or from the scenario written for
-the first. Random seeds never change the layout, and found none.
+The audit found the last. The others came from reading the operator's procedures against the code, or from
+the scenario written for the first. Random seeds found none: they never change the layout, and they judge
+progress only once the faults are over.
 
 ## Measured
 

@@ -123,7 +123,10 @@ final class Exposition {
   void sources(UpstreamReport upstream) {
     var replicas = new HashMap<Labels, Integer>();
     for (var source : upstream.sources()) {
-      var column = Labels.of("column", String.valueOf(source.column().number()));
+      var column =
+          Labels.of(
+              "column",
+              source.column().count() == 1 ? "any" : String.valueOf(source.column().number()));
       replicas.merge(
           column, source.spares().size() + (source.replica().isPresent() ? 1 : 0), Math::min);
     }

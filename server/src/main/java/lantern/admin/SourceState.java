@@ -1,6 +1,7 @@
 package lantern.admin;
 
 import java.util.List;
+import lantern.cluster.Column;
 import lantern.cluster.ReplicaId;
 import lantern.remote.UpstreamReport;
 import org.jspecify.annotations.Nullable;
@@ -8,15 +9,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a gateway, or a replica of another column, takes a column's lanes from.
  *
+ * @param column null for lanes that every replica keeps
  * @param replica null while it reaches none that serves them
  */
-public record SourceState(int column, @Nullable String replica, List<String> spares) {
+public record SourceState(@Nullable Integer column, @Nullable String replica, List<String> spares) {
   static List<SourceState> all(UpstreamReport report) {
     return report.sources().stream()
         .map(
             source ->
                 new SourceState(
-                    source.column().number(),
+                    source.column().equals(Column.ALL) ? null : source.column().number(),
                     source.replica().map(ReplicaId::name).orElse(null),
                     source.spares().stream().map(ReplicaId::name).toList()))
         .toList();

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -86,7 +87,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private Upstream(
       Parts parts,
       Taker taker,
-      List<LaneId> lanes,
+      List<Share> shares,
       List<ReplicaId> replicas,
       Supplier<Census> census,
       long nowNanos) {
@@ -97,15 +98,9 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
     for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
-    // Every keeper has one of the narrowest columns whole. So there are sources even while a new
-    // config file is rolled out, and the replicas differ on how many columns there are.
-    for (var column : Column.all(taker.columns() == 1 ? 1 : Column.MAX_COUNT)) {
-      var share =
-          new Share(taker, column, lanes.stream().filter(it -> column.keeps(it.number())).toList());
-      if (share.lanes().isEmpty()) continue;
+    for (var share : shares) {
       var candidates =
-          new Candidates(
-              replicas, id -> topology.presumedColumn(id).keeps(column.number()), parts.random);
+          new Candidates(replicas, id -> share.isKeptBy(topology.presumedColumn(id)), parts.random);
       var failover = new Failover(share, candidates, parts.network, parts.random, nowNanos);
       sources.add(new Source(share, failover, mirror, census, parts.windowBytes));
       share.lanes().forEach(lane -> byLane.put(lane, sources.getLast()));
@@ -117,7 +112,12 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     var topology = parts.topology;
     var taker = new Taker(false, topology.columns(region).size());
     return new Upstream(
-        parts, taker, topology.lanes(), topology.replicas(region), census, nowNanos);
+        parts,
+        taker,
+        Share.all(taker, region, topology.lanes()),
+        topology.replicas(region),
+        census,
+        nowNanos);
   }
 
   /** Takes the other homes' lanes that this column does not keep. */
@@ -130,7 +130,12 @@ public final class Upstream implements Endpoint, Topics, Freshness {
             .toList();
     var taker = new Taker(true, own.count());
     return new Upstream(
-        parts, taker, lanes, topology.neighbours(self), () -> Census.NONE, nowNanos);
+        parts,
+        taker,
+        Share.all(taker, region, lanes),
+        topology.neighbours(self),
+        () -> Census.NONE,
+        nowNanos);
   }
 
   /** It reaches some replica, or did so a moment ago. Safe on any thread. */
@@ -152,8 +157,9 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   /** A gateway that reaches no replica is cut off. One that has lost only a column lags. */
   @Override
   public Standing of(Region home) {
-    var first = sources.getFirst().filter.asOfNanos(home);
-    return worstOf(new Standing(first, !isReady()), home);
+    var first = sources.stream().filter(source -> source.share.homes().contains(home)).findFirst();
+    var asOfNanos = first.map(source -> source.filter.asOfNanos(home)).orElse(OptionalLong.empty());
+    return worstOf(new Standing(asOfNanos, !isReady()), home);
   }
 
   /** The worse of that standing and those of the home's lanes that are taken. Any thread. */

@@ -114,6 +114,22 @@ class ColumnFaultTest {
     assertEquals(List.of(), viewer.resets);
   }
 
+  @Test
+  void aGatewayGoesOnServingItsOwnHomeWithoutAColumn() {
+    begin(Settings.of(1, 17));
+    var gateway = world.addGateway(region.getFirst().region);
+    var own = world.topics.stream().filter(topic -> !topics.contains(topic)).toList();
+    var viewer = world.view(own, List.of(gateway));
+    world.runFor(ofSeconds(3));
+
+    column(1).forEach(Machine::kill);
+    world.runFor(ofSeconds(5)).author.stop();
+    world.runFor(ofSeconds(1));
+
+    assertTrue(viewer.hasEverything());
+    assertEquals(Frame.State.LIVE, viewer.statuses.get(gateway.region).state());
+  }
+
   private void begin(Settings settings) {
     world = World.running(settings.with(LARGE), 1).runFor(ofSeconds(5));
     region = world.in(1);
