@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import lantern.cluster.LaneId;
@@ -67,17 +68,24 @@ class ColumnFaultTest {
     assertTrue(world.viewers.stream().allMatch(it -> it.resets.isEmpty() && it.connections == 1));
   }
 
+  /**
+   * Every puller is among them, with the first two in its line. Its heir must first notice the
+   * silence, and then needs one round trip to meet the home and one to subscribe. Columns may add
+   * 50 ms.
+   */
   @Test
   void thirteenOfFortyDieAndNobodyIsReset() {
     begin(Settings.of(1, 40).withLanes(4));
     var shuffled = new ArrayList<>(region);
     Collections.shuffle(shuffled, world.random);
+    shuffled.sort(Comparator.comparing(machine -> !pullsOrIsNext(machine)));
     var survivors = shuffled.subList(13, 40);
     survivors.forEach(machine -> world.view(topics, List.of(machine)));
     long usualMillis = worstLagMillis(survivors, 3);
     shuffled.subList(0, 13).forEach(Machine::cutPower);
     long moreMillis = worstLagMillis(survivors, 5) - usualMillis;
-    assertTrue(moreMillis <= 1000, moreMillis + " ms");
+    long oneWayNanos = world.wires.path(world.in(0).getFirst(), region.getFirst()).delayNanos;
+    assertTrue(moreMillis <= 400 + 4 * oneWayNanos / 1_000_000 + 50, moreMillis + " ms");
     assertNobodyIsResetOnceAllAreBack();
   }
 
@@ -136,6 +144,14 @@ class ColumnFaultTest {
     var home = world.in(0).getFirst();
     topics = world.topics.stream().filter(topic -> topic.home().equals(home.region)).toList();
     world.author.start(MILLISECONDS.toNanos(50));
+  }
+
+  private boolean pullsOrIsNext(Machine machine) {
+    return !machine.process.report().relay().feeds().isEmpty()
+        || world.topology.lanes(topics.getFirst().home()).stream()
+            .anyMatch(
+                lane ->
+                    world.topology.preferenceOrder(machine.region, lane).indexOf(machine.id) < 2);
   }
 
   private void assertNobodyIsResetOnceAllAreBack() {
