@@ -53,4 +53,24 @@ progress only once the faults are over.
 
 ## Measured
 
-MEASURED
+| | 2733247 | With columns |
+|---|---|---|
+| What the median replica of 20 takes in, of a foreign feed of which its viewers watch a twentieth | 1.08 | 0.62 |
+| Into a replica of 40 at the full load, on 40 machines, MB/s | 31 | 10.8 |
+
+The second row is one run each, and both were overloaded. [Performance](../docs/performance.md) has the rest.
+
+**The upgrade.** Regions of 3 and 16 and a gateway, with peer TLS, went from 2733247 one process at a time
+under 200 publishes a second. All 50,864 were acknowledged, and nobody was reset. Nothing was deleted while
+the old gateway ran, and every surplus lane was gone 10 s after its successor was ready.
+
+**Failures, in the simulator** (`ColumnFaultTest`), as the most that any taker's lag rose:
+
+| | ms |
+|---|---|
+| Its keeper dies | 20 |
+| It freezes, or is slow to apply | 283 and 383 |
+| 13 of 40 lose power, with a puller and its standby, on a link of 166 ms | 1,007 |
+
+The last is the relay's floor, and no cost of columns: 400 ms of silence, one round trip for the heir to
+meet the home, and one to subscribe. A second standby would save a round trip.
