@@ -28,7 +28,7 @@ final class Outbound {
   private static final double SKEW_MILLIS = 200;
 
   /** At least what control messages take of a link, each second. */
-  private static final double CONTROL_RATE = 100_000;
+  static final double CONTROL_RATE = 100_000;
 
   /** The link to one other region. */
   static final class Link {

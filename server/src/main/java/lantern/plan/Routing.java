@@ -6,10 +6,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
@@ -21,7 +23,6 @@ import lantern.peer.Link;
 import lantern.peer.WireReader;
 import lantern.plan.Plan.Bottleneck;
 import lantern.plan.Plan.Route;
-import lantern.wan.Egress;
 import lantern.wan.Priority;
 import lantern.wan.Wan;
 import lantern.wan.WanLink;
@@ -51,7 +52,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private final Topology topology;
   private final Channel neighbours;
   private final Meter meter;
-  private final Egress egress;
+  private final Wan wan;
   private final PlanCodec codec;
   private final Prober prober;
   private final Map<ReplicaId, Dated> surveys = new LinkedHashMap<>();
@@ -74,7 +75,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     this.topology = topology;
     this.neighbours = neighbours;
     this.meter = new Meter(region, topology, wan, nowNanos);
-    this.egress = wan.egress();
+    this.wan = wan;
     this.codec = new PlanCodec(topology);
     this.prober = new Prober(codec);
     this.planAtNanos =
@@ -169,7 +170,7 @@ public final class Routing implements Endpoint, Wan.Listener {
 
   private void survey(Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
     var pulled = feeds.get();
-    long shedRate = egress.isShedding() ? Survey.homeRate(pulled) : 0;
+    long shedRate = wan.egress().isShedding() ? Survey.homeRate(pulled) : 0;
     var survey = new Survey(meter.read(nowNanos), pulled, shedRate, prober.delayMicros());
     heard = List.copyOf(survey.inflows().keySet());
     if (!isDue(survey.isCongested(), surveyedAtNanos, nowNanos)) return;
@@ -282,6 +283,17 @@ public final class Routing implements Endpoint, Wan.Listener {
     }
   }
 
+  private Set<Region> crowdedRegions() {
+    var crowded = new HashSet<Region>();
+    for (var it : plan.bottlenecks()) {
+      var to = it.to();
+      if (to == null || it.capacity() - it.load() > Outbound.CONTROL_RATE) continue;
+      if (it.from().equals(region)) crowded.add(to);
+      if (to.equals(region)) crowded.add(it.from());
+    }
+    return crowded;
+  }
+
   private boolean leadsHere(Bottleneck bottleneck) {
     return bottleneck.to() == null || region.equals(bottleneck.to());
   }
@@ -289,6 +301,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private void adopt(Plan next, long nowNanos) {
     if (nowNanos - planAtNanos < STALE_NANOS) liftLimits(next, nowNanos);
     plan = next;
+    wan.setCrowded(crowdedRegions());
     planAtNanos = nowNanos;
     routes.clear();
     for (var route : next.routes())

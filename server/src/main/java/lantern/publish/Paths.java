@@ -191,7 +191,12 @@ final class Paths {
       var routes = new ArrayList<>(detours(home, nowNanos));
       for (var link : heard.keySet()) {
         if (link.region().equals(home) && hears(link.peer(), nowNanos))
-          routes.add(new Route(List.of(), link, link.roundTripNanos(), isStrained.test(home)));
+          routes.add(
+              new Route(
+                  List.of(),
+                  link,
+                  link.roundTripNanos(),
+                  link.isCrowded() || isStrained.test(home)));
       }
       routes.stream()
           .min(BEST_FIRST)

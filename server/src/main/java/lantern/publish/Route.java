@@ -17,7 +17,7 @@ record Route(List<ReplicaId> hops, WanLink link, long roundTripNanos, boolean st
   }
 
   static boolean isStrained(WanLink link) {
-    return link.outbound().limited() || link.outbound().lossy();
+    return link.outbound().limited() || link.outbound().lossy() || link.isCrowded();
   }
 
   boolean isSameWay(Route other) {

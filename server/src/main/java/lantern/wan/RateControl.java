@@ -37,14 +37,11 @@ final class RateControl {
   private static final double POLICED_SHARE = 0.06;
   private static final double BACK_OFF = 0.9;
 
-  // A link is lossy once it has lost this many of about so many datagrams: one in 500.
-  private static final int LOSSY_COUNT = 2;
-  private static final double LOSSY_SAMPLE = 1000;
-
   // With no queue the rate rises each round: gently near the capacity last found, and then faster.
   private static final double MIN_STEP = 1.0 / 16;
   private static final double MAX_STEP = 1;
 
+  private final StrayLoss strayLoss;
   private long rate = START_RATE;
   private double delivered;
   private double step = MAX_STEP;
@@ -52,8 +49,6 @@ final class RateControl {
   private boolean full;
   private boolean hasRisen;
   private boolean hasSurplus;
-  private boolean lossy;
-  private double recentlyLost;
   private long queueNanos;
 
   /** How much of the flow's time has lately been lost. */
@@ -66,7 +61,8 @@ final class RateControl {
   /** For a round after this, what arrives was sent before the sender heard of it. */
   private long backedOffAtNanos;
 
-  RateControl(long nowNanos) {
+  RateControl(StrayLoss strayLoss, long nowNanos) {
+    this.strayLoss = strayLoss;
     this.liveUntilNanos = nowNanos;
     this.backedOffAtNanos = nowNanos - FORGET_NANOS;
   }
@@ -87,7 +83,7 @@ final class RateControl {
     return new Grant(
         rate,
         limited,
-        lossy,
+        strayLoss.isLossy(),
         gauge.queue(),
         gauge.isOverflowing(),
         yieldsAt,
@@ -103,7 +99,7 @@ final class RateControl {
    * @param roundNanos how long a change of rate takes to show in a whole window
    */
   void review(Window window, long roundNanos, long nowNanos) {
-    noteStrayLoss(window);
+    strayLoss.note(window);
     if (window.yielded()) {
       // This shows nothing of the link, but what was delivered before it was enough to fill it.
       rate =
@@ -166,13 +162,6 @@ final class RateControl {
     hasRisen = false;
     rate = START_RATE;
     step = MAX_STEP;
-  }
-
-  /** One window counts for little, so that a burst of loss at a full link does not linger. */
-  private void noteStrayLoss(Window window) {
-    recentlyLost *= Math.exp(-window.sent() / LOSSY_SAMPLE);
-    recentlyLost += Math.min(LOSSY_COUNT - 1, window.lost() + window.stray());
-    lossy = recentlyLost >= (lossy ? LOSSY_COUNT / 2.0 : LOSSY_COUNT);
   }
 
   /** The further a flow is above its demand, the shorter its target, so flows share by demand. */

@@ -52,7 +52,9 @@ public final class Wan {
   private final Set<WanLink> stirred = new LinkedHashSet<>();
 
   private final Map<Region, Long> heardAtNanos = new HashMap<>();
+  private final Map<Region, StrayLoss> strayLosses = new HashMap<>();
   private final Egress egress;
+  private Set<Region> crowded = Set.of();
   private long slackNanos;
   private long tendAtNanos;
   private long overflows;
@@ -111,6 +113,15 @@ public final class Wan {
     slackNanos = nanos;
   }
 
+  /** From now on, the links to these regions are known to have no room, one way or the other. */
+  public void setCrowded(Set<Region> regions) {
+    crowded = regions;
+  }
+
+  boolean isCrowded(Region region) {
+    return crowded.contains(region);
+  }
+
   long slackNanos() {
     return slackNanos;
   }
@@ -140,6 +151,10 @@ public final class Wan {
     overflows = datagrams.overflows();
     if (overflows != before) overflowedAtNanos = nowNanos;
     return nowNanos - overflowedAtNanos < OVERFLOW_NANOS;
+  }
+
+  StrayLoss strayLoss(Region from) {
+    return strayLosses.computeIfAbsent(from, _ -> new StrayLoss());
   }
 
   Listener listener(User user) {

@@ -122,6 +122,11 @@ public final class WanLink {
     return receiver == null ? Grant.INITIAL : receiver.grant;
   }
 
+  /** Whether the planner has found no room here. That outlasts the traffic that showed it. */
+  public boolean isCrowded() {
+    return wan.isCrowded(region);
+  }
+
   /** Of what the peer has lately sent. */
   public Congestion congestion() {
     if (receiver == null) return new Congestion(false, 0, 0);
@@ -263,7 +268,7 @@ public final class WanLink {
     Receiver(Header first, long nowNanos) {
       this.session = first.session();
       this.resequencer = new Resequencer(first.number(), this);
-      this.rates = new RateControl(nowNanos);
+      this.rates = new RateControl(wan.strayLoss(region), nowNanos);
       this.gauge = new Gauge(first.number(), nowNanos);
       sender.obey(Grant.INITIAL, 0);
     }

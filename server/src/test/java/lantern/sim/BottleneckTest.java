@@ -5,11 +5,18 @@ import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
 import static lantern.sim.RoutingTest.assertBelow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import lantern.plan.Plan;
+import lantern.publish.Draft;
+import lantern.publish.Outcome;
 import org.junit.jupiter.api.Test;
 
 /** A bottleneck costs about one repair when it comes, and nothing once it has gone. */
@@ -86,6 +93,33 @@ class BottleneckTest {
       heal.run();
       assertEquals(Set.of(0), Set.copyOf(feeds.run(30).parents(2)));
     }
+  }
+
+  @Test
+  void publishesGoRoundALinkThatIsTooThinForTheirAnswers() {
+    feeds = Feeds.justStarted(Settings.of(3, 3, 3, 3, 3).withLanes(8), SEED);
+    world = feeds.world;
+    feeds.run(3).load(FEED);
+    Bottleneck.cap(world, world.in(LISBON), world.in(SYDNEY), 50_000);
+    feeds.run(3);
+
+    var millis = new ArrayList<Long>();
+    for (int i = 0; i < 50; i++) {
+      var topic = world.topicsOf(world.topology.lanes(feeds.home).get(i % 8)).getFirst();
+      var draft = new Draft(topic, new byte[] {'0', (byte) i}, null, OptionalLong.empty());
+      long askedAtNanos = world.time.nowNanos();
+      world.author.publish(
+          world.in(SYDNEY).get(i % 3),
+          List.of(draft),
+          outcomes -> {
+            assertInstanceOf(Outcome.Stored.class, outcomes.getFirst());
+            millis.add((world.time.nowNanos() - askedAtNanos) / 1_000_000);
+          });
+      world.runFor(Duration.ofMillis(100));
+    }
+    feeds.run(1);
+    assertEquals(50, millis.size());
+    assertBelow(500, Collections.max(millis));
   }
 
   private List<Plan.Bottleneck> bottlenecks() {
