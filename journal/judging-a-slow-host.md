@@ -59,6 +59,11 @@ neighbour, so one old stall hides nothing.
 The limit is on the ratio of lags, so that a storm which makes everyone late moves nobody. It is lower
 than 1 s when the neighbours are quick, since a replica that sits 600 ms behind also sets the p99.
 
+At first only the lanes' lag counted. On 40 machines a starved host's lanes were 0.7 s behind while its
+viewers were 10 to 25 s behind, since the client port's threads were the ones short of time, and it sent
+nobody away. Another was ready again as soon as its viewers had left. Hence the viewers' own lag, and
+the wait for its processors to recover.
+
 Watching it showed a fault in lag itself. A lane kept only its latest proof of freshness, and replaced
 it before it was reached, so a replica that was always a little behind reported a lag that grew by a
 second each second: 4 s, with work waiting 0.7. A lane now also keeps an earlier proof until it is

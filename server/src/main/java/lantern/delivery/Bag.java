@@ -1,6 +1,8 @@
 package lantern.delivery;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A set that costs one reference a member, because each member remembers its own place. */
 final class Bag<T extends Bag.Member> {
@@ -28,6 +30,12 @@ final class Bag<T extends Bag.Member> {
 
   static int placeOf(Member member) {
     return member.place;
+  }
+
+  /** Up to so many members, evenly spaced. */
+  Stream<T> spread(int atMost) {
+    int count = Math.min(atMost, size);
+    return IntStream.range(0, count).mapToObj(i -> get((int) ((long) i * size / count)));
   }
 
   int size() {

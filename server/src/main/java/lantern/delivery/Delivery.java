@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import lantern.topic.Cursor;
 import lantern.topic.Freshness;
@@ -27,6 +28,7 @@ public final class Delivery {
   public static final Duration JUDGES_WITHIN = Duration.ofMillis(1500);
 
   private static final int TICKS_PER_REVIEW = 5;
+  private static final int SAMPLE_EACH_ROUND = 6;
 
   final Counts counts = new Counts();
 
@@ -60,6 +62,7 @@ public final class Delivery {
   private long nowNanos;
   private long nextTickNanos;
   private int ticks;
+  private volatile OptionalLong mostServedAsOfNanos = OptionalLong.empty();
 
   /**
    * @param tailsBytes recent events kept for sessions that await a turn; the rest are read again
@@ -126,6 +129,11 @@ public final class Delivery {
     return lines.takeLiveTurns();
   }
 
+  /** A moment before which nine sessions in ten lack nothing, by a sample. Safe on any thread. */
+  public OptionalLong mostServedAsOfNanos() {
+    return mostServedAsOfNanos;
+  }
+
   public Tally tally() {
     return counts.tally();
   }
@@ -175,5 +183,17 @@ public final class Delivery {
     for (var round : badNews ? rounds : List.of(rounds.get(ticks))) {
       for (int i = 0; i < round.size(); i++) round.get(i).review(nowNanos);
     }
+    sampleLag();
+  }
+
+  private void sampleLag() {
+    long[] sample =
+        rounds.stream()
+            .flatMap(round -> round.spread(SAMPLE_EACH_ROUND))
+            .flatMapToLong(session -> session.servedAsOfNanos().stream())
+            .sorted()
+            .toArray();
+    mostServedAsOfNanos =
+        sample.length == 0 ? OptionalLong.empty() : OptionalLong.of(sample[sample.length / 10]);
   }
 }

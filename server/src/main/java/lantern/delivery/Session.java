@@ -3,6 +3,7 @@ package lantern.delivery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import lantern.topic.Topic;
 import lantern.topic.Topics;
@@ -162,6 +163,15 @@ public final class Session extends Bag.Member {
       awaitsReview = true;
       askForTurn();
     }
+  }
+
+  /**
+   * A moment before which it lacks nothing. Empty if that is not the replica's doing: it follows
+   * nothing, replays events of unknown age, or does not read what it is sent.
+   */
+  OptionalLong servedAsOfNanos() {
+    if (flow != Flow.OPEN) return OptionalLong.empty();
+    return subscriptions.all().stream().flatMapToLong(it -> it.completeAsOfNanos().stream()).min();
   }
 
   /** Returns whether it wants another. */

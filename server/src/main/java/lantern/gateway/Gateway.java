@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -195,6 +196,11 @@ public final class Gateway implements AutoCloseable {
     long ticksPerSecond = Duration.ofSeconds(1).dividedBy(Delivery.TICK);
     admission.dismissalsPerTick =
         () -> Math.ceilDiv(perSecond.getAsInt(), ticksPerSecond * limits.shards());
+  }
+
+  /** A moment before which most subscribers of every thread lack nothing, if there are any. */
+  public OptionalLong mostServedAsOfNanos() {
+    return shards.stream().flatMapToLong(it -> it.delivery.mostServedAsOfNanos().stream()).min();
   }
 
   public GatewayReport report() {

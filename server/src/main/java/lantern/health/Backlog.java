@@ -1,6 +1,9 @@
 package lantern.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.function.Predicate;
 
 /** Whether this replica stays so far behind most neighbours that its viewers should use those. */
 final class Backlog {
@@ -17,27 +20,43 @@ final class Backlog {
   /** For others who fell behind at the same moment to say so, before any of them acts. */
   private static final long ANNOUNCE_NANOS = MILLISECONDS.toNanos(200);
 
-  private final Evidence evidence;
+  /** A host that is still slow keeps up only because its viewers have left. */
+  private static final long TRY_AGAIN_NANOS = SECONDS.toNanos(60);
+
+  private final Evidence lanes;
+  private final Evidence viewers;
   private boolean isBehind;
   private boolean isOverLimit;
   private long behindSinceNanos;
+  private long provenAtNanos;
 
   Backlog(long nowNanos) {
-    this.evidence = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
+    this.lanes = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
+    this.viewers = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
   }
 
-  void judge(Waits own, Usual usual, long nowNanos) {
-    var limit = usual.isStrained() ? LAG_AMONG_STRAINED : LAG;
-    long excessNanos = -CLEAR_EXCESS_NANOS;
-    for (String home : own.lagNanos().keySet()) {
-      excessNanos =
-          Math.max(
-              excessNanos, limit.excessNanos(own.lagNanos(home), usual.median().lagNanos(home)));
-    }
-    evidence.note(excessNanos, nowNanos);
-    isOverLimit = excessNanos > 0;
+  void judge(Waits own, Usual usual, Sickness sickness, long nowNanos) {
+    long lanesNanos = excessNanos(own, usual, key -> !key.equals(Waits.VIEWERS));
+    long viewersNanos = excessNanos(own, usual, Waits.VIEWERS::equals);
+    lanes.note(lanesNanos, nowNanos);
+    viewers.note(viewersNanos, nowNanos);
+    isOverLimit = Math.max(lanesNanos, viewersNanos) > 0;
     if (!isBehind) behindSinceNanos = nowNanos;
-    isBehind = evidence.isProof() || (isBehind && !evidence.isGone());
+    // On a well replica, viewers that lag are a hot topic's, and would lag on any other too.
+    if (lanes.isProof() || (viewers.isProof() && sickness.cause() != Stall.NONE)) {
+      isBehind = true;
+      provenAtNanos = nowNanos;
+    } else if (lanes.isGone() && viewers.isGone()) {
+      isBehind &= !sickness.isKeepingUp() && nowNanos - provenAtNanos < TRY_AGAIN_NANOS;
+    }
+  }
+
+  private static long excessNanos(Waits own, Usual usual, Predicate<String> among) {
+    var limit = usual.isStrained() ? LAG_AMONG_STRAINED : LAG;
+    return own.lagNanos().keySet().stream()
+        .filter(among)
+        .mapToLong(key -> limit.excessNanos(own.lagNanos(key), usual.median().lagNanos(key)))
+        .reduce(-CLEAR_EXCESS_NANOS, Math::max);
   }
 
   /** Until it has kept up for a while. */

@@ -97,6 +97,10 @@ final class Sickness {
     return cause;
   }
 
+  boolean isKeepingUp() {
+    return keepingUp.isProof();
+  }
+
   /** Its wait for a processor when it fell sick; 0 while it is well. */
   long sickAtNanos() {
     return sickAtNanos;

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import lantern.log.Lane;
 
 /** Measures this replica's own {@link Waits}. It judges nothing but a disk that hangs. */
@@ -24,6 +26,7 @@ final class Vitals {
   private final WaitMeter disk = new WaitMeter();
   private final Map<String, WaitMeter> meanLags = new LinkedHashMap<>();
   private final Map<String, Long> lagNanos = new LinkedHashMap<>();
+  private Supplier<OptionalLong> viewers = OptionalLong::empty;
   private long turnedAtNanos;
   private long tickedAtNanos;
   private long lagsAtNanos;
@@ -53,6 +56,10 @@ final class Vitals {
     if (isSampleDue) isSampleDue = !workerWatch.sample();
   }
 
+  void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {
+    viewers = servedAsOfNanos;
+  }
+
   void tick(long nowNanos) {
     // While the process stood still, the disk's threads did too.
     long elapsedNanos = Math.min(nowNanos - tickedAtNanos, Pauses.USUAL_GAP_NANOS);
@@ -72,6 +79,7 @@ final class Vitals {
       lagNanos.merge(lane.id().home().name(), nanos, Math::max);
     }
     lagNanos.values().removeIf(nanos -> nanos == Waits.UNKNOWN);
+    viewers.get().ifPresent(asOf -> lagNanos.put(Waits.VIEWERS, Math.max(0, nowNanos - asOf)));
     meanLags.keySet().retainAll(lagNanos.keySet());
     lagNanos.forEach(
         (home, nanos) ->

@@ -16,6 +16,9 @@ import lantern.peer.WireWriter;
 record Waits(long processorNanos, long diskNanos, Map<String, Long> lagNanos) {
   static final Waits NONE = new Waits(0, 0, Map.of());
 
+  /** In place of a home's name, for how far most of its viewers are behind their stalest home. */
+  static final String VIEWERS = "at its viewers";
+
   /** Stands for a figure that a neighbour has not given. Nobody is worse than this. */
   static final long UNKNOWN = Long.MAX_VALUE / 16;
 

@@ -204,6 +204,11 @@ public final class Replica {
     return health.isSick();
   }
 
+  /** Says where to learn of a moment before which most of its viewers lack nothing. */
+  public void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {
+    health.watchViewers(servedAsOfNanos);
+  }
+
   /** How many viewers it should send away in each second, because it cannot keep up. */
   public int dismissalsPerSecond() {
     return health.dismissalsPerSecond();

@@ -78,6 +78,7 @@ public final class Server {
                 data.resolve("spill"),
                 () -> disk.room() != Room.FULL,
                 meters));
+    replica.watchViewers(gateway::mostServedAsOfNanos);
     gateway.dismissSubscribersAt(replica::dismissalsPerSecond);
     gateways =
         new GatewayThreads(

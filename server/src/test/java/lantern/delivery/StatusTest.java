@@ -75,6 +75,21 @@ class StatusTest {
   }
 
   @Test
+  void theLagOfMostReadersLeavesOutThoseWhoDoNotRead() {
+    assertEquals(OptionalLong.empty(), scene.delivery.mostServedAsOfNanos());
+    scene.following(BOARD).stall();
+    scene.following(OTHER);
+    topics.publish(BOARD, 100);
+    scene.pass(5000);
+    long asOfNanos = scene.delivery.mostServedAsOfNanos().orElseThrow();
+
+    scene.lagMillis += 1500;
+    scene.pass(1000);
+
+    assertEquals(OptionalLong.of(asOfNanos - 500_000_000), scene.delivery.mostServedAsOfNanos());
+  }
+
+  @Test
   void aHomeNeverHeardHasNoLag() {
     scene.lagMillis = null;
     var reader = scene.reader();

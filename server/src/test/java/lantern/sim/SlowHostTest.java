@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import lantern.consensus.GroupReport;
 import lantern.health.Stall;
 import org.junit.jupiter.api.AfterEach;
@@ -200,8 +201,27 @@ class SlowHostTest {
     assertEquals(List.of(slow), unready());
 
     slow.applyNanos = 0;
-    assertBelow(8000, world.runUntil("it is ready", slow.process::isReady).toMillis());
+    assertBelow(12_000, world.runUntil("it is ready", slow.process::isReady).toMillis());
     assertEquals(0, slow.process.replica.dismissalsPerSecond());
+  }
+
+  @Test
+  void soDoesOneWhoseLanesKeepUpWhileItsViewersDoNotUntilItIsQuickAgain() {
+    begin(3);
+    region.forEach(it -> keepViewersBehind(it, ofMillis(500)));
+    var slow = region.getFirst();
+    keepViewersBehind(slow, ofSeconds(3));
+    assertAllStayReady(10);
+
+    Runnable mend = SlowHost.begin(slow, ofMillis(15));
+
+    assertBelow(5000, world.runUntil("it is not ready", () -> !slow.process.isReady()).toMillis());
+    assertTrue(slow.process.replica.dismissalsPerSecond() > 0);
+    slow.process.replica.watchViewers(OptionalLong::empty);
+    feeds.run(30);
+    assertEquals(List.of(slow), unready());
+    mend.run();
+    assertBelow(10_000, world.runUntil("it is ready", slow.process::isReady).toMillis());
   }
 
   @Test
@@ -267,6 +287,10 @@ class SlowHostTest {
           end.run();
           saturate(machine, least);
         });
+  }
+
+  private static void keepViewersBehind(Machine machine, Duration lag) {
+    machine.process.replica.watchViewers(() -> OptionalLong.of(machine.nowNanos() - lag.toNanos()));
   }
 
   private void assertAllStayReady(int seconds) {
