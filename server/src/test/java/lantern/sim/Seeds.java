@@ -118,6 +118,9 @@ public final class Seeds {
                 failed.incrementAndGet();
                 System.out.println(e.getMessage());
                 if (count == 1) e.getCause().printStackTrace(System.out);
+              } catch (RuntimeException | Error e) {
+                failed.incrementAndGet();
+                System.out.println("seed " + seed + " did not finish: " + e);
               }
             });
       }
