@@ -51,4 +51,7 @@ has 16 replicas whose threads wait 40 to 400 ms for a processor, and 48 sources.
 Among replicas that stall in turn, the best of two spares looks well at almost any moment. A third of the real
 moves were for `crowded`, which sends takers back to the keepers that have just lost theirs for being slow.
 
+With the second row's rules, 40 replicas still made 700 moves in 200 s. Takers left the same slow hosts for lag, and the
+same quick ones for `crowded`. So a keeper now goes on counting those who left it for lag.
+
 One slow keeper among well ones is left within 0.5 s, as before.

@@ -59,7 +59,7 @@ The fourth row was a wrong guess by itself. Pacing had been failing by luck: onc
 the port no longer looked busy, and the stream ran free. With pacing that worked, the gateway wrote four times as much,
 and held every client to the flood's speed. The last row gives half of that throughput back for the others' sake.
 
-Nine resumes in ten now take under 80 ms on either. The worst do not reach the 100 ms that we wanted. On the replica a
+Nine resumes in ten now take under 75 ms on a gateway, and under 70 to 160 on a replica. The worst do not reach the 100 ms that we wanted. On the replica a
 profile shows the port's two threads with 12% of the core each, beside publishing, indexing and the compiler, and a
 resume needs several rounds of them.
 

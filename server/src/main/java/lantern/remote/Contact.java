@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import lantern.cluster.Region;
 import lantern.peer.Link;
+import org.jspecify.annotations.Nullable;
 
 /** A taker's link to one replica, and what that replica last said of itself. */
 final class Contact {
@@ -24,8 +25,11 @@ final class Contact {
   /** Publishes that it has yet to answer. */
   int publishes;
 
-  /** Such a link is kept only for those answers, so that no two streams ever share one. */
-  boolean wasLeft;
+  /**
+   * Why it was left, if it was. Such a link is kept only for those answers, so that no two streams
+   * ever share one.
+   */
+  Failover.@Nullable Reason leftFor;
 
   private Reply.Status status = new Reply.Status(Fitness.NOT_READY, 0, Map.of());
   private boolean servesShare;

@@ -43,6 +43,7 @@ final class Downstream {
   private final GatewayService.Source source;
   private final Map<LaneId, Slicer> slicers;
   private final Inbox inbox;
+  private final Desertions desertions;
   private final Topics.Reader reader;
 
   /** Changes to the filter, and urgent reads. */
@@ -64,7 +65,13 @@ final class Downstream {
   private boolean hasLeft;
 
   Downstream(
-      int seat, Link link, GatewayService.Source source, Map<LaneId, Slicer> slicers, Inbox inbox) {
+      int seat,
+      Link link,
+      GatewayService.Source source,
+      Map<LaneId, Slicer> slicers,
+      Inbox inbox,
+      Desertions desertions) {
+    this.desertions = desertions;
     var parts = new PartCodec();
     this.seat = seat;
     this.name = Request.label(link.peer().name());
@@ -82,8 +89,9 @@ final class Downstream {
         census = latest;
         taker = who;
       }
-      case Request.StandBy(Taker who) -> {
+      case Request.StandBy(Taker who, boolean wasCrowded) -> {
         taker = who;
+        if (census != null && !wasCrowded) desert(nowNanos);
         if (census != null) leave();
       }
       case Request.Publish publish -> publish(publish, nowNanos);
@@ -148,6 +156,7 @@ final class Downstream {
     if (!link.isClosed()) return false;
     if (census != null && !taker.isReplica())
       departures.add(new Departures.Departed(name, census, nowNanos));
+    if (census != null) desert(nowNanos);
     leave();
     return true;
   }
@@ -180,6 +189,10 @@ final class Downstream {
 
   private boolean hasPageToSend() {
     return !pages.isEmpty() && pageCreditBytes > 0 && !hasLeft;
+  }
+
+  private void desert(long nowNanos) {
+    if (taker.isReplica()) desertions.add(nowNanos);
   }
 
   private void leave() {

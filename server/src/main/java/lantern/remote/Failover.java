@@ -128,7 +128,7 @@ final class Failover {
 
   List<Contact> spares(long nowNanos) {
     return contacts.stream()
-        .filter(one -> !one.equals(active) && !one.wasLeft)
+        .filter(one -> !one.equals(active) && one.leftFor == null)
         .filter(one -> one.isReady() && one.isAnswering(nowNanos))
         .toList();
   }
@@ -159,7 +159,7 @@ final class Failover {
       setPatience(patienceNanos * 2, nowNanos);
       steadyAtNanos = nowNanos + STEADY_NANOS;
     }
-    if (active != null) active.wasLeft = true;
+    if (active != null) active.leftFor = reason.get();
     active = best;
     reachedAsManyAtNanos = nowNanos;
     return Optional.of(new Move(best, reason.get()));
@@ -209,7 +209,7 @@ final class Failover {
   private void hangUp(long nowNanos) {
     var spares = spares(nowNanos);
     for (var contact : contacts) {
-      boolean isNew = !contact.wasLeft && nowNanos - contact.dialledAtNanos < GIVE_UP_NANOS;
+      boolean isNew = contact.leftFor == null && nowNanos - contact.dialledAtNanos < GIVE_UP_NANOS;
       boolean isWanted =
           spares.contains(contact)
               ? spares.indexOf(contact) >= spares.size() - SPARES

@@ -97,6 +97,7 @@ public final class GatewayService implements Endpoint {
   private final Map<Link, Downstream> gateways = new LinkedHashMap<>();
   private final BitSet seats = new BitSet();
   private final Departures departures = new Departures();
+  private final Desertions desertions = new Desertions();
   private long reportAtNanos;
   private long passAtNanos;
   private long restNanos;
@@ -177,7 +178,7 @@ public final class GatewayService implements Endpoint {
   private Downstream admit(Link link, long nowNanos) {
     int seat = seats.nextClearBit(0);
     if (seat == MAX_LINKS) throw new WireReader.Malformed("too many gateways");
-    var gateway = new Downstream(seat, link, source, slicers, inbox);
+    var gateway = new Downstream(seat, link, source, slicers, inbox, desertions);
     seats.set(seat);
     reportAtNanos = nowNanos;
     return gateway;
@@ -195,12 +196,13 @@ public final class GatewayService implements Endpoint {
     source.topology.regions().forEach(home -> homes.put(home, standingWith(home, nowNanos)));
     var takers = source.takers.get();
     source.noteTakersOfAll.accept(takers.stream().anyMatch(one -> one.taker.columns() == 1));
-    var status = new Reply.Status(source.fitness.get(), takers.size(), homes);
+    int load = takers.size() + desertions.recent(nowNanos);
+    var status = new Reply.Status(source.fitness.get(), load, homes);
     // An older gateway does not read which lanes are served.
     var toTakersOfAll =
         status.serves(source.topology.lanes())
             ? status
-            : new Reply.Status(Fitness.NOT_READY, takers.size(), homes);
+            : new Reply.Status(Fitness.NOT_READY, load, homes);
     for (var slicer : rotation) slicer.tell(nowNanos);
     for (var gateway : gateways.values()) {
       gateway.send(gateway.takesAllLanes() ? toTakersOfAll : status, nowNanos);

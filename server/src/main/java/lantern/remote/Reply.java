@@ -24,7 +24,7 @@ sealed interface Reply extends Message {
   /**
    * The replica's own state, by which gateways choose among replicas.
    *
-   * @param gateways how many use it, neighbours that take slices included
+   * @param gateways how many use it, with neighbours that take slices, and its {@link Desertions}
    */
   record Status(Fitness fitness, int gateways, Map<Region, Home> homes) implements Reply {
     /** A taker with a newer config file may know of more homes, which nobody serves yet. */

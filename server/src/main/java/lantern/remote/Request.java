@@ -21,8 +21,12 @@ sealed interface Request extends Message {
   /** This is the replica that the gateway uses. Repeated, to keep the link alive. */
   record Attach(Census census, Taker taker) implements Request {}
 
-  /** This replica is a spare, or has been left and can drop the gateway's filter. Also repeated. */
-  record StandBy(Taker taker) implements Request {}
+  /**
+   * This replica is a spare, or has been left and can drop the gateway's filter. Also repeated.
+   *
+   * @param wasCrowded it was left only to even out the load
+   */
+  record StandBy(Taker taker, boolean wasCrowded) implements Request {}
 
   /** A storm brings these by the thousand, so they wait their turn behind the slices. */
   sealed interface Chore extends Request {}
@@ -106,7 +110,10 @@ sealed interface Request extends Message {
         taker.writeTo(out);
         out.list(c.refused(), it -> out.text(it.project()).text(it.limit()).number(it.count()));
       }
-      case StandBy(Taker taker) -> taker.writeTo(out.number(1));
+      case StandBy(Taker taker, boolean wasCrowded) -> {
+        taker.writeTo(out.number(1));
+        out.flag(wasCrowded);
+      }
       case Filter(Verb verb, LaneId lane, List<TopicDigest> topics) ->
           Message.write(lane, out.number(2).choice(verb))
               .packed(topics, it -> Message.write(it, out));
@@ -131,7 +138,7 @@ sealed interface Request extends Message {
   static Request readFrom(WireReader in) {
     return switch (in.kind(7)) {
       case 0 -> readAttach(in);
-      case 1 -> new StandBy(Taker.readFrom(in));
+      case 1 -> new StandBy(Taker.readFrom(in), in.hasMore() && in.flag());
       case 2 ->
           new Filter(
               in.choice(Verb.values()),

@@ -153,7 +153,7 @@ final class Source {
     contact.outbox.add(
         contact.equals(failover.active())
             ? new Request.Attach(census.get(), share.taker())
-            : new Request.StandBy(share.taker()),
+            : new Request.StandBy(share.taker(), contact.leftFor == Failover.Reason.CROWDED),
         nowNanos);
   }
 

@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -168,6 +169,20 @@ class SlicesTest {
     world.runUntil(
         "it has its share, or one less",
         () -> takers.stream().filter(one -> restarted.equals(sourceOf(one, 1))).count() >= 2);
+  }
+
+  @Test
+  void butDoNotGoBackToAKeeperThatOthersHaveJustLeft() {
+    var takers = region.stream().filter(one -> !keepers(1).contains(one)).toList();
+    world.runFor(ofSeconds(20));
+    var slow = sourceOf(replica, 1);
+    slow.process.pause();
+    world.runFor(ofMillis(800));
+    slow.process.resume();
+    world.runFor(ofSeconds(40));
+
+    // Evening out stops when the keepers are two apart, so those that it counts may let one in.
+    assertTrue(takers.stream().filter(one -> slow.equals(sourceOf(one, 1))).count() <= 1);
   }
 
   private void losesItsKeeper(Host taker, Consumer<Machine> fault) {
