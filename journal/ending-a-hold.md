@@ -45,6 +45,12 @@ position, and events expired up to 3 s early, in 3 of about 1,000 seeds. 0.2 had
 **A column on the smaller side of a split** has no rival puller on its lanes. It is still fed, which costs no second
 copy. But its reports count only if no lane hears a better side.
 
+## Refilling a column
+
+One keeper fetches the window, and can give the others no snapshot until it is whole. They used to give up on it after
+3 s, count as level, and relieve it as soon as the work made it sick. The duty then changed hands every 2 s, and the
+lane gained 3 entries in 4 s. Its status now says that it is refilling, and they wait.
+
 ## Two keepers that cannot hear each other
 
 A replica that keeps no copy can name the puller, and cannot pass the lane on. One keeper could stand down, and its

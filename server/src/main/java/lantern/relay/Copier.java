@@ -107,12 +107,21 @@ final class Copier {
     if (inlet == null) inlet = new Inlet(source.link(), supply, tally, WINDOW_BYTES, nowNanos);
     inlet.store(nowNanos);
     inlet.grant(WINDOW_BYTES, nowNanos);
-    if (owed.note(hasMore(source), nowNanos).hasLasted(STALL_NANOS, nowNanos)
+    if (owed.note(hasMore(source) && !willServeLater(source), nowNanos)
+            .hasLasted(STALL_NANOS, nowNanos)
         && inlet.stalledNanos(nowNanos) > STALL_NANOS) {
       shunnedUntilNanos.put(source.id(), nowNanos + SHUN_NANOS);
     } else if (isFlowing(inlet, nowNanos)) {
       shunnedUntilNanos.remove(source.id());
     }
+  }
+
+  /** Whoever gave up on it would count as level, and take over a lane that it cannot go on with. */
+  private boolean willServeLater(Peer peer) {
+    return !supply.isHome()
+        && peer.isPuller()
+        && peer.status().isRefilling()
+        && peer.status().hasSource();
   }
 
   private static boolean isFlowing(Inlet inlet, long nowNanos) {

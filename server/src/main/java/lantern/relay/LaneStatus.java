@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param bulletins in the lane's home, news of the other regions
  * @param piecesWith if it holds pieces that it has not stored, the neighbour that it has sent them
  *     to, or else itself
+ * @param isRefilling its copy began with a snapshot and is not yet whole, so it can give none
  */
 record LaneStatus(
     LaneId lane,
@@ -27,7 +28,8 @@ record LaneStatus(
     @Nullable ReplicaId puller,
     boolean disputed,
     List<Bulletin> bulletins,
-    @Nullable ReplicaId piecesWith) {
+    @Nullable ReplicaId piecesWith,
+    boolean isRefilling) {
 
   /** How good a puller it would make, best first. The order is part of the peer format. */
   enum Fitness {

@@ -133,7 +133,7 @@ final class MessageCodec {
         .flag(status.hasSource());
     out.number(status.turn()).choice(status.claim());
     write(write(out, status.puller()).flag(status.disputed()), status.bulletins());
-    write(out, status.piecesWith());
+    write(out, status.piecesWith()).flag(status.isRefilling());
   }
 
   private static LaneStatus laneStatus(WireReader in) {
@@ -147,7 +147,8 @@ final class MessageCodec {
         optionalReplica(in),
         in.flag(),
         bulletins(in),
-        in.hasMore() ? optionalReplica(in) : null);
+        in.hasMore() ? optionalReplica(in) : null,
+        in.hasMore() && in.flag());
   }
 
   static WireWriter write(WireWriter out, List<Bulletin> bulletins) {

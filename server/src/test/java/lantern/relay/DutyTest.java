@@ -41,7 +41,8 @@ class DutyTest {
             null,
             false,
             List.of(),
-            null);
+            null,
+            false);
     var neighbour =
         new Peer(null, new Peer.Rank(true, Fitness.FIT, 1, new ReplicaId("sydney-2")), status);
     duty.review(

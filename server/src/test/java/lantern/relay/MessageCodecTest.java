@@ -45,7 +45,8 @@ class MessageCodecTest {
                       ID,
                       false,
                       SEEN,
-                      ID))),
+                      ID,
+                      true))),
           new Message.Held(
               LANE, ENTRY.epoch(), 9, new WanMessage.Piece(0, 3, 8, new byte[] {1, 2}, 0, 2)),
           new Message.Pull(LANE, 1, ENTRY.logId(), 2, 1),

@@ -160,9 +160,11 @@ final class Crossings {
     return copy.storedThrough <= world.judge.lostThrough(lanes.get(copy.slice.laneKey()));
   }
 
+  /** An empty lane starts from a snapshot, and has no use for what its last process had ordered. */
   private boolean wasDropped(Copy copy, Held held) {
     var laneCopy = new LaneCopy(copy.to, copy.slice.laneKey());
-    boolean keptLane = droppedAtNanos.getOrDefault(laneCopy, -1L) < held.atNanos;
+    boolean keptLane =
+        copy.storedThrough > 0 && droppedAtNanos.getOrDefault(laneCopy, -1L) < held.atNanos;
     return !held.by.hasEnded() && keptLane && !holds(held.by, copy);
   }
 

@@ -18,6 +18,7 @@ import lantern.cluster.Layout;
 import lantern.consensus.Retention;
 import lantern.publish.Draft;
 import lantern.publish.Outcome;
+import lantern.relay.Inspection;
 import lantern.topic.Topic;
 import org.junit.jupiter.api.Test;
 
@@ -112,26 +113,65 @@ class LostColumnTest {
       world.runFor(ofSeconds(40));
       keepers.forEach(Machine::wipe);
       long seq = publish(topic);
-      // A minute of the capped link, in events that do not compress.
-      for (int i = 0; i < 180; i++) {
-        byte[] noise = new byte[20_000];
-        world.random.nextBytes(noise);
-        world.publish(home, List.of(new Draft(topic, noise, null, OptionalLong.empty())));
-      }
-      Runnable lift = Bottleneck.cap(world, world.in(0), world.in(1), 60_000);
-
+      Runnable lift = makeRefillingSlow();
       keepers.forEach(Machine::start);
-
-      var index = keepers.getFirst().process.lane(lane).index();
+      world.runUntil("one has begun", () -> keepers.stream().anyMatch(it -> positionAt(it) > 0));
+      var puller = keepers.stream().filter(it -> positionAt(it) > 0).findFirst().orElseThrow();
+      var index = puller.process.lane(lane).index();
       long position = world.judge.newest(topic).event(topic, seq).position();
       world.runUntil("it has the event", () -> index.appliedThrough() >= position);
 
       world.runFor(RETENTION.plusSeconds(5));
+
       assertFalse(index.isWhole());
       assertFalse(world.judge.hasExpired(topic, seq));
       lift.run();
       assertTrue(world.settle().runFor(RETENTION.plusSeconds(3)).judge.hasExpired(topic, seq));
     }
+  }
+
+  /**
+   * It can be given nothing until the other is whole, so with the duty it would only hold the
+   * refill up.
+   */
+  @Test
+  void aKeeperThatReturnsLaterLeavesTheRefillToTheOneThatBeganIt() {
+    try (var _ = begin(ofMinutes(30))) {
+      world.runFor(ofSeconds(40));
+      keepers.forEach(Machine::wipe);
+      Runnable lift = makeRefillingSlow();
+      var early = keeperInTurn(1).start();
+      world.runUntil("it has begun", () -> positionAt(early) > 0);
+
+      var late = keeperInTurn(0).start();
+
+      // The work makes it sick, and a sick puller is otherwise relieved at once.
+      for (int stall = 0; stall < 40; stall++) {
+        early.process.pause();
+        world.runFor(ofMillis(200));
+        early.process.resume();
+        world.runFor(ofMillis(300));
+        assertTrue(Inspection.isPuller(RelayJudge.relay(early), lane, early.nowNanos()));
+      }
+      assertFalse(early.process.lane(lane).index().isWhole());
+      assertEquals(0, positionAt(late));
+      lift.run();
+      world.settle();
+    }
+  }
+
+  /** Publishes what takes a minute to cross, until the result is run. */
+  private Runnable makeRefillingSlow() {
+    for (int i = 0; i < 300; i++) {
+      byte[] noise = new byte[20_000];
+      world.random.nextBytes(noise);
+      world.publish(home, List.of(new Draft(topic, noise, null, OptionalLong.empty())));
+    }
+    return Bottleneck.cap(world, world.in(0), world.in(1), 100_000);
+  }
+
+  private Machine keeperInTurn(int turn) {
+    return world.machine(world.topology.preferenceOrder(keepers.getFirst().region, lane).get(turn));
   }
 
   @Test
