@@ -1,6 +1,8 @@
 package lantern.cli;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,9 +59,9 @@ final class PrepareCommand implements Callable<Void> {
   private static final String WORKLOAD =
       """
       topics: 6000
-      viewers: {count: 400, topics_each: 6, sse_share: 0.1, reconnects_per_s: 200, switches_per_s: 300, round_trip_s: 1}
-      publish: {rate: 4000, array: 8, linger_ms: 1, connections: 32}
-      board: {viewers: 100, rate: 5}
+      viewers: {count: %d, topics_each: 6, sse_share: 0.1, reconnects_per_s: 200, switches_per_s: 300, round_trip_s: 2, heartbeat_s: 1}
+      publish: {rate: 4000, array: 8, linger_ms: 1, connections: 16}
+      board: {viewers: 30, rate: 5}
       slow: {viewers: 8, topics: 2, rate: 100, replicas: 4}
       payloads:
         - {kind: edit, bytes: 360, weight: 979}
@@ -99,11 +101,18 @@ final class PrepareCommand implements Callable<Void> {
     String target = write("target.yaml", text.replace(addresses.getFirst(), client));
     String trust = dir.resolve("ca.pem").toString();
     int status =
-        run("bench", write("workload.yaml", WORKLOAD), "--config", target, "--trust", trust);
+        run("bench", write("workload.yaml", WORKLOAD.formatted(viewers())), "--config", target, "--trust", trust);
     run("status", "--config", config);
     // The cache is written on the way out. Draining first would only take time.
     Runtime.getRuntime().halt(status);
     return null;
+  }
+
+  /** All the servers share this process's limit on open files, which may be as low as 1,024. */
+  private static long viewers() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? Math.clamp(unix.getMaxFileDescriptorCount() / 16, 30, 400)
+        : 400;
   }
 
   private void writeKeys() throws IOException, GeneralSecurityException {
