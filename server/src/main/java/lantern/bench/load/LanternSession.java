@@ -120,7 +120,7 @@ abstract sealed class LanternSession extends Session {
 
     @Override
     List<ChannelHandler> codecs(Address to) {
-      return webSocket(to, "/v1/ws", null);
+      return webSocket(to, "/v1/ws?heartbeat=" + viewer.crew.workload.viewers().heartbeatS(), null);
     }
 
     @Override

@@ -32,6 +32,7 @@ public record Workload(
    * @param switchesPerS how many viewers swap one of their topics for another
    * @param roundTripS how often each WebSocket asks for an answer, as the browser client does every
    *     5 s; 0 for never
+   * @param heartbeatS how long the server may leave a WebSocket silent; the browser client asks for 2
    * @param poll their thread never sleeps on its sockets, so a server on this machine does not pay
    *     for waking it
    */
@@ -43,10 +44,12 @@ public record Workload(
       double reconnectsPerS,
       double switchesPerS,
       int roundTripS,
+      int heartbeatS,
       boolean poll) {
     public Viewers {
       require(count >= 0 && topicsEach >= 1, "viewers need count >= 0 and topics_each >= 1");
       require(roundTripS >= 0, "round_trip_s must not be negative");
+      require(heartbeatS >= 1 && heartbeatS <= 25, "heartbeat_s must be from 1 to 25");
     }
   }
 
