@@ -19,7 +19,7 @@ The guess was that batching system calls would be worth a third. It is worth 2 t
 
 ## Past Netty's queue
 
-Frames gather in one buffer for each thread, and go to `send` directly. Netty gets only what the socket refused, and with it the job of waiting for room. TLS, and systems without epoll, hand it the whole buffer, and share the rest of the code.
+Frames gather in one buffer for each thread, and go to `send` directly. Netty gets only what the socket refused, and with it the job of waiting for room. Systems without epoll hand it the whole buffer, and share the rest of the code. So did TLS, [at first](port-costs.md).
 
 ## What a stalled reader holds in the kernel
 

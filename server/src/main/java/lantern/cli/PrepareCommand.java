@@ -101,7 +101,13 @@ final class PrepareCommand implements Callable<Void> {
     String target = write("target.yaml", text.replace(addresses.getFirst(), client));
     String trust = dir.resolve("ca.pem").toString();
     int status =
-        run("bench", write("workload.yaml", WORKLOAD.formatted(viewers())), "--config", target, "--trust", trust);
+        run(
+            "bench",
+            write("workload.yaml", WORKLOAD.formatted(viewers())),
+            "--config",
+            target,
+            "--trust",
+            trust);
     run("status", "--config", config);
     // The cache is written on the way out. Draining first would only take time.
     Runtime.getRuntime().halt(status);

@@ -32,7 +32,8 @@ public record Workload(
    * @param switchesPerS how many viewers swap one of their topics for another
    * @param roundTripS how often each WebSocket asks for an answer, as the browser client does every
    *     5 s; 0 for never
-   * @param heartbeatS how long the server may leave a WebSocket silent; the browser client asks for 2
+   * @param heartbeatS how long the server may leave a WebSocket silent; the browser client asks for
+   *     2
    * @param poll their thread never sleeps on its sockets, so a server on this machine does not pay
    *     for waking it
    */
