@@ -26,10 +26,15 @@ import lantern.publish.Publisher;
 final class Beat implements Publisher {
   private static final long BEAT_NANOS = MILLISECONDS.toNanos(2);
 
-  /** While the loop is behind, larger batches leave it more of the processor. */
+  /** As a pass goes on, beats slow to this: larger batches leave the loop more of the processor. */
   private static final long BUSY_BEAT_NANOS = MILLISECONDS.toNanos(15);
 
   private static final int MANY = 3;
+
+  // Of one pass over the sockets that are ready.
+  private static final int FEW_REQUESTS = 200;
+  private static final int MANY_REQUESTS = 1500;
+  private static final long LONG_PASS_NANOS = MILLISECONDS.toNanos(200);
 
   private record Request(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {}
 
@@ -46,7 +51,10 @@ final class Beat implements Publisher {
   private long beatNanos = System.nanoTime();
   private boolean isReading;
   private boolean isBeating;
-  private long polledAtNanos;
+  private long polledAtNanos = beatNanos;
+  private long passedAtNanos = beatNanos;
+  private long lastPassNanos;
+  private int requests;
 
   /**
    * @param afterAnswers runs in each beat, and may publish
@@ -58,15 +66,38 @@ final class Beat implements Publisher {
     this.afterAnswers = afterAnswers;
   }
 
-  /**
-   * When the loop began on the sockets that it is now reading. Their bytes have waited since then
-   * at least, in the kernel.
-   */
-  long polledAtNanos() {
-    if (!isReading) polledAtNanos = System.nanoTime();
+  /** Call it for each request that is read. */
+  void noteRequest() {
+    if (!isReading) {
+      long lastPolledAtNanos = polledAtNanos;
+      polledAtNanos = System.nanoTime();
+      boolean hasRested = polledAtNanos - passedAtNanos > BUSY_BEAT_NANOS;
+      lastPassNanos = hasRested ? 0 : polledAtNanos - lastPolledAtNanos;
+      requests = 0;
+    }
     isReading = true;
+    requests++;
     wake();
-    return polledAtNanos;
+  }
+
+  /**
+   * Since when the request that is being read has waited in the kernel, at least. A pass with few
+   * requests is long only if the thread was held up, which refusing them would not mend.
+   */
+  long cameAtNanos() {
+    return isReading && requests > FEW_REQUESTS ? polledAtNanos : System.nanoTime();
+  }
+
+  /** How much longer it may have waited, while the loop made its last pass. */
+  long lastPassNanos() {
+    return lastPassNanos;
+  }
+
+  /** Requests come faster than the loop can read them, so the queue is in the kernel. */
+  boolean isBehind() {
+    return isReading
+        && requests > MANY_REQUESTS
+        && System.nanoTime() - polledAtNanos > LONG_PASS_NANOS;
   }
 
   @Override
@@ -82,7 +113,9 @@ final class Beat implements Publisher {
   /** Call it between one socket and the next. */
   void beatIfDue() {
     if (!isReading || isBeating) return;
-    if (System.nanoTime() - Math.max(beatNanos, polledAtNanos) > BUSY_BEAT_NANOS) beat();
+    long sinceNanos = Math.max(beatNanos, polledAtNanos);
+    long gapNanos = Math.clamp(sinceNanos - polledAtNanos, BEAT_NANOS, BUSY_BEAT_NANOS);
+    if (System.nanoTime() - sinceNanos > gapNanos) beat();
   }
 
   private void afterReading() {
@@ -91,6 +124,7 @@ final class Beat implements Publisher {
     long lastBeatNanos = beatNanos;
     isReading = false;
     beat();
+    if (hasRead) passedAtNanos = System.nanoTime();
     if (!maySleep || !hasRead || inFlight < MANY) return;
     LockSupport.parkNanos(lastBeatNanos + BEAT_NANOS - System.nanoTime());
     beatNanos = System.nanoTime();

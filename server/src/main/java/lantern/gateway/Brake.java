@@ -15,7 +15,9 @@ final class Brake {
 
   private static final long NANOS_PER_KIB = 5_000;
 
-  /** From when the request was read. A client that gave up would cost a new connection as well. */
+  /**
+   * From when the request may have come. A client that gave up would cost a new connection as well.
+   */
   private static final long DELAY_MAX_NANOS = MILLISECONDS.toNanos(700);
 
   private record Held(Runnable send, long untilNanos) {}

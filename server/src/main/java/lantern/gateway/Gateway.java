@@ -140,6 +140,7 @@ public final class Gateway implements AutoCloseable {
 
   private void listen(InetSocketAddress address) throws IOException {
     listener.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    Transport.acceptWithFirstBytes(listener);
     // Left to guess whether more wait, Netty's epoll transport accepts one socket for each poll.
     var accepts =
         new ServerChannelRecvByteBufAllocator()

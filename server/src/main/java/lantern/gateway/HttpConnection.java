@@ -61,8 +61,8 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private final long openedNanos = System.nanoTime();
   private boolean hadRequest;
 
-  /** How long its first request waited to be accepted, if that is known. */
-  private long unreadNanos;
+  /** Only for its first request. See {@link Screen#isStale}. */
+  private boolean isStale;
 
   /** When the last request's head or a part of its body came. */
   private long heardNanos;
@@ -70,7 +70,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private HttpConnection(Shard shard, Wire wire) {
     super(shard, wire);
     this.decoder = new RequestDecoder(wire.valve, this::skim);
-    this.unreadNanos = Screen.waitedNanos(wire.channel());
+    this.isStale = Screen.isStale(wire.channel());
     this.replies = new ReplyQueue(wire, this::hangUp);
   }
 
@@ -271,6 +271,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     try {
       publish.upload.append(
           part.content(), whole, upload -> shard.publishes.turnsAway(upload, this));
+      isStale &= !whole;
       if (whole) shard.publishes.publish(publish.upload, publish.exchange, this);
     } catch (Refusal refusal) {
       shard.publishes.replies.countRefused(refusal);
@@ -287,13 +288,12 @@ final class HttpConnection extends Client implements Publishes.Asker {
   }
 
   @Override
-  public long unreadNanos() {
-    return unreadNanos;
+  public boolean isStale() {
+    return isStale;
   }
 
   @Override
   void finishedReading() {
-    if (hadRequest) unreadNanos = 0;
     shard.publishes.beat.beatIfDue();
   }
 
@@ -327,7 +327,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private void handOver(Reading.Upgrade upgrade) {
     reading = new Reading.Nothing();
     cancelAlarm();
-    shard.admission.turnstile.refund();
+    if (shard.parts.tls().isPresent()) shard.admission.turnstile.refund();
     ChannelPipeline pipeline = wire.channel().pipeline();
     upgrade.subscriber.takeOver(upgrade.request);
     // In this order, bytes that the decoder holds reach the subscriber as they are.

@@ -22,6 +22,9 @@ record Opening(Party party, long identity) {
   private static final String TOPIC = "\"topic\"";
   private static final String KEY = "\"key\"";
 
+  /** To tell that a request is of many projects. */
+  private static final int ENOUGH_EVENTS = 16;
+
   /**
    * Null unless the topics are written plainly, and are either one project's, or one home's with no
    * project having a large part.
@@ -49,19 +52,22 @@ record Opening(Party party, long identity) {
 
   private static @Nullable String projectOfMany(String text, int firstAt, Region home) {
     var bytesByProject = new HashMap<String, Integer>();
-    for (int at = firstAt, next; at >= 0; at = next) {
-      next = text.indexOf(TOPIC, at + 1);
+    int at = firstAt;
+    for (int events = 0;
+        at >= 0 && (events < ENOUGH_EVENTS || bytesByProject.size() == 1);
+        events++) {
+      int next = text.indexOf(TOPIC, at + 1);
       String topic = valueOf(TOPIC, at, text);
       boolean isCut = topic == null && next < 0 && text.length() - at < 2 * Topic.MAX_BYTES;
       if (isCut) break;
       if (topic == null || !isIn(home, topic)) return null;
       int bytes = (next < 0 ? text.length() : next) - at;
       bytesByProject.merge(projectOf(topic, home), bytes, Integer::sum);
+      at = next;
     }
     if (bytesByProject.size() == 1) return bytesByProject.keySet().iterator().next();
-    for (int bytes : bytesByProject.values()) {
-      if (bytes * Party.LARGE_PART > text.length()) return null;
-    }
+    int seenBytes = at < 0 ? text.length() : at;
+    for (int bytes : bytesByProject.values()) if (bytes * Party.LARGE_PART > seenBytes) return null;
     return "";
   }
 

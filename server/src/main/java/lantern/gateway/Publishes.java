@@ -21,8 +21,8 @@ final class Publishes {
   interface Asker {
     boolean hasLeft();
 
-    /** How long the request is known to have waited before the loop could see it. */
-    long unreadNanos();
+    /** See {@link Screen#isStale}. */
+    boolean isStale();
 
     void answer(Exchange exchange, Reply reply);
 
@@ -69,9 +69,9 @@ final class Publishes {
 
   /** Whether the request will be refused, whatever the rest of its text is. */
   boolean turnsAway(Upload upload, Asker asker) {
-    return door.isRefusing()
-        && upload.opening(homes) instanceof Opening it
-        && turnsAway(it, upload.length(), asker);
+    if (!door.isRefusing() && !asker.isStale()) return false;
+    return upload.opening(homes) instanceof Opening opening
+        && (asker.isStale() || turnsAway(opening, upload.length()));
   }
 
   /**
@@ -81,9 +81,10 @@ final class Publishes {
   boolean skim(ByteBuf in, Asker asker) {
     if (!door.isRefusing() || !(PlainPublish.at(in) instanceof PlainPublish plain)) return false;
     var opening = Opening.of(plain.body(), homes);
-    if (opening == null || !turnsAway(opening, plain.body().length(), asker)) return false;
+    if (opening == null || !turnsAway(opening, plain.body().length())) return false;
+    beat.noteRequest();
     in.skipBytes(plain.bytes());
-    slowDown(asker, plain.bytes(), cameAtNanos(asker));
+    slowDown(asker, plain.bytes(), beat.cameAtNanos());
     asker.answerNext(refusalOf(opening));
     return true;
   }
@@ -92,6 +93,7 @@ final class Publishes {
   void publish(Upload upload, Exchange exchange, Asker asker) throws Refusal {
     if (!admission.takesPublishes()) throw admission.refuse(Admission.Reason.STOPPING);
     upload.finish();
+    beat.noteRequest();
     var call = new Call(upload, exchange, asker);
     if (upload.isTurnedAway()) {
       call.refuse();
@@ -102,13 +104,9 @@ final class Publishes {
     }
   }
 
-  private long cameAtNanos(Asker asker) {
-    return beat.polledAtNanos() - asker.unreadNanos();
-  }
-
-  private boolean turnsAway(Opening opening, int bytes, Asker asker) {
+  private boolean turnsAway(Opening opening, int bytes) {
     boolean isRetry = refusedLately.contains(opening.identity());
-    return door.turnsAway(opening.party(), bytes, isRetry, cameAtNanos(asker));
+    return door.turnsAway(opening.party(), bytes, isRetry, beat.cameAtNanos());
   }
 
   private Reply refusalOf(Opening opening) {
@@ -118,14 +116,16 @@ final class Publishes {
 
   private void slowDown(Asker asker, int requestBytes, long askedAtNanos) {
     if (asker.holdReplies() instanceof Runnable release) {
-      brake.add(release, requestBytes, askedAtNanos, System.nanoTime());
+      brake.add(release, requestBytes, askedAtNanos - beat.lastPassNanos(), System.nanoTime());
     }
   }
 
   private void turn() {
     long nowNanos = System.nanoTime();
+    if (beat.isBehind()) door.noteOverload(nowNanos);
     long nextNanos = Math.min(door.turn(nowNanos), brake.turn(nowNanos));
-    if (door.hasWaiting() || brake.isHolding()) admission.turnstile.noteCrowd(nowNanos);
+    if (door.hasWaiting() || brake.isHolding() || beat.isBehind())
+      admission.turnstile.noteCrowd(nowNanos);
     if (nextNanos == Long.MAX_VALUE || (alarm != null && alarmAtNanos <= nextNanos)) return;
     if (alarm != null) alarm.cancel(false);
     alarmAtNanos = nextNanos;
@@ -149,7 +149,7 @@ final class Publishes {
       this.upload = upload;
       this.exchange = exchange;
       this.asker = asker;
-      this.askedAtNanos = cameAtNanos(asker);
+      this.askedAtNanos = beat.cameAtNanos();
     }
 
     List<Draft> parse() throws Refusal {

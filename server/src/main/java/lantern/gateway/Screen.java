@@ -25,13 +25,13 @@ final class Screen {
     ANY_SHARD
   }
 
-  private static final AttributeKey<Long> WAITED_NANOS = AttributeKey.valueOf("waitedNanos");
-
-  /** More would tell the door nothing new, and would eat into the time for storing a publish. */
-  private static final long WAITED_MAX_NANOS = MILLISECONDS.toNanos(1000);
+  private static final AttributeKey<Boolean> STALE = AttributeKey.valueOf("stale");
 
   /** After a shorter wait in the backlog, a client has not given up, but only finished sending. */
   private static final long BRIEF_NANOS = MILLISECONDS.toNanos(200);
+
+  /** After a crowd, TCP goes on resending what the full backlog dropped, for clients long gone. */
+  private static final long STRAGGLERS_NANOS = MILLISECONDS.toNanos(30_000);
 
   /** A project that has opened more sockets than this in about a second is one of the crowd. */
   private static final int FEW_SOCKETS = 16;
@@ -46,35 +46,40 @@ final class Screen {
   private final RecentUse<String> sockets =
       new RecentUse<>(MILLISECONDS.toNanos(500), System.nanoTime());
 
+  private long stragglersUntilNanos = System.nanoTime();
+
   Screen(Admission admission, List<Region> homes) {
     this.admission = admission;
     this.turnstile = admission.turnstile;
     this.homes = homes;
   }
 
-  /** How long the socket's first request waited to be accepted, if that was long; or 0. */
-  static long waitedNanos(Channel channel) {
-    return channel.hasAttr(WAITED_NANOS) ? channel.attr(WAITED_NANOS).get() : 0;
+  /** The socket may stay, but its first request has waited among a crowd and is to be refused. */
+  static boolean isStale(Channel channel) {
+    return channel.hasAttr(STALE);
   }
 
   Verdict judge(Channel channel, long nowNanos) {
     var newcomer = Newcomer.of(channel);
     boolean isLate = newcomer.waitedNanos() > BRIEF_NANOS;
-    if (isLate && newcomer.hasLeft()) {
+    if (turnstile.isSpent(nowNanos)) stragglersUntilNanos = nowNanos + STRAGGLERS_NANOS;
+    if (newcomer.hasLeft() && (isLate || nowNanos - stragglersUntilNanos < 0)) {
       turnstile.charge(Toll.TURNED_AWAY, nowNanos);
       Newcomer.close(channel);
       return Verdict.NOWHERE;
     }
     String start = Newcomer.peek(channel, scratch);
     boolean isPublisher = start.startsWith("POST /v1/publish ");
-    if (isPublisher && isOfTheCrowd(start, nowNanos) && turnstile.isSpent(nowNanos)) {
+    boolean isOverBudget =
+        isPublisher && isOfTheCrowd(start, nowNanos) && turnstile.isSpent(nowNanos);
+    if (isOverBudget && turnstile.isCrowded(nowNanos)) {
       turnstile.charge(Toll.TURNED_AWAY, nowNanos);
       admission.count(Admission.Reason.HANDSHAKES);
       Newcomer.answerAndClose(channel, REFUSAL, scratch);
       return Verdict.NOWHERE;
     }
-    turnstile.charge(Toll.SERVED, nowNanos);
-    if (isLate) channel.attr(WAITED_NANOS).set(Math.min(newcomer.waitedNanos(), WAITED_MAX_NANOS));
+    if (!start.startsWith("GET ")) turnstile.charge(Toll.SERVED, nowNanos);
+    if (isOverBudget && isLate) channel.attr(STALE).set(true);
     return isPublisher ? Verdict.PUBLISHERS : Verdict.ANY_SHARD;
   }
 

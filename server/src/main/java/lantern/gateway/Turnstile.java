@@ -49,10 +49,13 @@ final class Turnstile {
     crowdedUntilNanos = nowNanos + CROWDED_FOR_NANOS;
   }
 
-  /** The budget is gone, and other work is waiting for the time. */
+  /** Other work is waiting for the time. */
+  boolean isCrowded(long nowNanos) {
+    return nowNanos - crowdedUntilNanos < 0 || inLobby.get() > LOBBY_CROWDED;
+  }
+
   synchronized boolean isSpent(long nowNanos) {
-    return spentUntilNanos - nowNanos > BURST_NANOS
-        && (nowNanos - crowdedUntilNanos < 0 || inLobby.get() > LOBBY_CROWDED);
+    return spentUntilNanos - nowNanos > BURST_NANOS;
   }
 
   /** Sockets should now be left in the kernel's backlog, where they cost nothing. */
@@ -66,7 +69,10 @@ final class Turnstile {
     spentUntilNanos = Math.min(untilNanos, nowNanos + BURST_NANOS + 2 * OVERDRAFT_NANOS);
   }
 
-  /** A socket that was charged before its purpose was known has turned out to be a subscriber's. */
+  /**
+   * A TLS socket, which was charged before its purpose was known, has turned out to be a
+   * subscriber's.
+   */
   synchronized void refund() {
     spentUntilNanos -= Toll.SERVED.nanos / cores;
   }

@@ -9,7 +9,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 final class Backlog {
   private static final long STANDING_NANOS = MILLISECONDS.toNanos(500);
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(200);
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(300);
   private static final long SWEEP_EVERY_NANOS = MILLISECONDS.toNanos(50);
 
   private long sweepAtNanos = Long.MAX_VALUE;

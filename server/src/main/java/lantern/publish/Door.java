@@ -114,6 +114,11 @@ public final class Door {
         });
   }
 
+  /** Its own thread cannot keep up, whichever home the requests are for. */
+  public void noteOverload(long nowNanos) {
+    lines.values().forEach(line -> line.window.noteOverload(nowNanos));
+  }
+
   /** Call it after answers have come. Returns the latest time for the next turn. */
   public long turn(long nowNanos) {
     long nextNanos = Long.MAX_VALUE;

@@ -32,13 +32,18 @@ final class Window {
   /** Until a home is overloaded it is taken to store 10 MB/s at least, so a burst passes whole. */
   private static final double PRESUMED_BYTES_PER_NANO = 0.01;
 
-  /** Under a lasting queue even the quickest answer is slow, and must not pass for distance. */
-  private static final long QUICKEST_MAX_NANOS = MILLISECONDS.toNanos(60);
+  /** Other doors' queues slow even the quickest answer, and must not pass for distance. */
+  private static final long QUICKEST_MAX_NANOS = MILLISECONDS.toNanos(300);
 
   private static final long QUICKEST_MAX_NANOS_ABROAD = MILLISECONDS.toNanos(1500);
 
+  /** Answers that take this long while the window is at its least are slow for another reason. */
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(400);
+
+  private static final long SLOWNESS_MAX_NANOS = MILLISECONDS.toNanos(1500);
+
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
-  private static final int ROUNDS_TO_FORGET_QUICKEST = 10;
+  private static final long REVIEW_BASE_NANOS = MILLISECONDS.toNanos(1000);
 
   /** Beyond the quickest answer, and from when the request was read. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(300);
@@ -60,14 +65,27 @@ final class Window {
   private final long quickestMaxNanos;
 
   private double bytesPerNano;
+  private double refusedPerNano;
   private long quickestNanos;
-  private long quickestLatelyNanos = Long.MAX_VALUE;
+
+  /**
+   * How long answers took on average though the window was at its least, if that was late; or 0.
+   */
+  private long slownessNanos;
+
   private long overloadedUntilNanos;
-  private long rounds;
   private int lateRounds;
 
   private long backlogBeforeBytes;
   private boolean isRefusingMuch;
+
+  // Since the base was last reviewed.
+  private long reviewedAtNanos;
+  private long quickestLatelyNanos = Long.MAX_VALUE;
+  private long latelyBytes;
+  private double latelyByteNanos;
+  private boolean wasFull;
+  private boolean beganLeast;
 
   // Of this round.
   private long sinceNanos;
@@ -75,6 +93,7 @@ final class Window {
   private long refusedBytes;
   private long lateBytes;
   private long promptBytes;
+  private boolean isRefusedInside;
 
   Window(boolean isAbroad, LongSupplier waiting, LongSupplier inside, long nowNanos) {
     this.inside = inside;
@@ -84,6 +103,7 @@ final class Window {
     this.quickestNanos = quickestMaxNanos;
     this.overloadedUntilNanos = nowNanos;
     this.sinceNanos = nowNanos;
+    this.reviewedAtNanos = nowNanos;
   }
 
   /**
@@ -94,7 +114,7 @@ final class Window {
     long least = isRefusingMuch && isOverloaded(nowNanos) ? minBytes / 2 : minBytes;
     double queuePart = 1 - share * (1 - FLOOD_QUEUE_PART);
     return (long)
-        (Math.max(least, rate * quickestNanos) + Math.max(least, rate * QUEUE_NANOS) * queuePart);
+        (Math.max(least, rate * baseNanos()) + Math.max(least, rate * queueNanos()) * queuePart);
   }
 
   long bytesStoredIn(long nanos) {
@@ -111,9 +131,11 @@ final class Window {
 
   void noteStored(long bytes, long waitedNanos, long insideNanos, long nowNanos) {
     storedBytes += bytes;
+    latelyBytes += bytes;
+    latelyByteNanos += (double) bytes * insideNanos;
     quickestNanos = Math.min(quickestNanos, insideNanos);
     quickestLatelyNanos = Math.min(quickestLatelyNanos, insideNanos);
-    if (waitedNanos + insideNanos > quickestNanos + LATE_NANOS) lateBytes += bytes;
+    if (waitedNanos + insideNanos > baseNanos() + LATE_NANOS) lateBytes += bytes;
     else promptBytes += bytes;
     endRoundIfDue(nowNanos);
   }
@@ -125,18 +147,33 @@ final class Window {
   /** A queue behind the door has refused these, which is as bad as being late. */
   void noteRefusedInside(long bytes, long nowNanos) {
     lateBytes += bytes;
+    isRefusedInside = true;
     endRoundIfDue(nowNanos);
+  }
+
+  /** How long an answer would take if this door's publishes made no queue. */
+  private long baseNanos() {
+    return Math.max(quickestNanos, slownessNanos);
+  }
+
+  /** With less, the window for a far or slow home would take many round trips to grow. */
+  private long queueNanos() {
+    return Math.max(QUEUE_NANOS, Math.max(quickestNanos / 2, slownessNanos));
   }
 
   private double presumedRate() {
     return Math.max(bytesPerNano, PRESUMED_BYTES_PER_NANO);
   }
 
-  /** The backlog that a stall or a burst has left is late too, but it shrinks. */
+  /**
+   * The backlog that a stall or a burst has left is late too, but it shrinks. So are slow hosts'
+   * answers, but they keep up, and nothing waits for the window.
+   */
   private boolean staysLate() {
     long waitingBytes = waiting.getAsLong();
-    boolean willBeLate = waitingBytes > presumedRate() * (quickestNanos + LATE_NANOS);
-    lateRounds = willBeLate || lateBytes > promptBytes ? lateRounds + 1 : 0;
+    boolean willBeLate = waitingBytes > presumedRate() * (baseNanos() + LATE_NANOS);
+    boolean isLate = lateBytes > promptBytes && (waitingBytes > 0 || isRefusedInside);
+    lateRounds = willBeLate || isLate ? lateRounds + 1 : 0;
     long backlogBytes = waitingBytes + inside.getAsLong();
     if (lateRounds <= 1 || backlogBytes < backlogBeforeBytes * SHRUNK) {
       lateRounds = Math.min(lateRounds, 1);
@@ -145,19 +182,41 @@ final class Window {
     return lateRounds >= LATE_ROUNDS;
   }
 
+  /**
+   * Slower answers mean that the home is further off, or its hosts slower, only if the queue is not
+   * of the door's own making: nothing waited for the window, or that is as small as it gets.
+   */
+  private void reviewBase(long nowNanos) {
+    boolean isLeast = bytesPerNano * (baseNanos() + queueNanos()) < minBytes;
+    boolean wasLeastThroughout = isLeast && beganLeast;
+    beganLeast = isLeast && isOverloaded(nowNanos) && inside.getAsLong() < 2 * minBytes;
+    if (!wasFull || wasLeastThroughout)
+      quickestNanos = Math.min(quickestLatelyNanos, quickestMaxNanos);
+    long meanNanos = (long) (latelyByteNanos / Math.max(1, latelyBytes));
+    if (!wasFull) slownessNanos = 0;
+    else if (wasLeastThroughout && meanNanos > SLOW_NANOS)
+      slownessNanos = Math.min(meanNanos, SLOWNESS_MAX_NANOS);
+    else slownessNanos = Math.min(slownessNanos, meanNanos);
+    reviewedAtNanos = nowNanos;
+    quickestLatelyNanos = Long.MAX_VALUE;
+    latelyByteNanos = latelyBytes = 0;
+    wasFull = false;
+  }
+
   private void endRoundIfDue(long nowNanos) {
     double lengthNanos = nowNanos - sinceNanos;
     if (lengthNanos < ROUND_NANOS) return;
     // A far home's answers come in a bunch for each round trip.
-    double weight = Math.min(1, lengthNanos / (2 * ROUND_NANOS + quickestNanos));
+    double weight = 1 - Math.exp(-lengthNanos / (2 * (ROUND_NANOS + baseNanos())));
     bytesPerNano += weight * (storedBytes / lengthNanos - bytesPerNano);
-    isRefusingMuch = isOverloaded(nowNanos) && refusedBytes > storedBytes * FEW_REFUSALS;
+    refusedPerNano += weight * (refusedBytes / lengthNanos - refusedPerNano);
+    isRefusingMuch =
+        isOverloaded(nowNanos) && refusedBytes > 0 && refusedPerNano > bytesPerNano * FEW_REFUSALS;
     if (staysLate() || isRefusingMuch) noteOverload(nowNanos);
-    if (++rounds % ROUNDS_TO_FORGET_QUICKEST == 0) {
-      quickestNanos = Math.min(quickestLatelyNanos, quickestMaxNanos);
-      quickestLatelyNanos = Long.MAX_VALUE;
-    }
+    wasFull |= waiting.getAsLong() > 0 || refusedBytes > 0;
+    if (nowNanos - reviewedAtNanos >= REVIEW_BASE_NANOS) reviewBase(nowNanos);
     sinceNanos = nowNanos;
     storedBytes = refusedBytes = lateBytes = promptBytes = 0;
+    isRefusedInside = false;
   }
 }

@@ -163,6 +163,23 @@ class PastCapacityTest {
     }
   }
 
+  @Test
+  void aLongPassCountsAsWaitingOnlyIfItHasManyRequests() throws Exception {
+    var tasks = new ArrayList<Runnable>();
+    var beat = new Beat((_, _, _) -> {}, tasks::add, false, () -> {});
+    beat.noteRequest();
+    long firstNanos = beat.cameAtNanos();
+    Port.await(() -> System.nanoTime() - firstNanos > MILLISECONDS.toNanos(200));
+    assertFalse(beat.isBehind());
+    assertTrue(beat.cameAtNanos() > firstNanos);
+
+    for (int i = 0; i < 2000; i++) beat.noteRequest();
+    assertTrue(beat.isBehind());
+    assertTrue(beat.cameAtNanos() <= firstNanos);
+    tasks.forEach(Runnable::run);
+    assertFalse(beat.isBehind());
+  }
+
   /** A port whose publishes are stored and answered only when the test says so. */
   private Port holding(int publishBytes) throws Exception {
     var limits = new Limits(1, 100, 100, publishBytes, 1 << 20, 8 << 20, 1 << 20, 1 << 20, 1 << 20);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import lantern.cluster.Region;
 import lantern.meter.Usage;
@@ -66,7 +67,7 @@ final class DoorTest {
     assertTrue(answers.stored.size() > 0.95 * 2000 * capacity, answers.stored.size() + " stored");
     assertTrue(Collections.max(answers.refused) <= 100);
     long slowest = Collections.max(answers.stored);
-    assertTrue(slowest < (home.equals("lisbon") ? 250 : 1200), slowest + " ms");
+    assertTrue(slowest < (home.equals("lisbon") ? 250 : 750), slowest + " ms");
     assertEquals(0, memory.usage().used());
   }
 
@@ -103,6 +104,35 @@ final class DoorTest {
     capacity = 20;
     run(2000, load);
     assertEquals(List.of(), answers.refused);
+  }
+
+  @Test
+  void aLongerWayToAFarHomeRefusesNothingForLong() {
+    var far = Collections.nCopies(capacity / 2, draft("sydney/a/b"));
+    roundTripMillis = 60;
+    run(3000, () -> far.forEach(it -> offer(it, new Answers())));
+    roundTripMillis = 600;
+    run(12_000, () -> far.forEach(it -> offer(it, new Answers())));
+    var answers = new Answers();
+    run(2000, () -> far.forEach(it -> offer(it, answers)));
+    assertEquals(List.of(), answers.refused);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 10000"})
+  void hostsThatAreSlowButKeepUpRefuseNothing(boolean afterAnOverload, int settleMillis) {
+    if (afterAnOverload) flood();
+    var random = new SplittableRandom(1);
+    var answers = new Answers();
+    Runnable load =
+        () -> {
+          if (nowMillis % 300 == 0) roundTripMillis = random.nextInt(200, 1000);
+          offer(FLOOD, answers);
+        };
+    run(settleMillis, load);
+    answers.refused.clear();
+    run(30_000, load);
+    assertEquals(0, answers.refused.size());
   }
 
   @Test

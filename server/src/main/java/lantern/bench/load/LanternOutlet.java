@@ -94,7 +94,10 @@ final class LanternOutlet implements Publishers.Outlet {
   public void flush(long nowMicros) {
     if (nowMicros >= nextSweepMicros) sweep(nowMicros);
     while (!resting.isEmpty() && resting.element().dueMicros() <= nowMicros) {
-      waiting.add(resting.remove());
+      // So that goodput is not lost here, first attempts have the first call on connections.
+      if (settings.givesUp() && waiting.size() >= free.size() * settings.array())
+        holdUp(resting.remove());
+      else waiting.add(resting.remove());
     }
     while (!waiting.isEmpty()) {
       long lateMicros = nowMicros - readyAtMicros(waiting.element());
@@ -105,9 +108,13 @@ final class LanternOutlet implements Publishers.Outlet {
       }
       noneFreeAtMicros = nowMicros;
       if (!settings.givesUp() || lateMicros < NO_CONNECTION_MICROS) return;
-      crew.tally.add(Count.HELD_UP, 1);
-      failed(waiting.remove(), "no_connection");
+      holdUp(waiting.remove());
     }
+  }
+
+  private void holdUp(Attempt attempt) {
+    crew.tally.add(Count.HELD_UP, 1);
+    failed(attempt, "no_connection");
   }
 
   private long readyAtMicros(Attempt attempt) {

@@ -61,6 +61,16 @@ public enum Transport {
     return channel instanceof EpollSocketChannel epoll ? new DirectSocket(epoll.fd()) : null;
   }
 
+  /**
+   * Has the kernel keep each new socket until its first bytes have come, or for a second, so that
+   * what it is for can be seen as it is accepted.
+   */
+  public static void acceptWithFirstBytes(Channel listener) {
+    if (listener instanceof EpollServerSocketChannel) {
+      listener.config().setOption(EpollChannelOption.TCP_DEFER_ACCEPT, 1);
+    }
+  }
+
   public static void limitUnsentBytes(Channel channel) {
     if (channel instanceof EpollSocketChannel) {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_MAX_BYTES);
