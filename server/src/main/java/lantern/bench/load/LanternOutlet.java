@@ -203,7 +203,12 @@ final class LanternOutlet implements Publishers.Outlet {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      free.add(this);
+      setFree();
+    }
+
+    /** Netty may report a connection or a reply after the close, which alone settles a request. */
+    private void setFree() {
+      if (channel.isOpen()) free.add(this);
     }
 
     @Override
@@ -264,7 +269,7 @@ final class LanternOutlet implements Publishers.Outlet {
       if (!inFlight.isEmpty() || !HttpUtil.isKeepAlive(response)) {
         context.close();
       } else {
-        free.add(this);
+        setFree();
         flush(nowMicros);
       }
     }
