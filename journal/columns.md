@@ -64,6 +64,23 @@ The second row is one run each, and both were overloaded. [Performance](../docs/
 under 200 publishes a second. All 50,864 were acknowledged, and nobody was reset. Nothing was deleted while
 the old gateway ran, and every surplus lane was gone 10 s after its successor was ready.
 
+**Real processes.** A region of 40 on one 32-core machine, fed 400 events a second by a home 30 ms away, at
+282893a. Three runs, in ms from publish to read, the link included:
+
+| | p50 | p99 | Worst |
+|---|---|---|---|
+| Calm, lanes that the viewer's replica keeps | 37.5, 37.4, 37.5 | 45, 44, 44 | 119, 52, 49 |
+| Calm, the other lanes | 39.4, 39.1, 39.1 | 49, 48, 48 | 121, 59, 55 |
+| A keeper in use is killed | | 54, 49, 52 | 89, 61, 100 |
+| One is frozen | | 55, 50, 244 | 577, 556, 484 |
+| 13 of 40 are killed | | 110, 106, 140 | 247, 213, 241 |
+| A column is lost for 25 s with 10 s retained: the other lanes | 37.6, 37.6, 37.7 | 210, 219, 277 | 413, 419, 467 |
+
+So the hop costs 1.7 ms, and 4 at p99. The lost column came back on empty folders, and every viewer was
+level 5.6 to 6.2 s after its processes were started. Nobody was reset or disconnected. The last row's tail
+was not looked into. The other price is that a replica with no neighbour can replay only a quarter of
+the other homes' topics.
+
 **Failures, in the simulator** (`ColumnFaultTest`), as the most that any taker's lag rose:
 
 | | ms |
