@@ -255,8 +255,9 @@ final class HttpConnection extends Client implements Publishes.Asker {
     if (!request.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
       throw Refusal.badRequest("Content-Encoding is not supported; send the body uncompressed");
     }
-    Upload.checkLength(HttpUtil.getContentLength(request, 0L));
-    var upload = new Upload(shard.admission, token.grant());
+    long declaredBytes = HttpUtil.getContentLength(request, 0L);
+    Upload.checkLength(declaredBytes);
+    var upload = new Upload(shard.admission, token.grant(), (int) declaredBytes);
     exchange.whenOver(upload::release);
     reading = new Reading.Publish(exchange, upload);
     if (replies.size() == 1 && HttpUtil.is100ContinueExpected(request)) {

@@ -25,6 +25,7 @@ final class Upload {
   final Grant grant;
 
   private final Admission admission;
+  private final int declaredBytes;
   private byte[] text = EMPTY;
   private int length;
   private @Nullable String project;
@@ -32,7 +33,11 @@ final class Upload {
   private boolean isFinished;
   private boolean isTurnedAway;
 
-  Upload(Admission admission, Grant grant) {
+  /**
+   * @param declaredBytes its {@code Content-Length}, or 0
+   */
+  Upload(Admission admission, Grant grant, int declaredBytes) {
+    this.declaredBytes = declaredBytes;
     this.grant = grant;
     this.admission = admission;
   }
@@ -61,8 +66,9 @@ final class Upload {
     return isTurnedAway;
   }
 
+  /** Of the whole text, as far as that is known. */
   int length() {
-    return length;
+    return Math.max(length, declaredBytes);
   }
 
   int heldBytes() {

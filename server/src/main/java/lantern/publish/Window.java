@@ -18,7 +18,10 @@ import java.util.function.LongSupplier;
 final class Window {
   private static final long QUEUE_NANOS = MILLISECONDS.toNanos(80);
 
-  /** A project that has all of a shared window may queue only this part, for the others' sake. */
+  /** In a flood, this many times as much is refused as stored. */
+  private static final int FLOOD_TIMES = 3;
+
+  /** A project that has all of the window may then queue only this part, for the others' sake. */
   private static final double FLOOD_QUEUE_PART = 0.1;
 
   /**
@@ -112,7 +115,7 @@ final class Window {
   long bytes(double share, long nowNanos) {
     double rate = isOverloaded(nowNanos) ? bytesPerNano : presumedRate();
     long least = isRefusingMuch && isOverloaded(nowNanos) ? minBytes / 2 : minBytes;
-    double queuePart = 1 - share * (1 - FLOOD_QUEUE_PART);
+    double queuePart = isFlooded(nowNanos) ? 1 - share * (1 - FLOOD_QUEUE_PART) : 1;
     return (long)
         (Math.max(least, rate * baseNanos()) + Math.max(least, rate * queueNanos()) * queuePart);
   }
@@ -161,6 +164,20 @@ final class Window {
     return Math.max(QUEUE_NANOS, Math.max(quickestNanos / 2, slownessNanos));
   }
 
+  /**
+   * A short window costs a project half its rate or so. That is fair only if it is offering far
+   * more than any window would carry. Otherwise the short window would itself keep an overload going.
+   */
+  private boolean isFlooded(long nowNanos) {
+    if (willBeLate()) return true;
+    double refusedRate = Math.max(refusedPerNano, (double) refusedBytes / ROUND_NANOS);
+    return isOverloaded(nowNanos) && refusedRate > FLOOD_TIMES * bytesPerNano;
+  }
+
+  private boolean willBeLate() {
+    return waiting.getAsLong() > presumedRate() * (baseNanos() + LATE_NANOS);
+  }
+
   private double presumedRate() {
     return Math.max(bytesPerNano, PRESUMED_BYTES_PER_NANO);
   }
@@ -171,9 +188,8 @@ final class Window {
    */
   private boolean staysLate() {
     long waitingBytes = waiting.getAsLong();
-    boolean willBeLate = waitingBytes > presumedRate() * (baseNanos() + LATE_NANOS);
     boolean isLate = lateBytes > promptBytes && (waitingBytes > 0 || isRefusedInside);
-    lateRounds = willBeLate || isLate ? lateRounds + 1 : 0;
+    lateRounds = willBeLate() || isLate ? lateRounds + 1 : 0;
     long backlogBytes = waitingBytes + inside.getAsLong();
     if (lateRounds <= 1 || backlogBytes < backlogBeforeBytes * SHRUNK) {
       lateRounds = Math.min(lateRounds, 1);
@@ -187,9 +203,9 @@ final class Window {
    * of the door's own making: nothing waited for the window, or that is as small as it gets.
    */
   private void reviewBase(long nowNanos) {
-    boolean isLeast = bytesPerNano * (baseNanos() + queueNanos()) < minBytes;
+    boolean isLeast = bytesPerNano * (baseNanos() + queueNanos()) < (slownessNanos > 0 ? 3 : 1) * minBytes;
     boolean wasLeastThroughout = isLeast && beganLeast;
-    beganLeast = isLeast && isOverloaded(nowNanos) && inside.getAsLong() < 2 * minBytes;
+    beganLeast = isLeast && isOverloaded(nowNanos) && inside.getAsLong() < 3 * minBytes;
     if (!wasFull || wasLeastThroughout)
       quickestNanos = Math.min(quickestLatelyNanos, quickestMaxNanos);
     long meanNanos = (long) (latelyByteNanos / Math.max(1, latelyBytes));

@@ -136,6 +136,22 @@ final class DoorTest {
   }
 
   @Test
+  void aBusyProjectIsNotHeldBackForAQuietOnesSake() {
+    capacity = 100;
+    var busy = new Answers();
+    Runnable load =
+        () -> {
+          if (nowMillis % 100 == 0) roundTripMillis = roundTripMillis == 5 ? 40 : 5;
+          for (int i = 0; i < 0.7 * capacity; i++) offer(FLOOD, busy);
+          if (nowMillis % 10 == 0) offer(QUIET, new Answers());
+        };
+    run(3000, load); // So sudden a start looks like a flood's.
+    busy.refused.clear();
+    run(3000, load);
+    assertEquals(0, busy.refused.size());
+  }
+
+  @Test
   void anOverloadEndsWithItsCause() {
     flood();
     run(200, () -> {});
