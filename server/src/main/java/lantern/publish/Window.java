@@ -64,6 +64,7 @@ final class Window {
 
   private final LongSupplier waiting;
   private final LongSupplier inside;
+  private final boolean isAbroad;
   private final long minBytes;
   private final long quickestMaxNanos;
 
@@ -101,6 +102,7 @@ final class Window {
   Window(boolean isAbroad, LongSupplier waiting, LongSupplier inside, long nowNanos) {
     this.inside = inside;
     this.waiting = waiting;
+    this.isAbroad = isAbroad;
     this.minBytes = isAbroad ? MIN_BYTES_ABROAD : MIN_BYTES;
     this.quickestMaxNanos = isAbroad ? QUICKEST_MAX_NANOS_ABROAD : QUICKEST_MAX_NANOS;
     this.quickestNanos = quickestMaxNanos;
@@ -166,9 +168,11 @@ final class Window {
 
   /**
    * A short window costs a project half its rate or so. That is fair only if it is offering far
-   * more than any window would carry. Otherwise the short window would itself keep an overload going.
+   * more than any window would carry. Otherwise the short window would itself keep an overload
+   * going.
    */
   private boolean isFlooded(long nowNanos) {
+    if (isAbroad) return false; // The home's own door and the link see to the others.
     if (willBeLate()) return true;
     double refusedRate = Math.max(refusedPerNano, (double) refusedBytes / ROUND_NANOS);
     return isOverloaded(nowNanos) && refusedRate > FLOOD_TIMES * bytesPerNano;
@@ -203,7 +207,8 @@ final class Window {
    * of the door's own making: nothing waited for the window, or that is as small as it gets.
    */
   private void reviewBase(long nowNanos) {
-    boolean isLeast = bytesPerNano * (baseNanos() + queueNanos()) < (slownessNanos > 0 ? 3 : 1) * minBytes;
+    boolean isLeast =
+        bytesPerNano * (baseNanos() + queueNanos()) < (slownessNanos > 0 ? 3 : 1) * minBytes;
     boolean wasLeastThroughout = isLeast && beganLeast;
     beganLeast = isLeast && isOverloaded(nowNanos) && inside.getAsLong() < 3 * minBytes;
     if (!wasFull || wasLeastThroughout)
