@@ -30,6 +30,8 @@ public final class Egress {
   /** A backlog fills queues by design, and yields by itself within this time. */
   private static final long BACKLOG_NANOS = SECONDS.toNanos(1);
 
+  private static final System.Logger LOG = System.getLogger(Egress.class.getName());
+
   private final Collection<WanLink> links;
   private final Map<Region, Long> queuedAtNanos = new HashMap<>();
   private long backlogAtNanos;
@@ -53,6 +55,9 @@ public final class Egress {
   public boolean sheds(long nowNanos) {
     if (isAlarmed && !isShedding) {
       isShedding = true;
+      LOG.log(
+          System.Logger.Level.INFO,
+          "the egress overflows, so nearer regions feed the others for now");
       for (var link : links) link.takeFreedRoom(nowNanos);
     }
     return isShedding;
