@@ -71,6 +71,8 @@ capacity, where each of five knows only its share.
 
 ## The first second of a full egress
 
+This is how it stood before [shedding](shedding-copies.md).
+
 A home whose rate triples past its egress is 1.5 s late at worst in the simulator (the mean of eight
 seeds), where the goal is 1.2. The plan is not what takes the time:
 
