@@ -38,7 +38,6 @@ loss in proportion, are now put down to the hosts.
 
 | 40 machines, other hosts each time | Planned moves under load | Flows held below their feed |
 |---|---|---|
-| 2733247 | 373 in the whole run | Not logged |
 | 40b89a5 | 27 in 55 s | Not logged |
 | dd6448f | 5 in 200 s, all of one lane | None |
 

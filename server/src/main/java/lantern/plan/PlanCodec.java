@@ -33,7 +33,7 @@ final class PlanCodec {
     static final int BYTES = 1000;
   }
 
-  /** The answer to a probe that has arrived whole. */
+  /** The answer to a probe that has arrived. */
   record Echo(long id, long delayMicros) implements Message {}
 
   /** The order is part of the format. */

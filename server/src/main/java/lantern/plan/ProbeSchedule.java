@@ -20,6 +20,9 @@ final class ProbeSchedule {
   /** A probe that is quicker than its finding by less than this factor confirms it. */
   private static final double MIN_GAIN = 1.5;
 
+  /** One that is this much slower was held up by something else, and shows nothing. */
+  private static final double MIN_CONFIRMING_GAIN = 0.4;
+
   /** Hosts add some milliseconds, so a probe proves no more than this factor. */
   private static final double MAX_GAIN = 4;
 
@@ -34,7 +37,10 @@ final class ProbeSchedule {
 
   private static final long ANSWER_NANOS = MILLISECONDS.toNanos(2500);
 
-  /** A finding that is too large for a probe is dropped after this long, and the lanes test it. */
+  /**
+   * A probe may be too large to send, be lost, or be held up by TCP. A finding that nothing has
+   * confirmed for this long is dropped, and the lanes test it.
+   */
   private static final long UNTESTED_NANOS = SECONDS.toNanos(60);
 
   /** A policer passes bursts. So each time that one has misled, the waits double, this often. */
@@ -47,6 +53,7 @@ final class ProbeSchedule {
   private final double controlRate;
   private @Nullable Probe pending;
   private long triedAtNanos;
+  private long confirmedAtNanos;
   private int quickProbes;
   private double raisedTo;
   private long raisedAtNanos;
@@ -59,12 +66,13 @@ final class ProbeSchedule {
     this.capacity = capacity;
     this.controlRate = controlRate;
     this.triedAtNanos = nowNanos;
+    this.confirmedAtNanos = nowNanos;
   }
 
   /**
    * Reads the result of the last probe, and returns whether the finding has been dropped.
    *
-   * @param delayMicros by id, of the probes that have arrived whole
+   * @param delayMicros by id, of the probes that have arrived
    * @param ampleRate with this much room no plan would avoid it
    */
   boolean review(Map<Long, Long> delayMicros, double ampleRate, long nowNanos) {
@@ -78,11 +86,13 @@ final class ProbeSchedule {
       double wireRate = capacity.rate() + controlRate;
       double gain = Math.min(MAX_GAIN, pending.bytes() * 1e6 / Math.max(1, micros) / wireRate);
       pending = null;
+      if (gain > MIN_CONFIRMING_GAIN) confirmedAtNanos = nowNanos;
       quickProbes = gain < MIN_GAIN ? 0 : quickProbes + 1;
       if (quickProbes < QUICK_PROBES) return false;
       raise(gain * wireRate - controlRate, nowNanos);
       if (capacity.rate() > ampleRate || isTooLarge()) raise(Double.POSITIVE_INFINITY, nowNanos);
-    } else if (isTooLarge() && nowNanos - capacity.fullAtNanos() > UNTESTED_NANOS << relapses) {
+    } else if (nowNanos - Math.max(confirmedAtNanos, capacity.fullAtNanos())
+        > UNTESTED_NANOS << relapses) {
       raise(Double.POSITIVE_INFINITY, nowNanos);
     }
     return Double.isInfinite(capacity.rate());

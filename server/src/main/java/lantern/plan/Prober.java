@@ -18,6 +18,11 @@ import lantern.wan.WanLink;
 
 /** Sends the {@link Probe}s that a plan asks of this region, and answers those of others. */
 final class Prober {
+  /**
+   * A probe counts as arrived without one in this many of its datagrams, which may be stray loss.
+   */
+  private static final int STRAY_PART = 20;
+
   private record Arriving(long id, long count) {}
 
   private final PlanCodec codec;
@@ -29,7 +34,7 @@ final class Prober {
     this.codec = codec;
   }
 
-  /** By id, of those that have arrived whole. Each is kept for as long as plans ask for it. */
+  /** By id, of those that have arrived. Each is kept for as long as plans ask for it. */
   Map<Long, Long> delayMicros() {
     return Map.copyOf(delayMicros);
   }
@@ -53,7 +58,7 @@ final class Prober {
     var before = arriving.get(link);
     long count = before != null && before.id == padding.id() ? before.count + 1 : 1;
     arriving.put(link, new Arriving(padding.id(), count));
-    if (count != padding.count()) return;
+    if (count != padding.count() - padding.count() / STRAY_PART) return;
     var echo = new Echo(padding.id(), NANOSECONDS.toMicros(link.lastQueueNanos()));
     link.send(Wan.User.PLAN, Priority.CONTROL, codec.write(echo), nowNanos);
   }
