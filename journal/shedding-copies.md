@@ -62,13 +62,17 @@ so a healed egress was shown at 323 Mbit/s that it had never carried.
 Fifteen seconds after a cap ends on a link of 100 ms, p99 on real processes fell from 264 to 283 ms to 117 to 119.
 
 - One quick probe was not proof enough. A cap that came and went every 7 s drew the lanes back each time.
+- A probe can be lost, or held up by TCP's window. At first that kept a finding for ever, so one that nothing confirms
+  is now dropped after 60 s.
 - A lane's moves were forgiven one a minute, which would keep it on a detour that costs only 40 ms. They are now
   forgiven when their cause ends.
 
 ## Rules deleted
 
-The growth of doubt, the short trust while no plan fits, the pause when none has fitted for 20 s, the idle lanes' share,
-and one wait after a cut heals. A second such wait went too, and came back: without it a long cut took 150 ms longer to clear.
+The growth of doubt, the short trust while no plan fits, the idle lanes' share, and one wait after a cut heals.
+
+Two more went and came back. Without the other wait, a long cut took 150 ms longer to clear. Without the pause once no
+plan has fitted for 20 s, an overloaded region's eight lanes moved up to 46 times in two minutes.
 
 ## A thin link
 

@@ -66,6 +66,10 @@ final class LaneTree {
     return demand;
   }
 
+  boolean hasMovedLately(long nowNanos) {
+    return nowNanos - movedAtNanos < FORGIVE_NANOS / 2;
+  }
+
   /** What the lane's moves were for has ended, so they must not keep it from going back. */
   void forgive(long nowNanos) {
     for (var node : nodes) node.forgivenAtNanos = nowNanos;

@@ -1,5 +1,7 @@
 package lantern.plan;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +28,9 @@ final class Planner {
   /** A lane that moves brings a round trip of backlog. The detour clears that in this time. */
   private static final long MOVE_GAP_NANOS = Capacity.MEMORY_NANOS;
 
+  /** After this long over capacity, with no link come back, more moves would only chase noise. */
+  private static final long HOPE_NANOS = SECONDS.toNanos(20);
+
   /** Searching one lane takes about the cube of the regions. This is all 40 lanes of five. */
   private static final int SEARCH_BUDGET = 5000;
 
@@ -33,11 +38,13 @@ final class Planner {
   private final int lanesPerHome;
   private final List<Outbound> outbound = new ArrayList<>();
   private final List<LaneTree> trees = new ArrayList<>();
+  private long hopefulAtNanos;
   private int nextTurn;
 
   Planner(Topology topology, Plan last, long nowNanos) {
     this.regions = topology.regions();
     this.lanesPerHome = topology.lanesPerHome();
+    this.hopefulAtNanos = nowNanos;
     regions.forEach(_ -> outbound.add(new Outbound(regions.size(), nowNanos)));
     topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, regions, outbound, nowNanos)));
     last.routes().forEach(route -> trees.forEach(tree -> tree.assume(route)));
@@ -67,7 +74,9 @@ final class Planner {
     }
     var routes = new ArrayList<Route>();
     for (int i = 0; i < better.length; i++) routes.addAll(trees.get(i).advise(better[i], nowNanos));
-    return new Plan(routes, bottlenecks(nowNanos), probes(surveys, nowNanos));
+    var bottlenecks = bottlenecks(nowNanos);
+    if (bottlenecks.stream().noneMatch(it -> it.load() > it.capacity())) hopefulAtNanos = nowNanos;
+    return new Plan(routes, bottlenecks, probes(surveys, nowNanos));
   }
 
   private List<Probe> probes(@Nullable Survey[] surveys, long nowNanos) {
@@ -104,9 +113,11 @@ final class Planner {
   /** Among many regions the lanes take turns, so that a round stays short. */
   private List<TreeSearch.Lane> lanes(double meanUrgency, long nowNanos) {
     int turns = Math.max(lanesPerHome, (int) (SEARCH_BUDGET / Math.pow(regions.size(), 3)));
+    boolean isHopeless = nowNanos - hopefulAtNanos > HOPE_NANOS;
     var lanes = new ArrayList<TreeSearch.Lane>();
     for (int i = 0; i < trees.size(); i++) {
       boolean hasTurn = Math.floorMod(i - nextTurn, trees.size()) < turns;
+      if (isHopeless && trees.get(i).hasMovedLately(nowNanos)) hasTurn = false;
       lanes.add(trees.get(i).toSearch(meanUrgency, hasTurn, nowNanos));
     }
     nextTurn = (nextTurn + turns) % trees.size();
@@ -120,7 +131,9 @@ final class Planner {
       // Orders and requests go the other way.
       boolean isUp = inflows[to] != null && inflow(surveys[from], to) != null;
       boolean endsAreHeard = surveys[from] != null && surveys[to] != null;
-      outbound.get(from).link(to).flaps.observe(isUp, endsAreHeard, nowNanos);
+      var flaps = outbound.get(from).link(to).flaps;
+      if (isUp && !flaps.isUp()) hopefulAtNanos = nowNanos;
+      flaps.observe(isUp, endsAreHeard, nowNanos);
     }
     boolean isShedding = surveys[from] instanceof Survey own && own.isShedding();
     outbound.get(from).learn(inflows, isShedding, nowNanos);

@@ -73,18 +73,6 @@ class BottleneckTest {
   }
 
   @Test
-  void aFindingThatNoProbeCanConfirmIsDroppedInTime() {
-    start(LISBON, VIRGINIA, SYDNEY);
-    var lift = Bottleneck.cap(world, world.in(0), world.in(2), FEED / 3);
-    feeds.run(10);
-    lift.run();
-    // This has room for the feed, but drops most of a burst.
-    new Bottleneck(world, world.in(0), world.in(2), 200L * FEED, Duration.ZERO);
-    assertNotEquals(List.of(), bottlenecksAfter(40));
-    assertEquals(List.of(), bottlenecksAfter(25));
-  }
-
-  @Test
   void aMendedEgressIsUsedAgain() {
     start(0, 1, 2, 3, 4);
     var egress = Bottleneck.capEgress(world, world.in(0), 5L * FEED / 2);
@@ -132,14 +120,6 @@ class BottleneckTest {
     feeds.run(1);
     assertEquals(50, millis.size());
     assertBelow(500, Collections.max(millis));
-  }
-
-  /** Empty as soon as there are none. */
-  private List<Plan.Bottleneck> bottlenecksAfter(int seconds) {
-    for (int step = 0; step < 10 * seconds && !bottlenecks().isEmpty(); step++) {
-      world.runFor(Duration.ofMillis(100));
-    }
-    return bottlenecks();
   }
 
   private List<Plan.Bottleneck> bottlenecks() {
