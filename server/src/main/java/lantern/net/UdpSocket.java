@@ -158,6 +158,10 @@ public final class UdpSocket {
     }
   }
 
+  InetSocketAddress address() {
+    return (InetSocketAddress) channel.localAddress();
+  }
+
   boolean neverFragments() {
     return neverFragments;
   }
