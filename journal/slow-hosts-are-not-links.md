@@ -40,8 +40,9 @@ loss in proportion, are now put down to the hosts.
 |---|---|---|
 | 40b89a5 | 27 in 55 s | Not logged |
 | dd6448f | 5 in 200 s, all of one lane | None |
+| 8ec03d8 | 8 in 200 s, all of one lane | None |
 
-Much else changed between those builds, so the table does not show what this gained by itself. We never measured the
+Those last runs starve up to three hosts on purpose, and we did not trace the moves that are left. Much else changed between those builds, so the table does not show what this gained by itself. We never measured the
 tunnel's loss.
 
 The price is that a real cap is seen late while hosts stall. On eight saturated cores, a full egress was once found
