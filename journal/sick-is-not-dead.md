@@ -9,6 +9,8 @@ Single runs differ by a factor of two, so only large gaps mean much.
 
 ## What counts as sick
 
+[A later entry](judging-a-slow-host.md) replaced this section's rule.
+
 A thread that hangs in `fsync` reports nothing, so the disk is timed from the core, by how long the
 logs' synced positions stand still. The processor is timed by the gaps between turns. Both need no
 I/O, so the simulator runs them. The judgement took three tries, on `bench/trouble starved`:
