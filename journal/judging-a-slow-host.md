@@ -62,7 +62,8 @@ than 1 s when the neighbours are quick, since a replica that sits 600 ms behind 
 At first only the lanes' lag counted. On 40 machines a starved host's lanes were 0.7 s behind while its
 viewers were 10 to 25 s behind, since the client port's threads were the ones short of time, and it sent
 nobody away. Another was ready again as soon as its viewers had left. Hence the viewers' own lag, and
-the wait for its processors to recover.
+the wait for its processors to recover. In the next run the strained region's limit kept sick replicas'
+viewers for 7 to 10 s, at a lag of 4 s against 1.3, so that limit now applies only to lanes.
 
 Watching it showed a fault in lag itself. A lane kept only its latest proof of freshness, and replaced
 it before it was reached, so a replica that was always a little behind reported a lag that grew by a

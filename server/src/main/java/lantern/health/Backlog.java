@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 final class Backlog {
   private static final Limit LAG = new Limit(2, MILLISECONDS.toNanos(150));
 
-  /** Neighbours that are strained themselves are given more viewers only as a last resort. */
+  /** Among strained neighbours any replica's lanes may be late for a while, sick or not. */
   private static final Limit LAG_AMONG_STRAINED = new Limit(4, MILLISECONDS.toNanos(2000));
 
   private static final long CLEAR_EXCESS_NANOS = MILLISECONDS.toNanos(150);
@@ -36,8 +36,9 @@ final class Backlog {
   }
 
   void judge(Waits own, Usual usual, Sickness sickness, long nowNanos) {
-    long lanesNanos = excessNanos(own, usual, key -> !key.equals(Waits.VIEWERS));
-    long viewersNanos = excessNanos(own, usual, Waits.VIEWERS::equals);
+    var limit = usual.isStrained() ? LAG_AMONG_STRAINED : LAG;
+    long lanesNanos = excessNanos(own, usual, limit, key -> !key.equals(Waits.VIEWERS));
+    long viewersNanos = excessNanos(own, usual, LAG, Waits.VIEWERS::equals);
     lanes.note(lanesNanos, nowNanos);
     viewers.note(viewersNanos, nowNanos);
     isOverLimit = Math.max(lanesNanos, viewersNanos) > 0;
@@ -51,8 +52,7 @@ final class Backlog {
     }
   }
 
-  private static long excessNanos(Waits own, Usual usual, Predicate<String> among) {
-    var limit = usual.isStrained() ? LAG_AMONG_STRAINED : LAG;
+  private static long excessNanos(Waits own, Usual usual, Limit limit, Predicate<String> among) {
     return own.lagNanos().keySet().stream()
         .filter(among)
         .mapToLong(key -> limit.excessNanos(own.lagNanos(key), usual.median().lagNanos(key)))
