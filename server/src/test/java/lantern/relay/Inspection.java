@@ -54,13 +54,21 @@ public final class Inspection {
         || reassembly.missing(from, from + slice.bytes.length).isEmpty();
   }
 
-  /** Gives the lane's key for each message from a puller or from a source, and then each piece. */
+  /**
+   * Gives the lane's key for each message from a puller or from a source, and then the replicas
+   * that it reports gone, or its piece.
+   */
   public static void read(
-      byte[] datagram, IntConsumer fromPuller, IntConsumer fromSource, Consumer<Slice> slices) {
+      byte[] datagram,
+      IntConsumer fromPuller,
+      IntConsumer fromSource,
+      Consumer<ReplicaId> gone,
+      Consumer<Slice> slices) {
     for (var in : Datagram.messages(datagram, Wan.User.RELAY)) {
       int laneKey = in.int32();
       var message = WanCodec.read(in);
       (message instanceof WanMessage.Upstream ? fromPuller : fromSource).accept(laneKey);
+      if (message instanceof WanMessage.Advert advert) advert.lost().forEach(gone);
       if (message instanceof WanMessage.Piece piece) {
         long position = Offsets.position(piece.offset());
         int from = Offsets.inEntry(piece.offset());

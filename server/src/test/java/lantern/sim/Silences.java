@@ -11,7 +11,7 @@ import lantern.cluster.Region;
 /**
  * Knows which paths have fallen silent, and which replicas have failed. A path is silent when what
  * was due on it is 300 ms late, or 120 ms if its sender's whole region is quiet or a neighbour has
- * lost the sender. Between regions it takes a fault of the network too, so a pause excuses nothing.
+ * lost the sender. Between regions a pause by itself excuses nothing.
  */
 final class Silences {
   /** A sender that cannot be told to stop goes on for this long, and a trip's time. */
@@ -49,10 +49,9 @@ final class Silences {
   // By the numbers of machines, the sender's first, and of regions.
   private final long[][] heardAtNanos;
   private final long[][] regionHeardAtNanos;
+  private final long[][] reportedGoneUntilNanos;
   private final long[][] faultUntilNanos;
   private final long[][] silentUntilNanos;
-  private final long[] lostToNeighbourAtNanos;
-  private final long[] justCutOffAtNanos;
   private final long[] failedAtNanos;
   private final long[] frozenAtNanos;
   private final long[] diedAtNanos;
@@ -66,10 +65,9 @@ final class Silences {
     this.processes = new Instance[machines];
     this.heardAtNanos = new long[machines][machines];
     this.regionHeardAtNanos = new long[regions.size()][machines];
+    this.reportedGoneUntilNanos = new long[machines][machines];
     this.faultUntilNanos = new long[machines][machines];
     this.silentUntilNanos = new long[machines][machines];
-    this.lostToNeighbourAtNanos = new long[machines];
-    this.justCutOffAtNanos = new long[machines];
     this.failedAtNanos = new long[machines];
     this.frozenAtNanos = new long[machines];
     this.diedAtNanos = new long[machines];
@@ -109,6 +107,12 @@ final class Silences {
       polling.silentUntilNanos = toldAtNanos(source, puller);
     }
     polling.unansweredSinceNanos = nowNanos;
+  }
+
+  /** An advert has told a puller that the advertiser has lost sight of this neighbour. */
+  void heardOfLoss(Machine lost, Machine puller) {
+    reportedGoneUntilNanos[lost.number][puller.number] = world.time.nowNanos() + LEASE_NANOS;
+    noteSilence(lost, puller);
   }
 
   private Polling polling(Machine source, Machine puller, int laneKey) {
@@ -177,21 +181,16 @@ final class Silences {
       long lateNanos = Math.max(quietNanos, world.wires.path(from, to).extraNanos);
       if (lateNanos <= SILENCE_NANOS || from.equals(to) || !isTroubled(to.region)) return;
       silentUntilNanos[from.number][to.number] = nowNanos;
-      if (to.isUp()) lostToNeighbourAtNanos[from.number] = nowNanos;
-      if (world.wires.path(from, to).cuts > 0 && quietNanos < 2 * LEASE_NANOS)
-        justCutOffAtNanos[from.number] = nowNanos;
       return;
     }
     long regionQuietNanos = nowNanos - regionHeardAtNanos[regionOf[from.number]][to.number];
-    boolean isReportedGone = nowNanos - lostToNeighbourAtNanos[from.number] < LEASE_NANOS;
+    boolean isReportedGone =
+        nowNanos < reportedGoneUntilNanos[from.number][to.number] && quietNanos > BEAT_MISSED_NANOS;
     boolean isSilent =
-        quietNanos > (isReportedGone ? WITNESSED_SILENCE_NANOS : SILENCE_NANOS)
-            || regionQuietNanos > WITNESSED_SILENCE_NANOS;
-    // A neighbour that the network has just cut off reports the sender gone, whatever its link
-    // does.
-    boolean isLateAndCutOff =
-        quietNanos > BEAT_MISSED_NANOS && nowNanos - justCutOffAtNanos[from.number] < SILENCE_NANOS;
-    if ((isSilent && isFaulty(from, to)) || isLateAndCutOff) {
+        isReportedGone || quietNanos > SILENCE_NANOS || regionQuietNanos > WITNESSED_SILENCE_NANOS;
+    // A sender that froze knows it, and must send nothing, whatever its neighbours have said.
+    boolean hasFrozen = nowNanos - frozenAtNanos[from.number] < LEASE_NANOS;
+    if ((isSilent && isFaulty(from, to)) || (isReportedGone && !hasFrozen)) {
       silentUntilNanos[from.number][to.number] = toldAtNanos(from, to);
     }
   }
