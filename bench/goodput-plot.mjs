@@ -35,7 +35,12 @@ console.log(
     `<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 ${WIDTH} ${HEIGHT}'`,
     " font-family='sans-serif' font-size='12'><rect width='100%' height='100%' fill='white'/>",
     text(LEFT, 18, 'start', 'Events a second that were acknowledged within 1 s'),
-    text((LEFT + RIGHT) / 2, BOTTOM + 38, 'middle', 'Events offered a second, not counting retries'),
+    text(
+      (LEFT + RIGHT) / 2,
+      BOTTOM + 38,
+      'middle',
+      'Events offered a second, not counting retries',
+    ),
     ...up.map((rate) => `<path d='M${LEFT} ${y(rate)}H${RIGHT}' stroke='#ddd'/>`),
     ...up.map((rate) => text(LEFT - 6, y(rate), 'end', `${rate / 1000}k`)),
     ...across.map((rate) => text(x(rate), BOTTOM + 18, 'middle', `${rate / 1000}k`)),

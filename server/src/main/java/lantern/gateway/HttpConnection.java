@@ -7,6 +7,11 @@ import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.gateway.Heads.isRead;
+import static lantern.gateway.Heads.isReusable;
+import static lantern.gateway.Heads.pathOf;
+import static lantern.gateway.Heads.requireGetOrHead;
+import static lantern.gateway.Heads.requireMethod;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -17,7 +22,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.Optional;
 import java.util.Set;
@@ -363,30 +367,6 @@ final class HttpConnection extends Client implements Publishes.Asker {
 
   private Histories.Reader reader(Verdict.Accepted token) {
     return new Histories.Reader(shard.parts.access().isOn() ? token.user() : null, this);
-  }
-
-  private static void requireMethod(HttpRequest request, HttpMethod method) throws Refusal {
-    if (!request.method().equals(method)) throw Refusal.wrongMethod(method.name());
-  }
-
-  private static void requireGetOrHead(HttpRequest request) throws Refusal {
-    if (!isRead(request)) throw Refusal.wrongMethod("GET, HEAD");
-  }
-
-  private static boolean isRead(HttpRequest request) {
-    return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
-  }
-
-  /** RFC 9112, section 3.2.2: a target may also be a whole URL. */
-  private static String pathOf(String target) {
-    int end = target.indexOf('?') < 0 ? target.length() : target.indexOf('?');
-    int scheme = target.startsWith("/") ? -1 : target.indexOf("://");
-    int start = scheme < 0 ? 0 : target.indexOf('/', scheme + 3);
-    return start < 0 || start > end ? "/" : target.substring(start, end);
-  }
-
-  private static boolean isReusable(HttpRequest request) {
-    return request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
   }
 
   /** A head must come whole in time, since it is read before any token is checked. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import lantern.cluster.Region;
 import lantern.publish.Door;
 import lantern.publish.Draft;
@@ -81,6 +82,10 @@ final class Overload {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(1);
   private static final double CALM = 0.4;
 
+  /** A world keeps all that was stored, which takes up to 3 GB. So only a few run at once. */
+  private static final Semaphore HEAP =
+      new Semaphore((int) Math.max(1, Runtime.getRuntime().maxMemory() >> 32));
+
   private final SplittableRandom random;
   private final Scene scene;
   private final World world;
@@ -105,7 +110,12 @@ final class Overload {
   }
 
   static Map<String, Long> run(long seed) {
-    return run(Scene.draw(new SplittableRandom(seed)), seed);
+    HEAP.acquireUninterruptibly();
+    try {
+      return run(Scene.draw(new SplittableRandom(seed)), seed);
+    } finally {
+      HEAP.release();
+    }
   }
 
   /** Throws if a promise breaks, and otherwise gives its figures. */
