@@ -78,8 +78,12 @@ final class Line {
             || (waiters.size() > fullBytes && own.waiting * demand.parties() > fullBytes);
     if (!isRefused) return false;
     demand.noteOffered(own, bytes);
-    window.noteRefused(bytes);
-    if (!isRetry) retriesFromNanos = nowNanos + RETRIES_WAIT_NANOS;
+    if (isRetry) {
+      window.noteRetryRefused();
+    } else {
+      window.noteRefused(bytes);
+      retriesFromNanos = nowNanos + RETRIES_WAIT_NANOS;
+    }
     return true;
   }
 

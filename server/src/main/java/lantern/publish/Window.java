@@ -62,6 +62,9 @@ final class Window {
 
   private static final double FEW_REFUSALS = 0.25;
 
+  /** In a round. */
+  private static final int FEW_RETRIES = 10;
+
   private final LongSupplier waiting;
   private final LongSupplier inside;
   private final boolean isAbroad;
@@ -98,6 +101,7 @@ final class Window {
   private long lateBytes;
   private long promptBytes;
   private boolean isRefusedInside;
+  private int refusedRetries;
 
   Window(boolean isAbroad, LongSupplier waiting, LongSupplier inside, long nowNanos) {
     this.inside = inside;
@@ -147,6 +151,11 @@ final class Window {
 
   void noteRefused(long bytes) {
     refusedBytes += bytes;
+  }
+
+  /** Retries keep an overload going, but do not make it a flood: they are its after-effect. */
+  void noteRetryRefused() {
+    refusedRetries++;
   }
 
   /** A queue behind the door has refused these, which is as bad as being late. */
@@ -233,11 +242,12 @@ final class Window {
     refusedPerNano += weight * (refusedBytes / lengthNanos - refusedPerNano);
     isRefusingMuch =
         isOverloaded(nowNanos) && refusedBytes > 0 && refusedPerNano > bytesPerNano * FEW_REFUSALS;
-    if (staysLate() || isRefusingMuch) noteOverload(nowNanos);
-    wasFull |= waiting.getAsLong() > 0 || refusedBytes > 0;
+    if (staysLate() || isRefusingMuch || refusedRetries > FEW_RETRIES) noteOverload(nowNanos);
+    wasFull |= waiting.getAsLong() > 0 || refusedBytes > 0 || refusedRetries > 0;
     if (nowNanos - reviewedAtNanos >= REVIEW_BASE_NANOS) reviewBase(nowNanos);
     sinceNanos = nowNanos;
     storedBytes = refusedBytes = lateBytes = promptBytes = 0;
     isRefusedInside = false;
+    refusedRetries = 0;
   }
 }
