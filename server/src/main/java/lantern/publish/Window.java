@@ -120,10 +120,11 @@ final class Window {
    */
   long bytes(double share, long nowNanos) {
     double rate = isOverloaded(nowNanos) ? bytesPerNano : presumedRate();
-    long least = isRefusingMuch && isOverloaded(nowNanos) ? minBytes / 2 : minBytes;
+    double least = minBytes * (isRefusingMuch && isOverloaded(nowNanos) ? 0.5 : 1);
     double queuePart = isFlooded(nowNanos) ? 1 - share * (1 - FLOOD_QUEUE_PART) : 1;
-    return (long)
-        (Math.max(least, rate * baseNanos()) + Math.max(least, rate * queueNanos()) * queuePart);
+    double bytes =
+        Math.max(least, rate * baseNanos()) + Math.max(least, rate * queueNanos()) * queuePart;
+    return Math.max(minBytes, (long) bytes);
   }
 
   long bytesStoredIn(long nanos) {
