@@ -1,5 +1,7 @@
 # Shed a flood at the door, and let projects take turns
 
+The rule for shares still holds. The rules for floods have since given way to [a door with a window](past-the-capacity.md).
+
 ## The problem
 
 Three 2-core replicas were offered 3 million events a second by one project, on 3,000 connections. Goodput fell to 80,000 a second, since every request was parsed, split and passed to the core thread before it was refused. Queues were first come, first served, so a quiet project waited behind the flood, and was refused with it.
