@@ -54,3 +54,5 @@ only after 2.5 s, by its loss. We left that, since a false finding feeds an over
   the kernel goes on running.
 - That a median alone would excuse one replica's full network card. That replica was the only one that asked a second
   region for repairs, so its losses were all that link's.
+- That setting aside a flow with a long queue would then do. It failed on 5 seeds of 8: the queue had drained when the
+  loss was told, or had stood for so long that it counted as the path's delay. Both now count as being held up.

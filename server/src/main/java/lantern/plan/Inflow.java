@@ -25,16 +25,18 @@ record Inflow(long delayMillis, long rate, long queueMillis, boolean full, long 
    * machines. It tells nothing of the link.
    */
   static Inflow sum(Collection<Inflow> flows) {
-    long waitMillis = lowerMedian(flows, Inflow::waitMillis);
-    var usual =
-        flows.stream().filter(it -> it.waitMillis() <= 2 * waitMillis + SPREAD_MILLIS).toList();
+    long delayMillis = flows.stream().mapToLong(Inflow::delayMillis).min().orElseThrow();
+    // A queue that has stood for seconds has become part of its flow's delay.
+    ToLongFunction<Inflow> heldMillis = it -> it.delayMillis - delayMillis + it.waitMillis();
+    long limitMillis = 2 * lowerMedian(flows, heldMillis) + SPREAD_MILLIS;
+    var usual = flows.stream().filter(it -> heldMillis.applyAsLong(it) <= limitMillis).toList();
     long busiest = usual.stream().mapToLong(Inflow::rate).max().orElseThrow();
     var busy = usual.stream().filter(it -> it.rate >= busiest / THIN_PART).toList();
     long lossMillis = lowerMedian(busy, Inflow::lossMillis);
     return new Inflow(
-        flows.stream().mapToLong(Inflow::delayMillis).min().orElseThrow(),
+        delayMillis,
         flows.stream().mapToLong(Inflow::rate).sum(),
-        waitMillis + lossMillis,
+        lowerMedian(flows, Inflow::waitMillis) + lossMillis,
         usual.stream().anyMatch(Inflow::full),
         lossMillis);
   }

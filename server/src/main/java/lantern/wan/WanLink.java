@@ -131,6 +131,8 @@ public final class WanLink {
   public Congestion congestion() {
     if (receiver == null) return new Congestion(false, 0, 0);
     long queueNanos = receiver.gauge.queueIn(receiver.queue.delayNanos());
+    // A loss is told with the queue that caused it, though that may have drained since.
+    if (receiver.loss > 0) queueNanos = Math.max(queueNanos, receiver.queueAtLossNanos);
     return new Congestion(receiver.rates.isFull(), queueNanos, receiver.loss);
   }
 
@@ -260,6 +262,7 @@ public final class WanLink {
     long peerSlackNanos;
     final StandingQueue queue = new StandingQueue();
     double loss;
+    long queueAtLossNanos;
     long warnAtNanos = Long.MIN_VALUE;
 
     /** How much longer than the quickest the last datagram took to reach this host. */
@@ -352,6 +355,7 @@ public final class WanLink {
     @Override
     public void lost(long from, long until) {
       frames.dropUnfinished();
+      queueAtLossNanos = gauge.queueIn(delayNanos);
       if (!wan.hasOverflowed(heardAtNanos)) gauge.lost(from, until);
     }
 
