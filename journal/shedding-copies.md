@@ -77,7 +77,8 @@ plan has fitted for 20 s, an overloaded region's eight lanes moved up to 46 time
 ## A thin link
 
 With a cap of 50 kB/s and a free detour, publishes from the far end took 0.9 to 3 s. Their own direction had room, and
-only the answers were lost. They now avoid a link that the plan has found crowded either way, and take 0.44 s.
+only the answers were lost. They now avoid a link whose way back the plan has found crowded, and take 0.44 s.
+Avoiding it in both directions sometimes stored less when publishes needed two paths at once.
 
 With no detour, events still get only 19 kB/s of the 50, between two regions of three with eight lanes:
 

@@ -6,13 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import lantern.cluster.LaneId;
 import lantern.cluster.Region;
 import lantern.cluster.ReplicaId;
@@ -283,15 +283,12 @@ public final class Routing implements Endpoint, Wan.Listener {
     }
   }
 
+  /** A sender learns of its own direction from its grants, but not that answers cannot get back. */
   private Set<Region> crowdedRegions() {
-    var crowded = new HashSet<Region>();
-    for (var it : plan.bottlenecks()) {
-      var to = it.to();
-      if (to == null || it.capacity() - it.load() > Outbound.CONTROL_RATE) continue;
-      if (it.from().equals(region)) crowded.add(to);
-      if (to.equals(region)) crowded.add(it.from());
-    }
-    return crowded;
+    return plan.bottlenecks().stream()
+        .filter(it -> region.equals(it.to()) && it.capacity() - it.load() <= Outbound.CONTROL_RATE)
+        .map(Bottleneck::from)
+        .collect(Collectors.toSet());
   }
 
   private boolean leadsHere(Bottleneck bottleneck) {

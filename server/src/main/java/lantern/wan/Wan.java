@@ -113,7 +113,7 @@ public final class Wan {
     slackNanos = nanos;
   }
 
-  /** From now on, the links to these regions are known to have no room, one way or the other. */
+  /** From now on, the links from these regions are known to have no room. */
   public void setCrowded(Set<Region> regions) {
     crowded = regions;
   }

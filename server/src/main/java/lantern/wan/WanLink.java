@@ -122,7 +122,10 @@ public final class WanLink {
     return receiver == null ? Grant.INITIAL : receiver.grant;
   }
 
-  /** Whether the planner has found no room here. That outlasts the traffic that showed it. */
+  /**
+   * Whether the planner has found no room on the way here. That outlasts the traffic that showed
+   * it.
+   */
   public boolean isCrowded() {
     return wan.isCrowded(region);
   }

@@ -96,7 +96,7 @@ class BottleneckTest {
   }
 
   @Test
-  void publishesGoRoundALinkThatIsTooThinForTheirAnswers() {
+  void publishesGoRoundALinkThatIsTooThinForThemOrTheirAnswers() {
     feeds = Feeds.justStarted(Settings.of(3, 3, 3, 3, 3).withLanes(8), SEED);
     world = feeds.world;
     feeds.run(3).load(FEED);
@@ -105,11 +105,13 @@ class BottleneckTest {
 
     var millis = new ArrayList<Long>();
     for (int i = 0; i < 50; i++) {
-      var topic = world.topicsOf(world.topology.lanes(feeds.home).get(i % 8)).getFirst();
+      boolean isFromSydney = i % 2 == 0;
+      var home = world.topology.regions().get(isFromSydney ? LISBON : SYDNEY);
+      var topic = world.topicsOf(world.topology.lanes(home).get(i / 2 % 8)).getFirst();
       var draft = new Draft(topic, new byte[] {'0', (byte) i}, null, OptionalLong.empty());
       long askedAtNanos = world.time.nowNanos();
       world.author.publish(
-          world.in(SYDNEY).get(i % 3),
+          world.in(isFromSydney ? SYDNEY : LISBON).get(i % 3),
           List.of(draft),
           outcomes -> {
             assertInstanceOf(Outcome.Stored.class, outcomes.getFirst());
