@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import javax.net.ssl.SSLSocket;
 
 /**
  * A client that shows the bytes on the wire, and reads only when asked. In JSON given to it or
@@ -168,6 +169,11 @@ final class Caller implements AutoCloseable {
   String event() throws IOException {
     String frame = text(message().payload);
     return frame.startsWith("{'type':'status'") ? event() : frame;
+  }
+
+  /** Over TLS 1.3, has both ends change their keys. */
+  void updateKeys() throws IOException {
+    ((SSLSocket) socket).startHandshake();
   }
 
   Caller expectFrame(String part) throws IOException {

@@ -55,6 +55,20 @@ class StalledReadersTest {
     }
   }
 
+  /** TLS's own answers must take their turn among records that were sealed past the pipeline. */
+  @Test
+  void aReaderMayChangeItsKeysWhileRecordsWaitForIt() throws Exception {
+    try (var port = new Port(TIGHT, Transport.best(), true)) {
+      List<Caller> readers = stall(port);
+      for (int i = 0; i < READERS; i++) {
+        for (int seq = 1; seq <= EVENTS; seq++) {
+          if (seq % 4 == 1) readers.get(i).updateKeys();
+          assertEquals(frame(i, seq), readers.get(i).event());
+        }
+      }
+    }
+  }
+
   @Test
   void aFrameIsFinishedAfterItsEventHasExpiredAndThenComesAReset() throws Exception {
     try (var port = new Port(TIGHT, Transport.best())) {
