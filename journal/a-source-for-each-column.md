@@ -31,10 +31,14 @@ anything, so this shows only the price.
 | The median replica | 0.24 to 0.27 core | 0.30 to 0.32 |
 | All 6,000 return: caught up after | 2.7 to 3.3 s | 3.1 to 4.0 s |
 | Those who stayed, p99 | 413 to 470 ms | 642 to 756 ms |
-| A taker's keeper is killed: its latest event | | 223 to 472 ms, in 6 |
-| Its keeper freezes | | 226 to 950 ms, in 6 |
 
-The three freezes of over 580 ms were of a keeper that also pulled a lane, so another had to take that over too.
+The timed reader's topics came round only every 3 s, so the table's percentiles rest on short samples. That hid most
+faults, and they were timed again at `ab40c72`, with events throughout and no crowd.
+
+| A taker's keeper | Its latest event, less the link, in six tries |
+|---|---|
+| Is killed | 87 to 465 ms |
+| Freezes | 162 to 445 ms; 616 and 753 in the two where it also pulled a lane |
 
 ## When all are slow
 
