@@ -61,6 +61,48 @@ connections. Keeping entries for less than 2 s would shorten them, but a reroute
 there. A larger first heap would spare the pauses that touch new pages, and would cost every idle
 replica a gigabyte.
 
+## A heap that is grown at the start, and no refinement (49a3778, b40b339)
+
+On 40 oversold machines with 11,000 viewers each, G1's refinement threads took up to 0.21 core, and pauses
+averaged 43 ms. Sessions are old objects that point at new ones, so the same cards were refined again and
+again. And the heap grew inside pauses, where a virtual machine's first touch of a page is dear.
+
+[One replica of 40](a-replica-and-its-floor.md#method) at 60,000 events a second, one run each:
+
+| | Collector threads, cores | Pauses, ms a second | Longest, ms |
+|---|---|---|---|
+| Before | 0.037 | 8.3 | 31 |
+| No concurrent refinement | 0.028 | 8.2 | 35 |
+| And `-Xms1g`, touched beforehand | 0.004 | 2.5 | 17 |
+| And grown by `server/Heap` instead, with the direct buffer for writes (two runs) | 0.002, 0.003 | 1.0, 1.5 | 13, 20 |
+
+No JVM option gives "1 GiB if there is room". `-Xms` refuses to start under a smaller `-Xmx`, and
+`InitialRAMPercentage` takes 16 GiB of a large machine. So the replica allocates a gibibyte itself, drops it,
+and `MaxHeapFreeRatio=100` keeps the pages.
+
+The first version did that on any machine with the memory. A lone idle replica then held 1,338 MiB in place
+of 231, and on a fresh virtual machine was busy for 9 s after it was ready. Now only clusters of 16 or more do it.
+
+A larger young generation makes one kind of pause worse. The first collection after 2,000 viewers of 30 topics
+had connected copied all their objects at once, in 57 to 104 ms.
+
+## Compiling less
+
+The compiler takes 12 s of a new process's first 40. Three replicas ran side by side, each with its own
+options, under 4,000 publishes a second and 3,000 viewers. One run each; the third had two lanes to lead, and
+the others three.
+
+| | First 40 s: compiler; the rest, s | Cores after that |
+|---|---|---|
+| As shipped | 12.5; 27.1 | 0.46 |
+| No uncommon traps | 13.8; 30.8 | 0.50 |
+| Half the inlining, to a depth of 4 | 9.8; 29.6 | 0.51 |
+| As shipped, in a second run | 13.1; 25.9 | 0.53 |
+| The quick compiler alone | 2.3; 32.0 | 0.71 |
+| Ten times the thresholds for the optimizing compiler | 9.2; 34.8 | 0.73 |
+
+What the compiler saves, the slower code spends. Nothing changed.
+
 ## Nicing the index thread
 
 At 150,000 publishes a second the index thread works in bursts of some tenths of a second, and the guess
