@@ -2,8 +2,8 @@
 
 ## The problem
 
-At 2733247 one replica of 40 spent about half a core on the full feed before it delivered anything, and two
-thirds of that at 5% of the feed. No stage dominated. Columns removed most of the bytes. This entry is about the
+At 2733247 one replica of 40 spent about half a core on the full feed before it delivered anything, and over
+half of that at 5% of the feed. No stage dominated. Columns removed most of the bytes. This entry is about the
 rest, which is paid for each batch, turn and wake-up.
 
 ## Method
@@ -17,7 +17,53 @@ Links had no delay, and the load generator checked every delivery.
 `bench/replica-floor.c` gives the kernel's price for the work that is needed, and `bench/small-region` runs it
 beside three real replicas.
 
-RESULTS
+## Results
+
+**The goals for processor time and p99 were missed.** The goal for pauses was met in two runs of three.
+
+One puller of 40, on a 32-core AMD EPYC machine. Cores leave out the client port, the compiler and the index
+thread. Old is 2733247, and new is bff1c56, with columns. Each cell lists three runs.
+
+| | Goal | Old | New, in turns with old | New, alone on the machine |
+|---|---|---|---|---|
+| Cores at the full feed | 0.35 | 0.80, 0.61, 0.56 | 0.60, 0.53, 0.54 | 0.56, 0.49, 0.45 |
+| The kernel's floor in that run | | 0.032, 0.044, 0.043 | 0.030, 0.039, 0.025 | 0.028, 0.048, 0.048 |
+| Cores over the client port's | | 3.3, 2.6, 2.6 | 2.3, 2.1, 2.1 | 2.2, 2.0, 1.9 |
+| Cores with no segmentation offload | 0.5 | 1.19, 1.06, 1.01 | 0.78, 0.71, 0.70 | |
+| Cores at 5% of the feed | | 0.38, 0.36, 0.35 | 0.44, 0.45, 0.40 | 0.36, 0.33, 0.31 |
+| p50 at 5% of the feed, ms | | 23, 22, 22 | 15, 17, 15 | 15, 14, 14 |
+| p99 there, ms | 20 | 49, 41, 40 | 72, 99, 72 | 40, 37, 37 |
+| The same, in the median second | | 42, 42, 42 | 27, 31, 26 | 25, 25, 25 |
+| p99 at the full feed, ms | 40 | 60, 52, 48 | 295, 303, 224 | 45, 44, 43 |
+| Pauses, ms a second | 2 | 7.0, 8.7, 6.2 | 1.6, 1.6, 2.8 | 1.5, 3.2, 1.1 |
+| The longest pause, ms | 15 | 16, 23, 20 | 8, 8, 12 | 9, 18, 7 |
+
+In turns, two rigs ran at once, and each rig's neighbours and generator had ten cores. The new rig has three
+more real replicas and four times the viewers, and filled them, so its p99s there are the rig's. One of its runs with
+no offload fell 3.6 s behind. Alone it had 30 cores, but the old build was not run that way.
+
+The 5% phase follows the full feed with no pause, so its first moments still have the 24 ms gap. That is the likely
+reason for the distance between its p99 and the median second's. The floor is timed for a few seconds before each run, and varies
+by nearly two times, so the client port is the steadier yardstick.
+
+Three replicas at 1,500 publishes a second, by `bench/small-region` on an 8-core machine, in turns. New is 78d3aa2.
+
+| | Goal | Old | New |
+|---|---|---|---|
+| Cores, every thread | 0.7 | 1.56, 1.79, 1.94 | 1.29, 1.26, 1.65 |
+| Over the floor in that run | | 8.7, 7.4, 7.1 | 6.9, 6.4, 5.1 |
+| Acknowledgements' p99, ms | | 20, 21, 23 | 19, 20, 20 |
+
+Beside the two rigs on the large machine, the same load showed no gain: 1.18, 1.14 and 1.07 cores for the old build,
+and 1.13, 1.37 and 1.52 for the new. The host withheld far more processor time during the last two.
+
+Starting on two cores, with no ahead-of-time cache, three runs each:
+
+| | Ready, s: old | New | Memory, MiB: old | New |
+|---|---|---|---|---|
+| Alone, in 512 MiB | 1.8 to 2.0 | 1.5 to 2.0 | 101 to 105 | 108 to 112 |
+| Alone, in 8 GiB | 1.6 to 1.8 | 1.4 to 1.9 | 111 to 112 | 115 to 118 |
+| One of 16 in 8 GiB, with the rest down | 5.1 to 5.3 | 5.9 to 6.7 | 118 to 120 | 1,162 to 1,282 |
 
 ## What each change gained by itself
 
@@ -75,3 +121,6 @@ One profile of a puller with columns, at 60,000 events a second on the slow mach
 
 The core thread runs near its limit of 1,430 turns a second at any load, and no method has over 5% of it.
 What is left is the number of messages and hand-offs. Only a longer gap or slower turns cut that, and both cost p99.
+
+At the full feed on the large machine, the median run's 0.49 core was: core 0.20, upstream 0.09, apply 0.08,
+disk-wal 0.06, gateways 0.04, and the writer and collector 0.03. So taking and cutting slices give back 0.13 of what columns save.

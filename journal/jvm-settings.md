@@ -74,7 +74,7 @@ again. And the heap grew inside pauses, where a virtual machine's first touch of
 | Before | 0.037 | 8.3 | 31 |
 | No concurrent refinement | 0.028 | 8.2 | 35 |
 | And `-Xms1g`, touched beforehand | 0.004 | 2.5 | 17 |
-| And grown by `server/Heap` instead, with the direct buffer for writes (two runs) | 0.002, 0.003 | 1.0, 1.5 | 13, 20 |
+| And grown by `server/Heap` instead, in two later builds | 0.002, 0.003 | 1.0, 1.5 | 13, 20 |
 
 No JVM option gives "1 GiB if there is room". `-Xms` refuses to start under a smaller `-Xmx`, and
 `InitialRAMPercentage` takes 16 GiB of a large machine. So the replica allocates a gibibyte itself, drops it,

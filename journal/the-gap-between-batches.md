@@ -46,3 +46,9 @@ against 3 ms, and took the p99 from 29 to 35 ms (one run each). More would trade
 
 Letting a notice wait for any batch that is queued saved nothing that could be measured among 12 replicas
 either: the core thread took 0.317 core against 0.318. So it still rides only on a batch that is due within 3 ms.
+
+## Among 40
+
+The gap was not measured by itself there. With columns too, the median second's p99 at 5% of the feed
+[fell from 42 ms to 25](a-replica-and-its-floor.md#results). At the full feed it is 44 ms, of which the gap is 24. A limit of
+20 ms should meet the goal of 40, for a fifth more batches. That was not tried.
