@@ -28,6 +28,14 @@ Storing takes about 85 µs. If `a` times the capacity is attempted and each refu
 
 So storing 80% and refusing the rest within 100 ms cannot both be had from such clients. Storing was put first, and refusals are rationed. The compiler also took 15 to 20% of each core throughout, since these processes were a minute old.
 
+## Goodput against the offered load
+
+![Goodput before and after the door](plots/goodput.svg)
+
+`bench/goodput`, three runs each, in turns, on a shared 32-core machine with a load average of 16 to 47. The publishers keep 16,000 connections open to each replica. From twice the capacity on, 22,000 to 40,000 events a second were acknowledged in time, against 0 to 13,000 before.
+
+Two things are still poor with so many connections. The step in which the overload begins falls to 10,000 to 17,000. And in the 5 s after the last retry 88 to 98% of the load was in time, and not all of it. The cause of neither was traced. These sockets are past the three quarters at which refused publishers are closed, so the generator was also reconnecting.
+
 ## What each step gained
 
 | Step, each on top of the last | Pipelining clients | Clients that reconnect |
