@@ -55,9 +55,10 @@ Each is now a scenario, with a mutant beside it. All but the first were in 0.2.
 | The same after a restart | A new process was held to its predecessor's beat, while an order was on its way to it | It gets time to answer |
 | The same after a pause of 280 ms | A neighbour's word was inferred from the size of its side, and a third replica had died | The advert names who is lost |
 | A neighbour with everything was passed over | Its loader spent 150 ms on each read that departed readers had left, 80 in all | Such reads are forgotten |
+| Two pullers for 50 ms | A lane was free just as one replica's rank rose. Each went by what it last knew of the other, and took it | A better rank must be 250 ms old to take a free lane |
 | Two regions stood still for good | A planned move set the fence ahead, on a parent stuck in a dead epoch | A parent that stalls for 1 s is stopped at once |
 
-The two races would not reproduce in scans of 50 to 100 timings. Their tests check the rule itself.
+The waking and the restart would not reproduce in scans of 50 to 100 timings. Their tests check the rule itself.
 
 One second copy is left alone. On a thin link a no-op entry waits to share a datagram, and goes late if its
 sender freezes then. It holds no event, and its path has fallen silent.

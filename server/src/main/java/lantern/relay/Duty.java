@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.function.Predicate;
 import lantern.relay.LaneStatus.Claim;
 import lantern.relay.LaneStatus.Fitness;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether this replica is a lane's puller. The best ranked of those who hear each other is, with no
@@ -33,11 +34,16 @@ final class Duty {
   private static final long RELIEVE_LEAVER_NANOS = MILLISECONDS.toNanos(2000);
   private static final long DEFER_TO_UNHEARD_NANOS = MILLISECONDS.toNanos(500);
 
+  /** For a neighbour to hear of a better rank, or to say that it took the lane before it had. */
+  private static final long MAKE_KNOWN_NANOS = MILLISECONDS.toNanos(250);
+
   private final long relieveFitNanos;
   private final Streak best = new Streak();
   private final Streak warm = new Streak();
   private final Streak bypassed = new Streak();
   private Role role = Role.FOLLOWER;
+  private Peer.@Nullable Rank rank;
+  private long rankKnownAtNanos = Long.MIN_VALUE;
 
   /**
    * @param round how many lanes its first choice of puller takes before this one
@@ -70,6 +76,8 @@ final class Duty {
       boolean isPulling,
       Predicate<Peer> mayKeep,
       long nowNanos) {
+    if (rank != null && own.beats(rank)) rankKnownAtNanos = nowNanos + MAKE_KNOWN_NANOS;
+    rank = own;
     boolean isNext = !peers.any(peer -> !peer.isPuller() && peer.rank().beats(own));
     var puller = peers.puller();
     boolean isBest = isNext && (puller == null || own.beats(puller.rank()));
@@ -81,6 +89,7 @@ final class Duty {
         switch (role) {
           case FOLLOWER, STANDBY, READY -> {
             if (!isBest || unheardPuller) yield isNext ? Role.STANDBY : Role.FOLLOWER;
+            if (puller == null && mayBeUnderrated(peers, nowNanos)) yield Role.STANDBY;
             if (puller == null) yield isPromisedToAnother(peers) ? Role.STANDBY : Role.PULLER;
             yield !mayKeep.test(puller) && mayRelieve(puller, nowNanos) ? Role.READY : Role.STANDBY;
           }
@@ -92,6 +101,11 @@ final class Duty {
   /** One that is ready takes the lane as soon as it is free, before it can hear of a better. */
   private boolean isPromisedToAnother(Peers peers) {
     return role != Role.READY && peers.any(peer -> peer.status().claim() == Claim.READY);
+  }
+
+  /** A neighbour that goes by this replica's former rank may be taking the free lane just now. */
+  private boolean mayBeUnderrated(Peers peers, long nowNanos) {
+    return role != Role.READY && nowNanos < rankKnownAtNanos && !peers.all().isEmpty();
   }
 
   private boolean mayRelieve(Peer puller, long nowNanos) {

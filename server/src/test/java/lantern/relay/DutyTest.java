@@ -15,6 +15,7 @@ class DutyTest {
   private static final ReplicaId SELF = new ReplicaId("sydney-1");
 
   private final Duty duty = new Duty(0);
+  private long nowNanos;
 
   @Test
   void aPullerThatGetsWellJustAfterResigningLeavesTheLaneToItsSuccessor() {
@@ -24,7 +25,19 @@ class DutyTest {
 
     assertEquals(Claim.NONE, review(Fitness.FIT, Claim.READY));
 
+    nowNanos += Beats.POLL_NANOS;
     assertEquals(Claim.PULLER, review(Fitness.FIT, Claim.NONE), "unless that one stands down");
+  }
+
+  /** Its neighbour has yet to hear that, and takes the lane itself. */
+  @Test
+  void aReplicaThatHasJustGotWellDoesNotTakeAFreeLaneAtOnce() {
+    assertEquals(Claim.NONE, review(Fitness.UNFED, Claim.NONE));
+
+    assertEquals(Claim.NONE, review(Fitness.FIT, Claim.NONE));
+
+    nowNanos += Beats.POLL_NANOS;
+    assertEquals(Claim.PULLER, review(Fitness.FIT, Claim.NONE));
   }
 
   /** This replica is first in turn, and its only neighbour is fit. */
@@ -51,7 +64,7 @@ class DutyTest {
         true,
         false,
         _ -> false,
-        0);
+        nowNanos);
     return duty.claim();
   }
 }
