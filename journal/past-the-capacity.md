@@ -69,7 +69,7 @@ Three 2-core replicas; one project offers 3 million events a second, and another
 | The flood's window | Its events a second, thousands | The quiet one's p99, ms |
 |---|---|---|
 | Before the door | 177 to 195 | 66 to 92 |
-| At least 256 KiB (chosen) | 271 | 55 |
+| At least 256 KiB (chosen): an early build; the last | 271; 184 | 55; 68 |
 | At least 128 KiB | 154 to 212 | 54 to 83, in six runs |
 | The same, and 2 ms of queue for 8 | 101 | 40 and 62 |
 | At least 128 KiB, with refusals held four times as long | 171 | 55 and 72 |
@@ -78,6 +78,8 @@ The goal of 50 ms is not met. Before the flood the slowest of each second's hund
 
 ## What is left
 
+- The spike's share varies with how high the capacity was found to be. Three runs of a late build gave 70, 80 and 74% with clients that reconnect, and 76, 92 and **31%** with pipelining. The last had found a capacity of 36,600, so 92,000 a second were offered before retries. All three recovered fully.
+- `scripts/simulate 100 64 overload` fails 6 seeds: 101, 115, 120, 128, 132 and 155. All have five replicas on a thin network at over 3.7 times the capacity. Three recover late, two fail a quiet project, and one stores 52%.
 - While clients open 15,000 connections a second to one core, a returning viewer shares the kernel's backlog with them. All came back, half within 1.8 s and 99% within 8. Only another port would part them.
 - A flood from clients that reconnect was not measured with TLS, where a socket cannot be refused without a handshake.
 - A window of 256 KiB at each door is too much for a home that stores under about 10 MB/s. Its answers then take up to a second.
