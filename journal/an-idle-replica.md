@@ -39,6 +39,10 @@ its control in the same minute, once. The control used 3.0 to 4.0 cores, so gain
 | A no-op entry every 300 ms and not 100 | 18% | No. Every idle lag would read 200 ms more, so a detour over two long links would show `lagging` |
 | The optimising compiler for the dev cluster | 12% worse at 20 s, 16% better at 60 s, 35% at 140 s | No, as [before](dev-cluster.md) |
 
+In the end nothing was gained. On an 8-core machine, in turns, the dev cluster used 4.06, 3.85 and 4.92
+cores at 2733247, and 4.01, 3.97 and 5.50 at 3dfea3b. One replica of 16 used 0.44 at both, in one run
+each on a crowded machine: its core thread fell from 0.30 to 0.24, and columns' slices added 0.07.
+
 The wrong guess was that the profile's largest parts would give their share back. A turn here costs
 400 to 500 µs with the quick compiler and 150 with the other, since it starts with cold caches, and
 whatever runs first pays for that. Slower no-op entries gain little because heartbeats and beats take

@@ -70,6 +70,22 @@ it before it was reached, so a replica that was always a little behind reported 
 second each second: 4 s, with work waiting 0.7. A lane now also keeps an earlier proof until it is
 reached.
 
+## What is left
+
+`bench/trouble slow` counts the slow replica's own viewers, a third of all. The goal was a p99 of 250 ms
+from 5 s on, with nothing refused. One run each, p99 in ms:
+
+| Busy loops on each core | | 5 to 10 s | 10 to 30 s | Refused, of 4.5 million |
+|---|---|---|---|---|
+| 3 | 2733247 | 1,581 | 1,417 | None |
+| | 3dfea3b | 348 | 111 | None |
+| 12 | 2733247 | 7,406 | 22,020 | None |
+| | 3dfea3b | 1,581 | 4,293 | 250,000, in the first 5 s |
+
+An earlier run with 3 gave 381 ms from 10 s on, and refused 35,000. With 12, the replica was sick at once
+but sent its viewers away only 8 s later, when it was 5 s behind. We did not find out why. The judgement
+runs on the starved core thread itself, which is the suspect.
+
 ## Status frames
 
 The contract lets `lagging` last until the lag is under 500 ms. That alone would never end for a far
