@@ -142,12 +142,12 @@ class DamageTest {
     world.author.start(ofMillis(100).toNanos());
     world.runFor(ofSeconds(40));
     Supplier<Long> checkpoint = () -> victim.disk.volume.births().get("index/lisbon.0/newer.heads");
-    for (int round = 0; round < 40; round++) {
+    for (int round = 0; round < 240; round++) {
       var last = checkpoint.get();
       assertTrue(world.time.run(ofSeconds(10).toNanos(), () -> !last.equals(checkpoint.get())));
 
       victim.kill().start();
-      world.runFor(ofMillis(round % 5));
+      world.runFor(Duration.ofNanos(round % 60 * 200_000L));
       victim.cutPower().start();
 
       assertFalse(victim.logs.get(world.topology.lanes().getFirst()).wasDropped);
