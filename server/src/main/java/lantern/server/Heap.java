@@ -37,9 +37,12 @@ final class Heap {
   /** The next collection frees the pieces, and jvm.options keeps their pages in the heap. */
   private static void touch(long bytes) {
     var pieces = new ArrayList<byte[]>();
-    for (long left = bytes; left >= PIECE_BYTES; left -= PIECE_BYTES) {
-      pieces.add(new byte[PIECE_BYTES]);
+    try {
+      for (long left = bytes; left >= PIECE_BYTES; left -= PIECE_BYTES) {
+        pieces.add(new byte[PIECE_BYTES]);
+      }
+    } finally {
+      Reference.reachabilityFence(pieces);
     }
-    Reference.reachabilityFence(pieces);
   }
 }
