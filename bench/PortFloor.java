@@ -11,9 +11,9 @@ import io.netty.util.ReferenceCountUtil;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import javax.net.ssl.SSLEngine;
-import lantern.bench.workload.Payloads;
-import lantern.bench.workload.Stamp;
-import lantern.bench.workload.WorkloadFile;
+import lantern.lab.bench.workload.Payloads;
+import lantern.lab.bench.workload.Stamp;
+import lantern.lab.bench.workload.WorkloadFile;
 
 // The part of a returning viewer's floor that is outside the kernel: a TLS handshake, and unpacking
 // the events that it missed. Both use Lantern's own libraries. bench/port-floor runs it.

@@ -4,7 +4,7 @@
 fingerprint() (
   cd "$1" || exit
   export LC_ALL=C
-  find pom.xml {server,clients/java}/{pom.xml,src/main} server/jvm.options \
+  find pom.xml {server,outbox,lab,clients/java}/{pom.xml,src/main} server/jvm.options \
     -type f ! -name '.*' -exec cksum {} + | sort | cksum
 )
 
@@ -15,16 +15,19 @@ is_built() {
 
 # Replicas that are running keep the old files open, so those are unlinked and never written over.
 build() {
-  local root=$1 app=$2 target=$1/server/target
+  local root=$1 app=$2 target=$1/server/target module
   if ! command -v mvn >/dev/null; then
     echo "lantern: building needs Maven: sudo apt install maven, or brew install maven" >&2
     exit 1
   fi
   echo "lantern: building (the first time, this downloads the libraries)" >&2
-  rm -rf "${target:?}/lib" "$target/lantern.jar" "$app.new"
-  (cd "$root" && mvn -B -q -Dmaven.test.skip -pl server -am package) >&2 </dev/null
-  mkdir "$app.new"
+  rm -rf "${root:?}"/{server,outbox,lab}/target/{lib,lantern*.jar} "$app.new"
+  (cd "$root" && mvn -B -q -Dmaven.test.skip package) >&2 </dev/null
+  mkdir -p "$app.new/tools"
   mv "$target/lib" "$target/lantern.jar" "$app.new"
+  for module in outbox lab; do
+    mv "$root/$module"/target/{lib/*,"lantern-$module.jar"} "$app.new/tools"
+  done
   cp "$root/server/jvm.options" "$app.new"
   rm -rf "$app"
   mv "$app.new" "$app"

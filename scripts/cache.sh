@@ -22,7 +22,7 @@ prepare() (
   # code. Before 25.0.5 the JDK does not check (JDK-8388703).
   if ! "$JAVA_HOME/bin/java" "@$1/jvm.options" -Xmx1g "-XX:AOTCacheOutput=$work/new.aot" \
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
-    -jar "$1/lantern.jar" prepare "$work" >"$work/log" 2>&1 </dev/null; then
+    "-Dlantern.launcher=$2" -jar "$1/lantern.jar" prepare "$work" >"$work/log" 2>&1 </dev/null; then
     tail -n 20 "$work/log" >&2
     echo "lantern: the training failed; Lantern runs without it, but starts more slowly" >&2
     exit 1

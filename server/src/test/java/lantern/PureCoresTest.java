@@ -38,8 +38,15 @@ import org.junit.jupiter.api.Test;
 class PureCoresTest {
   private static final String[] EDGES =
       Stream.of(
-              "access", "admin", "bench", "cli", "client", "config", "dev", "disk", "gateway",
-              "index", "net", "outbox", "replay", "server")
+              "base.access",
+              "base.config",
+              "client",
+              "edge.port",
+              "node.admin",
+              "node.cli",
+              "node.net",
+              "node.server",
+              "storage")
           .map(name -> "lantern." + name + "..")
           .toArray(String[]::new);
 

@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import lantern.fairness.Shares;
-import lantern.meter.Histogram;
-import lantern.meter.Refusals;
+import lantern.base.fairness.Shares;
+import lantern.base.meter.Histogram;
+import lantern.base.meter.Refusals;
 import org.junit.jupiter.api.Test;
 
 /** The small objects that every thread may change, on real threads. */

@@ -2,11 +2,11 @@ package lantern.sim;
 
 import static lantern.sim.Judge.require;
 
-import lantern.remote.Upstream;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
-import lantern.topic.Topics.Page;
-import lantern.topic.Topics.Read;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.base.topic.Topics.Page;
+import lantern.base.topic.Topics.Read;
+import lantern.slices.Upstream;
 
 /** Reads one topic's unexpired events back from one replica, and holds them against the truth. */
 final class Auditor {

@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import lantern.publish.Draft;
-import lantern.publish.Outcome;
-import lantern.topic.Topic;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.topic.Topic;
 
 /** The publishers of a world. */
 final class Author {

@@ -11,11 +11,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import lantern.cluster.LaneId;
-import lantern.delivery.Frame;
-import lantern.publish.Outcome;
-import lantern.replica.Controls.Change;
-import lantern.topic.Topic;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.LaneId;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Frame;
+import lantern.node.replica.Controls.Change;
 import org.junit.jupiter.api.Test;
 
 /** Disks that come back empty or old. The judge fails a test as soon as an event is lost. */

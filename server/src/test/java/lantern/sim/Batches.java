@@ -7,15 +7,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import lantern.batch.Batch;
-import lantern.batch.Dictionary;
-import lantern.batch.TopicDigest;
-import lantern.batch.Unpacker;
-import lantern.log.Entry;
-import lantern.publish.Draft;
-import lantern.topic.Event;
-import lantern.topic.KeyDigest;
-import lantern.topic.Topic;
+import lantern.base.admission.Draft;
+import lantern.base.batch.Batch;
+import lantern.base.batch.Dictionary;
+import lantern.base.batch.TopicDigest;
+import lantern.base.batch.Unpacker;
+import lantern.base.log.Entry;
+import lantern.base.topic.Event;
+import lantern.base.topic.KeyDigest;
+import lantern.base.topic.Topic;
 
 /** Every entry that a world has written, and the events in it. */
 final class Batches implements AutoCloseable {

@@ -14,9 +14,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import lantern.plan.Plan;
-import lantern.publish.Draft;
-import lantern.publish.Outcome;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.replication.plan.Plan;
 import org.junit.jupiter.api.Test;
 
 /** A bottleneck costs about one repair when it comes, and nothing once it has gone. */

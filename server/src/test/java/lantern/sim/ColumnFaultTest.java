@@ -14,11 +14,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import lantern.cluster.LaneId;
-import lantern.cluster.Layout;
-import lantern.delivery.Frame;
-import lantern.publish.Outcome;
-import lantern.topic.Topic;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Layout;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Frame;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import lantern.cluster.LaneId;
-import lantern.cluster.Region;
-import lantern.log.Entry;
-import lantern.relay.Inspection;
-import lantern.relay.Inspection.Slice;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.log.Entry;
+import lantern.replication.relay.Inspection;
+import lantern.replication.relay.Inspection.Slice;
 
 /**
  * Follows every piece that crosses into a region, and judges a second copy by what became of the

@@ -14,12 +14,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
-import lantern.index.IndexLimits;
-import lantern.log.Room;
-import lantern.publish.Outcome;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
-import lantern.topic.Topics;
+import lantern.base.admission.Outcome;
+import lantern.base.log.Room;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.base.topic.Topics;
+import lantern.storage.index.IndexLimits;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

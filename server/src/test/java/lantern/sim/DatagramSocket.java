@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import lantern.cluster.ReplicaId;
-import lantern.peer.Datagrams;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.peer.Datagrams;
 
 /**
  * One process's datagrams, which are lost, delayed and reordered as their path has it. A cut also

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import lantern.cluster.LaneId;
-import lantern.cluster.Region;
-import lantern.log.Entry;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.log.Entry;
 
 /** Times each batch of one home, from its commit there to its commit on each other replica. */
 final class Delays implements Watcher {

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import lantern.log.Room;
+import lantern.base.log.Room;
 
 /** What can go wrong with one disk. A fault that lasts returns the way to end it. */
 final class DiskFaults {

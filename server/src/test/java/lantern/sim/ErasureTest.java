@@ -10,8 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import lantern.publish.Draft;
-import lantern.publish.Outcome;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
 import org.junit.jupiter.api.Test;
 
 /** An expired event is gone from every running replica's disk within five minutes. */

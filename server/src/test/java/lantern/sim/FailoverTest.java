@@ -15,10 +15,10 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import lantern.consensus.GroupReport;
-import lantern.publish.Outcome;
-import lantern.replica.Controls.Change;
-import lantern.topic.Topic;
+import lantern.base.admission.Outcome;
+import lantern.base.topic.Topic;
+import lantern.node.replica.Controls.Change;
+import lantern.replication.consensus.GroupReport;
 import org.junit.jupiter.api.Test;
 
 /** Leaders that die, freeze or leave. All times are simulated. */

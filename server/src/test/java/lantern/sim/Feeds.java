@@ -9,11 +9,11 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import lantern.cluster.Region;
-import lantern.publish.Draft;
-import lantern.relay.Inspection;
-import lantern.relay.RelayReport;
-import lantern.topic.Topic;
+import lantern.base.admission.Draft;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Topic;
+import lantern.replication.relay.Inspection;
+import lantern.replication.relay.RelayReport;
 
 /** A world with real distances, seen from the lanes of its first region. */
 final class Feeds {

@@ -16,10 +16,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
-import lantern.cluster.LaneId;
-import lantern.peer.Service;
-import lantern.publish.Draft;
-import lantern.publish.Outcome;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.LaneId;
+import lantern.base.peer.Service;
 import org.junit.jupiter.api.Test;
 
 /** In a region of 16 or more, a leader sends to six followers, who pass its entries on. */

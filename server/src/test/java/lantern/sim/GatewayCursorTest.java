@@ -8,10 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.util.List;
 import java.util.OptionalLong;
-import lantern.delivery.Start;
-import lantern.publish.Outcome;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
+import lantern.base.admission.Outcome;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Start;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

@@ -2,17 +2,17 @@ package lantern.sim;
 
 import java.util.List;
 import java.util.function.Consumer;
-import lantern.cluster.Region;
-import lantern.cluster.ReplicaId;
-import lantern.peer.Endpoint;
-import lantern.peer.Service;
-import lantern.publish.Draft;
-import lantern.publish.Outcome;
-import lantern.remote.Census;
-import lantern.remote.Upstream;
-import lantern.remote.UpstreamReport;
-import lantern.topic.Freshness;
-import lantern.topic.Topics;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Service;
+import lantern.base.topic.Freshness;
+import lantern.base.topic.Topics;
+import lantern.slices.Census;
+import lantern.slices.Upstream;
+import lantern.slices.UpstreamReport;
 
 /** A gateway's host. It has no disk. */
 final class GatewayHost extends Host {

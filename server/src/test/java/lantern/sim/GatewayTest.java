@@ -11,8 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import lantern.delivery.Frame;
-import lantern.publish.Outcome;
+import lantern.base.admission.Outcome;
+import lantern.edge.delivery.Frame;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

@@ -10,7 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
-import lantern.relay.Inspection;
+import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.Test;
 
 /** What has reached a region does not cross again, whoever pulls next. */

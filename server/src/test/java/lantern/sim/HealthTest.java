@@ -13,9 +13,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.consensus.GroupReport;
-import lantern.health.Stall;
-import lantern.publish.Outcome;
+import lantern.base.admission.Outcome;
+import lantern.replication.consensus.GroupReport;
+import lantern.replication.health.Stall;
 import org.junit.jupiter.api.Test;
 
 /** Duties follow health: who leads and pulls while replicas stall, alone or together. */

@@ -1,8 +1,8 @@
 package lantern.sim;
 
 import java.util.function.LongSupplier;
-import lantern.cluster.Region;
-import lantern.cluster.ReplicaId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
 
 /** A place on the network, with a clock of its own. */
 abstract class Host {

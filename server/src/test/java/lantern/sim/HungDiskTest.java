@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.function.Consumer;
-import lantern.publish.Outcome;
+import lantern.base.admission.Outcome;
 import org.junit.jupiter.api.Test;
 
 /** A replica whose disk stops still answers every message, so nothing else would replace it. */

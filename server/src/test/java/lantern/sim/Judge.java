@@ -13,16 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import lantern.cluster.LaneId;
-import lantern.cluster.Region;
-import lantern.log.Entry;
-import lantern.peer.WireReader;
-import lantern.publish.Draft;
-import lantern.publish.Outcome;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.log.Entry;
+import lantern.base.peer.WireReader;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
 import lantern.sim.Truth.Stored;
-import lantern.topic.Cursor;
-import lantern.topic.Epoch;
-import lantern.topic.Topic;
 
 /** Keeps the one true history of each lane, and holds every step against the promises. */
 final class Judge implements Watcher, AutoCloseable {

@@ -13,13 +13,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import lantern.cluster.LaneId;
-import lantern.cluster.Layout;
-import lantern.consensus.Retention;
-import lantern.publish.Draft;
-import lantern.publish.Outcome;
-import lantern.relay.Inspection;
-import lantern.topic.Topic;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Layout;
+import lantern.base.topic.Topic;
+import lantern.replication.consensus.Retention;
+import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import lantern.cluster.LaneId;
-import lantern.cluster.ReplicaId;
-import lantern.disk.SimulatedDisk;
-import lantern.log.Room;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Room;
+import lantern.storage.disk.SimulatedDisk;
 
 /** A replica's host: a disk, a clock, and the process when one runs. */
 final class Machine extends Host {

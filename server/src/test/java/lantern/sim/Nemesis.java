@@ -14,9 +14,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import lantern.cluster.Region;
-import lantern.log.LaneLog;
-import lantern.replica.Controls.Change;
+import lantern.base.cluster.Region;
+import lantern.base.log.LaneLog;
+import lantern.node.replica.Controls.Change;
 
 /**
  * Draws faults. Each run favours its own few kinds, at its own pace, because a rare race needs the

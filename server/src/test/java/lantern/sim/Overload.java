@@ -14,13 +14,13 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
-import lantern.cluster.Region;
-import lantern.publish.Door;
-import lantern.publish.Draft;
-import lantern.publish.InFlight;
-import lantern.publish.Outcome;
-import lantern.publish.Party;
-import lantern.topic.Topic;
+import lantern.base.admission.Door;
+import lantern.base.admission.Draft;
+import lantern.base.admission.InFlight;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.Party;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Topic;
 
 /**
  * Checks that an overload ends with its cause. A home's own network sets its capacity. For 6 s it

@@ -9,9 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import lantern.consensus.GroupReport;
-import lantern.publish.Outcome;
-import lantern.publish.Outcome.Refused;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.Outcome.Refused;
+import lantern.replication.consensus.GroupReport;
 import org.junit.jupiter.api.Test;
 
 /** Faults that leave every replica some path, and the home its majority. */

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import lantern.cluster.Region;
-import lantern.delivery.Delivery;
-import lantern.peer.Endpoint;
-import lantern.peer.Service;
-import lantern.publish.Draft;
-import lantern.publish.Outcome;
-import lantern.remote.Upstream;
-import lantern.topic.Freshness;
-import lantern.topic.Topics;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.Region;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Service;
+import lantern.base.topic.Freshness;
+import lantern.base.topic.Topics;
+import lantern.edge.delivery.Delivery;
+import lantern.slices.Upstream;
 
 /** One run of a replica or a gateway: it takes turns, serves clients, and can be frozen. */
 abstract class Program {

@@ -13,14 +13,14 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import lantern.delivery.Frame;
-import lantern.index.IndexLimits;
-import lantern.log.Room;
-import lantern.publish.Draft;
-import lantern.publish.Outcome;
-import lantern.publish.Outcome.Refused;
-import lantern.publish.Outcome.Stored;
-import lantern.topic.Topic;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.Outcome.Refused;
+import lantern.base.admission.Outcome.Stored;
+import lantern.base.log.Room;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Frame;
+import lantern.storage.index.IndexLimits;
 import org.junit.jupiter.api.Test;
 
 /** What a publisher is told. */

@@ -11,7 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
-import lantern.log.Entry;
+import lantern.base.log.Entry;
 import org.junit.jupiter.api.Test;
 
 /** Who pulls a lane into a region, and what the others get, while replicas fail. */

@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
-import lantern.cluster.Region;
+import lantern.base.cluster.Region;
 
 /**
  * Checks that trouble ends with its cause. Links and egresses are capped at random around planted

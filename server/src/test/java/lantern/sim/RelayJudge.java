@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import lantern.cluster.LaneId;
-import lantern.cluster.ReplicaId;
-import lantern.peer.Service;
-import lantern.relay.Inspection;
-import lantern.relay.Relay;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.peer.Service;
+import lantern.replication.relay.Inspection;
+import lantern.replication.relay.Relay;
 
 /**
  * Holds the relay tree to its rules: no cycle of parents, one puller for each lane, and one copy

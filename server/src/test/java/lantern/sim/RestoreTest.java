@@ -12,10 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import lantern.publish.Outcome;
-import lantern.replica.Controls.Change;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
+import lantern.base.admission.Outcome;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.node.replica.Controls.Change;
 import org.junit.jupiter.api.Test;
 
 /** When a recovery changes the epoch, and when it must not. */

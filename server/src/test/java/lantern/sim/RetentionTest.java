@@ -10,10 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
-import lantern.log.Room;
-import lantern.publish.Outcome;
-import lantern.replica.Controls.Change;
-import lantern.topic.Topic;
+import lantern.base.admission.Outcome;
+import lantern.base.log.Room;
+import lantern.base.topic.Topic;
+import lantern.node.replica.Controls.Change;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

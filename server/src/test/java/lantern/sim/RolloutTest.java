@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.consensus.GroupReport;
-import lantern.publish.Outcome;
-import lantern.replica.ReplicaReport;
+import lantern.base.admission.Outcome;
+import lantern.node.replica.ReplicaReport;
+import lantern.replication.consensus.GroupReport;
 import org.junit.jupiter.api.Test;
 
 /** Rolling restarts as the Kubernetes manifest does them: each new pod is a rebooted machine. */

@@ -14,10 +14,10 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
-import lantern.delivery.Start;
-import lantern.publish.Outcome;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
+import lantern.base.admission.Outcome;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Start;
 import org.junit.jupiter.api.Test;
 
 /**

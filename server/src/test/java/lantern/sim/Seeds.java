@@ -16,7 +16,7 @@ import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
 import java.util.random.RandomGenerator;
-import lantern.index.IndexLimits;
+import lantern.storage.index.IndexLimits;
 
 /** Runs worlds with random faults. {@code scripts/simulate} starts it. */
 public final class Seeds {

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import lantern.cluster.Layout;
-import lantern.consensus.Retention;
+import lantern.base.cluster.Layout;
+import lantern.replication.consensus.Retention;
 
 /**
  * The shape of a world.

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
 import java.util.Map;
-import lantern.cluster.Region;
-import lantern.log.Room;
+import lantern.base.cluster.Region;
+import lantern.base.log.Room;
 
 /** Watches the disks, and says when a home may end its holds before {@code max_hold}. */
 final class Shortages {

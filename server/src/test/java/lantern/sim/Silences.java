@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import lantern.cluster.Region;
+import lantern.base.cluster.Region;
 
 /**
  * Knows which paths have fallen silent, and which replicas have failed. A path is silent when what

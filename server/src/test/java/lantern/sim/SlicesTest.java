@@ -10,12 +10,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.function.Consumer;
-import lantern.cluster.LaneId;
-import lantern.delivery.Frame;
-import lantern.delivery.Start;
-import lantern.publish.Outcome;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.LaneId;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Frame;
+import lantern.edge.delivery.Start;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

@@ -13,8 +13,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import lantern.consensus.GroupReport;
-import lantern.health.Stall;
+import lantern.replication.consensus.GroupReport;
+import lantern.replication.health.Stall;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

@@ -10,9 +10,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import lantern.cluster.LaneId;
-import lantern.publish.Outcome;
-import lantern.topic.Cursor;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.LaneId;
+import lantern.base.topic.Cursor;
 import org.junit.jupiter.api.Test;
 
 /** A voter that was away for longer than retention catches up by snapshot, and has lost nothing. */

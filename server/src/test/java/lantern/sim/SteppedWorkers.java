@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
-import lantern.disk.FaultyVolume;
-import lantern.disk.SerialExecutor;
-import lantern.disk.Workers;
+import lantern.storage.disk.FaultyVolume;
+import lantern.storage.disk.SerialExecutor;
+import lantern.storage.disk.Workers;
 
 /**
  * A process's worker threads, as steps in simulated time. A task stops inside each sync for as long

@@ -5,12 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static lantern.sim.Judge.require;
 
 import java.util.function.Consumer;
-import lantern.batch.PartUnpacker;
-import lantern.topic.Cursor;
-import lantern.topic.Topics.Answer;
-import lantern.topic.Topics.Asker;
-import lantern.topic.Topics.Page;
-import lantern.topic.Topics.Read;
+import lantern.base.batch.PartUnpacker;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topics.Answer;
+import lantern.base.topic.Topics.Asker;
+import lantern.base.topic.Topics.Page;
+import lantern.base.topic.Topics.Read;
 
 /**
  * Now and then a crowd of cursors comes to one replica, too many to be read one by one. Half come

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import lantern.cluster.Region;
-import lantern.log.Entry;
-import lantern.topic.Topic;
+import lantern.base.cluster.Region;
+import lantern.base.log.Entry;
+import lantern.base.topic.Topic;
 
 /** The one true history of a lane in one epoch, from position 1. */
 final class Truth {

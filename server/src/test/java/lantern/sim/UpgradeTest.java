@@ -13,10 +13,10 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import lantern.peer.Service;
-import lantern.peer.WireReader;
-import lantern.peer.WireWriter;
-import lantern.publish.Outcome;
+import lantern.base.admission.Outcome;
+import lantern.base.peer.Service;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -8,13 +8,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import lantern.cluster.Region;
-import lantern.delivery.Frame;
-import lantern.delivery.Outlet;
-import lantern.delivery.Session;
-import lantern.delivery.Start;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Frame;
+import lantern.edge.delivery.Outlet;
+import lantern.edge.delivery.Session;
+import lantern.edge.delivery.Start;
 
 /** A subscriber that keeps its cursors, resumes anywhere, and checks every frame. */
 final class Viewer implements Outlet {

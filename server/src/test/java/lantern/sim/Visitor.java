@@ -1,12 +1,12 @@
 package lantern.sim;
 
 import java.time.Duration;
-import lantern.delivery.Frame;
-import lantern.delivery.Outlet;
-import lantern.delivery.Session;
-import lantern.delivery.Start;
-import lantern.topic.Cursor;
-import lantern.topic.Topic;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Frame;
+import lantern.edge.delivery.Outlet;
+import lantern.edge.delivery.Session;
+import lantern.edge.delivery.Start;
 
 /** A client that brings one cursor, notes how it is answered, and leaves. */
 final class Visitor implements Outlet {

@@ -3,11 +3,11 @@ package lantern.sim;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import lantern.cluster.LaneId;
-import lantern.log.Entry;
-import lantern.log.HardState;
-import lantern.log.LaneLog;
-import lantern.topic.Epoch;
+import lantern.base.cluster.LaneId;
+import lantern.base.log.Entry;
+import lantern.base.log.HardState;
+import lantern.base.log.LaneLog;
+import lantern.base.topic.Epoch;
 
 /** A real log that shows the judge what is written to it, synced and committed. */
 final class WatchedLog implements LaneLog {

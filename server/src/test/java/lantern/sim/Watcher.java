@@ -1,6 +1,6 @@
 package lantern.sim;
 
-import lantern.peer.Service;
+import lantern.base.peer.Service;
 
 /** Looks on while a world runs, and throws if it sees something wrong. */
 interface Watcher {

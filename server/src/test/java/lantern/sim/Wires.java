@@ -8,11 +8,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import lantern.cluster.ReplicaId;
-import lantern.peer.Datagrams;
-import lantern.peer.Link;
-import lantern.peer.Pipe;
-import lantern.peer.Service;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.peer.Datagrams;
+import lantern.base.peer.Link;
+import lantern.base.peer.Pipe;
+import lantern.base.peer.Service;
 
 /**
  * The network, as TCP shows it: a lost packet delays all that follows it, a cut is silent, and a

@@ -13,16 +13,16 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import lantern.cluster.LaneId;
-import lantern.cluster.Layout;
-import lantern.cluster.Region;
-import lantern.cluster.ReplicaId;
-import lantern.cluster.Topology;
-import lantern.consensus.GroupReport;
-import lantern.index.IndexLimits;
-import lantern.publish.Draft;
-import lantern.publish.Outcome;
-import lantern.topic.Topic;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Layout;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.topic.Topic;
+import lantern.replication.consensus.GroupReport;
+import lantern.storage.index.IndexLimits;
 
 /** A whole cluster and its clients, run in simulated time from one seed. */
 final class World implements AutoCloseable {

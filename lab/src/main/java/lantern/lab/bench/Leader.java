@@ -1,0 +1,218 @@
+package lantern.lab.bench;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import lantern.lab.bench.Workers.From;
+import lantern.lab.bench.load.Plan;
+import lantern.lab.bench.load.Plan.Share;
+import lantern.lab.bench.report.Audit;
+import lantern.lab.bench.report.Audit.Marks;
+import lantern.lab.bench.report.Result;
+import lantern.lab.bench.report.Result.ClockOffset;
+import lantern.lab.bench.report.Result.Stretch;
+import lantern.lab.bench.report.Summary;
+import lantern.lab.bench.report.Tally;
+import lantern.lab.bench.report.Tally.Count;
+import lantern.lab.bench.report.Timeline;
+import lantern.lab.bench.workload.Workload.Phase;
+import org.jspecify.annotations.Nullable;
+
+/** Conducts one run: shares out the clients, keeps the time, and judges what comes back. */
+final class Leader implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final long MICROS_A_SECOND = 1_000_000;
+
+  /** A second is shown this long after it began, when its tallies have come. */
+  private static final int PROGRESS_LAG_SECONDS = 2;
+
+  private record Span(String name, long fromSecond, long toSecond) {}
+
+  private final Plan plan;
+  private final int processes;
+  private final ServerUsage server;
+  private final PrintWriter out;
+  private final SharedClock clock = new SharedClock();
+  private final Timeline timeline = new Timeline();
+  private final Workers workers;
+  private final TreeMap<String, ClockOffset> clocks = new TreeMap<>();
+  private final List<Span> spans = new ArrayList<>();
+  private long serverBytesBeforeViewers;
+  private long audited;
+  private volatile boolean stopping;
+
+  Leader(Plan plan, InetSocketAddress bind, int processes, ServerUsage server, PrintWriter out)
+      throws IOException {
+    this.plan = plan;
+    this.processes = processes;
+    this.server = server;
+    this.out = out;
+    this.workers = new Workers(bind, processes, clock, timeline);
+  }
+
+  int port() {
+    return workers.port();
+  }
+
+  /** Returns once every viewer has subscribed. */
+  void gather() throws IOException, InterruptedException {
+    List<From<Note.Hello>> hellos = workers.collect(Note.Hello.class, PATIENCE);
+    serverBytesBeforeViewers = server.read().memoryBytes();
+    assign(hellos);
+    long fromSecond = second();
+    for (int ready = 0; ready < processes; ) {
+      From<Note.Ready> next = workers.poll(Note.Ready.class, Duration.ofSeconds(2));
+      if (next != null) {
+        clocks.put(next.note().clock().machine(), next.note().clock());
+        ready++;
+        continue;
+      }
+      Tally sum = timeline.sum(fromSecond, Long.MAX_VALUE);
+      out.printf(
+          "%,d viewers connected, %,d tries failed%n",
+          sum.count(Count.CONNECTED), sum.count(Count.TURNED_AWAY));
+      out.flush();
+      if (second() - fromSecond > PATIENCE.toSeconds()) {
+        throw new IOException("not all clients could connect; check the addresses, token and TLS");
+      }
+    }
+  }
+
+  private void assign(List<From<Note.Hello>> hellos) throws IOException {
+    List<List<Share>> shares = hellos.stream().<List<Share>>map(_ -> new ArrayList<>()).toList();
+    for (int site = 0; site < plan.sites().size(); site++) {
+      String region = plan.sites().get(site).region();
+      var acting = new ArrayList<List<Share>>();
+      for (int i = 0; i < hellos.size(); i++) {
+        List<String> regions = hellos.get(i).note().regions();
+        if (regions.isEmpty() || regions.contains(region)) acting.add(shares.get(i));
+      }
+      if (acting.isEmpty()) throw new IOException("no process acts for " + region);
+      for (int i = 0; i < acting.size(); i++) acting.get(i).add(new Share(site, i, acting.size()));
+    }
+    for (int i = 0; i < hellos.size(); i++) {
+      if (shares.get(i).isEmpty())
+        throw new IOException("no region " + hellos.get(i).note().regions());
+      hellos.get(i).worker().send(new Note.Assign(plan, shares.get(i)));
+    }
+  }
+
+  /** Runs the phases, from the given second if that is still to come, and judges the outcome. */
+  Result run(long notBeforeEpochSecond) throws IOException, InterruptedException {
+    long startSecond = Math.max(notBeforeEpochSecond, second() + 2);
+    workers.tell(new Note.Start(startSecond * MICROS_A_SECOND));
+    out.println("Starting at " + startSecond + " s after 1970");
+    out.flush();
+    long endSecond = conduct(startSecond);
+    Tally findings = audit();
+    workers.tell(new Note.Bye());
+    workers.collect(Note.Bye.class, PATIENCE);
+
+    Tally all = timeline.sum(0, Long.MAX_VALUE);
+    var examples = new ArrayList<>(all.examples());
+    examples.addAll(findings.examples());
+    var moments = LongStream.range(startSecond, endSecond).mapToObj(timeline::moment).toList();
+    List<Stretch> phases =
+        spans.stream().map(s -> timeline.stretch(s.name(), s.fromSecond(), s.toSecond())).toList();
+    return new Result(
+        startSecond,
+        plan.workload().viewers().count(),
+        phases,
+        moments,
+        timeline.stretch("total", startSecond, second() + 1),
+        audited,
+        all.count(Count.VIOLATIONS) + findings.count(Count.VIOLATIONS),
+        examples,
+        List.copyOf(clocks.values()),
+        serverBytesBeforeViewers);
+  }
+
+  /** Ends the phases at the next second. */
+  void stop() {
+    stopping = true;
+  }
+
+  private long conduct(long startSecond) throws IOException, InterruptedException {
+    var summary = new Summary(out);
+    long second = startSecond;
+    reach(second);
+    for (Phase phase : plan.workload().schedule()) {
+      if (stopping) break;
+      long fromSecond = second;
+      shell(phase.begin());
+      do {
+        reach(++second);
+        long shown = second - PROGRESS_LAG_SECONDS;
+        String name =
+            shown >= fromSecond || spans.isEmpty() ? phase.name() : spans.getLast().name();
+        if (shown >= startSecond)
+          summary.progress(shown - startSecond, name, timeline.settle(shown));
+      } while (second < fromSecond + phase.seconds() && !stopping);
+      shell(phase.end());
+      spans.add(new Span(phase.name(), fromSecond, second));
+      int limitMs = plan.workload().stopAboveMs();
+      boolean ramping = spans.size() > 1 && limitMs > 0;
+      if (ramping && timeline.sum(fromSecond, second).worstP99Ms() > limitMs) break;
+    }
+    return second;
+  }
+
+  private void reach(long second) throws IOException, InterruptedException {
+    long waitMicros = second * MICROS_A_SECOND - clock.getAsLong();
+    // No worker has anything to say now, unless it has died.
+    workers.poll(Note.Held.class, Duration.ofMillis(waitMicros / 1000 + 1));
+    timeline.add(second, server.read());
+  }
+
+  private void shell(@Nullable String command) throws IOException {
+    if (command == null) return;
+    new ProcessBuilder("sh", "-c", command)
+        .inheritIO()
+        .start()
+        .onExit()
+        .thenAccept(
+            process -> {
+              if (process.exitValue() != 0) out.println("THE FAULT FAILED: " + command);
+            });
+  }
+
+  /** Asks what the viewers have until it is everything, or their time is up. */
+  private Tally audit() throws IOException, InterruptedException {
+    var catalog = plan.catalog();
+    var audit = new Audit(catalog.size(), catalog::name);
+    workers.tell(new Note.Stop());
+    for (var answer : workers.collect(Note.Acknowledged.class, PATIENCE)) {
+      audit.acknowledged(answer.note().marks());
+    }
+    long lastSecond = second() + plan.workload().settleS();
+    while (true) {
+      Thread.sleep(Duration.ofSeconds(1));
+      workers.tell(new Note.Count());
+      var findings = new Tally();
+      audited = 0;
+      for (var answer : workers.collect(Note.Held.class, PATIENCE)) {
+        for (Marks held : answer.note().marks()) {
+          audit.judge(held, findings);
+          audited += held.topics().length;
+        }
+      }
+      if (findings.count(Count.VIOLATIONS) == 0 || second() >= lastSecond) return findings;
+      out.printf("%,d subscriptions are behind or wrong%n", findings.count(Count.VIOLATIONS));
+      out.flush();
+    }
+  }
+
+  private long second() {
+    return clock.getAsLong() / MICROS_A_SECOND;
+  }
+
+  @Override
+  public void close() throws IOException {
+    workers.close();
+  }
+}

@@ -1,0 +1,57 @@
+package lantern.lab.bench;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import lantern.lab.bench.load.Plan;
+import lantern.lab.bench.load.Plan.Share;
+import lantern.lab.bench.report.Audit.Marks;
+import lantern.lab.bench.report.Result.ClockOffset;
+import lantern.lab.bench.report.Tally;
+
+/** What the leader and a worker tell each other, in the order of a run. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @Type(Note.Hello.class),
+  @Type(Note.Ping.class),
+  @Type(Note.Pong.class),
+  @Type(Note.Assign.class),
+  @Type(Note.Ready.class),
+  @Type(Note.Start.class),
+  @Type(Note.Second.class),
+  @Type(Note.Stop.class),
+  @Type(Note.Acknowledged.class),
+  @Type(Note.Count.class),
+  @Type(Note.Held.class),
+  @Type(Note.Bye.class)
+})
+sealed interface Note {
+  /** The worker acts for these regions; for all, if it names none. */
+  record Hello(List<String> regions) implements Note {}
+
+  record Ping(long sentMicros) implements Note {}
+
+  record Pong(long sentMicros, long leaderMicros) implements Note {}
+
+  record Assign(Plan plan, List<Share> shares) implements Note {}
+
+  record Ready(ClockOffset clock) implements Note {}
+
+  record Start(long atMicros) implements Note {}
+
+  record Second(long second, Tally.Packed tally) implements Note {}
+
+  /** Publish no more. Answered by {@link Acknowledged}. */
+  record Stop() implements Note {}
+
+  record Acknowledged(Marks marks) implements Note {}
+
+  /** Say what the viewers have. Answered by {@link Held}. */
+  record Count() implements Note {}
+
+  record Held(List<Marks> marks) implements Note {}
+
+  /** Answered in kind, after the last tallies. */
+  record Bye() implements Note {}
+}

@@ -1,0 +1,107 @@
+package lantern.lab.bench;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import lantern.lab.bench.load.Credentials;
+import lantern.lab.bench.load.Crew;
+
+/** One generator process: it runs its share of the clients, and reports to the leader. */
+final class Worker {
+  private static final int DIAL_TRIES = 240;
+  private static final int PINGS_BEFORE_STARTING = 20;
+
+  private final NoteChannel channel;
+  private final String machine;
+  private final Credentials credentials;
+  private final SharedClock clock = new SharedClock();
+  private List<Crew> crews = List.of();
+
+  private Worker(NoteChannel channel, String machine, Credentials credentials) {
+    this.channel = channel;
+    this.machine = machine;
+    this.credentials = credentials;
+  }
+
+  /** Returns when the run is over. */
+  static void work(InetSocketAddress leader, List<String> regions, Credentials credentials)
+      throws IOException, InterruptedException {
+    Socket socket = dial(leader);
+    try (var channel = new NoteChannel(socket)) {
+      new Worker(channel, socket.getLocalAddress().getHostAddress(), credentials).serve(regions);
+    }
+  }
+
+  private static Socket dial(InetSocketAddress leader) throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return new Socket(leader.getHostString(), leader.getPort());
+      } catch (ConnectException notYet) {
+        if (tries == DIAL_TRIES) throw notYet;
+        Thread.sleep(Duration.ofMillis(500));
+      }
+    }
+  }
+
+  private void serve(List<String> regions) throws IOException {
+    try (var pinger = Executors.newSingleThreadScheduledExecutor()) {
+      var pinging = pinger.scheduleAtFixedRate(this::ping, 0, 50, TimeUnit.MILLISECONDS);
+      for (int pongs = 0; pongs < PINGS_BEFORE_STARTING; pongs++) obey(channel.receive());
+      pinging.cancel(false);
+      pinger.scheduleAtFixedRate(this::ping, 0, 500, TimeUnit.MILLISECONDS);
+      channel.send(new Note.Hello(regions));
+      for (Note note = channel.receive(); !(note instanceof Note.Bye); note = channel.receive()) {
+        obey(note);
+      }
+    } finally {
+      crews.forEach(Crew::close);
+    }
+    channel.send(new Note.Bye());
+  }
+
+  private void ping() {
+    channel.send(new Note.Ping(clock.localMicros()));
+  }
+
+  private void obey(Note note) throws IOException {
+    switch (note) {
+      case Note.Pong pong -> clock.adjust(pong, clock.localMicros());
+      case Note.Assign assign -> hire(assign);
+      case Note.Start start -> crews.forEach(crew -> crew.startAt(start.atMicros()));
+      case Note.Stop _ -> {
+        crews.forEach(Crew::stop);
+        channel.send(new Note.Acknowledged(crews.getFirst().marks()));
+      }
+      case Note.Count _ ->
+          channel.send(new Note.Held(crews.stream().skip(1).map(Crew::marks).toList()));
+      default -> throw new IOException("the leader sent " + note.getClass().getSimpleName());
+    }
+  }
+
+  private void hire(Note.Assign assign) {
+    crews =
+        Crew.hire(
+            new Crew.Setting(
+                assign.plan(),
+                assign.shares(),
+                credentials,
+                clock,
+                (second, tally) -> channel.send(new Note.Second(second, tally.pack())),
+                this::giveUp));
+    // One after another: threads that first use Netty's HTTP classes together can deadlock.
+    CompletableFuture<Boolean> connected = CompletableFuture.completedFuture(true);
+    for (Crew crew : crews) connected = connected.thenCompose(_ -> crew.connect());
+    connected.thenRun(() -> channel.send(new Note.Ready(clock.describe(machine))));
+  }
+
+  private void giveUp(Throwable cause) {
+    System.getLogger(Worker.class.getName()).log(System.Logger.Level.ERROR, "crew failed", cause);
+    channel.send(new Note.Bye());
+  }
+}

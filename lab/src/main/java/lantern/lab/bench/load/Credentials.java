@@ -1,0 +1,15 @@
+package lantern.lab.bench.load;
+
+import io.netty.handler.ssl.SslContext;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What clients need to get in; each part is null if the cluster does without. It stays on its own
+ * machine.
+ *
+ * @param tokens asked once for each connection, from several threads
+ */
+public record Credentials(@Nullable Supplier<String> tokens, @Nullable SslContext tls) {
+  public static final Credentials NONE = new Credentials(null, null);
+}

@@ -1,0 +1,294 @@
+package lantern.lab.bench.load;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import lantern.lab.bench.load.Plan.Address;
+import lantern.lab.bench.report.Tally.Count;
+import lantern.lab.bench.report.Tally.Time;
+import lantern.lab.bench.workload.Stamp;
+import lantern.lab.bench.workload.Workload.Publish;
+
+/**
+ * Publishes over a pool of connections. It retries as the contract says a publisher should, or else
+ * as an impatient one does: at fixed times, whatever the answer was, and with no back-off.
+ */
+final class LanternOutlet implements Publishers.Outlet {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final int WAITING_MAX_EVENTS = 500_000;
+  private static final int REQUEST_MAX_BYTES = 1 << 20;
+  private static final long RETRY_MILLIS = 100;
+  private static final long ANSWER_WITHIN_MICROS = 6 * Crew.MICROS_A_SECOND;
+  private static final long RETRY_REFUSED_FOR_MICROS = 10 * Crew.MICROS_A_SECOND;
+  private static final long RETRY_UNKNOWN_FOR_MICROS = 30 * Crew.MICROS_A_SECOND;
+
+  /** An attempt that waits longer than this for a connection counts as held up. */
+  private static final long HELD_UP_MICROS = 10_000;
+
+  /** An impatient publisher's attempt has failed if it finds no connection for this long. */
+  private static final long NO_CONNECTION_MICROS = 100_000;
+
+  /**
+   * @param inDoubt an earlier attempt may have been stored
+   * @param earlier how many attempts came before it
+   */
+  private record Attempt(Stamp event, boolean inDoubt, int earlier, long dueMicros) {}
+
+  private final Publishers crew;
+  private final Publish settings;
+  private final List<Address> replicas;
+  private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
+  private final PriorityQueue<Attempt> resting =
+      new PriorityQueue<>(Comparator.comparingLong(Attempt::dueMicros));
+  private final ArrayDeque<Line> free = new ArrayDeque<>();
+  private final Set<Line> lines = new HashSet<>();
+  private int dialled;
+  private int unsettled;
+  private long nextSweepMicros;
+
+  /** When something was last ready to go, and no connection was free. */
+  private long noneFreeAtMicros;
+
+  LanternOutlet(Publishers crew, List<Address> replicas, int processIndex) {
+    this.crew = crew;
+    this.settings = crew.workload.publish();
+    this.replicas = replicas;
+    this.dialled = processIndex * settings.connections();
+  }
+
+  @Override
+  public void offer(Stamp event) {
+    if (unsettled >= WAITING_MAX_EVENTS) {
+      crew.tally.add(Count.UNSENT, 1);
+      return;
+    }
+    unsettled++;
+    waiting.add(new Attempt(event, false, 0, event.scheduledMicros()));
+  }
+
+  @Override
+  public void flush(long nowMicros) {
+    if (nowMicros >= nextSweepMicros) sweep(nowMicros);
+    while (!resting.isEmpty() && resting.element().dueMicros() <= nowMicros) {
+      // So that goodput is not lost here, first attempts have the first call on connections.
+      if (settings.givesUp() && waiting.size() >= free.size() * settings.array())
+        holdUp(resting.remove());
+      else waiting.add(resting.remove());
+    }
+    while (!waiting.isEmpty()) {
+      long lateMicros = nowMicros - readyAtMicros(waiting.element());
+      if (lateMicros < 0 && waiting.size() < settings.array()) return;
+      if (!free.isEmpty()) {
+        free.remove().send(nowMicros);
+        continue;
+      }
+      noneFreeAtMicros = nowMicros;
+      if (!settings.givesUp() || lateMicros < NO_CONNECTION_MICROS) return;
+      holdUp(waiting.remove());
+    }
+  }
+
+  private void holdUp(Attempt attempt) {
+    crew.tally.add(Count.HELD_UP, 1);
+    failed(attempt, "no_connection");
+  }
+
+  private long readyAtMicros(Attempt attempt) {
+    return attempt.dueMicros() + settings.lingerMs() * 1000L;
+  }
+
+  private void sweep(long nowMicros) {
+    nextSweepMicros = nowMicros + RETRY_MILLIS * 1000;
+    long patienceMicros = settings.givesUp() ? settings.giveUpMs() * 1000L : ANSWER_WITHIN_MICROS;
+    for (Line line : List.copyOf(lines)) {
+      boolean silent = nowMicros - line.sentMicros > patienceMicros;
+      if (silent && !line.inFlight.isEmpty()) line.channel.close();
+    }
+    for (int missing = settings.connections() - lines.size(); missing > 0; missing--) {
+      var line = new Line(replicas.get(dialled++ % replicas.size()));
+      lines.add(line);
+      line.channel.closeFuture().addListener(_ -> line.closed());
+    }
+    while (!waiting.isEmpty()
+        && nowMicros - waiting.element().event().scheduledMicros() > RETRY_UNKNOWN_FOR_MICROS) {
+      giveUp(waiting.remove(), Count.UNSENT);
+    }
+  }
+
+  @Override
+  public boolean connected() {
+    return !free.isEmpty();
+  }
+
+  @Override
+  public boolean idle() {
+    return unsettled == 0;
+  }
+
+  private void acknowledged(Stamp event, long seq, long nowMicros) {
+    unsettled--;
+    crew.acknowledged(event, seq, nowMicros);
+    if (nowMicros - event.scheduledMicros() < settings.giveUpMs() * 1000L) {
+      crew.tally.add(Count.IN_TIME, 1);
+    }
+  }
+
+  private void failed(Attempt attempt, String error) {
+    boolean inDoubt = attempt.inDoubt() || error.equals("outcome_unknown");
+    long scheduledMicros = attempt.event().scheduledMicros();
+    int made = attempt.earlier() + 1;
+    boolean again = !inDoubt || settings.keys();
+    long dueMicros = crew.now() + RETRY_MILLIS * 1000;
+    if (settings.givesUp()) {
+      again &= made < settings.tries();
+      dueMicros = Math.max(crew.now(), scheduledMicros + made * 1000L * settings.giveUpMs());
+    } else if (inDoubt) {
+      again &= crew.now() - scheduledMicros < RETRY_UNKNOWN_FOR_MICROS;
+    } else {
+      boolean passing = error.equals("home_unreachable") || error.equals("not_ready");
+      again = passing && crew.now() - scheduledMicros < RETRY_REFUSED_FOR_MICROS;
+    }
+    var next = new Attempt(attempt.event(), inDoubt, made, dueMicros);
+    if (again) {
+      crew.tally.add(Count.RETRIED, 1);
+      resting.add(next);
+    } else {
+      giveUp(next, Count.REFUSED);
+    }
+  }
+
+  private void giveUp(Attempt attempt, Count ifNotStored) {
+    unsettled--;
+    if (attempt.inDoubt()) crew.unknown(attempt.event());
+    else crew.tally.add(ifNotStored, 1);
+  }
+
+  /** One connection, with at most one request in flight. */
+  private final class Line extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final HttpHeaders headers;
+    private final Channel channel;
+    private final ArrayDeque<Attempt> inFlight = new ArrayDeque<>();
+    private long sentMicros;
+
+    Line(Address replica) {
+      headers = crew.headers(replica);
+      headers.set(HttpHeaderNames.CONTENT_TYPE, "application/json");
+      var aggregator = new HttpObjectAggregator(REQUEST_MAX_BYTES);
+      channel = crew.dial(replica, List.of(new HttpClientCodec(), aggregator, this));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      setFree();
+    }
+
+    /** Netty may report a connection or a reply after the close, which alone settles a request. */
+    private void setFree() {
+      if (channel.isOpen()) free.add(this);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+
+    void closed() {
+      lines.remove(this);
+      free.remove(this);
+      while (!inFlight.isEmpty()) failed(inFlight.remove(), "outcome_unknown");
+    }
+
+    void send(long nowMicros) {
+      boolean array = settings.array() > 1;
+      ByteBuf body = channel.alloc().buffer(600 * Math.min(settings.array(), waiting.size()));
+      while (!waiting.isEmpty()
+          && inFlight.size() < settings.array()
+          && body.readableBytes() < REQUEST_MAX_BYTES) {
+        if (array) body.writeByte(inFlight.isEmpty() ? '[' : ',');
+        inFlight.add(waiting.remove());
+        if (noneFreeAtMicros - readyAtMicros(inFlight.getLast()) > HELD_UP_MICROS) {
+          crew.tally.add(Count.HELD_UP, 1);
+        }
+        write(inFlight.getLast().event(), body);
+      }
+      if (array) body.writeByte(']');
+      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+      sentMicros = nowMicros;
+      channel.writeAndFlush(
+          new DefaultFullHttpRequest(
+              HttpVersion.HTTP_1_1,
+              HttpMethod.POST,
+              "/v1/publish",
+              body,
+              headers,
+              EmptyHttpHeaders.INSTANCE),
+          channel.voidPromise());
+    }
+
+    private void write(Stamp event, ByteBuf body) {
+      String key = settings.keys() ? "\",\"key\":\"" + event.key() : "";
+      String head = "{\"topic\":\"" + crew.catalog.name(event.topic()) + key + "\",\"data\":";
+      body.writeBytes(head.getBytes(US_ASCII)).writeBytes(crew.payloads.next(event)).writeByte('}');
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response)
+        throws IOException {
+      long nowMicros = crew.now();
+      try (JsonParser answer = JSON.createParser(ByteBufUtil.getBytes(response.content()))) {
+        if (answer.nextToken() == JsonToken.START_ARRAY) {
+          while (answer.nextToken() == JsonToken.START_OBJECT) settle(answer, 1, nowMicros);
+        } else {
+          settle(answer, inFlight.size(), nowMicros);
+        }
+      }
+      if (!inFlight.isEmpty() || !HttpUtil.isKeepAlive(response)) {
+        context.close();
+      } else {
+        setFree();
+        flush(nowMicros);
+      }
+    }
+
+    /** Reads one result or error, which answers for so many of the events in flight. */
+    private void settle(JsonParser answer, int events, long nowMicros) throws IOException {
+      long seq = 0;
+      String error = "outcome_unknown";
+      for (String name = answer.nextFieldName(); name != null; name = answer.nextFieldName()) {
+        answer.nextToken();
+        if (name.equals("seq")) seq = answer.getLongValue();
+        if (name.equals("error")) error = answer.getText();
+        answer.skipChildren();
+      }
+      if (error.equals("overloaded")) crew.tally.record(Time.REFUSAL, nowMicros - sentMicros);
+      for (int i = 0; i < events; i++) {
+        if (seq == 0) failed(inFlight.remove(), error);
+        else acknowledged(inFlight.remove().event(), seq, nowMicros);
+      }
+    }
+  }
+}

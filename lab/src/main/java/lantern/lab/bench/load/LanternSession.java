@@ -1,0 +1,222 @@
+package lantern.lab.bench.load;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LineBasedFrameDecoder;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import lantern.lab.bench.history.Violation;
+import lantern.lab.bench.history.Violation.Kind;
+import lantern.lab.bench.load.Plan.Address;
+import lantern.lab.bench.report.Tally.Count;
+import lantern.lab.bench.workload.Catalog;
+import lantern.lab.bench.workload.Stamp;
+
+/** Reads Lantern's frames, which are the same on both of its transports. */
+abstract sealed class LanternSession extends Session {
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final byte[] EVENT = "{\"type\":\"event\",\"topic\":\"".getBytes(US_ASCII);
+  private static final byte[] ROUND_TRIP =
+      "{\"type\":\"unsubscribed\",\"topic\":\"\"}".getBytes(US_ASCII);
+  private static final int SEQ_LABEL_BYTES = "\",\"seq\":".length();
+  private static final int DATA_LABEL_BYTES = ",\"data\":".length();
+
+  private LanternSession(Viewer viewer) {
+    super(viewer);
+  }
+
+  /** The server asked for the subscription to be tried again. */
+  abstract void retry(Subscription subscription);
+
+  final void frame(ByteBuf bytes) throws IOException {
+    int length = bytes.readableBytes();
+    byte[] frame = copy(bytes, length);
+    if (length > EVENT.length && Arrays.equals(frame, 0, EVENT.length, EVENT, 0, EVENT.length)) {
+      event(frame, length);
+    } else if (Arrays.equals(frame, 0, length, ROUND_TRIP, 0, ROUND_TRIP.length)) {
+      viewer.crew.tally.add(Count.ROUND_TRIPS, 1);
+    } else {
+      control(frame, length);
+    }
+  }
+
+  /** Counts on the order of fields, since a JSON parser would cost as much as the socket read. */
+  private void event(byte[] frame, int length) {
+    int at = EVENT.length;
+    int topic = 0;
+    for (; frame[at] != '"'; at++) topic = frame[at] == '/' ? 0 : topic * 10 + frame[at] - '0';
+    int seq = 0;
+    for (at += SEQ_LABEL_BYTES; frame[at] != ','; at++) seq = seq * 10 + frame[at] - '0';
+    viewer.event(topic, seq, Stamp.read(frame, at + DATA_LABEL_BYTES, length - 1));
+  }
+
+  private void control(byte[] frame, int length) throws IOException {
+    String type = "";
+    String epoch = "";
+    String word = "";
+    int seq = 0;
+    Subscription subscription = null;
+    try (JsonParser json = JSON.createParser(frame, 0, length)) {
+      json.nextToken();
+      for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+        json.nextToken();
+        switch (name) {
+          case "type" -> type = json.getText();
+          case "epoch" -> epoch = json.getText();
+          case "error", "reason", "state" -> word = json.getText();
+          case "seq" -> seq = json.getIntValue();
+          case "topic" -> subscription = viewer.find(Catalog.number(json.getText()));
+          default -> json.skipChildren();
+        }
+      }
+    }
+    if (type.equals("status") && !word.equals("live")) viewer.crew.tally.add(Count.NOT_LIVE, 1);
+    if (subscription == null) return;
+    switch (type) {
+      case "subscribed" -> viewer.report(subscription.subscribed(epoch, seq));
+      case "unsubscribed" -> viewer.subscriptions.remove(subscription);
+      case "error" -> retry(subscription);
+      case "reset" -> reset(subscription, epoch, seq, word);
+      default -> viewer.report(new Violation(Kind.CORRUPT, "a strange frame of type " + type));
+    }
+    viewer.confirmed();
+  }
+
+  private void reset(Subscription subscription, String epoch, int seq, String reason) {
+    viewer.crew.tally.add(Count.RESETS, 1);
+    if (!viewer.crew.workload.resetsAllowed()) {
+      String detail = reason + ", topic " + subscription.topic + " at " + subscription.cursor();
+      viewer.report(new Violation(Kind.NEEDLESS_RESET, detail));
+    }
+    subscription.restart(epoch, seq);
+  }
+
+  final String name(Subscription subscription) {
+    return viewer.crew.catalog.name(subscription.topic);
+  }
+
+  static final class Socket extends LanternSession {
+    private static final int RETRY_MAX_MILLIS = 500;
+
+    Socket(Viewer viewer) {
+      super(viewer);
+    }
+
+    @Override
+    List<ChannelHandler> codecs(Address to) {
+      return webSocket(to, "/v1/ws?heartbeat=" + viewer.crew.workload.viewers().heartbeatS(), null);
+    }
+
+    @Override
+    void upgraded() {
+      viewer.subscriptions.forEach(this::subscribe);
+      channel().flush();
+    }
+
+    @Override
+    void received(Object message) throws IOException {
+      if (message instanceof TextWebSocketFrame text) frame(text.content());
+    }
+
+    @Override
+    void retry(Subscription subscription) {
+      subscription.confirmed = false;
+      viewer.crew.after(
+          viewer.crew.random.nextInt(RETRY_MAX_MILLIS),
+          () -> {
+            subscribe(subscription);
+            channel().flush();
+          });
+    }
+
+    void askRoundTrip() {
+      channel().writeAndFlush(new TextWebSocketFrame("{\"type\":\"unsubscribe\",\"topic\":\"\"}"));
+    }
+
+    void replace(Subscription old, Subscription next) {
+      channel().write(new TextWebSocketFrame(request("unsubscribe", old) + "\"}"));
+      subscribe(next);
+      channel().flush();
+    }
+
+    private void subscribe(Subscription subscription) {
+      String cursor = subscription.cursor();
+      String rest = cursor == null ? "\"}" : "\",\"cursor\":\"" + cursor + "\"}";
+      channel().write(new TextWebSocketFrame(request("subscribe", subscription) + rest));
+    }
+
+    private String request(String type, Subscription subscription) {
+      return "{\"type\":\"" + type + "\",\"topic\":\"" + name(subscription);
+    }
+  }
+
+  static final class EventStream extends LanternSession {
+    private static final String DATA = "data:";
+
+    EventStream(Viewer viewer) {
+      super(viewer);
+    }
+
+    @Override
+    List<ChannelHandler> codecs(Address to) {
+      var body =
+          new SimpleChannelInboundHandler<HttpContent>() {
+            @Override
+            public void channelActive(ChannelHandlerContext context) {
+              var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri());
+              request.headers().set(viewer.crew.headers(to));
+              context.writeAndFlush(request);
+            }
+
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, HttpContent part) {
+              context.fireChannelRead(part.content().retain());
+              if (part instanceof LastHttpContent) context.close();
+            }
+          };
+      return List.of(new HttpClientCodec(), body, new LineBasedFrameDecoder(FRAME_MAX_BYTES));
+    }
+
+    private String uri() {
+      List<Subscription> all = viewer.subscriptions;
+      String uri =
+          all.stream().map(this::name).collect(joining("&topic=", "/v1/events?topic=", ""));
+      if (all.stream().allMatch(any -> any.epoch == null)) return uri;
+      // A stream that broke before its last answer resumes the rest from their first event.
+      for (Subscription any : all) if (any.epoch == null) any.restart("", 0);
+      all.forEach(any -> any.confirmed = false);
+      return all.stream()
+          .map(any -> Objects.equals(any.epoch, "") && any.seq == 0 ? "0" : any.cursor())
+          .collect(joining(",", uri + "&cursor=", ""));
+    }
+
+    @Override
+    void received(Object message) throws IOException {
+      if (!(message instanceof ByteBuf line) || line.readableBytes() <= DATA.length()) return;
+      if (line.getByte(line.readerIndex()) != 'd') return;
+      line.skipBytes(DATA.length());
+      frame(line.getByte(line.readerIndex()) == ' ' ? line.skipBytes(1) : line);
+    }
+
+    @Override
+    void retry(Subscription subscription) {
+      close();
+    }
+  }
+}

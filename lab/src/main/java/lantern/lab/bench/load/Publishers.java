@@ -1,0 +1,129 @@
+package lantern.lab.bench.load;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import lantern.lab.bench.load.Plan.Share;
+import lantern.lab.bench.load.Plan.Site;
+import lantern.lab.bench.report.Audit;
+import lantern.lab.bench.report.Audit.Marks;
+import lantern.lab.bench.report.Tally.Count;
+import lantern.lab.bench.report.Tally.Time;
+import lantern.lab.bench.workload.Catalog;
+import lantern.lab.bench.workload.Payloads;
+import lantern.lab.bench.workload.Source;
+import lantern.lab.bench.workload.Stamp;
+import lantern.lab.bench.workload.Workload.Phase;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes this process's topics, each in its home, and keeps account of the answers. */
+final class Publishers extends Crew {
+  private static final long TICK_MICROS = 500;
+
+  /** Carries events to one site's servers, and tells the crew what became of each. */
+  interface Outlet {
+    void offer(Stamp event);
+
+    /** Opens the connections that are missing, and sends what waits. */
+    void flush(long nowMicros);
+
+    boolean connected();
+
+    boolean idle();
+  }
+
+  /** The board and the slow readers' topics are {@code steady}: phases leave their rate alone. */
+  private record Home(String region, Source ordinary, Source steady, Outlet outlet) {}
+
+  final Payloads payloads;
+  private final List<Home> homes = new ArrayList<>();
+
+  /** For each topic, the highest seq acknowledged and the digest, as the halves of a long. */
+  private final Int2LongOpenHashMap ledger = new Int2LongOpenHashMap();
+
+  Publishers(Setting setting, SplittableRandom random) {
+    super(setting, TICK_MICROS, false, random);
+    payloads = new Payloads(workload, random.split());
+    for (Share share : setting.shares()) {
+      Site site = setting.plan().sites().get(share.site());
+      if (site.publish().isEmpty()) continue;
+      Outlet outlet =
+          switch (setting.plan().dialect()) {
+            case LANTERN -> new LanternOutlet(this, site.publish(), share.index());
+            case NATS -> new PeerOutlet.Nats(this, site.publish().getFirst());
+            case NCHAN -> new PeerOutlet.Nchan(this, site.publish().getFirst());
+          };
+      Source ordinary = source(share, 0, catalog.board());
+      homes.add(
+          new Home(
+              site.region(), ordinary, source(share, catalog.board(), catalog.size()), outlet));
+    }
+    // Growing a table of millions would stall the schedule.
+    ledger.ensureCapacity(
+        catalog.size()
+            / setting.plan().sites().size()
+            / setting.shares().getFirst().count()
+            * homes.size());
+  }
+
+  private Source source(Share share, int fromTopic, int toTopic) {
+    int[] mine =
+        IntStream.range(fromTopic, toTopic)
+            .filter(topic -> catalog.home(topic) == share.site())
+            .filter(topic -> Catalog.owner(topic, share.count()) == share.index())
+            .toArray();
+    return new Source(catalog, mine, random.split());
+  }
+
+  @Override
+  void tick(long fromMicros, long nowMicros, @Nullable Phase phase) {
+    for (Home home : homes) {
+      if (phase != null) {
+        double factor = phase.rateFactor(home.region());
+        home.ordinary().emit(fromMicros, nowMicros, factor, event -> offer(home, event));
+        home.steady().emit(fromMicros, nowMicros, 1, event -> offer(home, event));
+      }
+      home.outlet().flush(nowMicros);
+    }
+    if (!ready.isDone() && homes.stream().allMatch(home -> home.outlet().connected())) {
+      ready.complete(true);
+    }
+  }
+
+  private void offer(Home home, Stamp event) {
+    tally.add(Count.SCHEDULED, 1);
+    home.outlet().offer(event);
+  }
+
+  void acknowledged(Stamp event, long seq, long nowMicros) {
+    tally.add(Count.ACKNOWLEDGED, 1);
+    tally.record(Time.ACK, nowMicros - event.scheduledMicros());
+    long mark = ledger.get(event.topic());
+    int digest = (int) mark == Audit.PARTIAL ? Audit.PARTIAL : (int) mark + event.digest(seq);
+    ledger.put(event.topic(), Math.max(seq, mark >>> 32) << 32 | Integer.toUnsignedLong(digest));
+  }
+
+  /** Nobody will ever know whether the event was stored. */
+  void unknown(Stamp event) {
+    tally.add(Count.UNKNOWN, 1);
+    long head = ledger.get(event.topic()) >>> 32;
+    ledger.put(event.topic(), head << 32 | Integer.toUnsignedLong(Audit.PARTIAL));
+  }
+
+  @Override
+  void report(CompletableFuture<Marks> answer) {
+    if (!homes.stream().allMatch(home -> home.outlet().idle())) {
+      after(20, () -> report(answer));
+      return;
+    }
+    int[] topics = ledger.keySet().toIntArray();
+    answer.complete(
+        new Marks(
+            topics,
+            IntStream.of(topics).map(topic -> (int) (ledger.get(topic) >>> 32)).toArray(),
+            IntStream.of(topics).map(topic -> (int) ledger.get(topic)).toArray()));
+  }
+}

@@ -1,0 +1,118 @@
+package lantern.lab.dev;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import lantern.node.admin.ConsoleFiles;
+import lantern.node.admin.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** The dev cluster's own port: its state, its orders, and a console that outlives any replica. */
+final class ControlServer implements AutoCloseable {
+  private static final String ORDERS = "/dev/";
+  private static final String VIEW = "/v1/cluster";
+  private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(5);
+
+  private final DevCluster cluster;
+  private final HttpServer server;
+  private final Set<String> ownHosts;
+  private final HttpClient http = DevCluster.newHttpClient();
+  private final DemoBoards boards;
+
+  ControlServer(DevCluster cluster, int port) throws IOException {
+    this.cluster = cluster;
+    try {
+      this.server = HttpServer.create(Ports.address(port), 0);
+    } catch (BindException e) {
+      throw Ports.taken(port);
+    }
+    this.boards = new DemoBoards(cluster, http);
+    int bound = server.getAddress().getPort();
+    this.ownHosts = Set.of(Ports.HOST + ":" + bound, "localhost:" + bound);
+    server.createContext("/", this::handle);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.start();
+  }
+
+  URI url() {
+    return URI.create("http://" + Ports.HOST + ":" + server.getAddress().getPort());
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    boards.close();
+    http.shutdownNow();
+  }
+
+  private void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      var reply = isOwn(exchange) ? answer(exchange) : Reply.text(403, "not for other sites");
+      reply.send(exchange);
+    }
+  }
+
+  /**
+   * A browser names the page's origin on every POST. Checking the host as well stops a site that
+   * points its own name at the loopback address.
+   */
+  private boolean isOwn(HttpExchange exchange) {
+    var host = exchange.getRequestHeaders().getFirst("Host");
+    var origin = exchange.getRequestHeaders().getFirst("Origin");
+    return host != null
+        && ownHosts.contains(host)
+        && (origin == null || origin.equals("http://" + host));
+  }
+
+  private Reply answer(HttpExchange exchange) throws IOException {
+    var path = exchange.getRequestURI().getPath();
+    var method = exchange.getRequestMethod();
+    if (method.equals("POST") && path.startsWith(ORDERS))
+      return obey(List.of(path.substring(ORDERS.length()).split("/", -1)));
+    if (!method.equals("GET")) return Reply.text(405, "POST to /dev/ORDER/..., and GET the rest");
+    return switch (path) {
+      case "/dev/board" ->
+          boards
+              .snapshot(String.valueOf(exchange.getRequestURI().getQuery()))
+              .map(board -> Reply.json(200, board))
+              .orElse(Reply.text(503, "the board's home does not answer"));
+      case "/dev/state" -> Reply.json(200, DevState.of(cluster));
+      case VIEW -> view(exchange.getRequestHeaders().getFirst("Authorization"));
+      default -> ConsoleFiles.find(path).orElse(Reply.text(404, "no such page"));
+    };
+  }
+
+  private Reply obey(List<String> words) {
+    try {
+      new Faults(cluster).obey(words.getFirst(), words.subList(1, words.size()));
+      return Reply.json(200, DevState.of(cluster));
+    } catch (DevException | IllegalArgumentException e) {
+      return Reply.text(400, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** The first replica that answers gathers the view, and judges the token. */
+  private Reply view(@Nullable String authorization) {
+    for (var replica : cluster.replicas()) {
+      if (replica.state() != ReplicaProcess.State.RUNNING) continue;
+      var request = HttpRequest.newBuilder(replica.adminUrl().resolve(VIEW)).timeout(VIEW_TIMEOUT);
+      if (authorization != null) request.header("Authorization", authorization);
+      var response =
+          http.sendAsync(request.build(), BodyHandlers.ofByteArray())
+              .exceptionally(_ -> null)
+              .join();
+      if (response != null)
+        return new Reply(response.statusCode(), "application/json", response.body());
+    }
+    return Reply.text(503, "no replica answers");
+  }
+}

@@ -1,0 +1,152 @@
+package lantern.lab.dev;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import lantern.base.access.Authority;
+import lantern.base.config.Notation;
+import lantern.node.cli.Subcommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code lantern dev}: runs a cluster, or gives an order to one that runs. */
+@Command(
+    name = "dev",
+    description = "Runs a whole cluster on this machine, with distance between its regions.",
+    sortOptions = false,
+    showDefaultValues = true,
+    footerHeading = "%nOrders, from another terminal, such as: lantern dev cut lisbon sydney%n",
+    footer = Faults.HELP)
+public final class DevCommand implements Subcommand, Callable<Integer> {
+  private static final String KEY_FILE = "jwt.key";
+  private static final Path USUAL_FOLDER = Path.of(".lantern/dev");
+
+  @Option(names = "--regions", paramLabel = "A,B", description = "The regions' names.")
+  private String regions = Geography.FIVE_REGIONS;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "Replicas in each region.")
+  private int replicas = 3;
+
+  @Option(names = "--gateways", paramLabel = "N", description = "Gateways in each region.")
+  private int gateways;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description =
+          "The console's port. The first region's clients use P+1, P+2, ..., the second's P+101,"
+              + " ..., and each admin port is 50 higher. 0 takes any free ports.")
+  private int port = 8100;
+
+  @Option(names = "--data", paramLabel = "DIR", description = "Holds config, data and logs.")
+  private Path data = USUAL_FOLDER;
+
+  @Option(names = "--fresh", description = "Delete the data of earlier runs first.")
+  private boolean fresh;
+
+  @Option(names = "--retention", paramLabel = "TIME", description = "How long events are kept.")
+  private String retention = "10m";
+
+  @Option(names = "--auth", description = "Require tokens, and print one that allows everything.")
+  private boolean auth;
+
+  @Option(
+      names = "--for-load",
+      description = "Run the replicas with the JVM settings of production, as a benchmark needs.")
+  private boolean forLoad;
+
+  @Parameters(
+      paramLabel = "ORDER",
+      showDefaultValue = Visibility.NEVER,
+      description = "For a cluster that runs; see below.")
+  private List<String> order = List.of();
+
+  private final PrintWriter out = new PrintWriter(System.out, true, System.out.charset());
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (order.isEmpty()) runCluster();
+    else sendOrder();
+    return 0;
+  }
+
+  private void runCluster() throws IOException, InterruptedException {
+    var plan = plan();
+    try (var folder = DevFolder.claim(plan.folder())) {
+      if (fresh) folder.forgetEarlierRuns();
+      folder.requireLayout(plan);
+      if (auth) createKey(plan.folder().resolve(KEY_FILE));
+      try (var cluster = new DevCluster(plan);
+          var control = new ControlServer(cluster, port)) {
+        Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop));
+        out.printf("Starting %d replicas in %s ...%n", cluster.replicas().size(), data);
+        cluster.start().awaitFeeds();
+        folder.announce(control.url());
+        out.println(Welcome.text(cluster, control.url(), orderPrefix()));
+        reportCrashes(cluster);
+      }
+    }
+  }
+
+  private Plan plan() {
+    try {
+      Notation.duration(retention);
+    } catch (IllegalArgumentException e) {
+      throw new DevException("--retention: " + e.getMessage());
+    }
+    var plan =
+        Plan.of(data, List.of(regions.split(",", -1)), replicas)
+            .withGateways(gateways)
+            .withBasePort(port)
+            .withJvm(forLoad ? Jvm.FULL : Jvm.LIGHT)
+            .withSetting("retention", retention);
+    return auth ? plan.withSetting("auth", "{hmac_secret_file: " + KEY_FILE + "}") : plan;
+  }
+
+  private String orderPrefix() {
+    return "./lantern dev" + (data.equals(USUAL_FOLDER) ? "" : " --data " + data);
+  }
+
+  /** Runs until the process is ended. */
+  private void reportCrashes(DevCluster cluster) throws InterruptedException {
+    while (true) {
+      for (var replica : cluster.processes()) {
+        if (replica.state() != ReplicaProcess.State.CRASHED) continue;
+        Thread.sleep(200); // Ctrl-C reaches the replicas before it reaches the shutdown hook.
+        if (replica.state() != ReplicaProcess.State.CRASHED) continue;
+        out.printf("%s ended by itself; see %s%n", replica, replica.log());
+        replica.kill();
+      }
+      Thread.sleep(500);
+    }
+  }
+
+  private void sendOrder() throws IOException, InterruptedException {
+    var path =
+        order.stream()
+            .map(word -> URLEncoder.encode(word, StandardCharsets.UTF_8))
+            .collect(Collectors.joining("/", "/dev/", ""));
+    URI url = DevFolder.controlUrl(data).resolve(path);
+    try (var http = DevCluster.newHttpClient()) {
+      var request = HttpRequest.newBuilder(url).POST(BodyPublishers.noBody()).build();
+      var response = http.send(request, BodyHandlers.ofString());
+      if (response.statusCode() != 200) throw new DevException(response.body().strip());
+    }
+  }
+
+  private static void createKey(Path file) throws IOException {
+    if (!Files.exists(file)) Files.writeString(file, Authority.newSecret());
+  }
+}

@@ -1,0 +1,90 @@
+package lantern.lab.dev;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+
+/** A dev cluster's folder, held by one process at a time. */
+final class DevFolder implements AutoCloseable {
+  private static final String LOCK = "dev.lock";
+  private static final String URL = "dev.url";
+  private static final String LAYOUT = "dev.layout";
+
+  private final Path path;
+  private final FileChannel lock;
+
+  private DevFolder(Path path, FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  static DevFolder claim(Path path) throws IOException {
+    if (!Files.exists(path.resolve(LOCK))) requireEmpty(Files.createDirectories(path));
+    var lock = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new DevException(
+          "a dev cluster already runs in " + path + ". For a second, add --data DIR --port 0");
+    }
+    Files.deleteIfExists(path.resolve(URL));
+    return new DevFolder(path, lock);
+  }
+
+  /** Where the dev cluster that holds this folder takes orders. */
+  static URI controlUrl(Path path) throws IOException {
+    if (Files.exists(path.resolve(URL))) {
+      try (var lock = FileChannel.open(path.resolve(LOCK), WRITE)) {
+        if (lock.tryLock() == null) return URI.create(Files.readString(path.resolve(URL)).strip());
+      }
+    }
+    throw new DevException("no dev cluster is ready in " + path + ". Start one with: lantern dev");
+  }
+
+  void forgetEarlierRuns() throws IOException {
+    ReplicaProcess.deleteTree(path.resolve("data"));
+    ReplicaProcess.deleteTree(path.resolve("logs"));
+    Files.deleteIfExists(path.resolve(LAYOUT));
+  }
+
+  /** Voters are recorded in the replicas' logs, so the data fits only the layout that wrote it. */
+  void requireLayout(Plan plan) throws IOException {
+    var wanted =
+        plan.regions().entrySet().stream()
+            .map(region -> region.getKey() + " x " + region.getValue())
+            .collect(Collectors.joining(", "));
+    var file = path.resolve(LAYOUT);
+    if (!Files.exists(file) || !Files.exists(path.resolve("data"))) replace(file, wanted);
+    var found = Files.readString(file).strip();
+    if (!found.equals(wanted))
+      throw new DevException(
+          path + " holds the data of " + found + ". Add --fresh to delete it, or choose --data");
+  }
+
+  void announce(URI controlUrl) throws IOException {
+    replace(path.resolve(URL), controlUrl.toString());
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  /** Wiping deletes whatever is under data/, so someone else's folder is never adopted. */
+  private static void requireEmpty(Path path) throws IOException {
+    try (var entries = Files.list(path)) {
+      if (entries.findAny().isPresent())
+        throw new DevException(path + " has other files in it. Give --data a new or empty folder");
+    }
+  }
+
+  private void replace(Path file, String line) throws IOException {
+    Files.move(Files.writeString(path.resolve("dev.draft"), line + "\n"), file, ATOMIC_MOVE);
+  }
+}

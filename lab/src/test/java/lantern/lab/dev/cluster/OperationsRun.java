@@ -1,0 +1,210 @@
+package lantern.lab.dev.cluster;
+
+import static lantern.lab.dev.cluster.Viewer.Start.NOW;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import lantern.base.cluster.Region;
+import lantern.lab.dev.DevCluster;
+import lantern.lab.dev.Jvm;
+import lantern.lab.dev.Plan;
+import lantern.lab.dev.ReplicaProcess;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every routine change that an operator makes, under load, with tokens and both kinds of TLS on.
+ * Nothing may be lost, no client reset, and a planned change may fail no publish except on the
+ * replica that it takes down. It takes minutes, so {@code scripts/operations-run} runs it by name.
+ */
+class OperationsRun {
+  private static final Region LISBON = new Region("lisbon");
+  private static final Region OREGON = new Region("oregon");
+
+  /** Within this, a replica has read a changed key file. */
+  private static final Duration KEY_RELOAD = Duration.ofSeconds(10);
+
+  private static final int WRITERS_PER_ROUTE = 2;
+
+  private final Keys oldKeys;
+  private final Keys newKeys;
+  private final List<Writer.Setback> failedPublishes = new ArrayList<>();
+  private volatile Keys signing;
+  @AutoClose private final DevCluster cluster;
+  @AutoClose private final Traffic traffic;
+
+  OperationsRun(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    System.out.println("The replicas' logs are in " + folder.resolve("logs"));
+    oldKeys = new Keys(folder, "old");
+    newKeys = new Keys(folder, "new");
+    oldKeys.trust();
+    oldKeys.present();
+    signing = oldKeys;
+    // Short, so that new replicas and the new region join logs whose start has long expired.
+    var plan =
+        Plan.of(folder, List.of("lisbon", "virginia", "sydney"), 3).withSetting("retention", "30s");
+    cluster = new DevCluster(Keys.secure(plan).withJvm(Jvm.FULL));
+    var http = HttpClient.newBuilder().sslContext(oldKeys.clientContext(newKeys));
+    traffic = new Traffic(cluster, "board", http, () -> Optional.of(signing.token()));
+  }
+
+  @Test
+  void nothingIsLostAndNoClientIsReset() throws Throwable {
+    step("start", this::startUnderLoad);
+    step("restart every replica", () -> cluster.replicas().forEach(this::restart));
+    step("grow Lisbon to 5", this::grow);
+    step("shrink Lisbon to 3", this::shrink);
+    step("replace a machine", this::replaceMachine);
+    step("add Oregon", this::addRegion);
+    step("rotate all keys", this::rotateKeys);
+    traffic.judge();
+    System.out.printf(
+        "%,d events acknowledged, %,d delivered: none lost, repeated or out of order; no reset%n",
+        traffic.acknowledged(), traffic.delivered());
+    assertEquals(List.of(), failedPublishes, "publishes that failed on replicas left running");
+  }
+
+  private void step(String name, Executable change) throws Throwable {
+    long startNanos = System.nanoTime();
+    long before = traffic.acknowledged();
+    change.execute();
+    inspector().awaitNoProblem();
+    traffic.awaitProgress();
+    noteFailuresExceptOn(List.of());
+    System.out.printf(
+        "%-22s %4d s %,10d events %4d failed publishes so far%n",
+        name,
+        Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+        traffic.acknowledged() - before,
+        failedPublishes.size());
+  }
+
+  private void startUnderLoad() {
+    cluster.start();
+    inspector().awaitNoProblem();
+    for (var region : cluster.regions()) {
+      cluster.regions().forEach(home -> publish(home, region));
+      cluster.replicas(region).forEach(_ -> traffic.watch(cluster.regions(), region, NOW));
+    }
+    traffic.awaitProgress();
+    traffic.takeSetbacks();
+  }
+
+  private void grow() throws Exception {
+    var running = cluster.replicas();
+    cluster.replan(cluster.plan().withRegion(LISBON, 5));
+    var added = cluster.replicas(LISBON).subList(3, 5);
+    running.forEach(this::restart);
+    cluster.start();
+    traffic.rebalance();
+    for (var replica : added) members("add", replica);
+    Await.until("five voters", () -> inspector().voterCounts(LISBON).equals(Set.of(5)));
+  }
+
+  private void shrink() throws Exception {
+    var removed = cluster.replicas(LISBON).subList(3, 5);
+    for (var replica : removed) members("remove", replica);
+    for (var replica : removed) assertEquals(0, replica.stop().join(), replica + "'s exit code");
+    cluster.replan(cluster.plan().withRegion(LISBON, 3));
+    traffic.rebalance();
+    traffic.awaitProgress();
+    noteFailuresExceptOn(removed);
+    cluster.replicas().forEach(this::restart);
+    assertEquals(Set.of(3), inspector().voterCounts(LISBON));
+  }
+
+  /** The machine dies unannounced, so publishes may fail until its lanes have new leaders. */
+  private void replaceMachine() {
+    inspector().leader(LISBON).wipe();
+    traffic.awaitProgress();
+    cluster.start();
+    traffic.awaitProgress();
+    traffic.takeSetbacks();
+  }
+
+  private void addRegion() {
+    var running = cluster.replicas();
+    var homes = cluster.regions();
+    cluster.replan(cluster.plan().withRegion(OREGON, 3));
+    running.forEach(this::restart);
+    cluster.start();
+    inspector().awaitNoProblem();
+    traffic.rebalance();
+    publish(OREGON, LISBON);
+    publish(LISBON, OREGON);
+    traffic.watch(cluster.regions(), OREGON, NOW);
+    homes.forEach(region -> traffic.watch(List.of(OREGON), region, NOW));
+  }
+
+  private void rotateKeys() throws Exception {
+    oldKeys.trust(newKeys);
+    Thread.sleep(KEY_RELOAD);
+    newKeys.present();
+    signing = newKeys;
+    Thread.sleep(KEY_RELOAD);
+    newKeys.trust();
+    Thread.sleep(KEY_RELOAD);
+    try (var http = HttpClient.newBuilder().sslContext(newKeys.clientContext()).build()) {
+      for (var replica : cluster.replicas()) {
+        assertEquals(200, historyStatus(http, replica, newKeys), replica + " with the new token");
+        assertEquals(401, historyStatus(http, replica, oldKeys), replica + " with the old token");
+      }
+    }
+    // Open links outlive a rotation, so only a restart shows that new ones can be made.
+    cluster.regions().forEach(region -> restart(cluster.replicas(region).getFirst()));
+  }
+
+  /** As an orchestrator would: the next replica goes down as soon as this one is ready. */
+  private void restart(ReplicaProcess replica) {
+    assertEquals(0, replica.stop().join(), replica + "'s exit code");
+    replica.start();
+    cluster.awaitReady(replica);
+    noteFailuresExceptOn(List.of(replica));
+  }
+
+  private void noteFailuresExceptOn(List<ReplicaProcess> takenDown) {
+    traffic.takeSetbacks().stream()
+        .filter(setback -> !takenDown.contains(setback.through()))
+        .peek(System.out::println)
+        .forEach(failedPublishes::add);
+  }
+
+  private void publish(Region home, Region through) {
+    for (int i = 0; i < WRITERS_PER_ROUTE; i++) traffic.publish(home, through);
+  }
+
+  private void members(String verb, ReplicaProcess replica)
+      throws IOException, InterruptedException {
+    var config = cluster.plan().configFile(LISBON).toString();
+    var command = Jvm.LIGHT.command("members", verb, replica.id().name(), "--config", config);
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("LANTERN_TOKEN", signing.token());
+    var process = builder.start();
+    var output = process.inputReader().readAllAsString();
+    assertEquals(0, process.waitFor(), output);
+  }
+
+  private Inspector inspector() {
+    return new Inspector(cluster, Optional.of(signing.token()));
+  }
+
+  private static int historyStatus(HttpClient http, ReplicaProcess replica, Keys keys)
+      throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(replica.clientUrl().resolve("/v1/history?topic=lisbon/board/0"))
+            .header("Authorization", "Bearer " + keys.token());
+    return http.send(request.build(), BodyHandlers.discarding()).statusCode();
+  }
+}

@@ -1,0 +1,163 @@
+package lantern.outbox;
+
+import static java.lang.System.Logger.Level.WARNING;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import lantern.client.Event;
+import lantern.client.PublishException;
+import lantern.client.Publisher;
+import lantern.outbox.Schema.Incarnation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells one home's pages that the database is being relayed, and which generation of it. A page is
+ * live only while these come, so none is sent unless the outbox has just been read, and {@link
+ * Schema#prove} passes.
+ *
+ * <p>Each heartbeat is numbered in the database and then published with that number, so Lantern
+ * refuses the next one of a database that has gone back. That, or a new {@link
+ * Incarnation#identity}, starts a generation, and pages reload. A clean restart does neither.
+ */
+final class Heartbeat {
+  static final Duration EVERY = Duration.ofSeconds(5);
+
+  private static final System.Logger LOG = System.getLogger(Heartbeat.class.getName());
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+  private static final int MAX_LISTED_BOARDS = 100;
+
+  /**
+   * A generation's number is a fence: its events are numbered above it, and all earlier ones below.
+   * A restored database knows none of those, so the number comes from the time, and grows faster
+   * than a board can be edited. It stays under Lantern's limit of 2^48 for 139 years.
+   */
+  private static final long NUMBERS_PER_MILLI = 64;
+
+  private static final Instant NUMBERS_START = Instant.parse("2025-01-01T00:00:00Z");
+
+  /** What Lantern holds on the topics of such boards need not have come from this database. */
+  private static final String OLDER_BOARDS =
+      """
+      exists (select from boards where starts_with(topic, ?)
+        and not exists (select from outbox where topic = boards.topic and seq = 1))""";
+
+  final Backlog backlog = new Backlog();
+  final AtomicLong generationsStarted = new AtomicLong();
+
+  private final String home;
+  private final @Nullable String name;
+  private final Database database;
+  private final Publisher publisher;
+
+  /** The last one that Lantern has answered. */
+  private volatile @Nullable Beat answered;
+
+  /**
+   * @param name the last segment of the topic, or null to keep the one in use
+   */
+  Heartbeat(String home, @Nullable String name, Database database, Publisher publisher) {
+    this.home = home;
+    this.name = name;
+    this.database = database;
+    this.publisher = publisher;
+  }
+
+  /** Empty until Lantern has judged this incarnation. No row may be published before that. */
+  OptionalLong generation(Sql sql) throws SQLException {
+    var beat = answered;
+    if (beat == null || !beat.isCurrent(sql)) return OptionalLong.empty();
+    return OptionalLong.of(beat.generation());
+  }
+
+  Duration beat() throws SQLException, IOException {
+    if (!backlog.isCurrent()) {
+      if (answered == null) return OutboxPoller.POLL_EVERY;
+      throw new IOException("the outbox has not been read lately");
+    }
+    var beat = database.transaction(this::writeIfDue);
+    if (beat.key() == null) {
+      answered = beat;
+      return LOOK_EVERY;
+    }
+    try {
+      publisher.publish(new Event(beat.topic(), data(beat), beat.key(), beat.seq())).join();
+      database.change(beat::markStored);
+    } catch (CompletionException failure) {
+      if (!(failure.getCause() instanceof PublishException e)) throw failure;
+      if (e.head().isEmpty()) throw new IOException(e.getMessage(), e);
+      database.change(sql -> refused(sql, beat, e.head().getAsLong()));
+    }
+    return Duration.ZERO;
+  }
+
+  private Beat writeIfDue(Sql sql) throws SQLException {
+    var saved = Beat.lock(sql, home);
+    var now = Schema.prove(sql, name);
+    if (saved.isEmpty()) {
+      var own = sql.texts("select current_database()").getFirst().replaceAll("[^\\w.-]", "_");
+      var first = new Beat(topicOr(home + "/_outbox/" + own), 0, now, 1);
+      if (!sql.holds(OLDER_BOARDS, home + "/")) return first.save(sql);
+      return startGeneration(sql, first, 1, "its boards are older than the outbox");
+    }
+    var last = saved.get().beat();
+    long ageMillis = saved.get().ageMillis();
+    long nextSeq = last.key() == null ? last.seq() + 1 : last.seq();
+    if (!last.topic().equals(topicOr(last.topic()))) {
+      return startGeneration(sql, last, 1, "it has a new --name");
+    }
+    if (!last.incarnation().identity().equals(now.identity())) {
+      var cause = "it has crashed, failed over or been restored, or its tables changed unseen";
+      return startGeneration(sql, last, nextSeq, cause);
+    }
+    if (last.key() != null) return last; // It may be stored, so it keeps its key.
+    if (!last.incarnation().equals(now) || ageMillis > 2 * EVERY.toMillis()) {
+      return new Beat(last.topic(), last.generation(), now, nextSeq).save(sql);
+    }
+    return ageMillis < EVERY.toMillis() ? last : last.next().save(sql);
+  }
+
+  private void refused(Sql sql, Beat beat, long head) throws SQLException {
+    // Otherwise another relay has dealt with it.
+    if (Beat.lock(sql, home).filter(saved -> saved.beat().equals(beat)).isEmpty()) return;
+    var cause =
+        "%s is at %d, not %d. One of the two lost history, or another database uses this --name";
+    startGeneration(sql, beat, head + 1, cause.formatted(beat.topic(), head, beat.seq() - 1));
+  }
+
+  private Beat startGeneration(Sql sql, Beat last, long seq, String cause) throws SQLException {
+    var now = Instant.now();
+    if (sql.holds("abs(extract(epoch from clock_timestamp()) - ?) > 60", now.getEpochSecond())) {
+      throw new SQLException("the relay's clock is over a minute from the database's");
+    }
+    long byClock = Duration.between(NUMBERS_START, now).toMillis() * NUMBERS_PER_MILLI;
+    long generation = Math.max(last.generation() + 1, byClock);
+    LOG.log(WARNING, "the database has a new generation in " + home + ", as " + cause);
+    generationsStarted.incrementAndGet();
+    return new Beat(topicOr(last.topic()), generation, Schema.incarnation(sql), seq).save(sql);
+  }
+
+  private String topicOr(String unnamed) {
+    return name == null ? unnamed : home + "/_outbox/" + name;
+  }
+
+  /** Every viewer reads this, so it names late boards only by their hashes. */
+  private String data(Beat beat) {
+    // Rows that are there when a relay starts, or after a pause, may have waited for any time.
+    boolean knowsAges = answered instanceof Beat last && last.run().equals(beat.run());
+    var late = backlog.waitingOver(knowsAges ? EVERY : Duration.ZERO, MAX_LISTED_BOARDS + 1);
+    var lag =
+        late.isEmpty() ? "0" : knowsAges ? Long.toString(backlog.oldest().toMillis()) : "null";
+    var hashes = late.stream().map(String::hashCode).toList();
+    return "{\"generation\":%s,\"run\":\"%s\",\"lag_ms\":%s%s}"
+        .formatted(
+            beat.generation(),
+            beat.run(),
+            lag,
+            late.size() > MAX_LISTED_BOARDS ? "" : ",\"late\":" + hashes);
+  }
+}

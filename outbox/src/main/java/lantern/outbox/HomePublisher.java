@@ -1,0 +1,170 @@
+package lantern.outbox;
+
+import static java.lang.System.Logger.Level.WARNING;
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import lantern.client.PublishException;
+import lantern.client.Publisher;
+import lantern.client.Receipt;
+import lantern.outbox.Backlog.Turn;
+import lantern.outbox.Resets.Request;
+
+/**
+ * Publishes one home's rows on a thread of its own, so that a home that is down delays no other.
+ */
+final class HomePublisher {
+  private static final System.Logger LOG = System.getLogger(HomePublisher.class.getName());
+  private static final int ROUND_MAX_BOARDS = 1_000;
+  private static final Duration AWAIT_HEARTBEAT = Duration.ofMillis(100);
+  private static final Set<String> BAD_DATA = Set.of("too_large", "bad_request");
+  private static final Set<String> BUSY = Set.of("overloaded", "outcome_unknown", "timeout");
+
+  final Backlog backlog;
+
+  private final String name;
+  private final Database database;
+  private final Publisher publisher;
+  private final Resets resets;
+  private final Heartbeat heartbeat;
+  private final Loop beats;
+  private final Loop rounds;
+  private final AtomicLong published = new AtomicLong();
+  private volatile String lastRefusal = "none was refused";
+
+  HomePublisher(
+      String name, Heartbeat heartbeat, Database database, Publisher publisher, Resets resets) {
+    this.name = name;
+    this.heartbeat = heartbeat;
+    this.backlog = heartbeat.backlog;
+    this.database = database;
+    this.publisher = publisher;
+    this.resets = resets;
+    this.beats = new Loop("send heartbeats to " + name, heartbeat::beat);
+    this.rounds = new Loop("relay rows to " + name, this::round);
+  }
+
+  void start() {
+    beats.start();
+    rounds.start();
+  }
+
+  Report.Home report() {
+    var troubles = new ArrayList<String>();
+    // A relay need not be allowed to publish to a home where it has no boards.
+    if (backlog.size() > 0 || published.get() > 0) beats.trouble().ifPresent(troubles::add);
+    rounds.trouble().ifPresent(troubles::add);
+    return Report.Home.of(
+        name, backlog, lastRefusal, published.get(), heartbeat.generationsStarted.get(), troubles);
+  }
+
+  private Duration round() throws SQLException, InterruptedException {
+    var turns = backlog.take(ROUND_MAX_BOARDS);
+    Optional<Rows.Read> read = Optional.empty();
+    Map<String, Failure> failures = Map.of();
+    try {
+      var found = database.transaction(sql -> read(sql, turns));
+      if (found.isEmpty()) return AWAIT_HEARTBEAT;
+      failures = publish(found.get().rows());
+      read = found;
+    } finally {
+      if (read.isEmpty()) turns.forEach(turn -> backlog.again(turn, turn.fromSeq()));
+    }
+    settle(turns, read.get(), failures);
+    // The publisher has retried these for a while, and other rows would only add to the load.
+    boolean busy = failures.values().stream().anyMatch(failure -> BUSY.contains(failure.code()));
+    return busy ? Loop.jittered(Loop.LONGEST_BACKOFF_MILLIS) : Duration.ZERO;
+  }
+
+  private Optional<Rows.Read> read(Sql sql, List<Turn> turns) throws SQLException {
+    var generation = heartbeat.generation(sql);
+    if (generation.isEmpty()) return Optional.empty();
+    return Optional.of(Rows.oldest(sql, turns, generation.getAsLong()));
+  }
+
+  /** Deletes the rows that were stored, and returns each board's first that was not. */
+  private Map<String, Failure> publish(List<Row> rows) throws SQLException {
+    var failures = new HashMap<String, Failure>();
+    var receipts = new LinkedHashMap<Row, CompletableFuture<Receipt>>();
+    for (var row : rows) {
+      if (row.isFenced()) failures.putIfAbsent(row.topic(), new Failure(row, "fenced", "", 0));
+      if (!failures.containsKey(row.topic())) receipts.put(row, row.publish(publisher));
+    }
+    var stored = new ArrayList<Row>();
+    receipts.forEach(
+        (row, receipt) -> {
+          try {
+            receipt.join();
+            stored.add(row);
+          } catch (CompletionException e) {
+            failures.putIfAbsent(row.topic(), Failure.of(row, e));
+          }
+        });
+    if (!stored.isEmpty()) database.change(sql -> Rows.delete(sql, stored));
+    published.addAndGet(stored.size());
+    return failures;
+  }
+
+  private void settle(List<Turn> turns, Rows.Read read, Map<String, Failure> failures) {
+    var byTopic = read.rows().stream().collect(groupingBy(Row::topic));
+    var refusals = new HashMap<String, String>();
+    // Boards that the limit in bytes left out go first next time.
+    for (var turn :
+        turns.stream().sorted(comparing(one -> byTopic.containsKey(one.topic()))).toList()) {
+      var rows = byTopic.getOrDefault(turn.topic(), List.of());
+      var failure = failures.get(turn.topic());
+      if (failure == null) {
+        if (rows.size() < read.limit()) backlog.drained(turn);
+        else backlog.again(turn, rows.isEmpty() ? turn.fromSeq() : rows.getLast().seq() + 1);
+      } else if (failure.isEarly() && turn.fromSeq() > 0) {
+        backlog.again(turn, 0); // The board may have older rows that no scan has reached yet.
+      } else {
+        backlog.rest(turn);
+        if (failure.needsReset()) resets.request(failure.reset());
+        else refusals.putIfAbsent(failure.code(), failure.message());
+      }
+    }
+    for (var refusal : refusals.values()) {
+      LOG.log(WARNING, "rows wait: " + refusal);
+      lastRefusal = refusal;
+    }
+  }
+
+  /** A board's first row that was not stored. */
+  private record Failure(Row row, String code, String message, long head) {
+    static Failure of(Row row, CompletionException failure) {
+      return failure.getCause() instanceof PublishException e
+          ? new Failure(row, e.code(), String.valueOf(e.getMessage()), e.head().orElse(0))
+          : new Failure(
+              row, "too_large", "data that is too large, too deep or ahead of its board", 0);
+    }
+
+    boolean isEarly() {
+      return code.equals("wrong_seq") && row.seq() > head + 1;
+    }
+
+    boolean needsReset() {
+      return row.isFenced()
+          || code.equals("wrong_seq")
+          || (BAD_DATA.contains(code) && !row.isReset());
+    }
+
+    Request reset() {
+      var cause = row.isFenced() ? null : "row " + row.seq() + " met " + message;
+      if (row.seq() < 0) cause = "it changed with no event";
+      return new Request(row.topic(), row.withoutData(), Math.max(head, row.generation()), cause);
+    }
+  }
+}

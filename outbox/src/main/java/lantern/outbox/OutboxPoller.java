@@ -1,0 +1,152 @@
+package lantern.outbox;
+
+import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import lantern.base.config.ConfigException;
+import lantern.client.Publisher;
+import org.jspecify.annotations.Nullable;
+
+/** Looks for boards with rows in the outbox, and hands each to its home. */
+public final class OutboxPoller {
+  private static final System.Logger LOG = System.getLogger(OutboxPoller.class.getName());
+  static final Duration POLL_EVERY = Duration.ofMillis(20);
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+
+  /** A scan of the whole outbox rests this many times as long as it took. */
+  private static final int FULL_SCAN_REST = 20;
+
+  /** PostgreSQL's codes for a bad login, a missing database, and a missing table or right. */
+  private static final String SET_UP_MISTAKE = "(28|3D|42)...|08004";
+
+  private static final String STRAY = "the topic is too long, or names no home of the cluster";
+
+  private final Database database;
+  private final @Nullable String name;
+  private final Publisher publisher;
+
+  /** Heartbeats neither wait behind rows nor, if they are refused, split the rows' requests. */
+  private final Publisher heartbeats;
+
+  private final String setUpScript;
+  private final Resets resets;
+  private final Map<String, HomePublisher> homes = new ConcurrentHashMap<>();
+
+  /** The boards that no home can take. Their rows stay where they are. */
+  private final Backlog strays = new Backlog();
+
+  private final List<Loop> loops;
+  private @Nullable String snapshot;
+
+  /**
+   * @param name tells this database's heartbeats from others'; by default it is the database's own
+   */
+  public OutboxPoller(Database database, @Nullable String name, Publisher.Builder publishers)
+      throws IOException {
+    try (var script =
+        requireNonNull(OutboxPoller.class.getResourceAsStream("/lantern/outbox.sql"))) {
+      this.setUpScript = new String(script.readAllBytes(), UTF_8);
+    }
+    this.database = database;
+    this.name = name;
+    this.publisher = publishers.build();
+    this.heartbeats = publishers.build();
+    this.resets = new Resets(database, topic -> backlogOf(topic).wake(topic));
+    this.loops =
+        List.of(
+            new Loop("list the cluster's homes", this::findHomes),
+            new Loop("reach the database", this::redial),
+            new Loop("vouch for the tables", this::setUp),
+            new Loop("read new rows", this::poll),
+            new Loop("read the outbox", this::scanAll),
+            new Loop("reset boards", resets::work));
+  }
+
+  /** Runs for ever, and waits for a database or a cluster that is down. */
+  public void run() throws InterruptedException {
+    try {
+      setUp();
+    } catch (SQLException e) {
+      if (String.valueOf(e.getSQLState()).matches(SET_UP_MISTAKE)) {
+        throw new ConfigException("the set-up is not as docs/outbox.md says: " + e.getMessage());
+      }
+    }
+    loops.forEach(Loop::start);
+    LOG.log(INFO, "watching the outbox");
+    Thread.currentThread().join();
+  }
+
+  public Report report() {
+    var reports = new ArrayList<Report.Home>();
+    homes.values().forEach(home -> reports.add(home.report()));
+    reports.add(Report.Home.of("", strays, STRAY, 0, 0, List.of()));
+    var troubles = new ArrayList<String>();
+    loops.forEach(loop -> loop.trouble().ifPresent(troubles::add));
+    if (homes.isEmpty()) troubles.add("it has not heard from the cluster");
+    reports.forEach(home -> troubles.addAll(home.troubles()));
+    return new Report(reports, resets.count.get(), troubles);
+  }
+
+  /** A home needs heartbeats even with no board in the database, which may have lost them all. */
+  private Duration findHomes() throws IOException, InterruptedException {
+    for (var region : publisher.homes()) {
+      if (homes.containsKey(region)) continue;
+      var heartbeat = new Heartbeat(region, name, database, heartbeats);
+      var home = new HomePublisher(region, heartbeat, database, publisher, resets);
+      homes.put(region, home);
+      home.start();
+    }
+    for (var topic : strays.waitingOver(Heartbeat.EVERY, 1)) {
+      LOG.log(WARNING, "rows wait: " + topic + ": " + STRAY);
+    }
+    return Heartbeat.EVERY;
+  }
+
+  private Duration redial() throws SQLException {
+    database.redial();
+    return Heartbeat.EVERY;
+  }
+
+  private Duration setUp() throws SQLException {
+    database.change(sql -> Schema.setUp(sql, setUpScript, name));
+    return LOOK_EVERY;
+  }
+
+  private Duration poll() throws SQLException {
+    long startNanos = System.nanoTime();
+    snapshot = database.transaction(sql -> Rows.scanSince(sql, snapshot, this::offer));
+    homes.values().forEach(home -> home.backlog.polledAt(startNanos));
+    return POLL_EVERY;
+  }
+
+  /** Finds the rows that are not new: those of before it started, restored, or once refused. */
+  private Duration scanAll() throws SQLException {
+    long startNanos = System.nanoTime();
+    database.change(sql -> Rows.scanAll(sql, this::offer));
+    homes.values().forEach(home -> home.backlog.scannedSince(startNanos));
+    strays.scannedSince(startNanos);
+    var took = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (homes.isEmpty() || !homes.values().stream().allMatch(home -> home.backlog.isCurrent())) {
+      return POLL_EVERY.plus(took);
+    }
+    return LOOK_EVERY.plus(took.multipliedBy(FULL_SCAN_REST));
+  }
+
+  private void offer(String topic, long seq) {
+    backlogOf(topic).offer(topic, seq);
+  }
+
+  private Backlog backlogOf(String topic) {
+    var home = homes.get(topic.split("/", 2)[0]);
+    return home == null || topic.length() > Rows.TOPIC_MAX_CHARS ? strays : home.backlog;
+  }
+}

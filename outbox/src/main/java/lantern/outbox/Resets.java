@@ -1,0 +1,123 @@
+package lantern.outbox;
+
+import static java.lang.System.Logger.Level.WARNING;
+import static lantern.outbox.Sql.numberArray;
+import static lantern.outbox.Sql.textArray;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves boards' numbers past Lantern's, and leaves a reset as their only row. That takes a board's
+ * lock, which the application may hold for long, so it has a thread of its own, and it never waits
+ * for one board while it holds another.
+ */
+final class Resets {
+  private static final System.Logger LOG = System.getLogger(Resets.class.getName());
+  private static final int BATCH_MAX_BOARDS = 500;
+
+  /** Holds off edits. A board that does not exist counts as locked. */
+  private static final String LOCK =
+      """
+      select topic from unnest(?) given (topic) where coalesce(
+        (select true from boards where topic = given.topic for no key update %s),
+        (select false from boards where topic = given.topic), true)""";
+
+  /**
+   * @param stuck the row that cannot be published. If it has gone, another relay has dealt with it
+   * @param head the number to move past
+   * @param cause for the log, unless this is routine
+   */
+  record Request(String topic, Row stuck, long head, @Nullable String cause) {}
+
+  final AtomicLong count = new AtomicLong();
+
+  private final Database database;
+  private final Consumer<String> done;
+
+  /** Guarded by this. Only boards in a {@link Backlog} ask, which bounds it. */
+  private final Map<String, Request> requests = new LinkedHashMap<>();
+
+  Resets(Database database, Consumer<String> done) {
+    this.database = database;
+    this.done = done;
+  }
+
+  synchronized void request(Request request) {
+    requests.putIfAbsent(request.topic(), request);
+  }
+
+  Duration work() throws SQLException {
+    var batch = take();
+    if (batch.isEmpty()) return OutboxPoller.POLL_EVERY;
+    var busy = attempt(batch, "skip locked");
+    if (busy.isEmpty()) return Duration.ZERO;
+    // A board that is edited without a pause is always locked, so one joins the queue for its lock.
+    var first = busy.removeFirst();
+    try {
+      attempt(List.of(first), "");
+    } catch (SQLException e) {
+      if (!Database.isLockTimeout(e)) throw e;
+      busy.add(first);
+    }
+    busy.forEach(this::request);
+    return Duration.ZERO;
+  }
+
+  private synchronized List<Request> take() {
+    var batch = requests.values().stream().limit(BATCH_MAX_BOARDS).toList();
+    batch.forEach(request -> requests.remove(request.topic()));
+    return batch;
+  }
+
+  /** Returns the requests whose boards it could not lock. */
+  private List<Request> attempt(List<Request> batch, String ifLocked) throws SQLException {
+    var lock = LOCK.formatted(ifLocked);
+    var locked = new ArrayList<Request>();
+    database.change(
+        sql -> {
+          Schema.incarnation(sql);
+          locked.addAll(among(batch, sql.texts(lock, textArray(batch, Request::topic))));
+          reset(sql, among(batch, Rows.delete(sql, locked.stream().map(Request::stuck).toList())));
+        });
+    locked.forEach(request -> done.accept(request.topic()));
+    var busy = new ArrayList<>(batch);
+    busy.removeAll(Set.copyOf(locked));
+    return busy;
+  }
+
+  private void reset(Sql sql, List<Request> batch) throws SQLException {
+    var topics = textArray(batch, Request::topic);
+    sql.execute(
+        """
+        update boards set seq = greatest(seq, head) + 1 from unnest(?, ?) given (topic, head)
+        where boards.topic = given.topic and boards.topic = any (?)""",
+        topics,
+        numberArray(batch, Request::head),
+        topics);
+    sql.execute("delete from outbox where topic = any (?)", topics);
+    sql.execute(
+        """
+        insert into outbox (topic, seq, data)
+        select topic, coalesce((select seq from boards where topic = given.topic), 0), '{"lantern": "reset"}'
+        from unnest(?) given (topic) on conflict do nothing""",
+        topics);
+    count.addAndGet(batch.size());
+    for (var one : batch) {
+      if (one.cause() != null) LOG.log(WARNING, "resetting " + one.topic() + ": " + one.cause());
+    }
+  }
+
+  private static List<Request> among(List<Request> batch, List<String> topics) {
+    var wanted = Set.copyOf(topics);
+    return batch.stream().filter(request -> wanted.contains(request.topic())).toList();
+  }
+}

@@ -1,0 +1,93 @@
+package lantern.base.access;
+
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.Config;
+
+/** Matches certificates to replicas by their subject alternative names, as RFC 9525 does. */
+final class CertifiedPeers implements PeerTls {
+  static final int DNS_NAME = 2;
+  private static final int IP_ADDRESS = 7;
+
+  private final Supplier<TlsContexts.ForPeers> contexts;
+  private final Map<ReplicaId, String> peerHosts;
+
+  CertifiedPeers(Supplier<TlsContexts.ForPeers> contexts, List<Config.Replica> replicas) {
+    this.contexts = contexts;
+    this.peerHosts =
+        replicas.stream()
+            .collect(toUnmodifiableMap(Config.Replica::id, r -> r.peer().getHostString()));
+  }
+
+  @Override
+  public SslHandler dialling(ByteBufAllocator allocator) {
+    return contexts.get().dialling().newHandler(allocator);
+  }
+
+  @Override
+  public SslHandler accepting(ByteBufAllocator allocator) {
+    return contexts.get().accepting().newHandler(allocator);
+  }
+
+  @Override
+  public boolean names(SSLSession session, ReplicaId id) {
+    String host = peerHosts.get(id);
+    if (host == null) return false;
+    var names = alternativeNames(session);
+    return !isGateway(names) && names.stream().anyMatch(name -> matches(name, id, host));
+  }
+
+  @Override
+  public boolean allowsGateway(SSLSession session) {
+    return isGateway(alternativeNames(session))
+        || peerHosts.keySet().stream().anyMatch(id -> names(session, id));
+  }
+
+  private static boolean isGateway(Collection<List<?>> names) {
+    return names.contains(List.of(DNS_NAME, GATEWAY_NAME));
+  }
+
+  /** None if the certificate is not for a peer. */
+  private static Collection<List<?>> alternativeNames(SSLSession session) {
+    try {
+      var certificate = (X509Certificate) session.getPeerCertificates()[0];
+      Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+      return names == null || !Chains.suitsPeers(certificate) ? List.of() : names;
+    } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+      return List.of();
+    }
+  }
+
+  private static boolean matches(List<?> kindAndName, ReplicaId id, String host) {
+    if (!(kindAndName.get(1) instanceof String name)) return false;
+    byte[] hostAddress = NetUtil.createByteArrayFromIpAddressString(host);
+    return switch ((Integer) kindAndName.getFirst()) {
+      case DNS_NAME ->
+          name.equalsIgnoreCase(id.name()) || (hostAddress == null && covers(name, host));
+      case IP_ADDRESS ->
+          hostAddress != null
+              && Arrays.equals(hostAddress, NetUtil.createByteArrayFromIpAddressString(name));
+      default -> false;
+    };
+  }
+
+  /** A wildcard stands for exactly the first label. */
+  private static boolean covers(String name, String host) {
+    int dot = host.indexOf('.');
+    return name.equalsIgnoreCase(host)
+        || (dot > 0 && name.equalsIgnoreCase("*" + host.substring(dot)));
+  }
+}

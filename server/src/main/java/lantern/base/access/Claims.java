@@ -1,0 +1,103 @@
+package lantern.base.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import lantern.base.access.Verdict.Accepted;
+import lantern.base.access.Verdict.Refused;
+import lantern.base.config.Config.Parties;
+import lantern.base.topic.Sha256;
+import org.jspecify.annotations.Nullable;
+
+/** A grant as the claims of a JWT (RFC 7519). A claim of the wrong shape voids the token. */
+final class Claims {
+  /** Many issuers set {@code nbf} to their own clock's now, which may be ahead of ours. */
+  private static final long NOT_BEFORE_LEEWAY_MILLIS = 5000;
+
+  /** Any time since 1978, given in milliseconds by mistake, reads as later than this. */
+  private static final long YEAR_10000_SECONDS = 253_402_300_800L;
+
+  private Claims() {}
+
+  static Map<String, Object> of(Grant grant, Parties parties) {
+    var rights = new LinkedHashMap<String, Object>();
+    if (!grant.subscribe().isEmpty()) rights.put("subscribe", grant.subscribe());
+    if (!grant.publish().isEmpty()) rights.put("publish", grant.publish());
+    if (!grant.reset().isEmpty()) rights.put("reset", grant.reset());
+    if (grant.isAdmin()) rights.put("admin", true);
+    var claims = new LinkedHashMap<String, Object>();
+    claims.put(
+        "exp", Math.min(Math.ceilDiv(grant.expiresAtEpochMillis(), 1000), YEAR_10000_SECONDS - 1));
+    parties.issuer().ifPresent(name -> claims.put("iss", name));
+    parties.audience().ifPresent(name -> claims.put("aud", name));
+    claims.put("lantern", rights);
+    return claims;
+  }
+
+  /** Leaves it to the caller to see whether the grant has expired. */
+  static Verdict judge(String token, Map<String, Object> claims, Parties parties, long nowMillis) {
+    if (!parties.issuer().map(name -> name.equals(claims.get("iss"))).orElse(true)) {
+      return new Refused("the token's iss is not exactly this cluster's auth.issuer");
+    }
+    if (!parties.audience().map(name -> names(claims.get("aud"), name)).orElse(true)) {
+      return new Refused("the token's aud does not name this cluster's auth.audience");
+    }
+    if (!(claims.get("exp") instanceof Number expiry)) {
+      return new Refused("the token needs an exp, as a number of seconds since 1970");
+    }
+    if (expiry.doubleValue() >= YEAR_10000_SECONDS) {
+      return new Refused("the token's exp is after the year 9999; give seconds, not milliseconds");
+    }
+    if (!hasBegun(claims.get("nbf"), nowMillis)) {
+      return new Refused("the token's nbf is not a number, or over 5 s ahead; check the clocks");
+    }
+    if (claims.get("lantern") == null) {
+      return new Refused("the token has no claim named exactly lantern at its top level");
+    }
+    if (!(claims.get("lantern") instanceof Map<?, ?> rights)) {
+      return new Refused("the token's lantern claim must be a JSON object, not text or a list");
+    }
+    Optional<List<String>> subscribe = patterns(rights.get("subscribe"));
+    Optional<List<String>> publish = patterns(rights.get("publish"));
+    Optional<List<String>> reset = patterns(rights.get("reset"));
+    if (subscribe.isEmpty() || publish.isEmpty() || reset.isEmpty()) {
+      String part = subscribe.isEmpty() ? "subscribe" : publish.isEmpty() ? "publish" : "reset";
+      return new Refused("the token's lantern." + part + " must be a list of strings");
+    }
+    boolean admin = Boolean.TRUE.equals(rights.get("admin"));
+    return new Accepted(
+        new Grant(subscribe.get(), publish.get(), reset.get(), admin, millis(expiry)),
+        user(claims.get("sub"), token));
+  }
+
+  /** Some issuers make {@code sub} a number. */
+  private static String user(@Nullable Object subject, String token) {
+    if (subject != null) return subject.toString();
+    return "token " + HexFormat.of().toHexDigits(Sha256.of(token.getBytes(UTF_8)).getLong());
+  }
+
+  private static boolean hasBegun(@Nullable Object notBefore, long nowMillis) {
+    return notBefore == null
+        || (notBefore instanceof Number at && millis(at) <= nowMillis + NOT_BEFORE_LEEWAY_MILLIS);
+  }
+
+  private static boolean names(@Nullable Object aud, String audience) {
+    return aud instanceof List<?> several ? several.contains(audience) : audience.equals(aud);
+  }
+
+  private static Optional<List<String>> patterns(@Nullable Object claim) {
+    if (claim == null) return Optional.of(List.of());
+    return claim instanceof List<?> list && list.stream().allMatch(String.class::isInstance)
+        ? Optional.of(list.stream().map(String.class::cast).toList())
+        : Optional.empty();
+  }
+
+  /** A NumericDate may have a fraction. The cast saturates, so a huge one cannot wrap around. */
+  private static long millis(Number seconds) {
+    return (long) (seconds.doubleValue() * 1000);
+  }
+}

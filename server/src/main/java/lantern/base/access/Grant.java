@@ -1,0 +1,82 @@
+package lantern.base.access;
+
+import java.util.List;
+import java.util.Optional;
+import lantern.base.topic.Topic;
+
+/**
+ * What a token's holder may do, and until when. A pattern is a topic, {@code *}, or a prefix such
+ * as {@code a/b/*}.
+ *
+ * @param reset topics on which a reset may skip numbers, if {@code publish} covers them too
+ * @param expiresAtEpochMillis {@link Long#MAX_VALUE} for never
+ */
+public record Grant(
+    List<String> subscribe,
+    List<String> publish,
+    List<String> reset,
+    boolean isAdmin,
+    long expiresAtEpochMillis) {
+  public static final Grant EVERYTHING =
+      new Grant(List.of("*"), List.of("*"), List.of("*"), true, Long.MAX_VALUE);
+
+  public Grant {
+    subscribe = List.copyOf(subscribe);
+    publish = List.copyOf(publish);
+    reset = List.copyOf(reset);
+  }
+
+  /** A grant that may skip no numbers. */
+  public Grant(
+      List<String> subscribe, List<String> publish, boolean isAdmin, long expiresAtEpochMillis) {
+    this(subscribe, publish, List.of(), isAdmin, expiresAtEpochMillis);
+  }
+
+  /** Some topic matches it. Anything else in a token is harmless, and grants nothing. */
+  public static boolean isPattern(String text) {
+    String example = isWildcard(text) ? text.substring(0, text.length() - 1) + "x" : text;
+    return text.equals("*") || Topic.parse(example).isPresent();
+  }
+
+  /** The project that all its patterns are in, if there is one. */
+  public Optional<String> project() {
+    String common = null;
+    for (List<String> patterns : List.of(subscribe, publish)) {
+      for (String pattern : patterns) {
+        int end = pattern.indexOf('/', pattern.indexOf('/') + 1);
+        String project = end < 0 ? pattern : pattern.substring(0, end);
+        if (isWildcard(project) || (common != null && !common.equals(project)))
+          return Optional.empty();
+        common = project;
+      }
+    }
+    return Optional.ofNullable(common);
+  }
+
+  public boolean maySubscribe(Topic topic) {
+    return covers(subscribe, topic.name());
+  }
+
+  public boolean mayPublish(Topic topic) {
+    return covers(publish, topic.name());
+  }
+
+  public boolean maySkipNumbers(Topic topic) {
+    return covers(reset, topic.name());
+  }
+
+  private static boolean covers(List<String> patterns, String topic) {
+    for (String pattern : patterns) {
+      boolean covered =
+          isWildcard(pattern)
+              ? topic.regionMatches(0, pattern, 0, pattern.length() - 1)
+              : topic.equals(pattern);
+      if (covered) return true;
+    }
+    return false;
+  }
+
+  private static boolean isWildcard(String pattern) {
+    return pattern.equals("*") || pattern.endsWith("/*");
+  }
+}

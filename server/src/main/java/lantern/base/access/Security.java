@@ -1,0 +1,129 @@
+package lantern.base.access;
+
+import io.netty.handler.ssl.SslContext;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import lantern.base.config.Config;
+import lantern.base.config.Config.Identity;
+import lantern.base.config.Config.MutualTls;
+import lantern.base.config.Config.TokenKeys;
+
+/** A replica's keys and certificates, kept up to date with their files. Safe on any thread. */
+public final class Security implements AutoCloseable {
+  private static final Duration REFRESH_EVERY = Duration.ofSeconds(1);
+
+  private final List<KeySource<?>> sources = new ArrayList<>();
+  private final Map<String, Supplier<Instant>> expiries = new TreeMap<>();
+  private final Access access;
+  private final Optional<Supplier<SslContext>> clientTls;
+  private final Optional<PeerTls> peerTls;
+
+  // Two threads, so that a slow key server does not hold up the files.
+  private final ScheduledExecutorService refresher =
+      Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("keys-", 0).daemon().factory());
+
+  Security(Config config, Clock clock) {
+    access =
+        config
+            .auth()
+            .<Access>map(auth -> new Tokens(tokenKeys(auth.keys(), clock), auth.parties(), clock))
+            .orElse(Access.OFF);
+    clientTls = config.clientTls().map(this::followClientTls);
+    peerTls = config.peerTls().map(tls -> followPeerTls(tls, config.replicas()));
+  }
+
+  /** Throws {@link lantern.base.config.ConfigException} if a key file is missing or wrong. */
+  public static Security open(Config config) {
+    var security = new Security(config, Clock.systemUTC());
+    long millis = REFRESH_EVERY.toMillis();
+    for (KeySource<?> source : security.sources) {
+      security.refresher.scheduleWithFixedDelay(
+          source::refresh, millis, millis, TimeUnit.MILLISECONDS);
+    }
+    return security;
+  }
+
+  public Access access() {
+    return access;
+  }
+
+  /** Ask the supplier again for each connection. */
+  public Optional<Supplier<SslContext>> clientTls() {
+    return clientTls;
+  }
+
+  public Optional<PeerTls> peerTls() {
+    return peerTls;
+  }
+
+  /** False until a key server has answered once: every token would be refused. */
+  public boolean hasKeys() {
+    return sources.stream().allMatch(KeySource::hasKeys);
+  }
+
+  /** Why new keys could not be taken up. The last good ones stay in use. */
+  public List<String> troubles() {
+    return sources.stream().flatMap(source -> source.trouble().stream()).toList();
+  }
+
+  /** When the certificates now in use run out, by setting. */
+  public Map<String, Instant> certificateExpiries() {
+    var now = new TreeMap<String, Instant>();
+    expiries.forEach((setting, expiry) -> now.put(setting, expiry.get()));
+    return now;
+  }
+
+  void refresh() {
+    sources.forEach(KeySource::refresh);
+  }
+
+  @Override
+  public void close() {
+    refresher.shutdownNow();
+  }
+
+  private KeySource<Verifiers> tokenKeys(TokenKeys keys, Clock clock) {
+    return follow(
+        switch (keys) {
+          case TokenKeys.HmacSecret secret -> new KeyFiles<>(secret::files, Verifiers::ofSecrets);
+          case TokenKeys.PublicKeys(var file) ->
+              new KeyFiles<>(List.of(file), read -> Verifiers.ofPublicKeys(read.getFirst()));
+          case TokenKeys.Jwks(var url) -> new KeyServer(url, clock);
+        });
+  }
+
+  private Supplier<SslContext> followClientTls(Identity identity) {
+    var files =
+        follow(
+            new KeyFiles<>(
+                List.of(identity.cert(), identity.key()),
+                read -> TlsContexts.forClients(read.get(0), read.get(1))));
+    expiries.put("client_tls", () -> files.get().expiry());
+    return () -> files.get().accepting();
+  }
+
+  private PeerTls followPeerTls(MutualTls tls, List<Config.Replica> replicas) {
+    var files =
+        follow(
+            new KeyFiles<>(
+                List.of(tls.ca(), tls.identity().cert(), tls.identity().key()),
+                read -> TlsContexts.forPeers(read.get(0), read.get(1), read.get(2))));
+    expiries.put("peer_tls", () -> files.get().expiry());
+    return new CertifiedPeers(files::get, replicas);
+  }
+
+  private <T> KeySource<T> follow(KeySource<T> source) {
+    sources.add(source);
+    return source;
+  }
+}

@@ -1,0 +1,80 @@
+package lantern.base.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSObject;
+import java.security.MessageDigest;
+import java.text.ParseException;
+import java.time.Clock;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import lantern.base.access.Verdict.Accepted;
+import lantern.base.access.Verdict.Refused;
+import lantern.base.config.Config.Parties;
+
+/** Checks JWTs. A publisher sends the same one with every request, so good ones are remembered. */
+final class Tokens implements Access {
+  private static final int REMEMBERED_SLOTS = 256;
+  private static final int REMEMBERED_MAX_BYTES = 8192;
+
+  /** Holds only while {@code keys} are the current ones. */
+  private record Remembered(byte[] token, Verifiers keys, Accepted verdict) {}
+
+  private final KeySource<Verifiers> source;
+  private final Parties parties;
+  private final Clock clock;
+  private final AtomicReferenceArray<Remembered> remembered =
+      new AtomicReferenceArray<>(REMEMBERED_SLOTS);
+
+  Tokens(KeySource<Verifiers> source, Parties parties, Clock clock) {
+    this.source = source;
+    this.parties = parties;
+    this.clock = clock;
+  }
+
+  @Override
+  public boolean isOn() {
+    return true;
+  }
+
+  @Override
+  public Verdict verify(String token) {
+    long nowMillis = clock.millis();
+    Verdict verdict = recallOrCheck(token, nowMillis);
+    boolean expired =
+        verdict instanceof Accepted(Grant grant, _) && nowMillis >= grant.expiresAtEpochMillis();
+    return expired ? Verdict.EXPIRED : verdict;
+  }
+
+  private Verdict recallOrCheck(String token, long nowMillis) {
+    Verifiers keys = source.get();
+    byte[] bytes = token.getBytes(UTF_8);
+    int slot = Math.floorMod(token.hashCode(), REMEMBERED_SLOTS);
+    Remembered known = remembered.get(slot);
+    if (known != null && known.keys().equals(keys) && MessageDigest.isEqual(bytes, known.token())) {
+      return known.verdict();
+    }
+    Verdict verdict = check(token, keys, nowMillis);
+    if (verdict instanceof Accepted accepted && bytes.length <= REMEMBERED_MAX_BYTES) {
+      remembered.set(slot, new Remembered(bytes, keys, accepted));
+    }
+    return verdict;
+  }
+
+  private Verdict check(String token, Verifiers keys, long nowMillis) {
+    try {
+      JWSObject parsed = JWSObject.parse(token);
+      if (!keys.signed(parsed)) {
+        source.missedKey();
+        return new Refused(keys.whyNotSigned(parsed.getHeader()));
+      }
+      Map<String, Object> claims = parsed.getPayload().toJSONObject();
+      if (claims == null) return new Refused("the token's payload is not a JSON object");
+      return Claims.judge(token, claims, parties, nowMillis);
+    } catch (ParseException | JOSEException | RuntimeException e) {
+      // The library throws unchecked exceptions for some malformed headers.
+      return new Refused("the token is not a signed JWT: three base64url parts, joined by dots");
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package lantern.base.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** What each party has lately offered at one door, and what it holds there now. In bytes. */
+final class Demand {
+  private static final long HALF_LIFE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A party whose count has faded to this is forgotten. */
+  private static final long FORGOTTEN_BYTES = 128;
+
+  /** One party's. */
+  static final class Account {
+    long waiting;
+    long inside;
+    private long offered;
+    private long admitted;
+  }
+
+  private final Map<Party, Account> accounts = new HashMap<>();
+  private long mostAdmitted;
+  private long admittedInAll;
+  private long offeredByTheLight;
+  private long halvedAtNanos;
+
+  Demand(long nowNanos) {
+    halvedAtNanos = nowNanos;
+  }
+
+  Account of(Party party) {
+    return accounts.computeIfAbsent(party, _ -> new Account());
+  }
+
+  int parties() {
+    return accounts.size();
+  }
+
+  void noteOffered(Account account, long bytes) {
+    if (asksLittle(account)) offeredByTheLight += bytes;
+    account.offered += bytes;
+  }
+
+  void noteAdmitted(Account account, long bytes) {
+    account.admitted += bytes;
+    admittedInAll += bytes;
+    mostAdmitted = Math.max(mostAdmitted, account.admitted);
+  }
+
+  /**
+   * It asks for under half of what the busiest party gets, so a fair share has room for it. If such
+   * parties are so many that they alone ask for more than is stored, none counts as light.
+   */
+  boolean isLight(Account account) {
+    return asksLittle(account) && offeredByTheLight < admittedInAll;
+  }
+
+  private boolean asksLittle(Account account) {
+    return 2 * account.offered < mostAdmitted;
+  }
+
+  void advanceTo(long nowNanos) {
+    long halvings = Math.min((nowNanos - halvedAtNanos) / HALF_LIFE_NANOS, Long.SIZE - 1);
+    if (halvings <= 0) return;
+    halvedAtNanos = nowNanos;
+    mostAdmitted >>= halvings;
+    admittedInAll >>= halvings;
+    offeredByTheLight >>= halvings;
+    for (var account : accounts.values()) {
+      account.offered >>= halvings;
+      account.admitted >>= halvings;
+    }
+    accounts.values().removeIf(it -> it.offered <= FORGOTTEN_BYTES && it.waiting + it.inside == 0);
+  }
+}

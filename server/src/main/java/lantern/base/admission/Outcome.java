@@ -1,0 +1,27 @@
+package lantern.base.admission;
+
+import lantern.base.topic.Cursor;
+
+/** What became of one draft. */
+public sealed interface Outcome {
+  /** Durable on a majority of the home. */
+  record Stored(Cursor cursor, boolean duplicate) implements Outcome {}
+
+  /** It, or another draft of its topic in the same request, named a number that is not next. */
+  record WrongSeq(long head) implements Outcome {}
+
+  /** Not stored, and never will be. */
+  enum Refused implements Outcome {
+    OVERLOADED,
+    NO_DISK_SPACE,
+    HOME_UNREACHABLE,
+    TOO_MANY_TOPICS,
+    TOO_MANY_KEYS,
+
+    /** It, or another draft of its topic, is a reset that would skip numbers without the grant. */
+    MAY_NOT_SKIP
+  }
+
+  /** Perhaps stored. */
+  record Unknown() implements Outcome {}
+}

@@ -1,0 +1,52 @@
+package lantern.base.admission;
+
+import java.util.OptionalLong;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
+
+/** Drafts and outcomes as they cross a link, from a replica or from a gateway. */
+public final class PublishCodec {
+  private PublishCodec() {}
+
+  public static void write(Draft draft, WireWriter out) {
+    out.text(draft.topic().name()).bytes(draft.data()).flag(draft.key() != null);
+    if (draft.key() != null) out.bytes(draft.key());
+    out.flag(draft.seq().isPresent());
+    draft.seq().ifPresent(out::number);
+    if (draft.isReset()) out.flag(draft.maySkip());
+  }
+
+  public static Draft readDraft(WireReader in) {
+    var draft =
+        new Draft(
+            Topic.parse(in.text())
+                .orElseThrow(() -> new WireReader.Malformed("a topic is invalid")),
+            in.bytes(),
+            in.flag() ? in.bytes() : null,
+            in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty());
+    // A peer that sends no flag predates the reset grant, and lets every reset skip.
+    return draft.isReset() && (!in.hasMore() || in.flag()) ? draft.allowedToSkip() : draft;
+  }
+
+  public static void write(Outcome outcome, WireWriter out) {
+    switch (outcome) {
+      case Outcome.Stored(Cursor cursor, boolean duplicate) ->
+          out.number(0).int64(cursor.epoch().value()).number(cursor.seq()).flag(duplicate);
+      case Outcome.WrongSeq(long head) -> out.number(1).number(head);
+      case Outcome.Refused refused -> out.number(2).choice(refused);
+      case Outcome.Unknown _ -> out.number(3);
+    }
+  }
+
+  public static Outcome readOutcome(WireReader in) {
+    return switch (in.kind(4)) {
+      case 0 -> new Outcome.Stored(new Cursor(new Epoch(in.int64()), in.count()), in.flag());
+      case 1 -> new Outcome.WrongSeq(in.count());
+      case 2 -> in.choice(Outcome.Refused.values());
+      default -> new Outcome.Unknown();
+    };
+  }
+}

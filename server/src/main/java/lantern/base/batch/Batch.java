@@ -1,0 +1,208 @@
+package lantern.base.batch;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import lantern.base.log.Checksum;
+import lantern.base.log.Entry;
+import lantern.base.topic.Event;
+import lantern.base.topic.KeyDigest;
+
+/**
+ * A batch entry, parsed. Numbers are unsigned LEB128.
+ *
+ * <pre>
+ * body       = version:1 dictionary series*
+ * dictionary = 0 (none) | 1 blob (carried here) | 1 + the position of the entry that carried it
+ * series     = topicDigest:16 firstSeq count blob{count}
+ * blob       = (4 * length + 2 * isCompressed + hasKey) [keyDigest:12] bytes:length
+ * </pre>
+ *
+ * A reset is a series of one blob with no bytes. Version 1 had none, and is otherwise the same.
+ */
+public final class Batch {
+  static final byte VERSION = 2;
+  static final int NO_DICTIONARY = 0;
+  static final int CARRIES_DICTIONARY = 1;
+  static final int HAS_KEY = 1;
+  static final int IS_COMPRESSED = 2;
+  static final int FLAG_BITS = 2;
+
+  static final int MAX_DATA_BYTES = Event.MAX_DATA_BYTES;
+  static final int MAX_DICTIONARY_DISTANCE = 1 << 19;
+
+  /** A longer series of events is split, so that a reader can take a little of it at a time. */
+  private static final int SPLIT_GROUP_BYTES = 4 << 10;
+
+  public static final int MAX_GROUP_BYTES = SPLIT_GROUP_BYTES + MAX_DATA_BYTES + 32;
+
+  private static final long MAX_SEQ = 1L << 62;
+
+  /** One topic's consecutive events, and where their blobs lie in the entry. */
+  public record Group(TopicDigest topic, long firstSeq, int count, int offset, int length) {
+    public long lastSeq() {
+      return firstSeq + count - 1;
+    }
+  }
+
+  /** An idempotency key, and the number of the event that was stored under it. */
+  public record Key(KeyDigest digest, long seq) {}
+
+  /** Stored bytes: an event's data, or a dictionary. */
+  record Blob(byte[] entry, int offset, int length, boolean isCompressed) {}
+
+  private final Entry entry;
+  private final long dictionaryPosition;
+  private final Optional<Blob> dictionary;
+  private final List<Group> groups;
+
+  private Batch(Entry entry) {
+    this.entry = entry;
+    groups = new ArrayList<>(Math.clamp(entry.eventCount(), 0, entry.sizeBytes() / Long.BYTES));
+    var in = at(Entry.HEADER_BYTES);
+    byte version = in.get();
+    require(version >= 1 && version <= VERSION);
+    long reference = number(in);
+    require(reference <= entry.position());
+    boolean carries = reference == CARRIES_DICTIONARY;
+    dictionary = carries ? Optional.of(blob(in)) : Optional.empty();
+    dictionaryPosition = carries ? entry.position() : Math.max(0, reference - 1);
+    require(
+        dictionaryPosition == 0 || entry.position() - dictionaryPosition < MAX_DICTIONARY_DISTANCE);
+    while (in.hasRemaining()) {
+      var topic = new TopicDigest(in.getLong(), in.getLong());
+      long firstSeq = number(in);
+      long count = number(in);
+      require(firstSeq > 0 && firstSeq < MAX_SEQ && count > 0 && count <= in.remaining());
+      for (long seq = firstSeq, end = firstSeq + count; seq < end; seq += groups.getLast().count) {
+        groups.add(takeGroup(in, topic, seq, end - seq));
+      }
+      var last = groups.getLast();
+      if (isReset(last))
+        groups.add(new Group(topic.resets(), firstSeq, 1, last.offset, last.length));
+    }
+  }
+
+  /** Empty if the entry is not a batch that this version can read. */
+  public static Optional<Batch> parse(Entry entry) {
+    try {
+      return entry.kind() == Entry.Kind.BATCH ? Optional.of(new Batch(entry)) : Optional.empty();
+    } catch (BufferUnderflowException | IllegalArgumentException malformed) {
+      return Optional.empty();
+    }
+  }
+
+  /** Parses a committed batch. Going on without it would skip its events in silence. */
+  public static Batch ofCommitted(Entry entry) {
+    return parse(entry)
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "cannot read " + entry + "; is it from a newer Lantern?"));
+  }
+
+  public long position() {
+    return entry.position();
+  }
+
+  /** A reset is there twice: under its topic, and under {@link TopicDigest#resets}. */
+  public List<Group> groups() {
+    return groups;
+  }
+
+  public boolean isReset(Group group) {
+    return group.count == 1 && (entry.bytes()[group.offset] & ~HAS_KEY) == 0;
+  }
+
+  /** The position of the entry that carries this batch's dictionary, or 0 if it needs none. */
+  public long dictionaryPosition() {
+    return dictionaryPosition;
+  }
+
+  public boolean carriesDictionary() {
+    return dictionary.isPresent();
+  }
+
+  public List<Key> keys() {
+    var keys = new ArrayList<Key>(groups.size());
+    var in = at(0);
+    for (var group : groups) {
+      in.position(group.offset);
+      for (long seq = group.firstSeq; seq <= group.lastSeq(); seq++) {
+        long header = skipBlob(in);
+        if ((header & HAS_KEY) == 0) continue;
+        int key = in.position() - lengthIn(header) - KeyDigest.BYTES;
+        keys.add(new Key(new KeyDigest(in.getLong(key), in.getInt(key + Long.BYTES)), seq));
+      }
+    }
+    return keys;
+  }
+
+  /** A buffer that is positioned at a group's first blob. */
+  public ByteBuffer bytesOf(Group group) {
+    return at(group.offset);
+  }
+
+  public int checksumOf(Group group) {
+    return Checksum.of(entry.bytes(), group.offset, group.length);
+  }
+
+  Blob dictionary() {
+    return dictionary.orElseThrow();
+  }
+
+  static Blob blob(ByteBuffer in) {
+    long header = skipBlob(in);
+    int length = lengthIn(header);
+    return new Blob(
+        in.array(),
+        in.arrayOffset() + in.position() - length,
+        length,
+        (header & IS_COMPRESSED) != 0);
+  }
+
+  static void putNumber(ByteBuffer out, long value) {
+    long rest = value;
+    for (; rest > 0x7F; rest >>>= 7) out.put((byte) (rest | 0x80));
+    out.put((byte) rest);
+  }
+
+  private ByteBuffer at(int offset) {
+    return ByteBuffer.wrap(entry.bytes(), offset, entry.sizeBytes() - offset);
+  }
+
+  private static Group takeGroup(ByteBuffer in, TopicDigest topic, long firstSeq, long maxCount) {
+    int offset = in.position();
+    int count = 0;
+    for (; count < maxCount && in.position() - offset < SPLIT_GROUP_BYTES; count++) skipBlob(in);
+    return new Group(topic, firstSeq, count, offset, in.position() - offset);
+  }
+
+  private static long skipBlob(ByteBuffer in) {
+    long header = number(in);
+    require(header >>> FLAG_BITS <= MAX_DATA_BYTES);
+    int keyBytes = (header & HAS_KEY) == 0 ? 0 : KeyDigest.BYTES;
+    in.position(in.position() + keyBytes + lengthIn(header));
+    return header;
+  }
+
+  private static int lengthIn(long header) {
+    return (int) (header >>> FLAG_BITS);
+  }
+
+  private static long number(ByteBuffer in) {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      require(shift < Long.SIZE - 1);
+      byte next = in.get();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) return value;
+    }
+  }
+
+  private static void require(boolean isWellFormed) {
+    if (!isWellFormed) throw new IllegalArgumentException("malformed batch");
+  }
+}

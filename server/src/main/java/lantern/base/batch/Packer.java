@@ -1,0 +1,123 @@
+package lantern.base.batch;
+
+import static lantern.base.cluster.Invariants.check;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import lantern.base.log.Entry;
+import lantern.base.log.LaneIndex.Numbered;
+import lantern.base.topic.KeyDigest;
+import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one lane's batch bodies, for its leader. */
+public final class Packer implements AutoCloseable {
+  private static final int LEVEL = 1;
+
+  /**
+   * Each lane's table of its dictionary must stay small, or every lookup misses the CPU's cache.
+   */
+  private static final int HASH_LOG = 13;
+
+  private static final int MAX_FRAMING_BYTES = 64;
+  private static final byte[] NONE = {};
+
+  private final Trainer trainer;
+  private final ZstdCompressCtx context =
+      new ZstdCompressCtx()
+          .setLevel(LEVEL)
+          .setHashLog(HASH_LOG)
+          .setMagicless(true)
+          .setContentSize(false)
+          .setDictID(false);
+  private byte[] loaded = NONE;
+  private byte[] scratch = NONE;
+
+  /** Dictionaries are trained on {@code background}; that takes some tenths of a second. */
+  public Packer(Executor background) {
+    this.trainer = new Trainer(background);
+  }
+
+  /**
+   * The batch has the events in the order given.
+   *
+   * @param committed the newest dictionary among the lane's applied entries
+   * @param applied the last of those entries
+   */
+  public byte[] pack(List<Numbered> events, @Nullable Dictionary committed, Entry applied) {
+    long clockMillis = applied.clockMillis();
+    byte[] trained = trainer.dictionaryAt(clockMillis).orElse(NONE);
+    int maxBytes = MAX_FRAMING_BYTES + trained.length;
+    for (var event : events) {
+      trainer.see(event.data(), clockMillis);
+      maxBytes += MAX_FRAMING_BYTES + event.data().length;
+    }
+    var out = ByteBuffer.allocate(maxBytes).put(Batch.VERSION);
+    if (committed != null && committed.isAliveAfter(applied)) {
+      Batch.putNumber(out, committed.position() + 1);
+      load(committed.bytes());
+    } else if (trained.length > 0) {
+      Batch.putNumber(out, Batch.CARRIES_DICTIONARY);
+      load(NONE);
+      putBlob(out, trained, null);
+      load(trained);
+    } else {
+      Batch.putNumber(out, Batch.NO_DICTIONARY);
+      load(NONE);
+    }
+    for (int start = 0, end = 1; start < events.size(); end++) {
+      if (end < events.size() && continues(events.get(end - 1), events.get(end))) continue;
+      putSeries(out, events.subList(start, end));
+      start = end;
+    }
+    return Arrays.copyOf(out.array(), out.position());
+  }
+
+  @Override
+  public void close() {
+    context.close();
+  }
+
+  private void load(byte[] dictionary) {
+    if (!Arrays.equals(dictionary, loaded)) context.loadDict(dictionary);
+    loaded = dictionary;
+  }
+
+  private static boolean continues(Numbered event, Numbered next) {
+    return event.topic().equals(next.topic()) && !event.isReset() && !next.isReset();
+  }
+
+  private void putSeries(ByteBuffer out, List<Numbered> events) {
+    Topic topic = events.getFirst().topic();
+    long seq = events.getFirst().seq();
+    out.putLong(topic.digestHigh()).putLong(topic.digestLow());
+    Batch.putNumber(out, seq);
+    Batch.putNumber(out, events.size());
+    for (var event : events) {
+      check(event.seq() == seq++, "a batch numbers a topic's events consecutively");
+      putBlob(out, event.data(), event.key());
+    }
+  }
+
+  private void putBlob(ByteBuffer out, byte[] data, @Nullable KeyDigest key) {
+    check(data.length <= Batch.MAX_DATA_BYTES, "oversized data is refused before it is numbered");
+    int length = compress(data);
+    boolean isCompressed = length < data.length;
+    if (!isCompressed) length = data.length;
+    int flags = (isCompressed ? Batch.IS_COMPRESSED : 0) | (key == null ? 0 : Batch.HAS_KEY);
+    Batch.putNumber(out, (long) length << Batch.FLAG_BITS | flags);
+    if (key != null) out.putLong(key.high()).putInt(key.low());
+    out.put(isCompressed ? scratch : data, 0, length);
+  }
+
+  private int compress(byte[] data) {
+    if (scratch.length < 2 * data.length + MAX_FRAMING_BYTES) {
+      scratch = new byte[(int) Zstd.compressBound(2L * data.length + MAX_FRAMING_BYTES)];
+    }
+    return context.compressByteArray(scratch, 0, scratch.length, data, 0, data.length);
+  }
+}

@@ -1,0 +1,158 @@
+package lantern.base.config;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import lantern.base.cluster.Layout;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+
+/**
+ * The settings that every replica shares. They are fixed for a process's life.
+ *
+ * @param cluster a name that data folders remember, so that no other cluster takes them up
+ * @param auth empty for {@code none}, like the two after it
+ * @param allowedOrigins as a browser writes them in {@code Origin}
+ * @param allowedHosts names in lower case, without ports
+ * @param replicas in the file's order
+ * @param layout no setting changes it
+ */
+public record Config(
+    Optional<String> cluster,
+    Duration retention,
+    Duration maxHold,
+    Duration drain,
+    Optional<Auth> auth,
+    Optional<Identity> clientTls,
+    Optional<MutualTls> peerTls,
+    List<String> allowedOrigins,
+    List<String> allowedHosts,
+    List<Replica> replicas,
+    Layout layout) {
+
+  /** The addresses are unresolved, so that a name is looked up again on each reconnect. */
+  public record Replica(
+      ReplicaId id,
+      Region region,
+      InetSocketAddress client,
+      InetSocketAddress peer,
+      InetSocketAddress admin) {}
+
+  public record Auth(TokenKeys keys, Parties parties) {}
+
+  /** Who must have made a token, and for whom. A claim is not checked if its setting is absent. */
+  public record Parties(Optional<String> issuer, Optional<String> audience) {
+    public static final Parties ANY = new Parties(Optional.empty(), Optional.empty());
+  }
+
+  /** What tokens are checked against. */
+  public sealed interface TokenKeys {
+    record HmacSecret(KeyFile file) implements TokenKeys {
+      /** The secret's file and, while the secret is being replaced, {@code FILE.next}. */
+      public List<KeyFile> files() {
+        Path next = file.path.resolveSibling(file.path.getFileName() + ".next");
+        return Files.exists(next) ? List.of(file, new KeyFile(next, file.setting)) : List.of(file);
+      }
+    }
+
+    record PublicKeys(KeyFile file) implements TokenKeys {}
+
+    record Jwks(URI url) implements TokenKeys {}
+  }
+
+  /** A certificate chain and its private key. */
+  public record Identity(KeyFile cert, KeyFile key) {}
+
+  public record MutualTls(KeyFile ca, Identity identity) {}
+
+  /**
+   * A file that is opened only by the commands that need it.
+   *
+   * @param setting where the config names it, to start an error with
+   */
+  public record KeyFile(Path path, String setting) {
+    public ConfigException mistake(String cause) {
+      return new ConfigException(setting + ": " + path + ": " + cause);
+    }
+  }
+
+  /** Throws {@link ConfigException} for a file that is missing or wrong. */
+  public static Config load(Path file) {
+    return ConfigReader.read(Setting.load(file));
+  }
+
+  /** Builds a new one on each call. */
+  public Topology topology() {
+    var regions = new LinkedHashMap<Region, List<ReplicaId>>();
+    for (Replica replica : replicas) {
+      regions.computeIfAbsent(
+          replica.region(), region -> in(region).stream().map(Replica::id).toList());
+    }
+    return new Topology(regions, Topology.LANES_PER_HOME, layout);
+  }
+
+  /** For the training run, whose few replicas must do what those of a large region do. */
+  public Config with(Layout other) {
+    return new Config(
+        cluster,
+        retention,
+        maxHold,
+        drain,
+        auth,
+        clientTls,
+        peerTls,
+        allowedOrigins,
+        allowedHosts,
+        replicas,
+        other);
+  }
+
+  /**
+   * The same for files that say the same. It leaves out addresses and paths, which may rightly
+   * differ from one machine to the next.
+   */
+  public String id() {
+    var settings =
+        List.of(
+            cluster,
+            retention,
+            maxHold,
+            drain,
+            auth.map(on -> on.keys().getClass().getSimpleName() + " " + on.parties()),
+            clientTls.isPresent(),
+            peerTls.isPresent(),
+            allowedOrigins,
+            allowedHosts,
+            replicas.stream().map(replica -> replica.region() + "/" + replica.id()).toList());
+    return HexFormat.of().toHexDigits(settings.toString().hashCode());
+  }
+
+  public List<Replica> in(Region region) {
+    return replicas.stream().filter(replica -> replica.region().equals(region)).toList();
+  }
+
+  /** Throws {@link ConfigException} if the file has no such region. */
+  public Region region(String name) {
+    var names = topology().regions().stream().map(Region::name).toList();
+    if (names.contains(name)) return new Region(name);
+    throw new ConfigException(
+        "the config has no region " + name + "; " + Spelling.hint(name, names));
+  }
+
+  /** Throws {@link ConfigException} if the file has no such replica. */
+  public Replica replica(ReplicaId id) {
+    for (Replica replica : replicas) {
+      if (replica.id().equals(id)) return replica;
+    }
+    var ids = replicas.stream().map(replica -> replica.id().name()).toList();
+    throw new ConfigException(
+        "the config has no replica " + id + "; " + Spelling.hint(id.name(), ids));
+  }
+}

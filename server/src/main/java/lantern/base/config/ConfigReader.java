@@ -1,0 +1,166 @@
+package lantern.base.config;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import lantern.base.cluster.Layout;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.config.Config.Auth;
+import lantern.base.config.Config.Identity;
+import lantern.base.config.Config.KeyFile;
+import lantern.base.config.Config.MutualTls;
+import lantern.base.config.Config.Replica;
+import lantern.base.config.Config.TokenKeys;
+
+/** What each setting means, and its default. */
+final class ConfigReader {
+  private static final Duration RETENTION_MIN = Duration.ofSeconds(1);
+
+  private ConfigReader() {}
+
+  static Config read(Setting top) {
+    top.allowOnly(
+        "cluster",
+        "retention",
+        "max_hold",
+        "drain",
+        "auth",
+        "client_tls",
+        "peer_tls",
+        "allowed_origins",
+        "allowed_hosts",
+        "regions");
+    return new Config(
+        top.find("cluster").map(s -> s.as(Notation::name)),
+        top.find("retention").map(ConfigReader::retention).orElse(Duration.ofMinutes(10)),
+        top.find("max_hold").map(s -> s.as(Notation::duration)).orElse(Duration.ofMinutes(30)),
+        top.find("drain").map(s -> s.as(Notation::duration)).orElse(Duration.ofSeconds(20)),
+        unlessNone(top, "auth", "{hmac_secret_file: FILE}").map(ConfigReader::auth),
+        unlessNone(top, "client_tls", "{cert: FILE, key: FILE}").map(ConfigReader::clientTls),
+        unlessNone(top, "peer_tls", "{ca: FILE, cert: FILE, key: FILE}").map(ConfigReader::peerTls),
+        list(top, "allowed_origins", Notation::origin),
+        list(top, "allowed_hosts", Notation::hostName),
+        replicas(top.get("regions")),
+        Layout.DEFAULT);
+  }
+
+  private static Duration retention(Setting setting) {
+    Duration retention = setting.as(Notation::duration);
+    if (retention.compareTo(RETENTION_MIN) < 0) throw setting.mistake("must be at least 1s");
+    return retention;
+  }
+
+  /** Going without protection must be a choice, so these settings have no default. */
+  private static Optional<Setting> unlessNone(Setting top, String key, String example) {
+    String choices = example + ", or none to go without";
+    Setting setting =
+        top.find(key).orElseThrow(() -> top.mistake(key + " is missing; set it to " + choices));
+    if (setting.is("none")) return Optional.empty();
+    if (!setting.isMap()) throw setting.mistake("expected " + choices);
+    return Optional.of(setting);
+  }
+
+  private static Auth auth(Setting auth) {
+    auth.allowOnly("hmac_secret_file", "public_key_file", "jwks_url", "issuer", "audience");
+    List<TokenKeys> keys =
+        Stream.of(
+                auth.find("hmac_secret_file").map(s -> new TokenKeys.HmacSecret(keyFile(s))),
+                auth.find("public_key_file").map(s -> new TokenKeys.PublicKeys(keyFile(s))),
+                auth.find("jwks_url").map(s -> new TokenKeys.Jwks(s.as(Notation::keySetUrl))))
+            .<TokenKeys>flatMap(Optional::stream)
+            .toList();
+    if (keys.size() != 1) {
+      throw auth.mistake("needs exactly one of hmac_secret_file, public_key_file and jwks_url");
+    }
+    if (keys.getFirst() instanceof TokenKeys.Jwks) {
+      var missing =
+          Stream.of("issuer", "audience").filter(key -> auth.find(key).isEmpty()).toList();
+      if (!missing.isEmpty()) {
+        throw auth.mistake(
+            "jwks_url needs "
+                + String.join(" and ", missing)
+                + " too, since a key set may sign for strangers");
+      }
+    }
+    return new Auth(
+        keys.getFirst(),
+        new Config.Parties(
+            auth.find("issuer").map(Setting::text), auth.find("audience").map(Setting::text)));
+  }
+
+  private static Identity clientTls(Setting tls) {
+    tls.allowOnly("cert", "key");
+    return identity(tls);
+  }
+
+  private static MutualTls peerTls(Setting tls) {
+    tls.allowOnly("ca", "cert", "key");
+    return new MutualTls(keyFile(tls.get("ca")), identity(tls));
+  }
+
+  private static Identity identity(Setting tls) {
+    return new Identity(keyFile(tls.get("cert")), keyFile(tls.get("key")));
+  }
+
+  private static KeyFile keyFile(Setting setting) {
+    return new KeyFile(
+        setting.as(setting.file().toAbsolutePath()::resolveSibling), setting.where());
+  }
+
+  private static List<String> list(Setting top, String key, Function<String, String> parser) {
+    List<Setting> items = top.find(key).map(Setting::items).orElse(List.of());
+    return items.stream().map(item -> item.as(parser)).toList();
+  }
+
+  private static List<Replica> replicas(Setting regions) {
+    var replicas = new ArrayList<Replica>();
+    var taken = new HashMap<String, Setting>();
+    regions
+        .entries()
+        .forEach(
+            (name, list) -> {
+              var region = new Region(list.parse(name, Notation::name));
+              claim(taken, "the region " + name, list);
+              if (list.items().isEmpty()) throw list.mistake("needs at least one replica");
+              list.items().forEach(item -> replicas.add(replica(region, item, taken)));
+            });
+    if (replicas.isEmpty()) throw regions.mistake("needs at least one region");
+    if (regions.entries().size() > Topology.MAX_REGIONS) {
+      throw regions.mistake("may have at most " + Topology.MAX_REGIONS + " regions");
+    }
+    return List.copyOf(replicas);
+  }
+
+  private static Replica replica(Region region, Setting item, Map<String, Setting> taken) {
+    item.allowOnly("id", "client", "peer", "admin");
+    var id = new ReplicaId(item.get("id").as(Notation::name));
+    claim(taken, "the id " + id, item.get("id"));
+    return new Replica(
+        id,
+        region,
+        address(item.get("client"), taken),
+        address(item.get("peer"), taken),
+        address(item.get("admin"), taken));
+  }
+
+  private static InetSocketAddress address(Setting setting, Map<String, Setting> taken) {
+    InetSocketAddress address = setting.as(Notation::address);
+    claim(taken, "the address " + Notation.hostAndPort(address), setting);
+    return address;
+  }
+
+  /** Case is ignored, as it is by DNS, certificates and some file systems. */
+  private static void claim(Map<String, Setting> taken, String what, Setting by) {
+    Setting earlier = taken.putIfAbsent(what.toLowerCase(Locale.ROOT), by);
+    if (earlier != null) throw by.mistake(what + " is already used on line " + earlier.line());
+  }
+}

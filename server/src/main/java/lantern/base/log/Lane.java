@@ -1,0 +1,333 @@
+package lantern.base.log;
+
+import static lantern.base.cluster.Invariants.check;
+
+import java.util.List;
+import java.util.OptionalLong;
+import lantern.base.cluster.LaneId;
+import lantern.base.topic.Epoch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This replica's copy of a lane: it applies what commits, and lets go of what has expired. It alone
+ * writes the log. Others tell it what they have learnt, and it decides whether to drop the lane.
+ */
+public final class Lane {
+  private static final System.Logger LOG = System.getLogger(Lane.class.getName());
+  private static final int APPLY_BYTES_AT_A_TIME = 256 << 10;
+
+  /** Expired entries stay at least this long, so that a replay under way can finish. */
+  private static final long GRACE_MILLIS = 15_000;
+
+  /** Whether this replica holds the lane at all. It can only come to hold less while it runs. */
+  public enum Keeping {
+    /** A lane of its home, or of its column. */
+    OWN,
+    /** Another column's, from before the region had so many. It is copied until it is deleted. */
+    SURPLUS,
+    /** Another column's. It stays empty, so its index answers for no topic. */
+    NONE
+  }
+
+  /** All that the home had committed by a time lies at or before a position. */
+  private record Vouch(long throughPosition, long asOfNanos) {}
+
+  private final LaneId id;
+  private final LaneLog log;
+  private final LaneIndex index;
+  private OptionalLong asOfNanos = OptionalLong.empty();
+  private long asOfPosition;
+  private @Nullable Vouch latestVouch;
+
+  /** An earlier one whose entries are here, so that a lane which is never level still gains. */
+  private @Nullable Vouch awaitedVouch;
+
+  private Entry nextTrim = Entry.NONE;
+  private List<Entry> applying = List.of();
+  private long eventsApplied;
+  private boolean isInstalling;
+  private Keeping keeping = Keeping.OWN;
+
+  public Lane(LaneId id, LaneLog log, LaneIndex index) {
+    this.id = id;
+    this.log = log;
+    this.index = index;
+    clearIfHeadsAreLost();
+    recallCommit();
+  }
+
+  public LaneId id() {
+    return id;
+  }
+
+  public Keeping keeping() {
+    return keeping;
+  }
+
+  public boolean isKept() {
+    return keeping != Keeping.NONE;
+  }
+
+  /** Says, before the first turn, that the lane is another column's. */
+  public void disown() {
+    keeping = Keeping.SURPLUS;
+    if (log.last().position() == 0) letGo();
+  }
+
+  /** Deletes a surplus lane. The index goes first, or a replay would find its events expired. */
+  public void letGo() {
+    check(keeping == Keeping.SURPLUS, "only another column's lane is given up");
+    keeping = Keeping.NONE;
+    index.clear();
+    if (log.last().position() > 0) dropLog();
+  }
+
+  /** For reading. */
+  public LaneLog log() {
+    return log;
+  }
+
+  public LaneIndex index() {
+    return index;
+  }
+
+  /** The newest committed entry, or {@link Entry#NONE}. */
+  public Entry committed() {
+    return log.recent(log.committedThrough()).orElseThrow();
+  }
+
+  /**
+   * Whether a replica with nothing may be sent the entries from position 1. It shows each one to
+   * its subscribers as it comes, so none may be of a dead epoch. Otherwise it needs a snapshot.
+   *
+   * @param first the entry at position 1
+   */
+  public boolean mayBeCopiedFrom(Entry first) {
+    long committedThrough = log.committedThrough();
+    return committedThrough == 0
+        || (first.epoch().equals(committed().epoch())
+            && index.wholeAtPosition() <= committedThrough);
+  }
+
+  /** Takes an entry that another replica knows to be committed, and that follows ours. */
+  public void adopt(Entry entry) {
+    check(entry.follows(committed()), "a lane has no gaps");
+    put(entry);
+    log.commit(entry.position());
+  }
+
+  /** Stores an entry whose predecessor is here, in place of an uncommitted tail that differs. */
+  public void put(Entry entry) {
+    check(isKept(), "a lane that is not kept stays empty");
+    if (holds(entry)) return;
+    if (log.recent(entry.position()).isPresent()) log.truncateAfter(entry.position() - 1);
+    log.append(entry);
+  }
+
+  /**
+   * Returns whether {@link #install} may be called. Ask again on each turn, or call {@link
+   * #cancelInstall}. The log and the heads reach the disk at different times, and a crash between
+   * them loses both, so a voter first records that it may do without them.
+   */
+  public boolean prepareToInstall(Entry first) {
+    if (!isVoter() || holds(first) || first.position() <= log.committedThrough()) return true;
+    isInstalling = true;
+    var superseded = log.hardState().superseded();
+    if (!superseded.equals(log.hardState())) log.store(superseded);
+    return log.isHardStateSynced();
+  }
+
+  public void cancelInstall() {
+    isInstalling = false;
+  }
+
+  /** Whether the heads on disk and the log are enough to start from, as a vote needs. */
+  public boolean survivesRestart() {
+    return !isInstalling && index.durableThrough() >= log.firstPosition() - 1;
+  }
+
+  /** Replaces the lane with another replica's heads and the oldest entry that it holds. */
+  public void install(
+      LaneIndex.Import heads, long wholeAtPosition, Entry first, Entry configuration) {
+    check(isKept(), "a lane that is not kept stays empty");
+    isInstalling = false;
+    if (isVoter() && holds(first)) {
+      // It may have helped to commit that entry and those after it, so it keeps them.
+      log.commit(first.position());
+      return;
+    }
+    dropLog();
+    log.startAt(first, configuration);
+    heads.finish(first.position(), wholeAtPosition);
+  }
+
+  public void commit(long throughPosition) {
+    log.commit(throughPosition);
+  }
+
+  public void store(HardState hardState) {
+    log.store(hardState);
+  }
+
+  /** See {@link LaneLog#repair}. */
+  public void repair(Epoch history, List<Entry> entries) {
+    log.repair(history, entries);
+  }
+
+  /** Takes proof that what has committed here is not the home's history. */
+  public void yieldToOtherHistory() {
+    if (log.last().position() == 0) return;
+    if (isVoter()) log.store(log.hardState().suspect());
+    drop("it holds a history that the home does not");
+  }
+
+  /**
+   * Takes word that no replica of the home holds more than this one. If this is a copy that was
+   * never finished, the rest of it is then lost for good. Returns whether the lane was dropped.
+   */
+  public boolean dropIfUnfinished() {
+    if (index.wholeAtPosition() <= log.last().position()) return false;
+    log.store(log.hardState().suspect());
+    drop("no whole copy of it is left");
+    return true;
+  }
+
+  /**
+   * Takes word that another replica has trimmed its log through a position, so that damage there
+   * cannot be repaired. Returns whether the lane was dropped.
+   */
+  public boolean doWithout(long trimmedThrough) {
+    long damaged = log.damagedPosition().orElse(Long.MAX_VALUE);
+    if (damaged > trimmedThrough) return false;
+    if (index.appliedThrough() < damaged) {
+      drop("entries that it has yet to apply are damaged here, and trimmed elsewhere");
+      return true;
+    }
+    // Left to be trimmed later, they would hide further damage, and keep a run from being rebuilt.
+    long unneededThrough = Math.min(index.appliedThrough(), committed().expiredThrough());
+    if (damaged <= unneededThrough) log.trimBefore(Math.min(trimmedThrough, unneededThrough) + 1);
+    return false;
+  }
+
+  /** Notes that all the home had committed by {@code asOfNanos} lies at or before a position. */
+  public void vouch(long throughPosition, long asOfNanos) {
+    if (latestVouch != null) {
+      if (throughPosition > log.committedThrough()) return;
+      if (awaitedVouch == null && latestVouch.throughPosition <= throughPosition) {
+        awaitedVouch = latestVouch;
+      }
+    }
+    latestVouch = new Vouch(throughPosition, asOfNanos);
+  }
+
+  /** A local time such that all the home had committed before it has been applied here. */
+  public OptionalLong asOfNanos() {
+    // An index that has started over has applied less than it had.
+    return index.isWhole() ? asOfNanos : OptionalLong.empty();
+  }
+
+  /** All that the home had committed before {@link #asOfNanos} lies at or before this position. */
+  public long asOfPosition() {
+    return asOfPosition;
+  }
+
+  /** Subscribers can see all but the latest moment of what has committed. */
+  public boolean isApplied() {
+    return log.recent(index.appliedThrough()).isPresent()
+        && (index.isWhole() || log.committedThrough() == index.appliedThrough());
+  }
+
+  /** Since the process started. */
+  public long eventsApplied() {
+    return eventsApplied;
+  }
+
+  /** Has the index apply some committed entries. Returns whether more can be applied at once. */
+  public boolean apply() {
+    if (!isKept()) return false;
+    index.startOverIfUnfit();
+    clearIfHeadsAreLost();
+    noteApplied();
+    long from = index.appliedThrough() + 1;
+    boolean applied = false;
+    if (applying.isEmpty()
+        && !index.isApplying()
+        && from <= log.committedThrough()
+        && log.read(from, APPLY_BYTES_AT_A_TIME) instanceof LaneLog.Read.Entries(var entries)) {
+      applying = entries;
+      index.apply(entries);
+      applied = noteApplied();
+    }
+    if (awaitedVouch != null && redeem(awaitedVouch)) awaitedVouch = null;
+    if (latestVouch != null && redeem(latestVouch)) latestVouch = null;
+    return applied && index.appliedThrough() < log.committedThrough();
+  }
+
+  /** Moves {@link #asOfNanos} up if all that was vouched for is applied. Returns whether it is. */
+  private boolean redeem(Vouch vouch) {
+    if (index.appliedThrough() < vouch.throughPosition || !index.isWhole()) return false;
+    asOfPosition = Math.max(asOfPosition, vouch.throughPosition);
+    asOfNanos = OptionalLong.of(Math.max(vouch.asOfNanos, asOfNanos.orElse(vouch.asOfNanos)));
+    return true;
+  }
+
+  private boolean noteApplied() {
+    if (applying.isEmpty() || index.isApplying()) return false;
+    for (var entry : applying) {
+      if (entry.position() > index.appliedThrough()) break;
+      eventsApplied += entry.eventCount();
+      trim(entry);
+    }
+    applying = List.of();
+    return true;
+  }
+
+  /**
+   * A restart may forget the last commits, but the heads reflect only committed entries. Until the
+   * log has committed as far, it could give nobody the snapshot that a majority may need.
+   */
+  private void recallCommit() {
+    if (index.wholeAtPosition() <= log.committedThrough()) return;
+    var mark = index.loadedMark();
+    if (log.recent(mark.position()).filter(it -> it.logId().equals(mark)).isPresent()) {
+      log.commit(mark.position());
+    }
+  }
+
+  private void clearIfHeadsAreLost() {
+    if (index.appliedThrough() < log.firstPosition() - 1) drop("its topics' numbers are lost");
+  }
+
+  /** Only the lanes of this replica's own home have a hard state. */
+  private boolean isVoter() {
+    return !log.hardState().equals(HardState.NONE);
+  }
+
+  private boolean holds(Entry entry) {
+    return log.recent(entry.position()).filter(it -> it.chain() == entry.chain()).isPresent();
+  }
+
+  /** A voter that drops entries is no better than one with a new disk, so it must join again. */
+  private void drop(String why) {
+    LOG.log(System.Logger.Level.WARNING, "lane {0} starts over: {1}", id, why);
+    if (isVoter()) log.store(log.hardState().emptied());
+    dropLog();
+    index.clear();
+  }
+
+  private void trim(Entry applied) {
+    if (applied.clockMillis() - nextTrim.clockMillis() < GRACE_MILLIS) return;
+    log.trimBefore(Math.min(nextTrim.expiredThrough(), index.durableThrough()));
+    nextTrim = applied;
+  }
+
+  private void dropLog() {
+    log.clear();
+    applying = List.of();
+    nextTrim = Entry.NONE;
+    asOfPosition = 0;
+    asOfNanos = OptionalLong.empty();
+    latestVouch = null;
+    awaitedVouch = null;
+  }
+}

@@ -1,0 +1,132 @@
+package lantern.base.log;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import lantern.base.meter.Usage;
+import lantern.base.topic.KeyDigest;
+import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one lane's committed entries add up to: each topic's last number and, in the home, the
+ * recent keys. The core thread calls it, and never waits for a disk or for bulk work: that is done
+ * by workers, which wake the core afterwards.
+ */
+public interface LaneIndex {
+  /** The last position that subscribers can see; never past the log's committed position. */
+  long appliedThrough();
+
+  /** Starts applying the committed entries that come next. It may stop short of the last. */
+  void apply(List<Entry> entries);
+
+  /** While true, {@link #apply} takes no more. */
+  boolean isApplying();
+
+  /** False while the heads are ahead of the applied entries, or lack those that were trimmed. */
+  default boolean isWhole() {
+    return appliedThrough() >= wholeAtPosition();
+  }
+
+  /**
+   * The heads may reflect entries through here, so the lane is known to have committed that far.
+   */
+  long wholeAtPosition();
+
+  /** The newest entry that the heads reflected when they were loaded, or position 0. */
+  LogId loadedMark();
+
+  /** A restart needs no entry through this position to rebuild the heads. */
+  long durableThrough();
+
+  /**
+   * Has a worker number and encode a batch. Call it with nothing else being prepared or applied.
+   */
+  <T> Prepared<T> prepare(Supplier<T> work);
+
+  /** The work that a worker has yet to finish preparing, if any. */
+  Optional<Prepared<?>> preparing();
+
+  /** How many workers prepare the batches of all the lanes. */
+  int workers();
+
+  /** Work that was done from the heads and keys as they stood. */
+  interface Prepared<T> {
+    boolean isDone();
+
+    /** Once it is done. Empty if the heads, the keys or the epoch have changed since. */
+    Optional<T> result();
+  }
+
+  /**
+   * A topic's last number, or 0. For work being prepared, since it may wait for the disk.
+   *
+   * @throws java.io.UncheckedIOException if the disk cannot say
+   */
+  long lastSeq(Topic topic);
+
+  /** The number stored under this key, if it is still remembered. Only in the lane's home. */
+  OptionalLong seqOfKey(KeyDigest key);
+
+  /** Says what is about to be looked up, so that the CPU's cache misses overlap. */
+  void prefetch(List<Topic> topics, List<KeyDigest> keys);
+
+  /** The keys that the replica remembers, in all lanes. */
+  Usage keys();
+
+  /** The heads that the replica has in memory, in all lanes. */
+  Usage topics();
+
+  /** An event that has been given its number. With no data it is a reset, which may skip some. */
+  record Numbered(Topic topic, long seq, @Nullable KeyDigest key, byte[] data) {
+    public boolean isReset() {
+      return data.length == 0;
+    }
+  }
+
+  /** A batch's body, for work being prepared. It is smallest with each topic's events together. */
+  byte[] encode(List<Numbered> events);
+
+  /**
+   * Starts copying the heads for a replica that needs entries which were trimmed. Entries may be
+   * applied meanwhile: every topic is copied as of some moment between the start and the end.
+   */
+  Export export();
+
+  /** A copy of the heads, in pieces. */
+  interface Export {
+    /** False while the next piece is being read, so that {@link #next} would wait for it. */
+    boolean isReady();
+
+    /** The next piece, of at most 256 KiB, or empty at the end. */
+    Optional<byte[]> next();
+  }
+
+  /** Starts taking another replica's export. An import that is never finished has no effect. */
+  Import startImport();
+
+  /** The receiving end of an export. */
+  interface Import {
+    /** False while earlier pieces wait for the disk, so that the sender should pause. */
+    boolean hasRoom();
+
+    /** False if the piece is malformed, or came long after there was room. */
+    boolean add(byte[] piece);
+
+    /**
+     * Replaces all that the index held. The next entry applied is {@code firstPosition}, and the
+     * index is whole again at {@code wholeAtPosition}, the exporter's position at its end.
+     */
+    void finish(long firstPosition, long wholeAtPosition);
+  }
+
+  /**
+   * Forgets everything if a worker has found the index damaged, or of another history. Its applied
+   * position goes back only here, in {@link #clear} and in {@link Import#finish}.
+   */
+  void startOverIfUnfit();
+
+  /** Forgets everything. The next entry applied is position 1. */
+  void clear();
+}

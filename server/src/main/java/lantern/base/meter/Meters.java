@@ -1,0 +1,39 @@
+package lantern.base.meter;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+
+/** The meters of one process. Its parts write to them, and the admin port reads them. */
+public final class Meters {
+  /** All of them at one moment. */
+  public record Snapshot(
+      List<Usage> limits,
+      List<Refusals.Refused> refused,
+      Histogram.Snapshot acknowledgement,
+      Histogram.Snapshot delivery) {}
+
+  public final Refusals refusals = new Refusals();
+
+  /** From reading a publish to its acknowledgement, for each event. */
+  public final Histogram acknowledgement = new Histogram();
+
+  /** From an event's arrival in this process to its write to a live subscriber's socket. */
+  public final Histogram delivery = new Histogram();
+
+  private final Queue<Supplier<Usage>> limits = new ConcurrentLinkedQueue<>();
+
+  /** Registers a limit, once, at the start. It is read from another thread. */
+  public void watch(Supplier<Usage> limit) {
+    limits.add(limit);
+  }
+
+  public Snapshot snapshot(long nowNanos) {
+    return new Snapshot(
+        limits.stream().map(Supplier::get).toList(),
+        refusals.recent(nowNanos),
+        acknowledgement.snapshot(),
+        delivery.snapshot());
+  }
+}

@@ -1,0 +1,147 @@
+package lantern.base.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import lantern.base.cluster.ReplicaId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one connection to each neighbour, for several {@link Channel}s. A silent one is replaced,
+ * since TCP's back-off outlasts a fault. The lower id dials first. The higher one dials if that
+ * brings nothing, since the lower may hold a stale address for it.
+ */
+public final class Mesh implements Endpoint {
+  private static final long TEND_NANOS = MILLISECONDS.toNanos(100);
+  private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(450);
+  private static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(1500);
+  private static final long HIGHER_WAITS_NANOS = MILLISECONDS.toNanos(600);
+
+  /** Sent by the dialler, so that the other end learns of the link. Channels count from 1. */
+  private static final byte[] HELLO = {0};
+
+  private static final class Slot {
+    @Nullable Link link;
+    boolean isOwnDial;
+    boolean greeted;
+    long dialAtNanos;
+  }
+
+  private final ReplicaId self;
+  private final Network network;
+  private final Service service;
+  private final LongUnaryOperator graceNanos;
+  private final Map<ReplicaId, Slot> slots = new LinkedHashMap<>();
+  private final List<Channel> channels = new ArrayList<>();
+  private boolean isDialling;
+  private long tendAtNanos;
+
+  /**
+   * @param graceNanos given the time, how much longer than usual a silence must be to count
+   */
+  public Mesh(
+      ReplicaId self,
+      List<ReplicaId> neighbours,
+      Network network,
+      Service service,
+      LongUnaryOperator graceNanos,
+      long nowNanos) {
+    this.self = self;
+    this.network = network;
+    this.service = service;
+    this.graceNanos = graceNanos;
+    this.tendAtNanos = nowNanos;
+    for (var id : neighbours) {
+      var slot = new Slot();
+      slot.dialAtNanos = nowNanos + waitNanos(id);
+      slots.put(id, slot);
+    }
+  }
+
+  /** Call it before any turn. The order of the calls is part of the peer format. */
+  public Channel openChannel() {
+    channels.add(new Channel(channels.size() + 1));
+    return channels.getLast();
+  }
+
+  @Override
+  public void receive(Link link, WireReader in, long nowNanos) {
+    var slot = slots.get(link.peer());
+    int tag = in.kind(channels.size() + 1);
+    if (slot != null && tag == 0) accept(slot, link, nowNanos);
+    else if (slot == null || !link.equals(slot.link)) link.close();
+    else channels.get(tag - 1).receive(link.peer(), in, nowNanos);
+  }
+
+  @Override
+  public long turn(long nowNanos) {
+    if (nowNanos >= tendAtNanos) {
+      tendAtNanos = (Math.floorDiv(nowNanos, TEND_NANOS) + 1) * TEND_NANOS;
+      long giveUpNanos = GIVE_UP_NANOS + graceNanos.applyAsLong(nowNanos);
+      slots.forEach((id, slot) -> tend(id, slot, giveUpNanos, nowNanos));
+    }
+    if (isDialling) greet(nowNanos);
+    return tendAtNanos;
+  }
+
+  /** When two dials cross, both ends keep the lower id's. */
+  private void accept(Slot slot, Link link, long nowNanos) {
+    var held = slot.link;
+    if (held != null && !held.equals(link)) {
+      boolean works =
+          slot.greeted && held.isUp() && held.silenceNanos(nowNanos) < HIGHER_WAITS_NANOS;
+      if (works && slot.isOwnDial && self.compareTo(link.peer()) < 0) {
+        link.close();
+        return;
+      }
+      held.close();
+    }
+    slot.isOwnDial = false;
+    connect(slot, link);
+  }
+
+  private void tend(ReplicaId id, Slot slot, long giveUpNanos, long nowNanos) {
+    var link = slot.link;
+    if (link != null && link.silenceNanos(nowNanos) > giveUpNanos) link.close();
+    if (link != null && link.isClosed()) {
+      slot.link = null;
+      slot.greeted = false;
+      slot.dialAtNanos = nowNanos + waitNanos(id);
+    }
+    if (slot.link != null) {
+      slot.link.keepAlive(KEEP_ALIVE_NANOS, nowNanos);
+    } else if (nowNanos >= slot.dialAtNanos) {
+      slot.link = network.dial(id, service);
+      slot.isOwnDial = true;
+      isDialling = true;
+    }
+  }
+
+  private void greet(long nowNanos) {
+    isDialling = false;
+    for (var slot : slots.values()) {
+      var link = slot.link;
+      if (link == null || slot.greeted || link.isClosed()) continue;
+      if (link.isUp()) {
+        link.send(HELLO, nowNanos);
+        connect(slot, link);
+      } else {
+        isDialling = true;
+      }
+    }
+  }
+
+  private void connect(Slot slot, Link link) {
+    slot.link = link;
+    slot.greeted = true;
+    channels.forEach(channel -> channel.connected(link));
+  }
+
+  private long waitNanos(ReplicaId id) {
+    return self.compareTo(id) < 0 ? 0 : HIGHER_WAITS_NANOS;
+  }
+}

@@ -1,0 +1,19 @@
+package lantern.base.peer;
+
+/**
+ * The part of a replica that a link talks to. The order is part of the peer format, so a new one
+ * goes last. A peer that does not know it closes that link alone.
+ */
+public enum Service {
+  /** Heartbeats and consensus, inside a region. */
+  CONTROL,
+  /** Publishes and copies of lanes, inside a region. */
+  BULK,
+  RELAY,
+
+  /** What a home that recovers asks of the other regions. */
+  RECOVERY,
+
+  /** The only one that a gateway may use, and served apart from the others. */
+  GATEWAY
+}

@@ -1,0 +1,118 @@
+package lantern.base.topic;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A valid topic name, {@code <home>/<path>}, and the 128-bit digest that stands for it in tables.
+ */
+public final class Topic {
+  public static final int MAX_BYTES = 255;
+
+  /** What to tell a user whose name was refused. */
+  public static final String RULE =
+      "a topic is <home>/<path>: at most 255 bytes of UTF-8, with no control character, * or empty"
+          + " segment";
+
+  /** Lets topics share their home's object. Threads may race for a slot, and do no harm. */
+  private static final @Nullable Region[] HOMES = new Region[64];
+
+  /** Likewise, so that comparing two topics' projects seldom reads more than the references. */
+  private static final @Nullable String[] PROJECTS = new String[256];
+
+  private final String name;
+  private final Region home;
+  private final long digestHigh;
+  private final long digestLow;
+
+  /** Made when first asked for. Threads may race for it, and do no harm. */
+  private @Nullable String project;
+
+  private Topic(String name, byte[] utf8) {
+    this.name = name;
+    this.home = shared(name.substring(0, name.indexOf('/')));
+    var digest = Sha256.of(utf8);
+    this.digestHigh = digest.getLong();
+    this.digestLow = digest.getLong();
+  }
+
+  /** Empty if the name breaks {@link #RULE}. The home need not exist. */
+  public static Optional<Topic> parse(String name) {
+    if (name.length() > MAX_BYTES || name.indexOf('/') < 0) return Optional.empty();
+    int previous = '/';
+    for (int i = 0; i < name.length(); i += Character.charCount(previous)) {
+      int next = name.codePointAt(i);
+      boolean halfOfAPair = next >= Character.MIN_SURROGATE && next <= Character.MAX_SURROGATE;
+      boolean emptySegment = next == '/' && previous == '/';
+      if (Character.isISOControl(next) || next == '*' || halfOfAPair || emptySegment) {
+        return Optional.empty();
+      }
+      previous = next;
+    }
+    byte[] utf8 = name.getBytes(UTF_8);
+    if (previous == '/' || utf8.length > MAX_BYTES) return Optional.empty();
+    return Optional.of(new Topic(name, utf8));
+  }
+
+  private static Region shared(String home) {
+    int slot = Math.floorMod(home.hashCode(), HOMES.length);
+    Region known = HOMES[slot];
+    if (known == null || !known.name().equals(home)) HOMES[slot] = known = new Region(home);
+    return known;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Region home() {
+    return home;
+  }
+
+  /** The first two segments. */
+  public String project() {
+    String known = project;
+    if (known != null) return known;
+    int end = name.indexOf('/', home.name().length() + 1);
+    String own = end < 0 ? name : name.substring(0, end);
+    int slot = Math.floorMod(own.hashCode(), PROJECTS.length);
+    known = PROJECTS[slot];
+    if (known == null || !known.equals(own)) PROJECTS[slot] = known = own;
+    project = known;
+    return known;
+  }
+
+  public LaneId lane(Topology topology) {
+    return new LaneId(home, (int) ((digestLow >>> 32) % topology.lanesPerHome()));
+  }
+
+  public long digestHigh() {
+    return digestHigh;
+  }
+
+  public long digestLow() {
+    return digestLow;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Topic topic
+        && digestHigh == topic.digestHigh
+        && digestLow == topic.digestLow;
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) digestHigh;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,5 +1,0 @@
-/**
- * Gateways with no client port, whose viewers are only cursors. One machine holds dozens, so that a
- * replica can be timed under a million viewers. Their links to the replicas are a real gateway's.
- */
-package lantern.bench.light;

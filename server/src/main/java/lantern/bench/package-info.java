@@ -1,6 +1,0 @@
-/**
- * {@code ./lantern bench}: an open-loop load generator that checks every delivery. One {@link
- * lantern.bench.Leader} keeps the time and merges the results of any number of {@link
- * lantern.bench.Worker} processes. It sees a cluster only through the client API.
- */
-package lantern.bench;

@@ -1,2 +1,0 @@
-/** The {@code lantern} command and the subcommands for running and operating a cluster. */
-package lantern.cli;

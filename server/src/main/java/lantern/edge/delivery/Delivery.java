@@ -1,0 +1,199 @@
+package lantern.edge.delivery;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Freshness;
+import lantern.base.topic.Topics;
+
+/**
+ * Gives the sessions of one thread their turns.
+ *
+ * <p>A session's frames are chosen only when its turn comes. So the busier the thread, the longer
+ * the line, and the more frames share each write: load lowers the cost of a delivery.
+ */
+public final class Delivery {
+  /** The longest that the owner may go without calling {@link #work}. */
+  public static final Duration TICK = Duration.ofMillis(100);
+
+  /**
+   * A cursor is judged as of the moment that it is read from its socket. Events outlive retention
+   * by this much, for one that lay unread there.
+   */
+  public static final Duration JUDGES_WITHIN = Duration.ofMillis(1500);
+
+  private static final int TICKS_PER_REVIEW = 5;
+  private static final int SAMPLE_EACH_ROUND = 6;
+
+  final Counts counts = new Counts();
+
+  final Feeds feeds;
+
+  /** For each session, its subscriptions that have something to send. */
+  final Chains<Subscription> due = new Chains<>();
+
+  // Sessions that replay many topics at once have a budget apart, so that nobody waits for them.
+  final Replays narrowReplays;
+  final Replays broadReplays;
+
+  /** A subscription whose cursor came past the replica's head, and perhaps past the home's. */
+  private record Ahead(Subscription subscription, Cursor presented) {}
+
+  private final List<Ahead> ahead = new ArrayList<>();
+
+  private final List<Subscription> postponed = new ArrayList<>();
+
+  /** How long the last event that was sent from a tail had waited there. */
+  private long liveWaitNanos;
+
+  /** One round is reviewed each tick. A session stays in its round, so its reviews keep time. */
+  private final List<Bag<Session>> rounds =
+      Stream.generate(Bag<Session>::new).limit(TICKS_PER_REVIEW).toList();
+
+  private final Topics topics;
+  private final Inbox inbox;
+  private final Tails tails;
+  private final Lines lines;
+  private long nowNanos;
+  private long nextTickNanos;
+  private int ticks;
+  private volatile OptionalLong mostServedAsOfNanos = OptionalLong.empty();
+
+  /**
+   * @param tailsBytes recent events kept for sessions that await a turn; the rest are read again
+   * @param wake asks, from any thread, for a call to {@link #work} soon. It must not make the call
+   *     itself.
+   */
+  public Delivery(
+      Topics topics, Freshness freshness, long tailsBytes, Runnable wake, long nowNanos) {
+    this.topics = topics;
+    this.lines = new Lines(counts, wake);
+    this.inbox = new Inbox(wake);
+    this.tails = new Tails(tailsBytes);
+    this.feeds = new Feeds(topics, freshness, inbox, tails);
+    // Pages overlap and share their events, so they take less memory than they count for.
+    this.narrowReplays = new Replays(topics, inbox, 3 * tailsBytes);
+    this.broadReplays = new Replays(topics, inbox, tailsBytes);
+    this.nowNanos = nowNanos;
+    this.nextTickNanos = nowNanos;
+  }
+
+  public Session open(Outlet outlet, long nowNanos) {
+    var round = Collections.min(rounds, Comparator.comparingInt(Bag::size));
+    var session = new Session(this, round, outlet, nowNanos);
+    round.add(session);
+    return session;
+  }
+
+  /** Does a bounded amount of work, and returns whether more is waiting. */
+  public boolean work(long nowNanos) {
+    // If the clock has leapt, standings seem to have leapt with it until the home is heard again.
+    if (nowNanos - this.nowNanos > Certainty.SLACK_NANOS)
+      ahead.forEach(one -> one.subscription.presentAgain(nowNanos));
+    this.nowNanos = nowNanos;
+    if (nowNanos - nextTickNanos >= 0) tick();
+    else takeNews();
+    int others = lines.giveTurns(nowNanos);
+    feeds.setBusy(lines.hasLive() && tails.isStrained(liveWaitNanos));
+    tails.fitBudget(nowNanos);
+    narrowReplays.start(others);
+    broadReplays.start(others);
+    return !lines.areEmpty()
+        || lines.linger.hasDue(nowNanos)
+        || narrowReplays.canStart()
+        || broadReplays.canStart();
+  }
+
+  /**
+   * Lets live events wait for others to share their write.
+   *
+   * @param maxNanos by when they should all have been sent; 0 for no wait
+   * @param turnNanos about how long one write takes
+   */
+  public void setLinger(long maxNanos, long turnNanos) {
+    lines.linger.set(maxNanos, turnNanos);
+  }
+
+  /** If so, the owner must call {@link #work} again within milliseconds. */
+  public boolean isLingering() {
+    return !lines.linger.isEmpty();
+  }
+
+  /** How many turns sessions with only live events have had since the last call. */
+  public long takeLiveTurns() {
+    return lines.takeLiveTurns();
+  }
+
+  /** A moment before which nine sessions in ten lack nothing, by a sample. Safe on any thread. */
+  public OptionalLong mostServedAsOfNanos() {
+    return mostServedAsOfNanos;
+  }
+
+  public Tally tally() {
+    return counts.tally();
+  }
+
+  long nowNanos() {
+    return nowNanos;
+  }
+
+  /** See {@link Lines#add}. */
+  void enqueue(Session session, boolean mayLinger) {
+    lines.add(session, mayLinger, nowNanos);
+  }
+
+  /** For a read that brought nothing: asking again at once would only spin. */
+  void postpone(Subscription subscription) {
+    postponed.add(subscription);
+  }
+
+  /** For a cursor that is past this replica's head. */
+  void judgeLater(Subscription subscription, Cursor presented) {
+    ahead.add(new Ahead(subscription, presented));
+  }
+
+  /** Returns how long a frame that is being sent from a tail has waited there. */
+  long noteLiveWait(Frame.Published frame) {
+    liveWaitNanos = nowNanos - frame.arrivedNanos;
+    return liveWaitNanos;
+  }
+
+  private void takeNews() {
+    inbox.drain(nowNanos);
+    feeds.announce();
+  }
+
+  private void tick() {
+    // Keeps to the grid, so that an owner who calls once a tick, a little early or late, misses
+    // none.
+    nextTickNanos += ((nowNanos - nextTickNanos) / TICK.toNanos() + 1) * TICK.toNanos();
+    boolean idle = lines.areEmpty() && !isLingering();
+    if (idle || ticks == 0) tails.age(idle, liveWaitNanos, nowNanos);
+    boolean badNews = feeds.refreshHomes(this::takeNews, nowNanos);
+    postponed.forEach(Subscription::retry);
+    postponed.clear();
+    ahead.removeIf(one -> one.subscription.judgeAhead(one.presented, topics));
+    ticks = (ticks + 1) % TICKS_PER_REVIEW;
+    // Good news waits for its round, so a lag that hovers at the limit cannot flood the sockets.
+    for (var round : badNews ? rounds : List.of(rounds.get(ticks))) {
+      for (int i = 0; i < round.size(); i++) round.get(i).review(nowNanos);
+    }
+    sampleLag();
+  }
+
+  private void sampleLag() {
+    long[] sample =
+        rounds.stream()
+            .flatMap(round -> round.spread(SAMPLE_EACH_ROUND))
+            .flatMapToLong(session -> session.servedAsOfNanos().stream())
+            .sorted()
+            .toArray();
+    mostServedAsOfNanos =
+        sample.length == 0 ? OptionalLong.empty() : OptionalLong.of(sample[sample.length / 10]);
+  }
+}

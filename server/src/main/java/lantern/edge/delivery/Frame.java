@@ -1,0 +1,81 @@
+package lantern.edge.delivery;
+
+import java.util.OptionalLong;
+import java.util.function.Function;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Event;
+import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
+
+/** What a subscriber is sent, whatever the transport. */
+public sealed interface Frame {
+  /** The next event follows {@code at}, and the replay ends at {@code head}. */
+  record Subscribed(Topic topic, Cursor at, long head) implements Frame {}
+
+  /** Events were missed for good. The next one follows {@code at}. */
+  record Reset(Topic topic, Cursor at, Reason reason) implements Frame {}
+
+  record Unsubscribed(String topic) implements Frame {
+    /** Every page unsubscribes from no topic every few seconds, to prove that it keeps up. */
+    public static final Unsubscribed ROUND_TRIP = new Unsubscribed("");
+  }
+
+  record Status(Region home, State state, OptionalLong lagMillis) implements Frame {}
+
+  record Failure(ErrorCode code, String message, @Nullable String topic) implements Frame {}
+
+  record Authed(OptionalLong expiresInMillis) implements Frame {}
+
+  record Ping() implements Frame {}
+
+  /**
+   * One event, which its subscribers share. It repeats what a write needs of the event, because by
+   * then each object on the way is a cache miss.
+   */
+  final class Published implements Frame {
+    private final Feed feed;
+    private final long seq;
+    private final byte[] data;
+    final long arrivedNanos;
+
+    Published(Feed feed, Event event, long arrivedNanos) {
+      this.feed = feed;
+      this.seq = event.seq();
+      this.data = event.data();
+      this.arrivedNanos = arrivedNanos;
+    }
+
+    public Topic topic() {
+      return feed.topic;
+    }
+
+    public long seq() {
+      return seq;
+    }
+
+    public byte[] data() {
+      return data;
+    }
+
+    /** The text that starts every event of its topic, encoded for the first subscriber to ask. */
+    public byte[] opening(Function<Topic, byte[]> encoder) {
+      if (feed.opening == null) feed.opening = encoder.apply(feed.topic);
+      return feed.opening;
+    }
+  }
+
+  /** Why a cursor was reset. */
+  enum Reason {
+    EXPIRED,
+    UNKNOWN_CURSOR,
+    REQUESTED
+  }
+
+  /** How well a connection is keeping up with a home. */
+  enum State {
+    LIVE,
+    LAGGING,
+    CUT_OFF
+  }
+}

@@ -1,0 +1,33 @@
+package lantern.edge.delivery;
+
+import lantern.base.topic.Topic;
+
+/** Where one session's frames go. A turn is any number of sends and then one flush. */
+public interface Outlet {
+  /** Whether this turn's write should take another frame. True at the start of every turn. */
+  boolean hasRoom();
+
+  /**
+   * As {@link #hasRoom}, for an event. A large one may be refused first in a turn, and the flush
+   * then fails.
+   */
+  default boolean hasRoomFor(byte[] data) {
+    return hasRoom();
+  }
+
+  /** Always accepts the frame, room or not. */
+  void send(Frame frame);
+
+  /** False if some bytes had to wait: the session then has no turn until {@link Session#resume}. */
+  boolean flush();
+
+  /** False if there is no room for this client to have another subscription. */
+  default boolean tryTakeSubscription(Topic topic) {
+    return true;
+  }
+
+  default void giveBackSubscription(Topic topic) {}
+
+  /** For metrics: that many live events were sent, of which the first had waited so long. */
+  default void timeLiveEvents(long waitedNanos, long events) {}
+}

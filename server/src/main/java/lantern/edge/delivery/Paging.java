@@ -1,0 +1,141 @@
+package lantern.edge.delivery;
+
+import java.util.ArrayDeque;
+import lantern.base.topic.Topics;
+import org.jspecify.annotations.Nullable;
+
+/** One session's reads of the log: which subscriptions want a page, and how many may have one. */
+final class Paging {
+  private static final int FIRST_WINDOW = 32;
+
+  private final Session session;
+  private final Delivery delivery;
+
+  // Whose budget its pages count against. These change only while it has none.
+  private Replays replays;
+  private String project = "";
+
+  /** Absent while empty, as it is on nearly every connection. */
+  private @Nullable ArrayDeque<Subscription> wanting;
+
+  /** Pages asked for and not yet sent or dropped. */
+  private int pages;
+
+  /** Of those, the ones that have yet to come. */
+  private int onTheWay;
+
+  /** The most pages. It grows while the client keeps up, and shrinks when it is found stalled. */
+  private int window = FIRST_WINDOW;
+
+  // Of the pages that have come. See Replays.count.
+  private int heldBytes;
+  private int heldLongBytes;
+  private boolean isParked;
+
+  private boolean isInLine;
+
+  Paging(Session session, Delivery delivery) {
+    this.session = session;
+    this.delivery = delivery;
+    this.replays = delivery.narrowReplays;
+  }
+
+  boolean isIdle() {
+    return wanting == null && pages == 0;
+  }
+
+  boolean hasPages() {
+    return pages > 0;
+  }
+
+  boolean hasPagesOnTheWay() {
+    return onTheWay > 0;
+  }
+
+  void want(Subscription subscription) {
+    if (wanting == null) wanting = new ArrayDeque<>(8);
+    wanting.addLast(subscription);
+    joinLine();
+  }
+
+  private void joinLine() {
+    if (isInLine || wanting == null || !session.canSend()) return;
+    isInLine = true;
+    if (pages == 0) project = session.project();
+    replays.enqueue(project, this);
+  }
+
+  void startReads() {
+    isInLine = false;
+    if (wanting == null) return;
+    boolean isBroad = wanting.size() + pages > FIRST_WINDOW;
+    Replays fitting = isBroad ? delivery.broadReplays : delivery.narrowReplays;
+    if (pages == 0 && !fitting.equals(replays)) {
+      replays = fitting;
+      joinLine();
+      return;
+    }
+    if (isBroad && !fitting.equals(replays)) return; // It moves once its pages are sent.
+    while (wanting != null && pages < window && session.canSend()) {
+      Subscription subscription = wanting.removeFirst();
+      if (wanting.isEmpty()) wanting = null;
+      read(subscription);
+    }
+  }
+
+  /** Counts a page that has come. False if it had better be read again later. */
+  boolean hold(Topics.Page page) {
+    if (--onTheWay == 0) session.sendWhatIsDue();
+    boolean hasRoom = replays.hasRoom(project, isParked);
+    count(page, 1);
+    return hasRoom;
+  }
+
+  void release(Topics.Page page) {
+    pages--;
+    count(page, -1);
+    joinLine();
+  }
+
+  /** The session's socket is full. False if its pages had better be dropped. */
+  boolean park() {
+    boolean hasRoom = heldBytes == 0 || replays.hasRoom(project, true);
+    setParked(true);
+    return hasRoom;
+  }
+
+  void unpark() {
+    setParked(false);
+    joinLine();
+  }
+
+  void noteKeepingUp() {
+    if (wanting != null) window = Math.min(Session.MAX_TOPICS, window + 1);
+  }
+
+  void noteStalled() {
+    window = 1;
+  }
+
+  private void read(Subscription subscription) {
+    Topics.Read read = subscription.nextRead();
+    if (read == null) return;
+    pages++;
+    onTheWay++;
+    replays.read(subscription, read);
+  }
+
+  private void count(Topics.Page page, int sign) {
+    int bytes = Math.toIntExact(page.heapBytes());
+    int longBytes = bytes < Subscription.PAGE_MIN_BYTES ? 0 : bytes;
+    heldBytes += sign * bytes;
+    heldLongBytes += sign * longBytes;
+    replays.count(project, sign * (long) bytes, sign * (long) longBytes, isParked);
+  }
+
+  private void setParked(boolean parked) {
+    replays.count(project, -heldBytes, -heldLongBytes, isParked);
+    isParked = parked;
+    replays.count(project, heldBytes, heldLongBytes, isParked);
+  }
+}

@@ -1,0 +1,336 @@
+package lantern.edge.delivery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import lantern.base.topic.Topic;
+import lantern.base.topic.Topics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's turns. Nothing is sent when it is asked for: the session waits for its turn, and
+ * then all that it has to say shares one write.
+ */
+public final class Session extends Bag.Member {
+  public static final int MAX_TOPICS = 1000;
+
+  public static final int MAX_HEARTBEAT_SECONDS = 25;
+
+  /** Reviews come every half second, so a ping goes at the one that is nearest to its time. */
+  private static final long PING_EARLY_MILLIS = 450;
+
+  /** Whether frames can leave. */
+  private enum Flow {
+    OPEN,
+    /** The outlet holds bytes, so there is no turn until {@link Session#resume}. */
+    BLOCKED,
+    CLOSED
+  }
+
+  /** Why a subscription has something to send, which decides how soon its session has a turn. */
+  enum Cause {
+    /** It was at its head until now. The turn may linger, for more events to share its write. */
+    NEWS,
+    /** It has a page, or more than fitted its last turn. */
+    BACKLOG,
+    /**
+     * It has all of a short replay. That waits for the session's other pages, for any other reason
+     * to write, or for the next review.
+     */
+    SHORT_REPLAY
+  }
+
+  final Paging paging;
+
+  /** Subscriptions that are short of their heads. */
+  int behind;
+
+  // For the lines alone.
+  boolean isInLiveLine;
+  boolean isCatchingUp;
+  long liveSinceNanos;
+
+  private final Delivery delivery;
+  private final Bag<Session> round;
+  private final Outlet outlet;
+  private final Requests requests = new Requests();
+  private final Statuses statuses = new Statuses();
+  private final Subscriptions subscriptions;
+
+  /** The subscriptions that have something to send, as a chain in {@link Delivery#due}. */
+  private int due = Chains.EMPTY;
+
+  /** Whose turn its reads take. Sessions of no known user each count as one. */
+  private Object user = this;
+
+  /** Whose turn it takes while catching up: that of the last topic which it asked for. */
+  private String project = "";
+
+  private long lastSentNanos;
+  private int heartbeatSeconds = MAX_HEARTBEAT_SECONDS;
+  private Flow flow = Flow.OPEN;
+
+  /** Its next turn also looks for a status or a ping to send. */
+  private boolean awaitsReview;
+
+  /** It was asked before any request that is waiting. */
+  private boolean owesRoundTrip;
+
+  /** Until anything else is sent, all are answered, or the next review. Nothing overtakes them. */
+  private @Nullable HeldAnswers held;
+
+  Session(Delivery delivery, Bag<Session> round, Outlet outlet, long nowNanos) {
+    this.round = round;
+    this.delivery = delivery;
+    this.outlet = outlet;
+    this.subscriptions = new Subscriptions(this, requests, delivery, outlet);
+    this.paging = new Paging(this, delivery);
+    this.lastSentNanos = nowNanos;
+  }
+
+  /** The topic's home must exist. */
+  public void subscribe(Topic topic, Start start) {
+    // So that the heads of all the topics that it asks for are fetched together.
+    if (flow != Flow.CLOSED) subscriptions.fetchHead(topic);
+    project = topic.project();
+    ask(new Requests.Subscribe(topic, start, delivery.nowNanos()));
+  }
+
+  public void unsubscribe(Topic topic) {
+    ask(new Requests.Unsubscribe(topic));
+  }
+
+  /** Sends a frame in its place among the answers to requests. */
+  public void say(Frame frame) {
+    ask(new Requests.Say(frame));
+  }
+
+  /** Says {@link Frame.Unsubscribed#ROUND_TRIP}. One that comes alone is not queued. */
+  public void answerRoundTrip() {
+    if (owesRoundTrip || requests.size() > 0) say(Frame.Unsubscribed.ROUND_TRIP);
+    else owesRoundTrip = true;
+    askForTurn();
+  }
+
+  public void setUser(String name) {
+    user = name;
+  }
+
+  /** Sets how long the connection may be silent. */
+  public void setHeartbeat(int seconds) {
+    heartbeatSeconds = seconds;
+  }
+
+  /** Replaces what the client may read. No further event is sent on a topic that it has lost. */
+  public void permit(Predicate<Topic> topics) {
+    subscriptions.permit(topics);
+  }
+
+  /** Requests not yet taken up. The caller bounds them, by reading no more from the client. */
+  public int waitingRequests() {
+    return requests.size();
+  }
+
+  /** The outlet has passed on all that it was holding. */
+  public void resume() {
+    if (flow != Flow.BLOCKED) return;
+    setFlow(Flow.OPEN);
+    askForTurn();
+    paging.unpark();
+  }
+
+  /** Nothing more is sent. */
+  public void close() {
+    if (flow == Flow.CLOSED) return;
+    setFlow(Flow.CLOSED);
+    subscriptions.endAll();
+    while (hasDue()) takeDue();
+    round.remove(this);
+  }
+
+  /** Looks, twice a second, for a reason to send a status or a ping. */
+  void review(long nowNanos) {
+    if (flow == Flow.BLOCKED) dropPages();
+    // A head that was fetched is kept only for as long as someone asks for it.
+    if (requests.size() > 0) requests.forEachSubscribe(subscriptions::fetchHead);
+    if (held != null) held.isOverdue = true;
+    if (behind > 0
+        || held != null
+        || statuses.hasNews(delivery.feeds.stateChanges(), nowNanos)
+        || isPingDue(nowNanos)) {
+      awaitsReview = true;
+      askForTurn();
+    }
+  }
+
+  /**
+   * A moment before which it lacks nothing. Empty if that is not the replica's doing: it follows
+   * nothing, replays events of unknown age, or does not read what it is sent.
+   */
+  OptionalLong servedAsOfNanos() {
+    if (flow != Flow.OPEN) return OptionalLong.empty();
+    return subscriptions.all().stream().flatMapToLong(it -> it.completeAsOfNanos().stream()).min();
+  }
+
+  /** Returns whether it wants another. */
+  boolean takeTurn(long nowNanos) {
+    if (!canSend()) return false;
+    if (requests.size() > 0 && held == null && !awaitsReview && behind == 0)
+      held = new HeldAnswers();
+    if (owesRoundTrip) send(Frame.Unsubscribed.ROUND_TRIP);
+    owesRoundTrip = false;
+    if (requests.size() > 0) subscriptions.answerRequests(nowNanos);
+    while (hasDue() && hasRoom()) takeDue().serve(nowNanos);
+    if (!goesOnHolding()) endTurn(nowNanos);
+    flush();
+    return canSend() && hasMoreNow();
+  }
+
+  private boolean hasMoreNow() {
+    return hasDue() || (requests.size() > 0 && subscriptions.canAnswerRequest());
+  }
+
+  /** A head or a page is on its way, and will bring a write of its own. */
+  private boolean goesOnHolding() {
+    return held != null && !held.isOverdue && !isLive() && !hasMoreNow();
+  }
+
+  private void endTurn(long nowNanos) {
+    releaseHeld();
+    boolean hasWritten = lastSentNanos == nowNanos;
+    if (!awaitsReview && !statuses.isRepeatDue(hasWritten, nowNanos)) return;
+    awaitsReview = false;
+    statuses.tell(behind > 0 ? subscriptions.all() : List.of(), hasWritten, nowNanos, this::send);
+    if (isPingDue(nowNanos)) send(new Frame.Ping());
+  }
+
+  /** It has only live events to send, and perhaps the answer to a round trip. */
+  boolean isLive() {
+    return requests.size() == 0 && paging.isIdle();
+  }
+
+  String project() {
+    return project;
+  }
+
+  // What its subscriptions ask of it.
+
+  boolean canSend() {
+    return flow == Flow.OPEN;
+  }
+
+  boolean hasRoom() {
+    return outlet.hasRoom();
+  }
+
+  boolean hasRoomFor(byte[] data) {
+    releaseHeld();
+    return outlet.hasRoomFor(data);
+  }
+
+  Topics.Asker asker() {
+    return new Topics.Asker(user, this);
+  }
+
+  void timeLiveEvents(Frame.Published first, long events) {
+    outlet.timeLiveEvents(delivery.noteLiveWait(first), events);
+  }
+
+  void deliver(Frame.Published frame) {
+    delivery.counts.addDelivery(frame.data().length);
+    lastSentNanos = delivery.nowNanos();
+    outlet.send(frame);
+  }
+
+  void send(Frame frame) {
+    if (held != null && held.offer(frame)) return;
+    releaseHeld();
+    if (frame instanceof Frame.Reset reset) delivery.counts.addReset(reset.reason());
+    lastSentNanos = delivery.nowNanos();
+    outlet.send(frame);
+  }
+
+  void flush() {
+    if (outlet.flush() || flow == Flow.CLOSED) {
+      paging.noteKeepingUp();
+      return;
+    }
+    setFlow(Flow.BLOCKED);
+    if (!paging.park()) dropPages();
+  }
+
+  void enqueue(Subscription subscription, Cause cause) {
+    due = delivery.due.addLast(due, subscription);
+    if (!canSend() || (cause == Cause.SHORT_REPLAY && paging.hasPagesOnTheWay())) return;
+    delivery.enqueue(this, cause == Cause.NEWS);
+  }
+
+  void sendWhatIsDue() {
+    if (hasDue()) askForTurn();
+  }
+
+  void opened(Subscription subscription) {
+    awaitsReview |= statuses.follow(subscription.feed.home);
+  }
+
+  void closed(Subscription subscription) {
+    statuses.unfollow(subscription.feed.home);
+  }
+
+  void postpone(Subscription subscription) {
+    awaitsReview = true;
+    delivery.postpone(subscription);
+  }
+
+  void giveUp(Subscription subscription) {
+    subscriptions.giveUp(subscription);
+  }
+
+  private void releaseHeld() {
+    if (held == null) return;
+    List<Frame> frames = held.frames();
+    held = null;
+    frames.forEach(this::send);
+  }
+
+  /** A reader that takes no bytes keeps its positions and nothing else. */
+  private void dropPages() {
+    paging.noteStalled();
+    if (paging.hasPages()) delivery.due.forEach(due, Subscription::dropPage);
+  }
+
+  private void ask(Requests.Request request) {
+    if (flow == Flow.CLOSED) return;
+    requests.addLast(request);
+    askForTurn();
+  }
+
+  // Waiting in line.
+
+  private boolean hasDue() {
+    return due != Chains.EMPTY;
+  }
+
+  private Subscription takeDue() {
+    Subscription first = delivery.due.first(due);
+    due = delivery.due.removeFirst(due);
+    return first;
+  }
+
+  private boolean isPingDue(long nowNanos) {
+    return nowNanos - lastSentNanos
+        >= MILLISECONDS.toNanos(heartbeatSeconds * 1000L - PING_EARLY_MILLIS);
+  }
+
+  void askForTurn() {
+    if (canSend()) delivery.enqueue(this, false);
+  }
+
+  private void setFlow(Flow next) {
+    if (flow == Flow.BLOCKED) delivery.counts.addLaggards(-1);
+    if (next == Flow.BLOCKED) delivery.counts.addLaggards(1);
+    flow = next;
+  }
+}

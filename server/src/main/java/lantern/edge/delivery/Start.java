@@ -1,0 +1,58 @@
+package lantern.edge.delivery;
+
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+
+/** Where a client asks to begin reading a topic. */
+public sealed interface Start {
+  /** What to tell a user whose cursor was refused. */
+  String RULE = "a cursor is 0, or <epoch>-<seq> exactly as Lantern gave it";
+
+  /** No cursor: from this replica's latest event on. */
+  record Latest() implements Start {}
+
+  /** The cursor {@code 0}, which suits any epoch. */
+  record First() implements Start {}
+
+  record After(Cursor cursor) implements Start {}
+
+  /** Text that breaks {@link #RULE}. */
+  record Malformed() implements Start {}
+
+  /** The cursor that this stands for on a topic with that head. */
+  default Cursor on(Cursor head) {
+    return switch (this) {
+      case Latest _ -> head;
+      case First _ -> new Cursor(head.epoch(), 0);
+      case After(Cursor cursor) -> cursor;
+      case Malformed _ -> throw new IllegalStateException("a malformed cursor is refused first");
+    };
+  }
+
+  static Start parse(String text) {
+    if (text.equals("0")) return new First();
+    int dash = text.indexOf('-');
+    if (dash < 1 || dash == text.length() - 1) return new Malformed();
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      boolean letter = (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
+      if (i != dash && !(c >= '0' && c <= '9') && !(letter && i < dash)) return new Malformed();
+    }
+    try {
+      long seq = Long.parseLong(text, dash + 1, text.length(), 10);
+      return new After(new Cursor(epoch(text.substring(0, dash)), seq));
+    } catch (NumberFormatException pastAnySeq) {
+      return new Malformed();
+    }
+  }
+
+  /** Letters and digits that no epoch would print as are a good cursor of no known history. */
+  private static Epoch epoch(String text) {
+    try {
+      var epoch = new Epoch(Long.parseUnsignedLong(text, Character.MAX_RADIX));
+      return epoch.toString().equals(text) ? epoch : Epoch.NONE;
+    } catch (NumberFormatException tooLong) {
+      return Epoch.NONE;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package lantern.edge.delivery;
+
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
+
+/** The topics that one session follows. It opens and ends them as the session's requests say. */
+final class Subscriptions {
+  private final Session session;
+  private final Requests requests;
+  private final Delivery delivery;
+  private final Outlet outlet;
+  private final Map<Topic, Subscription> byTopic = new Object2ObjectOpenHashMap<>(2);
+  private Predicate<Topic> permitted = _ -> true;
+
+  Subscriptions(Session session, Requests requests, Delivery delivery, Outlet outlet) {
+    this.session = session;
+    this.requests = requests;
+    this.delivery = delivery;
+    this.outlet = outlet;
+  }
+
+  Collection<Subscription> all() {
+    return byTopic.values();
+  }
+
+  /** See {@link Session#permit}. */
+  void permit(Predicate<Topic> topics) {
+    permitted = topics;
+    for (Subscription subscription : List.copyOf(all())) {
+      Topic topic = subscription.feed.topic;
+      if (topics.test(topic)) continue;
+      remove(subscription);
+      requests.addFirst(new Requests.Say(forbidden(topic)));
+      session.askForTurn();
+    }
+  }
+
+  void endAll() {
+    List.copyOf(all()).forEach(this::remove);
+  }
+
+  void giveUp(Subscription subscription) {
+    remove(subscription);
+    String message = "the replica cannot read this topic just now; retry with the same cursor";
+    refuse(subscription.feed.topic, ErrorCode.OVERLOADED, message);
+  }
+
+  boolean canAnswerRequest() {
+    return nextRequest() != null;
+  }
+
+  void fetchHead(Topic topic) {
+    if (permitted.test(topic)) delivery.feeds.fetch(topic, () -> {});
+  }
+
+  void answerRequests(long nowNanos) {
+    while (outlet.hasRoom() && nextRequest() instanceof Requests.Request request) {
+      requests.removeFirst();
+      switch (request) {
+        case Requests.Subscribe subscribe -> open(subscribe, nowNanos);
+        case Requests.Unsubscribe(Topic topic) -> {
+          Subscription subscription = byTopic.get(topic);
+          if (subscription != null) remove(subscription);
+          session.send(new Frame.Unsubscribed(topic.name()));
+        }
+        case Requests.Say(Frame frame) -> session.send(frame);
+      }
+    }
+  }
+
+  /** The first request, unless it has to wait. */
+  private Requests.@Nullable Request nextRequest() {
+    var first = requests.first();
+    boolean mustWait =
+        switch (first) {
+          case null -> false;
+          case Requests.Subscribe(Topic topic, _, _) -> lacksHead(topic) || owesAnswer(topic);
+          case Requests.Unsubscribe(Topic topic) -> owesAnswer(topic);
+          case Requests.Say _ -> false;
+        };
+    return mustWait ? null : first;
+  }
+
+  private boolean lacksHead(Topic topic) {
+    return permitted.test(topic) && requests.awaitsHead(topic, delivery.feeds, session::askForTurn);
+  }
+
+  /** A topic's requests are answered in order, and the one before may be waiting for a read. */
+  private boolean owesAnswer(Topic topic) {
+    return byTopic.get(topic) instanceof Subscription earlier && !earlier.isAnswered();
+  }
+
+  private void open(Requests.Subscribe request, long nowNanos) {
+    Topic topic = request.topic();
+    if (byTopic.containsKey(topic)) {
+      refuse(topic, ErrorCode.ALREADY_SUBSCRIBED, "unsubscribe first to use another cursor");
+    } else if (!permitted.test(topic)) {
+      session.send(forbidden(topic));
+    } else if (request.start() instanceof Start.Malformed) {
+      refuse(topic, ErrorCode.BAD_CURSOR, Start.RULE);
+    } else if (byTopic.size() >= Session.MAX_TOPICS) {
+      refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
+    } else if (!outlet.tryTakeSubscription(topic)) {
+      refuse(
+          topic,
+          ErrorCode.OVERLOADED,
+          "no room for more subscriptions of this user or project; retry later, or on another replica");
+    } else if (delivery.feeds.join(topic).orElse(null)
+        instanceof Feeds.Joined(var feed, var head)) {
+      add(feed, request, head, nowNanos);
+    } else {
+      outlet.giveBackSubscription(topic);
+      refuse(
+          topic,
+          ErrorCode.NOT_READY,
+          "that home is not yet heard here, or no replica that keeps the topic is reached; retry");
+    }
+  }
+
+  private void add(Feed feed, Requests.Subscribe request, Cursor head, long nowNanos) {
+    Cursor at = request.start().on(head);
+    var subscription = new Subscription(session, feed, at, request, nowNanos);
+    byTopic.put(feed.topic, subscription);
+    feed.subscriptions.add(subscription);
+    delivery.counts.addSubscriptions(1);
+    subscription.open(head);
+    if (at.epoch().equals(head.epoch()) && at.seq() > head.seq()) {
+      delivery.judgeLater(subscription, at);
+    }
+  }
+
+  private void remove(Subscription subscription) {
+    byTopic.remove(subscription.feed.topic);
+    delivery.feeds.leave(subscription.feed, subscription);
+    delivery.counts.addSubscriptions(-1);
+    outlet.giveBackSubscription(subscription.feed.topic);
+    if (subscription.isAnswered()) session.closed(subscription);
+    subscription.end();
+  }
+
+  private void refuse(Topic topic, ErrorCode code, String message) {
+    session.send(new Frame.Failure(code, message, topic.name()));
+  }
+
+  private static Frame forbidden(Topic topic) {
+    String message = "the token's subscribe patterns do not cover this topic";
+    return new Frame.Failure(ErrorCode.FORBIDDEN, message, topic.name());
+  }
+}

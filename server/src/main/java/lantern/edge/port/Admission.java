@@ -1,0 +1,111 @@
+package lantern.edge.port;
+
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import lantern.base.admission.InFlight;
+import lantern.base.meter.Meters;
+import lantern.base.meter.Usage;
+import lantern.edge.delivery.ErrorCode;
+
+/** Decides who is told to come back later. Safe on any thread. */
+final class Admission {
+  /** Why a client was turned away. */
+  enum Reason {
+    STOPPING("the replica is stopping; use another"),
+    NOT_READY("the replica is not ready; retry, or use another"),
+    BEHIND("the replica cannot keep up; use another"),
+    CONNECTIONS("the replica has all the connections it can take; retry later, or use another"),
+    HANDSHAKES("too many clients are connecting at once; retry later"),
+    EVICTED("the socket was needed for a client with a token"),
+    MEMORY("too many bytes are in flight; retry shortly");
+
+    final String advice;
+
+    Reason(String advice) {
+      this.advice = advice;
+    }
+  }
+
+  final OpenSockets sockets;
+  final Turnstile turnstile;
+
+  /** Sockets that have shown no token. */
+  final LongAdder strangers = new LongAdder();
+
+  /** The sockets of subscribers and publishers. */
+  final Allowance connections;
+
+  final Allowance subscriptions;
+  final Meters meters;
+  final AtomicLong subscribers = new AtomicLong();
+
+  /** Publishes that have been read, until their reply has left. */
+  final AtomicLong publishes = new AtomicLong();
+
+  final InFlight publishBytes;
+  final HeldPages historyPages;
+  final Counters refusals = new Counters(Stream.of(Reason.values()).map(JsonWriter::wireName));
+
+  /** How many subscribers each shard should send away in each of its ticks. */
+  volatile LongSupplier dismissalsPerTick = () -> 0;
+
+  private final BooleanSupplier ready;
+  private volatile boolean stopping;
+  private volatile boolean takesPublishes = true;
+
+  Admission(PortLimits limits, BooleanSupplier ready, Meters meters) {
+    this.sockets = new OpenSockets(limits.sockets());
+    this.turnstile = new Turnstile(limits.shards(), System.nanoTime());
+    this.connections = new Allowance(limits.sockets());
+    this.subscriptions = new Allowance(limits.subscriptions());
+    this.meters = meters;
+    this.publishBytes = new InFlight(limits.publishBytes());
+    this.historyPages = new HeldPages(limits.historyBytes());
+    this.ready = ready;
+    meters.watch(sockets::usage);
+    meters.watch(() -> new Usage("sockets_without_token", strangers.sum(), limits.sockets()));
+    meters.watch(() -> subscriptions.usage("subscriptions"));
+    meters.watch(publishBytes::usage);
+    meters.watch(historyPages::usage);
+  }
+
+  void stop() {
+    stopping = true;
+  }
+
+  void stopPublishes() {
+    takesPublishes = false;
+  }
+
+  boolean takesPublishes() {
+    return takesPublishes;
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  /** Why a client may not read from this replica now, if there is a reason. */
+  Optional<Reason> barToReading() {
+    if (stopping) return Optional.of(count(Reason.STOPPING));
+    return ready.getAsBoolean() ? Optional.empty() : Optional.of(count(Reason.NOT_READY));
+  }
+
+  Refusal refuse(Reason reason) {
+    return asRefusal(count(reason));
+  }
+
+  Reason count(Reason reason) {
+    refusals.add(JsonWriter.wireName(reason), 1);
+    return reason;
+  }
+
+  static Refusal asRefusal(Reason reason) {
+    boolean unready = reason == Reason.STOPPING || reason == Reason.NOT_READY;
+    return new Refusal(unready ? ErrorCode.NOT_READY : ErrorCode.OVERLOADED, reason.advice);
+  }
+}

@@ -1,0 +1,157 @@
+package lantern.edge.port;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import lantern.base.access.Verdict;
+import lantern.edge.port.wire.Wire;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a connection's pipeline: a wire to answer on, one alarm, and a careful way to close.
+ */
+abstract class Client extends ChannelInboundHandlerAdapter {
+  private static final long LINGER_SECONDS = 2;
+
+  final Shard shard;
+  final Wire wire;
+  private @Nullable Future<?> alarm;
+
+  // Whose share of the sockets it has taken. With auth off, neither is known.
+  private boolean hasShare;
+  private @Nullable String user;
+  private @Nullable String project;
+
+  Client(Shard shard, Wire wire) {
+    this.shard = shard;
+    this.wire = wire;
+  }
+
+  /** The message is released afterwards. */
+  abstract void read(Object message);
+
+  /** Called when its socket has nothing more for now. */
+  void finishedReading() {}
+
+  abstract void closed();
+
+  /** About how much memory it holds with plain input that has not been dealt with. */
+  abstract int inputBytes();
+
+  /** Lets go of that input now, and tells the client to come back later. */
+  abstract void shedInput();
+
+  /**
+   * Takes a share of the sockets, which keeps this one from being evicted. The first token decides
+   * whose it is. False if that user or project has had its share.
+   */
+  final boolean takeShare(Verdict.Accepted token) {
+    if (hasShare) return true;
+    if (shard.parts.access().isOn()) {
+      user = token.user();
+      project = token.grant().project().orElse(null);
+    }
+    hasShare = shard.admission.connections.tryTake(user, project, 1);
+    if (hasShare) shard.evictions.remove(this);
+    else if (project != null)
+      shard.admission.meters.refusals.add(project, "sockets", 1, System.nanoTime());
+    return hasShare;
+  }
+
+  final boolean hasShare() {
+    return hasShare;
+  }
+
+  final @Nullable String user() {
+    return user;
+  }
+
+  /** The one that its held bytes count against, if that is known. */
+  @Nullable String project() {
+    return project;
+  }
+
+  final int heldBytes() {
+    return inputBytes() + wire.encryptedBytes();
+  }
+
+  /** Half a TLS record cannot be let go of while the connection lives. */
+  final void shed() {
+    shedInput();
+    if (wire.encryptedBytes() > 0) wire.channel().close();
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) {
+    try {
+      read(message);
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext context) {
+    if (wire.channel().isActive()) shard.heldInput.measure(this);
+    finishedReading();
+  }
+
+  @Override
+  public final void handlerAdded(ChannelHandlerContext context) {
+    shard.evictions.addStranger(this);
+  }
+
+  @Override
+  public final void handlerRemoved(ChannelHandlerContext context) {
+    if (hasShare) shard.admission.connections.giveBack(user, project, 1);
+    hasShare = false;
+    shard.evictions.remove(this);
+    shard.heldInput.forget(this);
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    wire.discard();
+    closed();
+    cancelAlarm();
+    // In the middle of a handover, a subscriber follows.
+    context.fireChannelInactive();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      System.getLogger(Client.class.getName()).log(Level.ERROR, "dropped a client", cause);
+    }
+    wire.abort();
+  }
+
+  /** Replaces the last alarm. */
+  final void setAlarm(Runnable action, long delay, TimeUnit unit) {
+    cancelAlarm();
+    if (wire.channel().isOpen()) alarm = shard.loop.schedule(action, delay, unit);
+  }
+
+  final void cancelAlarm() {
+    if (alarm != null) alarm.cancel(false);
+    alarm = null;
+  }
+
+  /**
+   * Ends our side once the wire is empty, and gives the client a moment to end its own. Closing
+   * outright while it is still sending would reset the connection, and could wipe our last words.
+   */
+  final void hangUp() {
+    setAlarm(wire.channel()::close, LINGER_SECONDS, SECONDS);
+    wire.valve.open();
+    if (wire.flush()) wire.endOutput();
+    else wire.onDrained(wire::endOutput);
+  }
+}

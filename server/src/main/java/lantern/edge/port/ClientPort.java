@@ -1,0 +1,242 @@
+package lantern.edge.port;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import lantern.base.access.Access;
+import lantern.base.access.Origins;
+import lantern.base.admission.InFlight;
+import lantern.base.admission.Publisher;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
+import lantern.base.meter.Meters;
+import lantern.base.topic.Freshness;
+import lantern.base.topic.Topics;
+import lantern.edge.delivery.Delivery;
+import lantern.edge.delivery.Tally;
+import lantern.edge.port.wire.SpillFile;
+import lantern.edge.port.wire.Transport;
+
+/** A replica's client port. Its methods are safe on any thread but its own. */
+public final class ClientPort implements AutoCloseable {
+  /** How long a drain waits before it closes the first subscriber, if it has the time. */
+  private static final Duration NOTICE = Duration.ofSeconds(1);
+
+  private static final int ACCEPTS_AT_A_TIME = 256;
+
+  /** The kernel lowers this to {@code net.core.somaxconn}. */
+  private static final int BACKLOG = 65_535;
+
+  /** A drain spreads its closes no thinner than this, so one with few clients ends early. */
+  private static final Duration BETWEEN_CLOSES = Duration.ofMillis(2);
+
+  /**
+   * What the port serves, and to whom.
+   *
+   * @param ready whether to take new readers; called on the port's threads, so it must not block
+   * @param tls gives the current certificate for each new connection
+   * @param origins who may call while auth is off
+   * @param wallClock what tokens expire by
+   * @param spillFile a name for scratch space, in a folder that is ours alone
+   * @param diskHasRoom whether that may grow
+   */
+  public record Parts(
+      Topology topology,
+      Region region,
+      Topics topics,
+      Freshness freshness,
+      Publisher publisher,
+      BooleanSupplier ready,
+      Access access,
+      Optional<Supplier<SslContext>> tls,
+      Origins origins,
+      InstantSource wallClock,
+      Path spillFile,
+      BooleanSupplier diskHasRoom,
+      Meters meters) {}
+
+  private final PortLimits limits;
+  private final Screen screen;
+  final Admission admission;
+  private final Counters publishResults = PublishReplies.newResults();
+  private final SpillFile spill;
+  private final EventLoopGroup loops;
+  private final EventLoopGroup publisherLoops;
+  private final List<Shard> shards = new ArrayList<>();
+  private final ServerSocketChannel listener;
+
+  private ClientPort(Parts parts, PortLimits limits, Transport transport) {
+    this.limits = limits;
+    this.admission = new Admission(limits, parts.ready(), parts.meters());
+    this.screen = new Screen(admission, parts.topology().regions());
+    this.spill = new SpillFile(parts.spillFile(), parts.diskHasRoom());
+    int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    var pressure =
+        new Pressure(
+            Runtime.getRuntime().availableProcessors(),
+            system::getProcessCpuTime,
+            System.nanoTime());
+    var threads = new DefaultThreadFactory("gateway");
+    this.loops =
+        new MultiThreadIoEventLoopGroup(limits.shards(), threads, transport.forSubscribers());
+    this.publisherLoops =
+        new MultiThreadIoEventLoopGroup(
+            count - limits.shards(), threads, transport.forPublishers());
+    for (int i = 0; i < count; i++) {
+      EventLoop loop = (i < limits.shards() ? loops : publisherLoops).next();
+      shards.add(
+          new Shard(
+              loop,
+              parts,
+              i >= limits.shards(),
+              limits,
+              admission,
+              publishResults,
+              spill,
+              pressure));
+    }
+    this.listener = transport.newListener();
+  }
+
+  public static ClientPort start(InetSocketAddress address, Parts parts) throws IOException {
+    return start(
+        address,
+        parts,
+        PortLimits.ofThisMachine(parts.topology(), parts.tls().isPresent()),
+        Transport.best());
+  }
+
+  static ClientPort start(
+      InetSocketAddress address, Parts parts, PortLimits limits, Transport transport)
+      throws IOException {
+    var gateway = new ClientPort(parts, limits, transport);
+    gateway.listen(address);
+    return gateway;
+  }
+
+  private void listen(InetSocketAddress address) throws IOException {
+    listener.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
+    Transport.acceptWithFirstBytes(listener);
+    // Left to guess whether more wait, Netty's epoll transport accepts one socket for each poll.
+    var accepts =
+        new ServerChannelRecvByteBufAllocator()
+            .respectMaybeMoreData(false)
+            .maxMessagesPerRead(ACCEPTS_AT_A_TIME);
+    listener.config().setRecvByteBufAllocator(accepts);
+    var forAnyone = shards.subList(0, limits.shards());
+    var forPublishers = shards.subList(limits.shards(), shards.size());
+    listener.pipeline().addLast(new Listener(forAnyone, forPublishers, admission, screen));
+    loops.register(listener).syncUninterruptibly();
+    Throwable failure = listener.bind(address).awaitUninterruptibly().cause();
+    if (failure == null) return;
+    close();
+    throw new IOException("cannot listen for clients on " + address + ": " + failure, failure);
+  }
+
+  /** For other ways into the replica, which must draw on the same limit as this port. */
+  public InFlight publishBytes() {
+    return admission.publishBytes;
+  }
+
+  public InetSocketAddress address() {
+    return listener.localAddress();
+  }
+
+  /**
+   * Turns new clients away and sends the subscribers off, spread out so that the other replicas see
+   * no storm. Publishes are taken for the first half of the time, while load balancers notice.
+   * Returns once the subscribers have gone and the publishes in flight are answered.
+   */
+  public void drain(Duration atMost) {
+    long startNanos = System.nanoTime();
+    admission.stop();
+    // Subscribers that left before their load balancer had noticed would be sent back here.
+    waitWhile(() -> true, startNanos + Math.min(NOTICE.toNanos(), atMost.toNanos() / 20));
+    Duration unhurried = BETWEEN_CLOSES.multipliedBy(admission.subscribers.get());
+    Duration longest = atMost.multipliedBy(9).dividedBy(10);
+    for (Shard shard : shards) {
+      shard.dismissSubscribers(unhurried.compareTo(longest) < 0 ? unhurried : longest);
+    }
+    waitWhile(() -> true, startNanos + atMost.toNanos() / 2);
+    admission.stopPublishes();
+    // A publish in flight gets its answer, which takes at most 5 s, however short the drain.
+    waitWhile(() -> admission.publishes.get() > 0, System.nanoTime() + SECONDS.toNanos(5));
+    waitWhile(() -> admission.subscribers.get() > 0, startNanos + atMost.toNanos());
+  }
+
+  /**
+   * From now on, sends subscribers away at whatever rate the replica asks for, with 1013.
+   *
+   * @param perSecond called on the port's threads, so it must not block
+   */
+  public void dismissSubscribersAt(IntSupplier perSecond) {
+    long ticksPerSecond = Duration.ofSeconds(1).dividedBy(Delivery.TICK);
+    admission.dismissalsPerTick =
+        () -> Math.ceilDiv(perSecond.getAsInt(), ticksPerSecond * limits.shards());
+  }
+
+  /** A moment before which most subscribers of every thread lack nothing, if there are any. */
+  public OptionalLong mostServedAsOfNanos() {
+    return shards.stream().flatMapToLong(it -> it.delivery.mostServedAsOfNanos().stream()).min();
+  }
+
+  public PortReport report() {
+    Tally tally = shards.stream().map(Shard::tally).reduce(Tally.ZERO, Tally::plus);
+    return new PortReport(
+        admission.subscribers.get(),
+        limits.sockets(),
+        tally.subscriptions(),
+        tally.laggards(),
+        tally.deliveries(),
+        publishResults.read(),
+        Map.of(
+            "expired",
+            tally.expiredResets(),
+            "unknown_cursor",
+            tally.unknownResets(),
+            "requested",
+            tally.requestedResets()),
+        admission.refusals.read());
+  }
+
+  /** Drops every connection that is left. */
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    publisherLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    spill.close();
+  }
+
+  private static void waitWhile(BooleanSupplier condition, long deadlineNanos) {
+    while (condition.getAsBoolean()
+        && System.nanoTime() - deadlineNanos < 0
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(10));
+    }
+  }
+}

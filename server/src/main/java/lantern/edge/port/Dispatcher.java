@@ -1,0 +1,67 @@
+package lantern.edge.port;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Moves a connection that opens with a POST to a publishers' shard. Among subscribers, each publish
+ * would wait behind every socket of a storm, and so delay its readers in all regions.
+ */
+final class Dispatcher extends ChannelInboundHandlerAdapter {
+  private final Shard publishers;
+
+  /** What has been read while the connection is on its way. */
+  private final List<Object> held = new ArrayList<>();
+
+  Dispatcher(Shard publishers) {
+    this.publishers = publishers;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    var bytes = (ByteBuf) message;
+    if (!held.isEmpty()) {
+      held.add(bytes);
+    } else if (bytes.isReadable() && bytes.getByte(bytes.readerIndex()) == 'P') {
+      held.add(bytes);
+      move(context);
+    } else {
+      context.fireChannelRead(bytes);
+      context.pipeline().remove(this);
+    }
+  }
+
+  /** Between loops, no handler after this one is there to take it. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (held.isEmpty()) context.fireExceptionCaught(cause);
+    else context.close();
+  }
+
+  private void move(ChannelHandlerContext context) {
+    Channel channel = context.channel();
+    channel
+        .deregister()
+        .addListener(
+            _ -> {
+              HttpConnection.uninstall(channel);
+              publishers.loop.register(channel).addListener(_ -> arrive(context));
+            });
+  }
+
+  private void arrive(ChannelHandlerContext context) {
+    if (context.channel().isOpen()) {
+      publishers.serve(context.channel());
+      held.forEach(context::fireChannelRead);
+      context.fireChannelReadComplete();
+      context.pipeline().remove(this);
+    } else {
+      held.forEach(ReferenceCountUtil::release);
+    }
+  }
+}

@@ -1,0 +1,319 @@
+package lantern.edge.port;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import lantern.base.access.Grant;
+import lantern.base.access.Verdict;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Frame;
+import lantern.edge.delivery.Session;
+import lantern.edge.delivery.Start;
+import lantern.edge.port.wire.Wire;
+
+/**
+ * A subscriber on {@code /v1/events}. Its response is always a 200, since a browser gives up for
+ * good on any other status. Each event is one chunk: stock readers then pass it on at once, and can
+ * tell a crash from a clean end.
+ */
+final class EventStream extends Subscriber {
+  private static final int MAX_TOPICS = 32;
+
+  /** In the id, for a topic that has no cursor yet. A client that returns with it is reset. */
+  private static final String NO_CURSOR = new Cursor(Epoch.NONE, 0).toString();
+
+  /** How long a browser waits before it returns. It never lengthens that by itself. */
+  private enum Retry {
+    /** After a crash or a drain, when another server is likely to be ready. */
+    PROMPT(300, 1000),
+    /** After a refusal. */
+    SLOW(500, 5000);
+
+    final int minMillis;
+    final int maxMillis;
+
+    Retry(int minMillis, int maxMillis) {
+      this.minMillis = minMillis;
+      this.maxMillis = maxMillis;
+    }
+
+    int drawMillis() {
+      return ThreadLocalRandom.current().nextInt(minMillis, maxMillis);
+    }
+  }
+
+  /** {@code x-accel-buffering} keeps nginx from holding events back. */
+  private static final String RESPONSE =
+      "HTTP/1.1 200 OK\r\ncontent-type: text/event-stream; charset=utf-8\r\n"
+          + "cache-control: no-store\r\nx-accel-buffering: no\r\n"
+          + Reply.CORS;
+
+  private static final byte[] LINE_END = {'\r', '\n'};
+
+  private static final byte[] ID = "id: ".getBytes(ISO_8859_1);
+  private static final byte[] DATA = "data: ".getBytes(ISO_8859_1);
+
+  private List<Topic> topics = List.of();
+  private List<Start> starts = List.of();
+
+  /** Each topic's cursor, as the id has it. */
+  private byte[][] cursors = {};
+
+  /** Each topic's epoch and the dash, from its first frame on. */
+  private String[] epochs = {};
+
+  /** False only for HTTP/1.0, which has no chunks and which some proxies speak. */
+  private boolean chunked;
+
+  /** Topics that are not ready, by name. They are asked for again while the others go on. */
+  private final Map<String, Frame.Failure> unserved = new LinkedHashMap<>();
+
+  private boolean servesAny;
+  private boolean failed;
+  private boolean closing;
+
+  EventStream(Shard shard, Wire wire) {
+    super(shard, wire);
+  }
+
+  @Override
+  void greet(HttpRequest request) {
+    wire.channel().pipeline().addLast("subscriber", this);
+    chunked = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    // Only if asked: told that the connection will close, Node's fetch takes a crash for a clean
+    // end.
+    String last = chunked && HttpUtil.isKeepAlive(request) ? "" : "connection: close\r\n";
+    String framing = chunked ? "transfer-encoding: chunked\r\n" : "";
+    wire.put((RESPONSE + last + framing + "\r\n").getBytes(ISO_8859_1));
+    // By the standard, an event with no id makes the client forget the one that it had.
+    String lastId = request.headers().get("last-event-id", "");
+    if (!lastId.isEmpty()) cursors = new byte[][] {lastId.getBytes(ISO_8859_1)};
+  }
+
+  @Override
+  void begin(HttpRequest request, Query query, Session session) throws Refusal {
+    String lastId = request.headers().get("last-event-id", "");
+    Verdict.Accepted token = authenticate(request, query);
+    if (!admit(token, session)) return;
+    List<Topic> named = topics(query, token.grant());
+    String joined = lastId.isEmpty() ? query.single("cursor").orElse("") : lastId;
+    if (joined.isEmpty()) startAtHeads(named, session);
+    else resume(named, cursors(joined, named), session);
+    // Said now, so that browsers also spread their return after a crash.
+    if (!closing) putRetry(Retry.PROMPT);
+  }
+
+  /** Every topic needs its head before any is subscribed, since the first frame's id is whole. */
+  private void startAtHeads(List<Topic> named, Session session) {
+    var source = shard.parts.topics();
+    named.forEach(topic -> source.fetch(topic, () -> {}));
+    var heads = new ArrayList<Optional<Cursor>>();
+    for (Topic topic : named) {
+      if (!source.fetch(topic, () -> shard.loop.execute(() -> headFetched(named)))) return;
+      heads.add(source.head(topic));
+    }
+    if (heads.stream().allMatch(Optional::isEmpty)) {
+      refuse(Subscriber.homeNotHeard());
+      return;
+    }
+    start(
+        named,
+        heads.stream().map(head -> head.map(Cursor::toString).orElse(NO_CURSOR)).toList(),
+        heads.stream()
+            .map(head -> head.<Start>map(Start.After::new).orElse(new Start.Latest()))
+            .toList(),
+        session);
+  }
+
+  private void headFetched(List<Topic> named) {
+    if (session() instanceof Session open) startAtHeads(named, open);
+  }
+
+  private void resume(List<Topic> named, List<String> given, Session session) {
+    start(named, given, given.stream().map(Start::parse).toList(), session);
+  }
+
+  private void start(List<Topic> named, List<String> ids, List<Start> from, Session session) {
+    topics = List.copyOf(named);
+    starts = from;
+    cursors = ids.stream().map(cursor -> cursor.getBytes(ISO_8859_1)).toArray(byte[][]::new);
+    epochs = new String[cursors.length];
+    for (int i = 0; i < cursors.length; i++) session.subscribe(topics.get(i), starts.get(i));
+  }
+
+  @Override
+  void read(Object message) {}
+
+  @Override
+  int inputBytes() {
+    return 0;
+  }
+
+  @Override
+  void shedInput() {}
+
+  @Override
+  public void send(Frame frame) {
+    if (failed || (frame instanceof Frame.Failure failure && outlives(failure))) return;
+    var json = FrameJson.of(frame);
+    // While the id is still that of the frame before.
+    announceIfLarge(json);
+    switch (frame) {
+      case Frame.Published published -> {
+        int i = topics.indexOf(published.topic());
+        cursors[i] = (epochs[i] + published.seq()).getBytes(ISO_8859_1);
+      }
+      case Frame.Subscribed subscribed -> moveTo(subscribed.topic(), subscribed.at());
+      case Frame.Reset reset -> moveTo(reset.topic(), reset.at());
+      // The client cannot ask for one topic again, so it has to come back for all of them.
+      case Frame.Failure _ -> failed = true;
+      case Frame.Unsubscribed _, Frame.Status _, Frame.Authed _, Frame.Ping _ -> {}
+    }
+    put(json);
+    if (!servesAny && (frame instanceof Frame.Subscribed || frame instanceof Frame.Reset)) {
+      servesAny = true;
+      unserved.values().forEach(failure -> put(FrameJson.of(failure)));
+    }
+  }
+
+  /**
+   * Whether the stream goes on without a topic for now. The client is told once, when another topic
+   * has been answered: if none is, a single refusal ends the stream.
+   */
+  private boolean outlives(Frame.Failure failure) {
+    if (failure.code() != ErrorCode.NOT_READY || failure.topic() == null) return false;
+    boolean isNews = unserved.put(failure.topic(), failure) == null;
+    if (unserved.size() == topics.size()) return false;
+    if (isNews && servesAny) put(FrameJson.of(failure));
+    int i = topics.indexOf(Topic.parse(failure.topic()).orElseThrow());
+    Runnable again =
+        () -> {
+          if (session() instanceof Session open) open.subscribe(topics.get(i), starts.get(i));
+        };
+    shard.loop.schedule(again, Retry.PROMPT.drawMillis(), MILLISECONDS);
+    return true;
+  }
+
+  @Override
+  void put(FrameJson json) {
+    int idBytes = cursors.length == 0 ? 0 : ID.length + cursors.length;
+    for (byte[] cursor : cursors) idBytes += cursor.length;
+    beginChunk(DATA.length + json.length() + idBytes + 2);
+    wire.put(DATA);
+    json.writeTo(wire);
+    wire.put('\n');
+    // Last, since some parsers take an id at once, and would skip an event that is cut short.
+    putId();
+    wire.put('\n');
+    endChunk();
+  }
+
+  @Override
+  public boolean flush() {
+    if (failed) close(Retry.SLOW);
+    return super.flush();
+  }
+
+  @Override
+  void dismiss(Admission.Reason reason) {
+    boolean isDrained = reason == Admission.Reason.STOPPING && !topics.isEmpty();
+    close(isDrained ? Retry.PROMPT : Retry.SLOW);
+  }
+
+  @Override
+  void refuse(Refusal refusal) {
+    if (closing) return;
+    send(new Frame.Failure(refusal.code(), refusal.advice(), null));
+    close(Retry.SLOW);
+  }
+
+  private Verdict.Accepted authenticate(HttpRequest request, Query query) throws Refusal {
+    if (!shard.parts.access().isOn()) return Verdict.ANYONE;
+    Optional<String> inUrl = query.single("access_token");
+    Optional<String> token = HttpConnection.bearerToken(request).or(() -> inUrl);
+    if (token.isEmpty()) {
+      throw new Refusal(ErrorCode.UNAUTHORIZED, "no token was sent; add access_token to the URL");
+    }
+    return Refusal.unlessAccepted(shard.parts.access().verify(token.get()));
+  }
+
+  private List<Topic> topics(Query query, Grant grant) throws Refusal {
+    List<Topic> named = query.topics(shard.names);
+    if (named.size() > MAX_TOPICS) {
+      throw new Refusal(ErrorCode.TOO_MANY_TOPICS, "a stream holds 32 topics; use a WebSocket");
+    }
+    if (Set.copyOf(named).size() < named.size()) throw Refusal.badRequest("a topic is named twice");
+    for (Topic topic : named) {
+      if (!grant.maySubscribe(topic)) throw forbidden(topic);
+    }
+    return named;
+  }
+
+  private static List<String> cursors(String joined, List<Topic> named) throws Refusal {
+    List<String> given = List.of(joined.split(",", -1));
+    if (given.size() != named.size()
+        || given.stream().anyMatch(cursor -> Start.parse(cursor) instanceof Start.Malformed)) {
+      throw new Refusal(ErrorCode.BAD_CURSOR, "give one cursor for each topic; " + Start.RULE);
+    }
+    return given;
+  }
+
+  private void moveTo(Topic topic, Cursor at) {
+    unserved.remove(topic.name());
+    int i = topics.indexOf(topic);
+    epochs[i] = at.epoch() + "-";
+    cursors[i] = at.toString().getBytes(ISO_8859_1);
+  }
+
+  private void putId() {
+    if (cursors.length == 0) return;
+    wire.put(ID);
+    for (int i = 0; i < cursors.length; i++) {
+      wire.put(cursors[i]);
+      wire.put(i + 1 < cursors.length ? ',' : '\n');
+    }
+  }
+
+  /**
+   * No blank line follows. One would dispatch an empty event, and by the standard that sets the
+   * browser's last id to this stream's, which may as yet be none.
+   */
+  private void putRetry(Retry retry) {
+    byte[] line = ("retry: " + retry.drawMillis() + "\n").getBytes(ISO_8859_1);
+    beginChunk(line.length);
+    wire.put(line);
+    endChunk();
+  }
+
+  private void beginChunk(int length) {
+    if (!chunked) return;
+    wire.put(Integer.toHexString(length).getBytes(ISO_8859_1));
+    wire.put(LINE_END);
+  }
+
+  private void endChunk() {
+    if (chunked) wire.put(LINE_END);
+  }
+
+  private void close(Retry retry) {
+    if (closing) return;
+    closing = true;
+    putRetry(retry);
+    beginChunk(0);
+    endChunk();
+    leave();
+  }
+}

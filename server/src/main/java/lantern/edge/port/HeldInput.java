@@ -1,0 +1,58 @@
+package lantern.edge.port;
+
+import lantern.base.fairness.Holdings;
+import lantern.base.fairness.Holdings.Owner;
+
+/**
+ * Bounds the memory that one shard's clients hold with requests that are half sent, or with replies
+ * to publishes that they do not read. Past the bound, clients are told to come back later: first
+ * those that have shown no token, and then those of whoever holds most, the longest silent first.
+ */
+final class HeldInput {
+  /** This much is part of a socket's own cost, which the limit on sockets covers. */
+  private static final int FREE_BYTES = 4 * 1024;
+
+  private static final Owner NOBODY = new Owner(null, null);
+
+  // What each held when it was last heard.
+  private final Holdings<Client> strangers = new Holdings<>();
+  private final Holdings<Client> known = new Holdings<>();
+
+  private final long maxBytes;
+  private boolean shedding;
+
+  HeldInput(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Call it after reading from a client, or answering it. */
+  void measure(Client client) {
+    if (shedding) return;
+    forget(client);
+    int held = client.heldBytes();
+    if (held <= FREE_BYTES) return;
+    if (client.hasShare()) known.put(client, new Owner(client.user(), client.project()), held);
+    else strangers.put(client, NOBODY, held);
+    while (strangers.used() + known.used() > maxBytes) {
+      Client victim = (strangers.used() > 0 ? strangers : known).victim().item();
+      forget(victim);
+      // Its requests may have been answered since.
+      if (victim.heldBytes() > FREE_BYTES) shed(victim);
+    }
+  }
+
+  /** A decoder that is removed passes on its bytes as one last read, which must not count. */
+  private void shed(Client client) {
+    shedding = true;
+    try {
+      client.shed();
+    } finally {
+      shedding = false;
+    }
+  }
+
+  void forget(Client client) {
+    strangers.remove(client);
+    known.remove(client);
+  }
+}

@@ -1,0 +1,186 @@
+package lantern.edge.port;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.ScheduledExecutorService;
+import lantern.base.access.Grant;
+import lantern.base.fairness.Holdings.Owner;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Event;
+import lantern.base.topic.Freshness;
+import lantern.base.topic.Freshness.Standing;
+import lantern.base.topic.Topic;
+import lantern.base.topic.Topics;
+import lantern.base.topic.Topics.Page;
+import lantern.edge.delivery.Certainty;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Start;
+import org.jspecify.annotations.Nullable;
+
+/** Answers {@code GET /v1/history}. */
+record Histories(
+    Topics topics,
+    Freshness freshness,
+    TopicNames names,
+    Admission admission,
+    ScheduledExecutorService loop) {
+  private static final int DEFAULT_LIMIT = 100;
+  private static final int MAX_LIMIT = 1000;
+  private static final int PAGE_MAX_BYTES = 512 * 1024;
+  private static final int BYTES_WHILE_READING = 16 * 1024;
+
+  // A cursor past the head is held for a moment: it is either about to be good, or about to be
+  // known for one that the home never issued.
+  private static final long AHEAD_MAX_NANOS = SECONDS.toNanos(2);
+  private static final long AHEAD_POLL_MILLIS = 25;
+
+  /** The user is null while auth is off. */
+  record Reader(@Nullable String user, Client connection) {
+    Topics.Asker asker() {
+      return new Topics.Asker(user == null ? connection : user, connection);
+    }
+  }
+
+  private record Asked(Topic topic, Start start, int limit, Reader reader, long arrivedNanos) {}
+
+  private record Call(
+      Topics.Read read, HeldPages.Claim claim, long askedNanos, Exchange exchange) {}
+
+  void read(Query query, Grant grant, Reader reader, Exchange exchange) throws Refusal {
+    List<Topic> named = query.topics(names);
+    if (named.size() > 1) throw Refusal.badRequest("history reads one topic at a time");
+    Topic topic = named.getFirst();
+    if (!grant.maySubscribe(topic)) throw Subscriber.forbidden(topic);
+    Start start = query.single("cursor").map(Start::parse).orElse(new Start.Latest());
+    if (start instanceof Start.Malformed) throw new Refusal(ErrorCode.BAD_CURSOR, Start.RULE);
+    fetch(new Asked(topic, start, limit(query), reader, System.nanoTime()), exchange);
+  }
+
+  private void fetch(Asked asked, Exchange exchange) {
+    if (!topics.fetch(asked.topic, () -> loop.execute(() -> fetch(asked, exchange)))) return;
+    try {
+      begin(asked, exchange);
+    } catch (Refusal refusal) {
+      exchange.answer(Reply.of(refusal));
+    }
+  }
+
+  private void begin(Asked asked, Exchange exchange) throws Refusal {
+    Topic topic = asked.topic;
+    Reader reader = asked.reader;
+    Standing standing = freshness.of(topic.home());
+    Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
+    Cursor after = asked.start.on(head);
+    if (after.equals(head)) {
+      exchange.answer(page(List.of(), after, head, standing));
+    } else {
+      var read =
+          new Topics.Read(topic, after, asked.limit, PAGE_MAX_BYTES, false, reader.asker())
+              .arrivedAt(asked.arrivedNanos);
+      var claim =
+          new HeldPages.Claim(
+              new Owner(reader.user, topic.project()),
+              () -> loop.execute(() -> drop(topic, reader, exchange)));
+      if (!admission.historyPages.tryHold(claim, BYTES_WHILE_READING)) throw noRoom(topic);
+      exchange.whenOver(() -> admission.historyPages.release(claim));
+      ask(new Call(read, claim, System.nanoTime(), exchange));
+    }
+  }
+
+  private static int limit(Query query) throws Refusal {
+    String text = query.single("limit").orElse(null);
+    if (text == null) return DEFAULT_LIMIT;
+    try {
+      long limit = Long.parseLong(text);
+      if (limit > 0) return (int) Math.min(limit, MAX_LIMIT);
+    } catch (NumberFormatException notANumber) {
+      // It gets the same advice as a number that is too low.
+    }
+    throw Refusal.badRequest("limit is a whole number from 1 to 1000");
+  }
+
+  /** The standing is read first, so that what it says is true of the page. */
+  private void ask(Call call) {
+    Standing standing = freshness.of(call.read.topic().home());
+    topics.read(call.read, page -> loop.execute(admit(call, standing, page)));
+  }
+
+  /** On the reader's thread, so that pages cannot pile up uncounted on their way to the loop. */
+  private Runnable admit(Call call, Standing standing, Page page) {
+    return admission.historyPages.tryHold(call.claim, BYTES_WHILE_READING + page.heapBytes())
+        ? () -> answer(call, standing, page)
+        : () -> call.exchange.answer(Reply.of(noRoom(call.read.topic())));
+  }
+
+  private void answer(Call call, Standing standing, Page page) {
+    try {
+      switch (page) {
+        case Page.Events(List<Event> events, Cursor head) -> answer(call, standing, events, head);
+        case Page.Expired _ ->
+            throw new Refusal(ErrorCode.EXPIRED, "events after this cursor have expired; reload");
+        case Page.Requested _ ->
+            throw new Refusal(ErrorCode.REQUESTED, "the topic was reset after this cursor; reload");
+        case Page.OtherEpoch _ -> throw unknownCursor();
+        case Page.Unavailable _ ->
+            throw new Refusal(ErrorCode.OVERLOADED, "the topic cannot be read just now; retry");
+      }
+    } catch (Refusal refusal) {
+      call.exchange.answer(Reply.of(refusal));
+    }
+  }
+
+  private void answer(Call call, Standing standing, List<Event> events, Cursor head)
+      throws Refusal {
+    Cursor after = call.read.after();
+    if (after.seq() > head.seq() && System.nanoTime() - call.askedNanos < AHEAD_MAX_NANOS) {
+      if (Certainty.covers(standing, call.askedNanos)) throw unknownCursor();
+      if (!standing.cutOff()) {
+        loop.schedule(() -> ask(call), AHEAD_POLL_MILLIS, MILLISECONDS);
+        return;
+      }
+    }
+    call.exchange.answer(page(events, after, head, standing));
+  }
+
+  /** Half a reply cannot be taken back, so its connection goes with it. */
+  private void drop(Topic topic, Reader reader, Exchange exchange) {
+    if (exchange.isOver()) return;
+    var refusal = noRoom(topic);
+    if (exchange.reply() == null) exchange.answer(Reply.of(refusal));
+    else reader.connection.wire.channel().close();
+  }
+
+  private Refusal noRoom(Topic topic) {
+    admission.meters.refusals.add(topic.project(), "history_bytes", 1, System.nanoTime());
+    return admission.refuse(Admission.Reason.MEMORY);
+  }
+
+  private static Reply page(List<Event> events, Cursor after, Cursor head, Standing standing) {
+    var json =
+        new JsonWriter(new Page.Events(events, head).heapBytes() + 128)
+            .open('{')
+            .name("events")
+            .open('[');
+    for (Event event : events) {
+      json.open('{').member("seq", event.seq()).rawMember("data", event.data()).close('}');
+    }
+    json.close(']')
+        .member("cursor", new Cursor(after.epoch(), after.seq() + events.size()).toString())
+        .member("head", head.seq())
+        .member("lag_ms", lagMillis(standing));
+    return Reply.json(200, json.close('}'));
+  }
+
+  private static OptionalLong lagMillis(Standing standing) {
+    if (standing.asOfNanos().isEmpty()) return OptionalLong.empty();
+    long lagNanos = Math.max(0, System.nanoTime() - standing.asOfNanos().getAsLong());
+    return OptionalLong.of(Math.ceilDiv(lagNanos, 1_000_000));
+  }
+
+  private static Refusal unknownCursor() {
+    return new Refusal(ErrorCode.UNKNOWN_CURSOR, "the cursor is not from this history; reload");
+  }
+}

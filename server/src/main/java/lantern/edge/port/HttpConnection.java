@@ -1,0 +1,383 @@
+package lantern.edge.port;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_ENCODING;
+import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
+import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.edge.port.Heads.isRead;
+import static lantern.edge.port.Heads.isReusable;
+import static lantern.edge.port.Heads.pathOf;
+import static lantern.edge.port.Heads.requireGetOrHead;
+import static lantern.edge.port.Heads.requireMethod;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.Optional;
+import java.util.Set;
+import lantern.base.access.Access;
+import lantern.base.access.Verdict;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.port.wire.Transport;
+import lantern.edge.port.wire.Wire;
+import org.jspecify.annotations.Nullable;
+
+/** Routes one connection's HTTP requests, until one of them turns it into a subscriber. */
+final class HttpConnection extends Client implements Publishes.Asker {
+  private static final Set<String> SUBSCRIBER_PATHS = Set.of("/v1/ws", "/v1/events");
+  private static final String REFUSAL_HEADER = "lantern-refusal";
+
+  private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
+  private static final long FIRST_REQUEST_NANOS = SECONDS.toNanos(10);
+
+  /** For a request or a reply that has stopped moving, and for others than publishers to idle. */
+  private static final long STALL_NANOS = SECONDS.toNanos(75);
+
+  /** For publishers: longer than cloud balancers keep a connection, so that they close first. */
+  private static final long IDLE_NANOS = SECONDS.toNanos(620);
+
+  /** What is being read now. */
+  private sealed interface Reading {
+    record Head() implements Reading {}
+
+    record Publish(Exchange exchange, Upload upload) implements Reading {}
+
+    /** The end of a request to subscribe, after which the connection changes hands. */
+    record Upgrade(HttpRequest request, Subscriber subscriber) implements Reading {}
+
+    /** Whatever follows the connection's last request. */
+    record Nothing() implements Reading {}
+  }
+
+  private final ReplyQueue replies;
+  private @Nullable RequestDecoder decoder;
+  private Reading reading = new Reading.Head();
+  private final long openedNanos = System.nanoTime();
+  private boolean hadRequest;
+
+  /** Only for its first request. See {@link Screen#isStale}. */
+  private boolean isStale;
+
+  /** When the last request's head or a part of its body came. */
+  private long heardNanos;
+
+  private HttpConnection(Shard shard, Wire wire) {
+    super(shard, wire);
+    this.decoder = new RequestDecoder(wire.valve, this::skim);
+    this.isStale = Screen.isStale(wire.channel());
+    this.replies = new ReplyQueue(wire, this::hangUp);
+  }
+
+  static void install(Shard shard, Wire wire) {
+    var connection = new HttpConnection(shard, wire);
+    wire.channel().pipeline().addLast("http", connection.decoder);
+    wire.channel().pipeline().addLast("routes", connection);
+    connection.closeIfIdle();
+  }
+
+  /** Undoes {@link #install} for a connection that has been given no bytes. */
+  static void uninstall(Channel channel) {
+    if (!channel.isOpen()) return;
+    channel.pipeline().remove(HttpConnection.class).cancelAlarm();
+    channel.pipeline().remove("http");
+  }
+
+  static Optional<String> bearerToken(HttpRequest request) {
+    String header = request.headers().get(AUTHORIZATION);
+    if (header == null || !header.regionMatches(true, 0, "Bearer ", 0, 7)) return Optional.empty();
+    return Optional.of(header.substring(7).strip());
+  }
+
+  @Override
+  void read(Object message) {
+    if (reading instanceof Reading.Nothing) return;
+    heardNanos = System.nanoTime();
+    if (shard.freezes.mayHoldStaleInput(openedNanos, heardNanos)) {
+      // A publish might land long after its caller gave up, and after its key was forgotten.
+      reading = new Reading.Nothing();
+      wire.channel().close();
+      return;
+    }
+    Throwable failure = ((HttpObject) message).decoderResult().cause();
+    if (failure != null) {
+      refuseUnreadable(failure);
+    } else if (message instanceof HttpRequest request) {
+      hadRequest = true;
+      begin(request);
+    } else if (reading instanceof Reading.Publish publish) {
+      readBody(publish, (HttpContent) message);
+    } else if (reading instanceof Reading.Upgrade upgrade && message instanceof LastHttpContent) {
+      handOver(upgrade);
+    }
+  }
+
+  @Override
+  void closed() {
+    if (reading instanceof Reading.Publish publish) publish.upload.release();
+    replies.sendAnswered();
+  }
+
+  @Override
+  int inputBytes() {
+    return (decoder == null ? 0 : decoder.heldBytes())
+        + (reading instanceof Reading.Publish publish ? publish.upload.heldBytes() : 0)
+        + replies.heldBytes();
+  }
+
+  @Override
+  @Nullable String project() {
+    String byToken = super.project();
+    return byToken == null && reading instanceof Reading.Publish publish
+        ? publish.upload.project()
+        : byToken;
+  }
+
+  /** An unfinished head gets no answer: it may be an event stream's, which any error would end. */
+  @Override
+  void shedInput() {
+    Refusal refusal = shard.admission.refuse(Admission.Reason.MEMORY);
+    if (reading instanceof Reading.Publish publish) {
+      publish.upload.release();
+      shard.publishes.replies.countRefused(refusal);
+      refuse(publish.exchange, refusal, true);
+    } else {
+      reading = new Reading.Nothing();
+      replies.takeNoMore();
+    }
+    if (decoder != null) wire.remove(decoder);
+    decoder = null;
+    if (wire.isBlocked()) wire.channel().close();
+  }
+
+  /** No token is checked, so this is only for a connection that has shown one. */
+  private boolean skim(ByteBuf in) {
+    return reading instanceof Reading.Head && hasShare() && shard.publishes.skim(in, this);
+  }
+
+  private void begin(HttpRequest request) {
+    String origin = request.headers().get(ORIGIN);
+    Optional<String> objection =
+        shard.parts.access().isOn()
+            ? Optional.empty()
+            : shard.parts.origins().objection(origin, request.headers().get(HOST));
+    boolean welcome = objection.isEmpty();
+    String path = pathOf(request.uri());
+    // A proxy can pass a subscriber on to another server only before the upgrade or the 200.
+    Optional<Admission.Reason> bar =
+        welcome
+                && SUBSCRIBER_PATHS.contains(path)
+                && request.headers().contains(REFUSAL_HEADER, "503", false)
+            ? shard.admission.barToReading()
+            : Optional.empty();
+    boolean mayUpgrade =
+        welcome && bar.isEmpty() && replies.size() == 0 && request.method().equals(HttpMethod.GET);
+    if (mayUpgrade && path.equals("/v1/events")) {
+      reading = new Reading.Upgrade(request, new EventStream(shard, wire));
+      return;
+    }
+    if (mayUpgrade && path.equals("/v1/ws") && WebSocket.isHandshake(request)) {
+      reading = new Reading.Upgrade(request, new WebSocket(shard, wire));
+      return;
+    }
+    Exchange exchange = replies.add();
+    exchange.forPage = origin != null && welcome;
+    exchange.withoutBody = request.method().equals(HttpMethod.HEAD);
+    exchange.last = shard.admission.isStopping() || !isReusable(request);
+    reading = exchange.last ? new Reading.Nothing() : new Reading.Head();
+    try {
+      if (objection.isPresent()) throw new Refusal(ErrorCode.FORBIDDEN, objection.get());
+      if (bar.isPresent()) throw Admission.asRefusal(bar.get());
+      route(request, path, exchange);
+    } catch (Refusal refusal) {
+      if (path.equals("/v1/publish")) shard.publishes.replies.countRefused(refusal);
+      // Its body may be endless, or held back for a 100 Continue that will not come. And
+      // refusing each of a long pipeline would add to an overload.
+      refuse(exchange, refusal, !isRead(request) || refusal.code() == ErrorCode.OVERLOADED);
+    }
+    if (reading instanceof Reading.Head && decoder != null && decoder.hasMore())
+      shard.awaitTurn(wire.valve);
+  }
+
+  private void route(HttpRequest request, String path, Exchange exchange) throws Refusal {
+    if (request.method().equals(HttpMethod.OPTIONS)) {
+      exchange.answer(Reply.PREFLIGHT);
+      return;
+    }
+    switch (path) {
+      case "/v1/publish" -> {
+        requireMethod(request, HttpMethod.POST);
+        beginPublish(request, exchange);
+      }
+      case "/v1/history" -> {
+        requireGetOrHead(request);
+        Verdict.Accepted token = authenticate(request);
+        if (!hasShare()) shard.evictions.addReader(this);
+        Admission.Reason bar = shard.admission.barToReading().orElse(null);
+        if (bar != null) throw Admission.asRefusal(bar);
+        shard.histories.read(Query.of(request.uri()), token.grant(), reader(token), exchange);
+        // A page is costly, so a client that does not read gets one made, and little of it sent.
+        if (replies.size() > 0) Transport.limitUnsentBytes(wire.channel());
+        replies.finishFirst();
+      }
+      case "/v1/homes" -> {
+        requireGetOrHead(request);
+        authenticate(request);
+        exchange.answer(new TopicNames(shard.parts.topology()).homes());
+      }
+      case "/v1/client.js" -> {
+        requireGetOrHead(request);
+        exchange.answer(BrowserClient.REPLY);
+      }
+      case "/v1/ws" -> {
+        requireMethod(request, HttpMethod.GET);
+        exchange.answer(WebSocket.BAD_HANDSHAKE);
+      }
+      case "/v1/events" -> {
+        requireMethod(request, HttpMethod.GET);
+        throw Refusal.badRequest("a stream cannot follow requests that await their replies");
+      }
+      default ->
+          throw new Refusal(
+              ErrorCode.NOT_FOUND, "use /v1/publish, /v1/ws, /v1/events or /v1/history");
+    }
+  }
+
+  private void beginPublish(HttpRequest request, Exchange exchange) throws Refusal {
+    Verdict.Accepted token = authenticate(request);
+    // Past its share, a publisher is still answered, but does not keep the socket.
+    exchange.last |= !takeShare(token);
+    if (!request.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
+      throw Refusal.badRequest("Content-Encoding is not supported; send the body uncompressed");
+    }
+    long declaredBytes = HttpUtil.getContentLength(request, 0L);
+    Upload.checkLength(declaredBytes);
+    var upload = new Upload(shard.admission, token.grant(), (int) declaredBytes);
+    exchange.whenOver(upload::release);
+    reading = new Reading.Publish(exchange, upload);
+    if (replies.size() == 1 && HttpUtil.is100ContinueExpected(request)) {
+      wire.put(CONTINUE);
+      wire.flush();
+    }
+  }
+
+  private void readBody(Reading.Publish publish, HttpContent part) {
+    boolean whole = part instanceof LastHttpContent;
+    if (whole) reading = publish.exchange.last ? new Reading.Nothing() : new Reading.Head();
+    try {
+      publish.upload.append(
+          part.content(), whole, upload -> shard.publishes.turnsAway(upload, this));
+      isStale &= !whole;
+      if (whole) shard.publishes.publish(publish.upload, publish.exchange, this);
+    } catch (Refusal refusal) {
+      shard.publishes.replies.countRefused(refusal);
+      refuse(publish.exchange, refusal, !whole);
+    }
+  }
+
+  @Override
+  public void answerNext(Reply reply) {
+    heardNanos = System.nanoTime();
+    Exchange exchange = replies.add();
+    giveWayIfRefused(reply);
+    exchange.answer(reply);
+  }
+
+  @Override
+  public boolean isStale() {
+    return isStale;
+  }
+
+  @Override
+  void finishedReading() {
+    shard.publishes.beat.beatIfDue();
+  }
+
+  @Override
+  public boolean hasLeft() {
+    return !wire.channel().isActive();
+  }
+
+  @Override
+  public @Nullable Runnable holdReplies() {
+    return hasLeft() ? null : replies.hold();
+  }
+
+  /** A publish cannot be refused once it is stored, so a reply that has to wait is held input. */
+  @Override
+  public void answer(Exchange exchange, Reply reply) {
+    replies.countUntilOver(exchange, reply.body().length);
+    giveWayIfRefused(reply);
+    exchange.answer(reply);
+    if (wire.channel().isActive()) shard.heldInput.measure(this);
+  }
+
+  /** Publishers that are being refused open ever more sockets, and could leave viewers none. */
+  private void giveWayIfRefused(Reply reply) {
+    if (!reply.isOverloaded() || !shard.admission.sockets.areScarce()) return;
+    if (!(reading instanceof Reading.Head)) return;
+    reading = new Reading.Nothing();
+    replies.takeNoMore();
+  }
+
+  private void handOver(Reading.Upgrade upgrade) {
+    reading = new Reading.Nothing();
+    cancelAlarm();
+    if (shard.parts.tls().isPresent()) shard.admission.turnstile.refund();
+    ChannelPipeline pipeline = wire.channel().pipeline();
+    upgrade.subscriber.takeOver(upgrade.request);
+    // In this order, bytes that the decoder holds reach the subscriber as they are.
+    pipeline.remove(this);
+    pipeline.remove("http");
+  }
+
+  private void refuseUnreadable(Throwable failure) {
+    Exchange exchange = reading instanceof Reading.Publish body ? body.exchange : replies.add();
+    exchange.forPage |= shard.parts.access().isOn();
+    Refusal refusal =
+        failure instanceof TooLongFrameException
+            ? new Refusal(ErrorCode.TOO_LARGE, RequestDecoder.LIMITS)
+            : Refusal.badRequest("the request is not valid HTTP/1.1");
+    refuse(exchange, refusal, true);
+  }
+
+  private void refuse(Exchange exchange, Refusal refusal, boolean thenClose) {
+    if (thenClose) {
+      exchange.last = true;
+      reading = new Reading.Nothing();
+    }
+    exchange.answer(Reply.of(refusal));
+  }
+
+  private Verdict.Accepted authenticate(HttpRequest request) throws Refusal {
+    Access access = shard.parts.access();
+    if (!access.isOn()) return Verdict.ANYONE;
+    Verdict verdict = bearerToken(request).map(access::verify).orElse(Verdict.NO_TOKEN);
+    return Refusal.unlessAccepted(verdict);
+  }
+
+  private Histories.Reader reader(Verdict.Accepted token) {
+    return new Histories.Reader(shard.parts.access().isOn() ? token.user() : null, this);
+  }
+
+  /** A head must come whole in time, since it is read before any token is checked. */
+  private void closeIfIdle() {
+    long nowNanos = System.nanoTime();
+    long quietNanos = Math.min(nowNanos - heardNanos, nowNanos - wire.drainedNanos());
+    long leftNanos =
+        hadRequest
+            ? (hasShare() && replies.size() == 0 ? IDLE_NANOS : STALL_NANOS) - quietNanos
+            : FIRST_REQUEST_NANOS - (nowNanos - openedNanos);
+    if (leftNanos <= 0) wire.channel().close();
+    else setAlarm(this::closeIfIdle, Math.min(leftNanos, STALL_NANOS), NANOSECONDS);
+  }
+}

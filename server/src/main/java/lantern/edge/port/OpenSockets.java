@@ -1,0 +1,80 @@
+package lantern.edge.port;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicLong;
+import lantern.base.meter.Usage;
+
+/**
+ * Counts the port's sockets, and keeps them from taking the files that disks and peers need. Safe
+ * on any thread, though only one may accept.
+ */
+final class OpenSockets {
+  /** Telling a client to come back later takes a socket too. Past these, accepting pauses. */
+  private static final int SURPLUS = 200;
+
+  /** For what the rest of the process may open before the next count. */
+  private static final int FILES_KEPT_FREE = 300;
+
+  private static final long COUNT_EVERY_NANOS = SECONDS.toNanos(1);
+
+  private final AtomicLong open = new AtomicLong();
+  private final long plannedMax;
+  private volatile long max;
+  private long countedNanos = System.nanoTime() - COUNT_EVERY_NANOS;
+
+  OpenSockets(long max) {
+    this.plannedMax = max;
+    this.max = max;
+  }
+
+  void accepted() {
+    open.incrementAndGet();
+    review();
+  }
+
+  void closed() {
+    open.decrementAndGet();
+  }
+
+  /** Counting files takes milliseconds, so it is done elsewhere, and only when it may matter. */
+  void review() {
+    if (!areScarce() || System.nanoTime() - countedNanos < COUNT_EVERY_NANOS) return;
+    countedNanos = System.nanoTime();
+    GlobalEventExecutor.INSTANCE.execute(this::countFiles);
+  }
+
+  long count() {
+    return open.get();
+  }
+
+  boolean areScarce() {
+    return open.get() >= max * 3 / 4;
+  }
+
+  boolean areTooMany() {
+    return open.get() > max;
+  }
+
+  boolean areAtCeiling() {
+    return open.get() >= max + SURPLUS;
+  }
+
+  Usage usage() {
+    return new Usage("sockets", open.get(), max);
+  }
+
+  private void countFiles() {
+    if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix)) {
+      return;
+    }
+    long before = open.get();
+    long files = unix.getOpenFileDescriptorCount();
+    long others = files - Math.max(before, open.get());
+    long room = unix.getMaxFileDescriptorCount() - others - FILES_KEPT_FREE - SURPLUS;
+    max = Math.clamp(room, 0, plannedMax);
+  }
+}

@@ -1,0 +1,199 @@
+package lantern.edge.port;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import lantern.base.admission.Door;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.Region;
+import lantern.edge.delivery.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one thread's requests to {@code POST /v1/publish} through its door, and answers them. */
+final class Publishes {
+  /** The connection that a request came on. */
+  interface Asker {
+    boolean hasLeft();
+
+    /** See {@link Screen#isStale}. */
+    boolean isStale();
+
+    void answer(Exchange exchange, Reply reply);
+
+    /** Answers a request that was never decoded, in its turn. */
+    void answerNext(Reply reply);
+
+    /** Sends no reply until the result is run. Null if it is holding its replies already. */
+    @Nullable Runnable holdReplies();
+  }
+
+  /** Refusals that fall due within this time share a beat. */
+  private static final long ALARM_MIN_NANOS = 2_000_000;
+
+  final PublishReplies replies;
+  final Beat beat;
+
+  private final TopicNames names;
+  private final List<Region> homes;
+  private final Admission admission;
+  private final ScheduledExecutorService loop;
+  private final Door door;
+  private final Brake brake = new Brake(System.nanoTime());
+  private final RefusedLately refusedLately = new RefusedLately();
+  private @Nullable ScheduledFuture<?> alarm;
+  private long alarmAtNanos;
+
+  /**
+   * @param isForPublishers the loop serves no subscribers
+   */
+  Publishes(
+      ClientPort.Parts parts,
+      Admission admission,
+      Counters results,
+      ScheduledExecutorService loop,
+      boolean isForPublishers) {
+    this.names = new TopicNames(parts.topology());
+    this.homes = parts.topology().regions();
+    this.admission = admission;
+    this.loop = loop;
+    this.replies = new PublishReplies(results, admission.meters.refusals);
+    this.beat = new Beat(parts.publisher(), loop, isForPublishers, this::turn);
+    this.door = new Door(beat, admission.publishBytes, parts.region(), System::nanoTime);
+  }
+
+  /** Whether the request will be refused, whatever the rest of its text is. */
+  boolean turnsAway(Upload upload, Asker asker) {
+    if (!door.isRefusing() && !asker.isStale()) return false;
+    return upload.opening(homes) instanceof Opening opening
+        && (asker.isStale() || turnsAway(opening, upload.length()));
+  }
+
+  /**
+   * The same for a request that has not been decoded. If so, it is stepped over and answered. Each
+   * of a long pipeline then costs a fraction of what decoding it would.
+   */
+  boolean skim(ByteBuf in, Asker asker) {
+    if (!door.isRefusing() || !(PlainPublish.at(in) instanceof PlainPublish plain)) return false;
+    var opening = Opening.of(plain.body(), homes);
+    if (opening == null || !turnsAway(opening, plain.body().length())) return false;
+    beat.noteRequest();
+    in.skipBytes(plain.bytes());
+    slowDown(asker, plain.bytes(), beat.cameAtNanos());
+    asker.answerNext(refusalOf(opening));
+    return true;
+  }
+
+  /** Takes a request whose text is whole. */
+  void publish(Upload upload, Exchange exchange, Asker asker) throws Refusal {
+    if (!admission.takesPublishes()) throw admission.refuse(Admission.Reason.STOPPING);
+    upload.finish();
+    beat.noteRequest();
+    var call = new Call(upload, exchange, asker);
+    if (upload.isTurnedAway()) {
+      call.refuse();
+    } else if (!door.isOpen() && upload.opening(homes) instanceof Opening opening) {
+      door.knock(opening.party(), upload.length(), call.askedAtNanos, call);
+    } else {
+      door.publish(call.parse(), call.askedAtNanos, call::answer);
+    }
+  }
+
+  private boolean turnsAway(Opening opening, int bytes) {
+    boolean isRetry = refusedLately.contains(opening.identity());
+    return door.turnsAway(opening.party(), bytes, isRetry, beat.cameAtNanos());
+  }
+
+  private Reply refusalOf(Opening opening) {
+    refusedLately.add(opening.identity());
+    return replies.turnedAway(opening.party());
+  }
+
+  private void slowDown(Asker asker, int requestBytes, long askedAtNanos) {
+    if (asker.holdReplies() instanceof Runnable release) {
+      brake.add(release, requestBytes, askedAtNanos - beat.lastPassNanos(), System.nanoTime());
+    }
+  }
+
+  private void turn() {
+    long nowNanos = System.nanoTime();
+    if (beat.isBehind()) door.noteOverload(nowNanos);
+    long nextNanos = Math.min(door.turn(nowNanos), brake.turn(nowNanos));
+    if (door.hasWaiting() || brake.isHolding() || beat.isBehind())
+      admission.turnstile.noteCrowd(nowNanos);
+    if (nextNanos == Long.MAX_VALUE || (alarm != null && alarmAtNanos <= nextNanos)) return;
+    if (alarm != null) alarm.cancel(false);
+    alarmAtNanos = nextNanos;
+    alarm = loop.schedule(this::ring, Math.max(nextNanos - nowNanos, ALARM_MIN_NANOS), NANOSECONDS);
+  }
+
+  private void ring() {
+    alarm = null;
+    beat.wake();
+  }
+
+  /** One request, from its last byte until its reply. */
+  private final class Call implements Door.Caller {
+    final long askedAtNanos;
+    private final Upload upload;
+    private final Exchange exchange;
+    private final Asker asker;
+    private @Nullable PublishBody body;
+
+    Call(Upload upload, Exchange exchange, Asker asker) {
+      this.upload = upload;
+      this.exchange = exchange;
+      this.asker = asker;
+      this.askedAtNanos = beat.cameAtNanos();
+    }
+
+    List<Draft> parse() throws Refusal {
+      body = upload.parse(names);
+      var drafts = new ArrayList<Draft>(body.drafts().size());
+      for (Draft draft : body.drafts()) {
+        if (!upload.grant.mayPublish(draft.topic())) {
+          String advice = "the token's publish patterns do not cover " + draft.topic();
+          throw new Refusal(ErrorCode.FORBIDDEN, advice);
+        }
+        boolean maySkip = draft.isReset() && upload.grant.maySkipNumbers(draft.topic());
+        drafts.add(maySkip ? draft.allowedToSkip() : draft);
+      }
+      return drafts;
+    }
+
+    @Override
+    public List<Draft> drafts() {
+      try {
+        if (!asker.hasLeft()) return parse();
+        refuse();
+      } catch (Refusal refusal) {
+        replies.countRefused(refusal);
+        send(Reply.of(refusal));
+      }
+      return List.of();
+    }
+
+    @Override
+    public void answer(List<Outcome> outcomes) {
+      admission.meters.acknowledgement.add(System.nanoTime() - askedAtNanos, outcomes.size());
+      send(replies.of(requireNonNull(body), outcomes));
+    }
+
+    @Override
+    public void refuse() {
+      var opening = requireNonNull(upload.opening(homes));
+      upload.discardText();
+      send(refusalOf(opening));
+    }
+
+    private void send(Reply reply) {
+      if (reply.isOverloaded()) slowDown(asker, upload.length(), askedAtNanos);
+      asker.answer(exchange, reply);
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package lantern.edge.port;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
+import lantern.edge.delivery.Delivery;
+import lantern.edge.delivery.Tally;
+import lantern.edge.port.wire.Newcomer;
+import lantern.edge.port.wire.SpillFile;
+import lantern.edge.port.wire.Tls;
+import lantern.edge.port.wire.Valve;
+import lantern.edge.port.wire.Wire;
+import lantern.edge.port.wire.WriteBuffer;
+
+/** One event loop, with its connections and its delivery core. */
+final class Shard {
+  // New sockets start a few at a time, between turns of delivery, so that a storm of handshakes
+  // waits in the lobby and does not hold up the clients that stayed.
+  private static final int STARTS_AT_A_TIME = 16;
+  private static final int TLS_STARTS_AT_A_TIME = 4;
+  private static final long LOBBY_MAX_NANOS = SECONDS.toNanos(10);
+
+  /** After a longer wait, it is worth a system call to see whether the client is still there. */
+  private static final long LOBBY_BRIEF_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Waking costs as much as a few writes, so sessions that linger are served in small groups. */
+  private static final long NAP_NANOS = MILLISECONDS.toNanos(2);
+
+  private record Arrival(Channel channel, Shard publishers, long atNanos) {}
+
+  final EventLoop loop;
+  final ClientPort.Parts parts;
+  final Admission admission;
+  final TopicNames names;
+  final Delivery delivery;
+  final Publishes publishes;
+  final Histories histories;
+  final Subscribers subscribers;
+  final HeldInput heldInput;
+  final Evictions evictions;
+  final Freezes freezes = new Freezes(System.nanoTime());
+
+  private final WriteBuffer writeBuffer;
+  private final ArrayDeque<Arrival> lobby = new ArrayDeque<>();
+  private final ArrayDeque<Valve> pipelines = new ArrayDeque<>();
+  private final AtomicBoolean woken = new AtomicBoolean();
+  private final Runnable work = fatal(this::work);
+  private final Pressure pressure;
+  private final boolean isForPublishers;
+  private boolean hasAlarm;
+  private volatile Tally tally = Tally.ZERO;
+
+  Shard(
+      EventLoop loop,
+      ClientPort.Parts parts,
+      boolean isForPublishers,
+      PortLimits limits,
+      Admission admission,
+      Counters results,
+      SpillFile spill,
+      Pressure pressure) {
+    this.loop = loop;
+    this.isForPublishers = isForPublishers;
+    this.pressure = pressure;
+    this.parts = parts;
+    this.admission = admission;
+    this.subscribers = new Subscribers(admission, parts.wallClock());
+    this.heldInput = new HeldInput(limits.inputBytes());
+    this.evictions = new Evictions(admission);
+    this.writeBuffer =
+        new WriteBuffer(limits.unsentBytes(), limits.spillBytes(), spill, this::execute);
+    this.names = new TopicNames(parts.topology());
+    this.publishes = new Publishes(parts, admission, results, loop, isForPublishers);
+    this.histories = new Histories(parts.topics(), parts.freshness(), names, admission, loop);
+    this.delivery =
+        new Delivery(
+            parts.topics(), parts.freshness(), limits.tailsBytes(), this::wake, System.nanoTime());
+    long tickNanos = Delivery.TICK.toNanos();
+    loop.scheduleAtFixedRate(fatal(this::tick), tickNanos, tickNanos, NANOSECONDS);
+  }
+
+  /** Safe on any thread. */
+  Tally tally() {
+    return tally;
+  }
+
+  /**
+   * Safe on any thread.
+   *
+   * @param publishers where the connection moves if it turns out to be a publisher's
+   */
+  void adopt(Channel channel, Shard publishers) {
+    var arrival = new Arrival(channel, publishers, System.nanoTime());
+    admission.turnstile.inLobby.incrementAndGet();
+    loop.execute(() -> lobby.addLast(arrival));
+    wake();
+  }
+
+  /** Sends its subscribers away, evenly over that time. Safe on any thread. */
+  void dismissSubscribers(Duration over) {
+    loop.execute(() -> subscribers.dismissAll(over, loop));
+  }
+
+  /**
+   * Reads a connection's next request after the others have had a turn. Otherwise each new socket
+   * could bring a hundred requests, and the lobby would move a hundred times slower.
+   */
+  void awaitTurn(Valve valve) {
+    valve.pause();
+    pipelines.addLast(valve);
+    if (!woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
+  }
+
+  private void wake() {
+    if (!woken.get() && !woken.getAndSet(true)) execute(work);
+  }
+
+  private void execute(Runnable task) {
+    if (!loop.isShuttingDown()) loop.execute(task);
+  }
+
+  private void tick() {
+    long nowNanos = System.nanoTime();
+    freezes.noteRunning(nowNanos);
+    delivery.setLinger(
+        pressure.lingerNanos(delivery.takeLiveTurns(), nowNanos), Pressure.WRITE_NANOS);
+    subscribers.dismissSome(admission.dismissalsPerTick.getAsLong());
+    tally = delivery.tally();
+    publishes.replies.report(nowNanos);
+    wake();
+  }
+
+  private void work() {
+    woken.set(false);
+    long nowNanos = System.nanoTime();
+    subscribers.rejectExpired();
+    boolean more = delivery.work(nowNanos);
+    if (admission.sockets.areTooMany()) evictions.makeRoom(nowNanos);
+    startArrivals(nowNanos);
+    for (int i = 0; i < STARTS_AT_A_TIME && !pipelines.isEmpty(); i++) pipelines.remove().unpause();
+    more |= !lobby.isEmpty() || !pipelines.isEmpty();
+    // The loop runs a plain task at once, and a scheduled one only after it has polled the sockets.
+    if (more && !woken.getAndSet(true)) loop.schedule(work, 0, NANOSECONDS);
+    else if (delivery.isLingering()) nap();
+  }
+
+  /**
+   * Passes a task's failure to the uncaught exception handler, which ends the process. The loop
+   * would swallow it, cancel a periodic task, and leave subscribers on a core in an unknown state.
+   */
+  private static Runnable fatal(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error broken) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, broken);
+      }
+    };
+  }
+
+  private void nap() {
+    if (hasAlarm) return;
+    hasAlarm = true;
+    Runnable ring =
+        () -> {
+          hasAlarm = false;
+          wake();
+        };
+    loop.schedule(ring, NAP_NANOS, NANOSECONDS);
+  }
+
+  private void startArrivals(long nowNanos) {
+    int starts = parts.tls().isPresent() ? TLS_STARTS_AT_A_TIME : STARTS_AT_A_TIME;
+    for (; starts > 0 && !lobby.isEmpty(); starts--) {
+      Arrival arrival = lobby.removeFirst();
+      admission.turnstile.inLobby.decrementAndGet();
+      Channel channel = arrival.channel;
+      long waitedNanos = nowNanos - arrival.atNanos;
+      boolean hasLeft = waitedNanos > LOBBY_BRIEF_NANOS && Newcomer.of(channel).hasLeft();
+      if (waitedNanos < LOBBY_MAX_NANOS && !hasLeft) {
+        start(arrival);
+      } else {
+        admission.count(Admission.Reason.HANDSHAKES);
+        loop.register(channel).addListener(_ -> channel.close());
+      }
+    }
+  }
+
+  private void start(Arrival arrival) {
+    Channel channel = arrival.channel;
+    parts.tls().ifPresent(current -> Tls.install(channel, current.get()));
+    loop.register(channel);
+    if (!channel.isOpen()) return;
+    if (!isForPublishers)
+      channel.pipeline().addLast("dispatcher", new Dispatcher(arrival.publishers));
+    serve(channel);
+  }
+
+  /** Starts reading HTTP from a channel that is registered with this loop. */
+  void serve(Channel channel) {
+
+    HttpConnection.install(this, new Wire(channel, writeBuffer));
+  }
+}

@@ -1,0 +1,175 @@
+package lantern.edge.port;
+
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.Optional;
+import java.util.OptionalLong;
+import lantern.base.access.Grant;
+import lantern.base.access.Verdict;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Outlet;
+import lantern.edge.delivery.Session;
+import lantern.edge.port.wire.Transport;
+import lantern.edge.port.wire.Wire;
+import org.jspecify.annotations.Nullable;
+
+/** What WebSockets and event streams have in common: a session, and a token that runs out. */
+abstract class Subscriber extends Client implements Outlet {
+  /** An event that takes a second or more on the slowest links in use. */
+  private static final int LARGE_EVENT_BYTES = 8 * 1024;
+
+  private boolean watchesSilence;
+  private long expiresAtEpochMillis = Long.MAX_VALUE;
+
+  /** Null until it is admitted, and again once it has been sent away. */
+  private @Nullable Session session;
+
+  Subscriber(Shard shard, Wire wire) {
+    super(shard, wire);
+  }
+
+  /** Joins the pipeline and writes the HTTP response. */
+  abstract void greet(HttpRequest request);
+
+  abstract void begin(HttpRequest request, Query query, Session session) throws Refusal;
+
+  abstract void put(FrameJson json);
+
+  /** Tells the client to come back later, and leaves. */
+  abstract void dismiss(Admission.Reason reason);
+
+  /** Tells the client what is wrong with its request or token, and leaves. */
+  abstract void refuse(Refusal refusal);
+
+  final void takeOver(HttpRequest request) {
+    Transport.limitUnsentBytes(wire.channel());
+    greet(request);
+    Optional<Admission.Reason> bar = shard.admission.barToReading();
+    if (bar.isPresent()) {
+      dismiss(bar.get());
+      return;
+    }
+    Session opened = shard.delivery.open(this, System.nanoTime());
+    session = opened;
+    shard.subscribers.add(this);
+
+    wire.onDrained(this::drained);
+    try {
+      Query query = Query.of(request.uri());
+      Optional<String> heartbeat = query.single("heartbeat");
+      if (heartbeat.isPresent()) setHeartbeat(Query.heartbeatSeconds(heartbeat.get()), opened);
+      begin(request, query, opened);
+    } catch (Refusal refusal) {
+      refuse(refusal);
+    }
+    wire.flush();
+  }
+
+  /**
+   * A browser shows nothing of a frame until it has all of it, so a client that watches for silence
+   * is told when a long one starts.
+   */
+  final void announceIfLarge(FrameJson json) {
+    if (watchesSilence && json.length() > LARGE_EVENT_BYTES) put(FrameJson.announcing(json));
+  }
+
+  final void setHeartbeat(int seconds, Session session) {
+    watchesSilence = true;
+    session.setHeartbeat(seconds);
+  }
+
+  /** Empty if it never does. */
+  final OptionalLong millisUntilExpiry() {
+    if (expiresAtEpochMillis == Long.MAX_VALUE) return OptionalLong.empty();
+    return OptionalLong.of(Math.max(0, expiresAtEpochMillis - shard.parts.wallClock().millis()));
+  }
+
+  /** False if it has been sent away instead. */
+  final boolean admit(Verdict.Accepted token, Session session) {
+    if (!takeShare(token)) {
+      dismiss(shard.admission.count(Admission.Reason.CONNECTIONS));
+      return false;
+    }
+    if (user() instanceof String user) session.setUser(user);
+    expireWith(token.grant());
+    return true;
+  }
+
+  @Override
+  public boolean tryTakeSubscription(Topic topic) {
+    String project = topic.project();
+    if (shard.admission.subscriptions.tryTake(user(), project, 1)) return true;
+    shard.admission.meters.refusals.add(project, "subscriptions", 1, System.nanoTime());
+    return false;
+  }
+
+  @Override
+  public void giveBackSubscription(Topic topic) {
+    shard.admission.subscriptions.giveBack(user(), topic.project(), 1);
+  }
+
+  @Override
+  public void timeLiveEvents(long waitedNanos, long events) {
+    shard.admission.meters.delivery.add(waitedNanos, events);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return wire.hasRoom();
+  }
+
+  @Override
+  public boolean hasRoomFor(byte[] data) {
+    return wire.hasRoom() && wire.hasRoomFor(data);
+  }
+
+  @Override
+  public boolean flush() {
+    return wire.flush();
+  }
+
+  void drained() {
+    if (session != null) session.resume();
+  }
+
+  final @Nullable Session session() {
+    return session;
+  }
+
+  /** Ends delivery and hangs up, after whatever the caller has put on the wire. */
+  final void leave() {
+    closeSession();
+    hangUp();
+  }
+
+  @Override
+  final void closed() {
+    closeSession();
+    shard.subscribers.remove(this);
+  }
+
+  /** Has the client rejected when the grant runs out, unless another replaces it first. */
+  private void expireWith(Grant grant) {
+    expiresAtEpochMillis = grant.expiresAtEpochMillis();
+    shard.subscribers.noteExpiry(expiresAtEpochMillis);
+  }
+
+  final long expiresAtEpochMillis() {
+    return expiresAtEpochMillis;
+  }
+
+  private void closeSession() {
+    if (session != null) session.close();
+    session = null;
+  }
+
+  static Refusal forbidden(Topic topic) {
+    return new Refusal(ErrorCode.FORBIDDEN, "the token's subscribe patterns do not cover " + topic);
+  }
+
+  static Refusal homeNotHeard() {
+    return new Refusal(
+        ErrorCode.NOT_READY,
+        "that home is not yet heard here, or no replica that keeps the topic is reached; retry");
+  }
+}

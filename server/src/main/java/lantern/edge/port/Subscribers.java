@@ -1,0 +1,70 @@
+package lantern.edge.port;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+import lantern.base.access.Verdict;
+
+/** One shard's subscribers, and what ends them from our side: tokens, drains and falling behind. */
+final class Subscribers {
+  private static final int DISMISS_ONE_IN = 6;
+
+  private final Set<Subscriber> members = new HashSet<>();
+  private final Admission admission;
+  private final InstantSource wallClock;
+
+  /** No member's token runs out before this. */
+  private long nextExpiryMillis = Long.MAX_VALUE;
+
+  Subscribers(Admission admission, InstantSource wallClock) {
+    this.admission = admission;
+    this.wallClock = wallClock;
+  }
+
+  void add(Subscriber subscriber) {
+    if (members.add(subscriber)) admission.subscribers.incrementAndGet();
+  }
+
+  void remove(Subscriber subscriber) {
+    if (members.remove(subscriber)) admission.subscribers.decrementAndGet();
+  }
+
+  void noteExpiry(long epochMillis) {
+    nextExpiryMillis = Math.min(nextExpiryMillis, epochMillis);
+  }
+
+  /** Call it before delivering. A timer would not do, since the wall clock may jump past it. */
+  void rejectExpired() {
+    long nowMillis = wallClock.millis();
+    if (nowMillis < nextExpiryMillis) return;
+    nextExpiryMillis = Long.MAX_VALUE;
+    var expired = new ArrayList<Subscriber>();
+    for (Subscriber member : members) {
+      if (member.expiresAtEpochMillis() <= nowMillis) expired.add(member);
+      else noteExpiry(member.expiresAtEpochMillis());
+    }
+    expired.forEach(member -> member.refuse(Refusal.unauthorized(Verdict.EXPIRED)));
+  }
+
+  /** Sends away that many, but only a part at a time, since the rest may then be served in time. */
+  void dismissSome(long atMost) {
+    long count = Math.min(atMost, Math.ceilDiv(members.size(), DISMISS_ONE_IN));
+    for (Subscriber member : members.stream().limit(count).toList()) {
+      member.dismiss(admission.count(Admission.Reason.BEHIND));
+    }
+  }
+
+  /** Sends them all away, evenly over that time. */
+  void dismissAll(Duration over, ScheduledExecutorService loop) {
+    long delayNanos = 0;
+    for (Subscriber member : members) {
+      loop.schedule(() -> member.dismiss(Admission.Reason.STOPPING), delayNanos, NANOSECONDS);
+      delayNanos += over.toNanos() / members.size();
+    }
+  }
+}

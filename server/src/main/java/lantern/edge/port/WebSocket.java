@@ -1,0 +1,300 @@
+package lantern.edge.port;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_KEY;
+import static io.netty.handler.codec.http.HttpHeaderNames.SEC_WEBSOCKET_VERSION;
+import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import lantern.base.access.Verdict;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Frame;
+import lantern.edge.delivery.Session;
+import lantern.edge.delivery.Start;
+import lantern.edge.port.wire.Wire;
+import org.jspecify.annotations.Nullable;
+
+/** A subscriber on {@code /v1/ws}. Netty decodes its frames; ours go straight onto the wire. */
+final class WebSocket extends Subscriber {
+  private static final int MAX_WAITING_REQUESTS = 64;
+  private static final int MAX_WAITING_BYTES = 32 * 1024;
+  private static final int REQUEST_OVERHEAD_BYTES = 256;
+  private static final long AUTH_WITHIN_SECONDS = 10;
+
+  // From RFC 6455, sections 1.3 and 5.2.
+  private static final String ACCEPT_GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+  private static final int FINAL_TEXT = 0x81;
+  private static final int FINAL_CLOSE = 0x88;
+  private static final int FINAL_PONG = 0x8a;
+
+  /** RFC 6455, section 4.2.2: a refused handshake must say which version would do. */
+  static final Reply BAD_HANDSHAKE =
+      Reply.of(Refusal.badRequest("connect with a version 13 WebSocket"))
+          .with("sec-websocket-version: 13\r\n");
+
+  private @Nullable FrameDecoder decoder;
+  private boolean authenticated;
+  private boolean closing;
+  private @Nullable Fragments unfinished;
+
+  /** Of the requests read since none was waiting. */
+  private int waitingBytes;
+
+  /** The latest ping's payload, while the wire is too full for its pong. */
+  private byte @Nullable [] unansweredPing;
+
+  WebSocket(Shard shard, Wire wire) {
+    super(shard, wire);
+  }
+
+  static boolean isHandshake(HttpRequest request) {
+    HttpHeaders headers = request.headers();
+    return headers.containsValue(UPGRADE, "websocket", true)
+        && headers.containsValue(CONNECTION, "upgrade", true)
+        && headers.contains(SEC_WEBSOCKET_VERSION, "13", false)
+        && headers.contains(SEC_WEBSOCKET_KEY);
+  }
+
+  @Override
+  void greet(HttpRequest request) {
+    decoder = new FrameDecoder(wire.valve);
+    wire.channel().pipeline().addLast("frames", decoder).addLast("subscriber", this);
+    String response =
+        "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+            + "Sec-WebSocket-Accept: "
+            + accept(request.headers().get(SEC_WEBSOCKET_KEY))
+            + "\r\n\r\n";
+    wire.put(response.getBytes(ISO_8859_1));
+  }
+
+  @Override
+  void begin(HttpRequest request, Query query, Session session) {
+    if (!shard.parts.access().isOn()) {
+      authenticated = admit(Verdict.ANYONE, session);
+      return;
+    }
+    setAlarm(() -> refuse(noToken()), AUTH_WITHIN_SECONDS, SECONDS);
+    HttpConnection.bearerToken(request).ifPresent(token -> authenticate(token, session));
+  }
+
+  @Override
+  void read(Object message) {
+    Session session = session();
+    if (session == null) return;
+    switch (message) {
+      case TextWebSocketFrame _, ContinuationWebSocketFrame _ ->
+          readText((WebSocketFrame) message, session);
+      case PingWebSocketFrame ping -> {
+        unansweredPing = ByteBufUtil.getBytes(ping.content());
+        pong();
+      }
+      case PongWebSocketFrame _ -> {}
+      case CloseWebSocketFrame goodbye ->
+          close(WebSocketCloseStatus.valueOf(Math.max(1000, goodbye.statusCode())));
+      default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
+    }
+  }
+
+  @Override
+  int inputBytes() {
+    int waiting = waitingRequests();
+    return (decoder == null ? 0 : decoder.heldBytes())
+        + (unfinished == null ? 0 : unfinished.heldBytes())
+        + (waiting == 0 ? 0 : waitingBytes + waiting * REQUEST_OVERHEAD_BYTES);
+  }
+
+  @Override
+  void shedInput() {
+    dismiss(shard.admission.count(Admission.Reason.MEMORY));
+    if (decoder != null) wire.remove(decoder);
+    decoder = null;
+    unfinished = null;
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof CorruptedWebSocketFrameException corrupted) close(corrupted.closeStatus());
+    else super.exceptionCaught(context, cause);
+  }
+
+  @Override
+  public void send(Frame frame) {
+    var json = FrameJson.of(frame);
+    announceIfLarge(json);
+    put(json);
+  }
+
+  @Override
+  void put(FrameJson json) {
+    putHeader(FINAL_TEXT, json.length());
+    json.writeTo(wire);
+  }
+
+  @Override
+  public boolean flush() {
+    boolean flushed = super.flush();
+    if (wire.valve.isShut()) holdBackIfFlooded();
+    return flushed;
+  }
+
+  @Override
+  void drained() {
+    pong();
+    super.drained();
+  }
+
+  @Override
+  void dismiss(Admission.Reason reason) {
+    close(
+        new WebSocketCloseStatus(reason == Admission.Reason.STOPPING ? 1012 : 1013, reason.advice));
+  }
+
+  @Override
+  void refuse(Refusal refusal) {
+    int code = refusal.code() == ErrorCode.UNAUTHORIZED ? 4401 : 1008;
+    close(new WebSocketCloseStatus(code, refusal.advice()));
+  }
+
+  private void readText(WebSocketFrame frame, Session session) {
+    var message = unfinished == null ? new Fragments() : unfinished;
+    unfinished = frame.isFinalFragment() ? null : message;
+    if (!message.add(frame.content())) {
+      close(WebSocketCloseStatus.MESSAGE_TOO_BIG);
+    } else if (frame.isFinalFragment()) {
+      byte[] text = message.whole();
+      if (ByteBufUtil.isText(Unpooled.wrappedBuffer(text), UTF_8)) readRequest(text, session);
+      else close(WebSocketCloseStatus.INVALID_PAYLOAD_DATA);
+    }
+  }
+
+  private void readRequest(byte[] text, Session session) {
+    waitingBytes = text.length + (session.waitingRequests() == 0 ? 0 : waitingBytes);
+    try {
+      ClientFrame frame = ClientFrame.parse(text);
+      switch (frame) {
+        case ClientFrame.Auth(String token) -> {
+          if (authenticate(token, session)) session.say(new Frame.Authed(millisUntilExpiry()));
+        }
+        case ClientFrame _ when !authenticated -> refuse(noToken());
+        case ClientFrame.Heartbeat(int seconds) -> {
+          setHeartbeat(seconds, session);
+          session.say(new Frame.Ping());
+        }
+        case ClientFrame.Subscribe(String name, Start start) -> subscribe(name, start, session);
+        case ClientFrame.Unsubscribe(String name) when name.isEmpty() -> session.answerRoundTrip();
+        case ClientFrame.Unsubscribe(String name) ->
+            Topic.parse(name)
+                .ifPresentOrElse(
+                    session::unsubscribe, () -> session.say(new Frame.Unsubscribed(name)));
+      }
+    } catch (Refusal refusal) {
+      if (authenticated) session.say(new Frame.Failure(refusal.code(), refusal.advice(), null));
+      else refuse(noToken());
+    }
+    holdBackIfFlooded();
+  }
+
+  private void subscribe(String name, Start start, Session session) {
+    try {
+      session.subscribe(shard.names.resolve(name), start);
+    } catch (Refusal refusal) {
+      session.say(new Frame.Failure(refusal.code(), refusal.advice(), name));
+    }
+  }
+
+  private boolean authenticate(String token, Session session) {
+    Verdict.Accepted accepted;
+    try {
+      accepted = Refusal.unlessAccepted(shard.parts.access().verify(token));
+    } catch (Refusal refusal) {
+      refuse(refusal);
+      return false;
+    }
+    if (!admit(accepted, session)) return false;
+    authenticated = true;
+    cancelAlarm();
+    session.permit(accepted.grant()::maySubscribe);
+    return true;
+  }
+
+  private static Refusal noToken() {
+    String advice = "no token was sent; send an auth frame first, within 10 s";
+    return new Refusal(ErrorCode.UNAUTHORIZED, advice);
+  }
+
+  private int waitingRequests() {
+    return session() instanceof Session session ? session.waitingRequests() : 0;
+  }
+
+  private void holdBackIfFlooded() {
+    int waiting = waitingRequests();
+    boolean flooded =
+        waiting > MAX_WAITING_REQUESTS || (waiting > 0 && waitingBytes > MAX_WAITING_BYTES);
+    if (flooded) wire.valve.shut();
+    else wire.valve.open();
+  }
+
+  private void pong() {
+    if (unansweredPing == null || wire.isBlocked()) return;
+    putHeader(FINAL_PONG, unansweredPing.length);
+    wire.put(unansweredPing);
+    unansweredPing = null;
+    wire.flush();
+  }
+
+  private void close(WebSocketCloseStatus status) {
+    if (closing) return;
+    closing = true;
+    byte[] reason = status.reasonText().getBytes(UTF_8);
+    putHeader(FINAL_CLOSE, 2 + reason.length);
+    putBigEndian(status.code(), 2);
+    wire.put(reason);
+    leave();
+  }
+
+  private void putHeader(int finAndOpcode, int length) {
+    wire.put(finAndOpcode);
+    if (length < 126) {
+      wire.put(length);
+    } else if (length <= 0xffff) {
+      wire.put(126);
+      putBigEndian(length, 2);
+    } else {
+      wire.put(127);
+      putBigEndian(length, 8);
+    }
+  }
+
+  private void putBigEndian(long value, int bytes) {
+    for (int shift = 8 * (bytes - 1); shift >= 0; shift -= 8) wire.put((int) (value >>> shift));
+  }
+
+  private static String accept(String key) {
+    try {
+      byte[] digest =
+          MessageDigest.getInstance("SHA-1").digest((key + ACCEPT_GUID).getBytes(ISO_8859_1));
+      return Base64.getEncoder().encodeToString(digest);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-1", e);
+    }
+  }
+}

@@ -1,0 +1,218 @@
+package lantern.edge.port.wire;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static javax.crypto.Cipher.DECRYPT_MODE;
+import static javax.crypto.Cipher.ENCRYPT_MODE;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scratch space on disk that ends with the process. Any thread may call, and none waits. The work
+ * is done in the order of the calls, on a thread that owns all the state.
+ *
+ * <p>A reader may stall for longer than its event may stay on disk. So each array is encrypted,
+ * with a key that is only in memory, and only until the array is freed.
+ */
+public final class SpillFile implements Closeable {
+  private static final System.Logger LOG = System.getLogger(SpillFile.class.getName());
+  private static final int BLOCK_BYTES = 16 * 1024;
+  private static final int KEY_BYTES = 16;
+  private static final int NONCE_BYTES = 12;
+  private static final int TAG_BYTES = 16;
+  private static final int SEALED_BLOCK_BYTES = BLOCK_BYTES + TAG_BYTES;
+
+  /** Past this the disk is behind, and callers should wait for it while it makes progress. */
+  static final int BEHIND_BYTES = 4 << 20;
+
+  /** Past this an array is not kept. */
+  private static final int UNWRITTEN_MAX_BYTES = 16 << 20;
+
+  /** A disk that finishes no write in this time is not waited for. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
+
+  private final Path path;
+  private final BooleanSupplier diskHasRoom;
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("spill").daemon().factory());
+  private final Semaphore roomForUnwritten = new Semaphore(UNWRITTEN_MAX_BYTES);
+  private final SecureRandom random = new SecureRandom();
+  private final BitSet usedBlocks = new BitSet();
+  private @Nullable FileChannel channel;
+  private boolean isFailing;
+
+  /** When the last write ended, or the first came after a quiet spell. */
+  private volatile long progressNanos;
+
+  /** The file is made when it is first needed. */
+  public SpillFile(Path path, BooleanSupplier diskHasRoom) {
+    this.path = path;
+    this.diskHasRoom = diskHasRoom;
+  }
+
+  /** Where one array lies. */
+  final class Extent {
+    private final int length;
+    private final int[] blocks;
+    private final byte[] key = new byte[KEY_BYTES];
+    private int storedBlocks;
+
+    private Extent(int length) {
+      this.length = length;
+      this.blocks = new int[Math.ceilDiv(length, BLOCK_BYTES)];
+    }
+
+    /** Gives some bytes from an offset on, or nothing if they were lost. */
+    void read(int offset, int maxBytes, Consumer<Optional<ByteBuffer>> answer) {
+      int at = offset % BLOCK_BYTES;
+      thread.execute(
+          () ->
+              answer.accept(
+                  load(offset / BLOCK_BYTES)
+                      .map(block -> block.slice(at, Math.min(maxBytes, block.limit() - at)))));
+    }
+
+    void free() {
+      thread.execute(
+          () -> {
+            for (int i = 0; i < storedBlocks; i++) usedBlocks.clear(blocks[i]);
+            shrink();
+          });
+    }
+
+    private void store(byte[] array) {
+      try {
+        if (!diskHasRoom.getAsBoolean()) throw new IOException("the disk is full");
+        random.nextBytes(key);
+        for (int i = 0; i < blocks.length; i++) {
+          blocks[i] = usedBlocks.nextClearBit(0);
+          var bytes =
+              ByteBuffer.wrap(cipher(ENCRYPT_MODE, i).doFinal(array, i * BLOCK_BYTES, lengthOf(i)));
+          while (bytes.hasRemaining()) file().write(bytes, startOf(i) + bytes.position());
+          usedBlocks.set(blocks[storedBlocks++]);
+        }
+        isFailing = false;
+      } catch (IOException | GeneralSecurityException e) {
+        warn(e);
+      }
+    }
+
+    private Optional<ByteBuffer> load(int i) {
+      if (i >= storedBlocks) return Optional.empty();
+      var bytes = ByteBuffer.allocate(lengthOf(i) + TAG_BYTES);
+      try {
+        while (bytes.hasRemaining()) {
+          if (file().read(bytes, startOf(i) + bytes.position()) < 0) throw new EOFException();
+        }
+        return Optional.of(ByteBuffer.wrap(cipher(DECRYPT_MODE, i).doFinal(bytes.array())));
+      } catch (IOException | GeneralSecurityException e) {
+        warn(e);
+        return Optional.empty();
+      }
+    }
+
+    private Cipher cipher(int mode, int i) throws GeneralSecurityException {
+      byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putInt(i).array();
+      var cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      cipher.init(
+          mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
+      return cipher;
+    }
+
+    private long startOf(int i) {
+      return (long) blocks[i] * SEALED_BLOCK_BYTES;
+    }
+
+    private int lengthOf(int i) {
+      return Math.min(BLOCK_BYTES, length - i * BLOCK_BYTES);
+    }
+  }
+
+  /** The array must not change. A write that fails shows when its bytes are read. */
+  Extent write(byte[] array) {
+    var extent = new Extent(array.length);
+    if (unwrittenBytes() == 0) progressNanos = System.nanoTime();
+    if (!roomForUnwritten.tryAcquire(array.length)) return extent;
+    thread.execute(
+        () -> {
+          extent.store(array);
+          progressNanos = System.nanoTime();
+          roomForUnwritten.release(array.length);
+        });
+    return extent;
+  }
+
+  /** Whether it is worth waiting before the next write. A disk that hangs is not waited for. */
+  boolean isBehind() {
+    return unwrittenBytes() > BEHIND_BYTES && System.nanoTime() - progressNanos < PATIENCE_NANOS;
+  }
+
+  /** Runs an action, on any thread, when it is worth asking {@link #isBehind} again. */
+  void afterWrites(Runnable action) {
+    var _ =
+        CompletableFuture.runAsync(() -> {}, thread)
+            .completeOnTimeout(null, PATIENCE_NANOS, NANOSECONDS)
+            .thenRun(action);
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+    usedBlocks.clear();
+    shrink();
+  }
+
+  private int unwrittenBytes() {
+    return UNWRITTEN_MAX_BYTES - roomForUnwritten.availablePermits();
+  }
+
+  private FileChannel file() throws IOException {
+    if (channel == null) channel = FileChannel.open(path, CREATE, READ, WRITE, DELETE_ON_CLOSE);
+    return channel;
+  }
+
+  /** Gives back the space after the last block that is in use. */
+  private void shrink() {
+    FileChannel open = channel;
+    if (open == null) return;
+    if (usedBlocks.isEmpty()) channel = null;
+    try {
+      if (channel == null) open.close();
+      else open.truncate((long) usedBlocks.length() * SEALED_BLOCK_BYTES);
+    } catch (IOException e) {
+      warn(e);
+    }
+  }
+
+  private void warn(Exception failure) {
+    if (!isFailing) {
+      LOG.log(
+          Level.WARNING, "Cannot use {0}, so stalled readers must reconnect: {1}", path, failure);
+    }
+    isFailing = true;
+  }
+}

@@ -1,0 +1,79 @@
+package lantern.edge.port.wire;
+
+import io.netty.channel.Channel;
+import io.netty.channel.DefaultSelectStrategyFactory;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import org.jspecify.annotations.Nullable;
+
+/** All that differs between Linux and other systems. */
+public enum Transport {
+  EPOLL,
+  NIO;
+
+  /**
+   * The kernel takes no more from us while it holds this much that it has not yet sent. Unlike a
+   * small send buffer, it leaves a distant client as much in flight as its window allows.
+   */
+  private static final long UNSENT_MAX_BYTES = 4 * 1024;
+
+  /** Between turns of delivery, so that thousands of clients arriving or leaving do not stop it. */
+  private static final int SOCKETS_AT_A_TIME = 32;
+
+  /** How Netty is told to set no limit. */
+  private static final int ALL_SOCKETS = 0;
+
+  public static Transport best() {
+    return Epoll.isAvailable() ? EPOLL : NIO;
+  }
+
+  public IoHandlerFactory forSubscribers() {
+    return handlers(SOCKETS_AT_A_TIME);
+  }
+
+  /** Each poll takes every socket that is ready, since the loop may rest after it. */
+  public IoHandlerFactory forPublishers() {
+    return handlers(ALL_SOCKETS);
+  }
+
+  private IoHandlerFactory handlers(int sockets) {
+    return switch (this) {
+      case EPOLL -> EpollIoHandler.newFactory(sockets, DefaultSelectStrategyFactory.INSTANCE);
+      case NIO -> NioIoHandler.newFactory();
+    };
+  }
+
+  public ServerSocketChannel newListener() {
+    return switch (this) {
+      case EPOLL -> new EpollServerSocketChannel();
+      case NIO -> new NioServerSocketChannel();
+    };
+  }
+
+  static @Nullable DirectSocket socketOf(Channel channel) {
+    return channel instanceof EpollSocketChannel epoll ? new DirectSocket(epoll.fd()) : null;
+  }
+
+  /**
+   * Has the kernel keep each new socket until its first bytes have come, or for a second, so that
+   * what it is for can be seen as it is accepted.
+   */
+  public static void acceptWithFirstBytes(Channel listener) {
+    if (listener instanceof EpollServerSocketChannel) {
+      listener.config().setOption(EpollChannelOption.TCP_DEFER_ACCEPT, 1);
+    }
+  }
+
+  public static void limitUnsentBytes(Channel channel) {
+    if (channel instanceof EpollSocketChannel) {
+      channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_MAX_BYTES);
+    }
+  }
+}

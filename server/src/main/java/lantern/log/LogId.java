@@ -1,6 +1,0 @@
-package lantern.log;
-
-import lantern.topic.Epoch;
-
-/** A place in a lane. Two copies with the same log id hold the same history up to it. */
-public record LogId(Epoch epoch, long position, long chain) {}

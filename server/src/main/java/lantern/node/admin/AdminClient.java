@@ -1,0 +1,134 @@
+package lantern.node.admin;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.nio.channels.UnresolvedAddressException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import lantern.base.cluster.Region;
+import lantern.base.config.Config;
+import lantern.base.config.Notation;
+import lantern.node.admin.ClusterView.Answer;
+import lantern.node.admin.ClusterView.RegionView;
+import lantern.node.replica.Controls.Change;
+
+/** Calls the admin ports that a config lists, all at once. The token is empty when auth is off. */
+public final class AdminClient implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final int ANSWER_MAX_BYTES = 1 << 20;
+
+  private final Config config;
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
+
+  public AdminClient(Config config) {
+    this.config = config;
+  }
+
+  /** A replica that does not answer is part of the view, so this never fails. */
+  public ClusterView view(Optional<String> token) {
+    var asked = config.topology().regions().stream().map(region -> ask(region, token)).toList();
+    return ClusterView.of(Instant.now(), asked.stream().map(CompletableFuture::join).toList());
+  }
+
+  public RegionView view(Region region, Optional<String> token) {
+    return ask(region, token).join();
+  }
+
+  /** Offers the change once to each replica of the region. Gives the reasons for any refusals. */
+  public List<String> offer(Region region, Change change, Optional<String> token) {
+    var body = BodyPublishers.ofString(Json.write(ChangeRequest.of(change)));
+    var sent =
+        config.in(region).stream()
+            .map(replica -> request(replica, "/v1/members", token))
+            .map(request -> send(request.header("Content-Type", "application/json").POST(body)))
+            .map(
+                reply -> reply.thenApply(AdminClient::refusal).exceptionally(_ -> Optional.empty()))
+            .toList();
+    return sent.stream().flatMap(reply -> reply.join().stream()).distinct().toList();
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private CompletableFuture<RegionView> ask(Region region, Optional<String> token) {
+    var answers = config.in(region).stream().map(replica -> ask(replica, token)).toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                new RegionView(
+                    region.name(), answers.stream().map(CompletableFuture::join).toList()));
+  }
+
+  private CompletableFuture<Answer> ask(Config.Replica replica, Optional<String> token) {
+    String id = replica.id().name();
+    return send(request(replica, "/v1/state", token))
+        .thenApply(reply -> answer(id, reply))
+        .exceptionally(failure -> new Answer(id, null, explain(failure)));
+  }
+
+  private static Answer answer(String id, HttpResponse<byte[]> reply) {
+    try {
+      if (reply.statusCode() != 200) {
+        return new Answer(id, null, Json.read(reply.body(), Refusal.class).message());
+      }
+      ReplicaState state = Json.read(reply.body(), ReplicaState.class);
+      if (id.equals(state.replica())) return new Answer(id, state, null);
+      return new Answer(id, null, "another replica answers at its admin address; check the config");
+    } catch (IOException e) {
+      return new Answer(id, null, "what answers at its admin address is not Lantern's admin port");
+    }
+  }
+
+  /** A replica that is too busy to answer has not refused. */
+  private static Optional<String> refusal(HttpResponse<byte[]> reply) {
+    if (reply.statusCode() / 100 != 4) return Optional.empty();
+    try {
+      return Optional.ofNullable(Json.read(reply.body(), Refusal.class).message());
+    } catch (IOException e) {
+      return Optional.of("status " + reply.statusCode());
+    }
+  }
+
+  private static String explain(Throwable failure) {
+    String found = "its admin port does not answer properly; check the config's addresses";
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof TimeoutException || cause instanceof HttpTimeoutException) {
+        return "does not answer; check its machine, DNS and the network to its admin port";
+      } else if (cause instanceof UnresolvedAddressException) {
+        return "its name does not resolve; check DNS";
+      } else if (cause instanceof ConnectException) {
+        found = "is down; start it, on an empty folder if its disk is lost";
+      }
+    }
+    return found;
+  }
+
+  private static HttpRequest.Builder request(
+      Config.Replica replica, String path, Optional<String> token) {
+    var url = URI.create("http://" + Notation.hostAndPort(replica.admin()) + path);
+    var request = HttpRequest.newBuilder(url).timeout(TIMEOUT);
+    token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));
+    return request;
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> send(HttpRequest.Builder request) {
+    return http.sendAsync(
+            request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), ANSWER_MAX_BYTES))
+        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+}

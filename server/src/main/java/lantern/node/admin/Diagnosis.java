@@ -1,0 +1,340 @@
+package lantern.node.admin;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import lantern.base.cluster.Layout;
+import lantern.node.admin.ClusterView.Answer;
+import lantern.node.admin.ClusterView.Problem;
+import lantern.node.admin.ClusterView.RegionView;
+import lantern.node.admin.GatewayView.Standing;
+import lantern.node.admin.ReplicaState.Lane;
+import lantern.node.net.NetworkReport;
+
+/** Says what is wrong and what to do. A region's replicas that say the same share one line. */
+final class Diagnosis {
+  private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(7);
+
+  static final Comparator<String> NUMBERS_IN_ORDER =
+      Comparator.comparingInt(String::length).thenComparing(Function.identity());
+
+  private record Finding(String region, String what) {}
+
+  private final Map<Finding, Set<String>> replicasByFinding = new LinkedHashMap<>();
+
+  private Diagnosis() {}
+
+  /** What stops events comes first, and what can wait comes last. */
+  static List<Problem> of(List<RegionView> regions, List<BottleneckView> bottlenecks, Instant now) {
+    var everyone = regions.stream().flatMap(region -> region.states().stream()).toList();
+    var diagnosis = new Diagnosis();
+    everyone.forEach(diagnosis::checkLanes);
+    everyone.forEach(diagnosis::checkNames);
+    regions.forEach(diagnosis::checkColumns);
+    regions.forEach(diagnosis::checkAnswers);
+    regions.forEach(diagnosis::checkLostGateways);
+    everyone.forEach(diagnosis::checkHealth);
+    everyone.forEach(diagnosis::checkRefusedPeers);
+    everyone.forEach(diagnosis::checkDisk);
+    everyone.forEach(diagnosis::checkLimits);
+    bottlenecks.forEach(diagnosis::checkBottleneck);
+    regions.forEach(region -> diagnosis.checkHomes(region, regions));
+    regions.forEach(region -> diagnosis.checkLinks(region, regions));
+    everyone.forEach(diagnosis::checkDetours);
+    regions.forEach(diagnosis::checkNeighbours);
+    regions.forEach(diagnosis::checkVoters);
+    everyone.forEach(diagnosis::checkUdp);
+    everyone.forEach(state -> diagnosis.checkKeys(state, now));
+    diagnosis.checkRollout(everyone, ReplicaState::configId, "config file");
+    diagnosis.checkRollout(everyone, ReplicaState::version, "version of Lantern");
+    everyone.forEach(diagnosis::checkGateways);
+    return diagnosis.replicasByFinding.entrySet().stream()
+        .map(
+            found ->
+                new Problem(
+                    found.getKey().region(), List.copyOf(found.getValue()), found.getKey().what()))
+        .toList();
+  }
+
+  private void checkLanes(ReplicaState state) {
+    for (Lane lane : state.lanes()) {
+      if (lane.trouble() != null) {
+        String effect = isDetoured(state) ? "publishes through a neighbour: " : "cannot publish: ";
+        note(state, effect + lane.trouble());
+      } else if (lane.voters().contains(state.replica()) && !lane.confirmed()) {
+        note(
+            state,
+            "does not vote until it has caught up; restart no other replica of this region yet");
+      }
+    }
+  }
+
+  private void checkColumns(RegionView region) {
+    for (int column = 0; column < region.wholeKeepers().size(); column++) {
+      int keepers = region.wholeKeepers().get(column);
+      if (keepers >= Layout.DEFAULT.wholeKeepers()) continue;
+      String what =
+          keepers == 0
+              ? "has no whole keeper in column %d, so its share of other homes' topics waits; start that column's replicas, on empty folders if need be"
+              : "has too few whole keepers in column %d; start that column's other replicas, and stop none of it";
+      note(region.region(), region.region(), what.formatted(column));
+    }
+  }
+
+  private void checkAnswers(RegionView region) {
+    for (Answer answer : region.replicas()) {
+      ReplicaState state = answer.state();
+      if (state == null) note(region.region(), answer.id(), String.valueOf(answer.error()));
+      else if (state.disk().refusesWrites()) checkDisk(state);
+      else if (state.notReady() != null && troubles(state).noneMatch(state.notReady()::equals))
+        note(state, "not ready: " + state.notReady());
+    }
+  }
+
+  private void checkLostGateways(RegionView region) {
+    String what =
+        region.count(Standing.READY) == 0
+            ? "is a lost gateway, and %s has no other; start it, or check its way to the peer ports"
+            : "is a lost gateway of %s; start it or another, or check its way to the peer ports";
+    for (GatewayView gateway : region.gateways()) {
+      if (gateway.standing() != Standing.LOST) continue;
+      note(region.region(), gateway.state().gateway(), what.formatted(region.region()));
+    }
+  }
+
+  private void checkBottleneck(BottleneckView it) {
+    if (!it.full()) return;
+    note(
+        it.from(),
+        it.from(),
+        "has a full %s, at %s; the feeds need %s, %s"
+            .formatted(
+                it.to() == null ? "egress" : "link to " + it.to(),
+                BottleneckView.describeRate(it.capacity()),
+                BottleneckView.describeRate(it.load()),
+                it.load() < it.capacity()
+                    ? "and a backlog takes the rest"
+                    : "so if that lasts, give it more room"));
+  }
+
+  private static boolean isStalled(RegionView region) {
+    return !region.states().isEmpty()
+        && region.states().stream()
+            .allMatch(state -> troubles(state).findAny().isPresent() && !isDetoured(state));
+  }
+
+  private static boolean isDetoured(ReplicaState state) {
+    return state.detouredHomes().contains(state.region());
+  }
+
+  private void checkDetours(ReplicaState state) {
+    var far = state.detouredHomes().stream().filter(home -> !home.equals(state.region())).toList();
+    if (far.isEmpty()) return;
+    note(
+        state,
+        "publishes through a neighbour: cannot reach %s as its neighbours can; check its firewall and its routes to their peer ports"
+            .formatted(String.join(", ", far)));
+  }
+
+  private static Stream<String> troubles(ReplicaState state) {
+    return state.lanes().stream().map(Lane::trouble).filter(Objects::nonNull);
+  }
+
+  /** Everyone is cut off from a home that cannot publish, and that has been said already. */
+  private void checkHomes(RegionView region, List<RegionView> homes) {
+    for (ReplicaState state : region.states()) {
+      if (state.disk().room().equals("full")) continue; // That is the cause, and has been said.
+      for (ReplicaState.Home standing : state.homes()) {
+        homes.stream()
+            .filter(home -> home.region().equals(standing.home()) && !isStalled(home))
+            .findFirst()
+            .flatMap(home -> new Reach(region, home).trouble(standing))
+            .ifPresent(what -> note(state, what));
+      }
+    }
+  }
+
+  private void checkLinks(RegionView region, List<RegionView> homes) {
+    for (RegionView home : homes) {
+      new Reach(region, home)
+          .deadLink()
+          .ifPresent(what -> note(region.region(), region.region(), what));
+    }
+  }
+
+  private void checkNames(ReplicaState state) {
+    var names = Reach.unresolved(state);
+    if (names.isEmpty()) return;
+    String others = names.size() == 1 ? "" : " and " + (names.size() - 1) + " more";
+    note(
+        state,
+        "finds no address for %s%s; check DNS, and the peer names in the config"
+            .formatted(names.getFirst(), others));
+  }
+
+  private void checkHealth(ReplicaState state) {
+    String sick = state.sick();
+    if (state.disk().refusesWrites()) return; // Writes that keep failing look like ones that hang.
+    if (sick != null && !sick.equals(state.notReady())) note(state, "is sick: " + sick);
+  }
+
+  private void checkLimits(ReplicaState state) {
+    Refusing.describe(state.refused()).forEach(what -> note(state, what));
+    for (var gateway : state.gateways()) {
+      Refusing.describe(gateway.refused())
+          .forEach(what -> note(state.region(), gateway.gateway(), what));
+    }
+    for (var usage : state.limits()) {
+      if (usage.runsShort())
+        note(state, "has used 80%% or more of its limit on %s".formatted(usage.limit()));
+    }
+  }
+
+  private void checkRefusedPeers(ReplicaState state) {
+    if (!(state.peers() instanceof ReplicaState.Peers peers)) return;
+    peers.otherClusters().forEach(stranger -> note(state, stranger.advice()));
+    peers
+        .otherFormats()
+        .forEach(
+            (region, format) ->
+                note(
+                    state,
+                    "refuses a replica of " + region + ": " + NetworkReport.otherFormat(format)));
+  }
+
+  private void checkUdp(ReplicaState state) {
+    if (!(state.peers() instanceof ReplicaState.Peers peers)) return;
+    peers.udpBlockedTo().stream()
+        .collect(
+            groupingBy(
+                to -> udpAdvice(peers.tcpCauses().getOrDefault(to, "blocked")),
+                TreeMap::new,
+                joining(", ")))
+        .forEach(
+            (advice, regions) ->
+                note(
+                    state,
+                    "reaches %s by TCP alone, which is slower when packets are lost; %s"
+                        .formatted(regions, advice)));
+  }
+
+  private static String udpAdvice(String tcpCause) {
+    return switch (tcpCause) {
+      case "small_packets" ->
+          "the path drops UDP packets of 1,200 bytes, so raise its MTU to 1,280 or more";
+      case "policed" -> "the path holds UDP to a lower rate than TCP, so lift its limit on UDP";
+      default -> "let UDP through to their peer ports";
+    };
+  }
+
+  private void checkDisk(ReplicaState state) {
+    String room = state.disk().room();
+    if (room.equals("plenty")) return;
+    if (state.disk().refusesWrites()) {
+      note(
+          state,
+          "the disk refuses writes; its log says why. Check its space, inodes (df -i), quota and mount options");
+      return;
+    }
+    note(
+        state,
+        (room.equals("full") ? "the disk is full" : "the disk is nearly full")
+            + ", so publishes may be refused; free some space, or shorten retention");
+  }
+
+  private void checkNeighbours(RegionView region) {
+    var unheard =
+        region.states().stream().flatMap(s -> s.silentNeighbours().stream()).collect(toSet());
+    if (new Reach(region, region).lacksAddresses()) return;
+    for (ReplicaState state : region.states()) {
+      if (!unheard.contains(state.replica())) continue;
+      note(state, "runs, but a neighbour cannot hear it; check its peer port, and peer_tls");
+    }
+  }
+
+  private void checkVoters(RegionView region) {
+    var listed = region.replicas().stream().map(Answer::id).toList();
+    for (ReplicaState state : region.states()) {
+      for (Lane lane : state.lanes()) {
+        if (!state.replica().equals(lane.leader())) continue;
+        for (String id : listed) {
+          if (lane.voters().contains(id)) continue;
+          note(
+              region.region(),
+              id,
+              "is not a voter; run `lantern members add`, or take it out of the config");
+        }
+        for (String id : lane.voters()) {
+          if (listed.contains(id)) continue;
+          note(
+              region.region(),
+              id,
+              "is a voter that the config does not list; run `lantern members remove`");
+        }
+      }
+    }
+  }
+
+  private void checkKeys(ReplicaState state, Instant now) {
+    state.keyTroubles().forEach(cause -> note(state, "cannot load new keys: " + cause));
+    state
+        .certificateExpiries()
+        .forEach(
+            (setting, epochSeconds) -> {
+              Instant expiry = Instant.ofEpochSecond(epochSeconds);
+              if (expiry.isAfter(now.plus(CERTIFICATE_NOTICE))) return;
+              note(
+                  state,
+                  "the %s certificate is good only until %s; replace its files"
+                      .formatted(setting, expiry));
+            });
+  }
+
+  private void checkGateways(ReplicaState state) {
+    for (var gateway : state.gateways()) {
+      if (gateway.configId().equals(state.configId()) && gateway.version().equals(state.version()))
+        continue;
+      note(
+          state.region(),
+          gateway.gateway(),
+          "this gateway has another config file or version than its replica; restart it with theirs");
+    }
+  }
+
+  private void checkRollout(
+      List<ReplicaState> everyone, Function<ReplicaState, String> trait, String what) {
+    Optional<String> commonest =
+        everyone.stream().collect(groupingBy(trait, TreeMap::new, counting())).entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey);
+    for (ReplicaState state : everyone) {
+      if (commonest.equals(Optional.of(trait.apply(state)))) continue;
+      note(state, "has another " + what + " than most; finish the rolling restart");
+    }
+  }
+
+  private void note(ReplicaState state, String what) {
+    note(state.region(), state.replica(), what);
+  }
+
+  private void note(String region, String replica, String what) {
+    replicasByFinding
+        .computeIfAbsent(new Finding(region, what), _ -> new TreeSet<>(NUMBERS_IN_ORDER))
+        .add(replica);
+  }
+}

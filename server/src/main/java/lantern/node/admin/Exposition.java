@@ -1,0 +1,175 @@
+package lantern.node.admin;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Exemplars;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import lantern.base.cluster.Region;
+import lantern.base.meter.Histogram;
+import lantern.base.meter.Meters;
+import lantern.edge.port.PortReport;
+import lantern.node.admin.Reading.Lag;
+import lantern.slices.UpstreamReport;
+
+/**
+ * Builds Prometheus text, and knows the metrics that replicas and gateways share. Clients name only
+ * projects, of which few are kept, so series stay few.
+ */
+public final class Exposition {
+  private static final PrometheusRegistry PROCESS = new PrometheusRegistry();
+
+  static {
+    ProcessMetrics.builder().register(PROCESS);
+    JvmMemoryMetrics.builder().register(PROCESS);
+    JvmBufferPoolMetrics.builder().register(PROCESS);
+    JvmGarbageCollectorMetrics.builder().register(PROCESS);
+  }
+
+  private final MetricSnapshots.Builder all = MetricSnapshots.builder();
+
+  /** Adds the metrics of the process itself. */
+  public Reply toReply() throws IOException {
+    PROCESS.scrape().forEach(all::metricSnapshot);
+    var text = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(text, all.build());
+    return new Reply(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  /**
+   * @param kind {@code replica} or {@code gateway}
+   */
+  void identity(String kind, String name, Region region, boolean ready) {
+    var identity = Labels.of(kind, name, "region", region.name(), "version", Reading.VERSION);
+    gauge(kind, "Always 1; the labels say which " + kind + " this is.", Map.of(identity, 1));
+    gauge("ready", "1 if it takes clients.", ready ? 1 : 0);
+  }
+
+  void keys(List<String> troubles, Map<String, Instant> certificateExpiries) {
+    gauge("key_troubles", "Key files or servers that cannot be loaded.", troubles.size());
+    var expiries = new HashMap<Labels, Long>();
+    certificateExpiries.forEach(
+        (setting, at) -> expiries.put(Labels.of("setting", setting), at.getEpochSecond()));
+    gauge("certificate_expiry_timestamp_seconds", "When the certificate in use ends.", expiries);
+  }
+
+  void lags(List<Lag> lags) {
+    gauge(
+        "lag_seconds",
+        "How far it is behind a home; +Inf if it never heard it.",
+        byHome(
+            lags,
+            lag -> lag.behind().map(d -> d.toNanos() / 1e9).orElse(Double.POSITIVE_INFINITY)));
+    gauge(
+        "cut_off",
+        "1 if a home is out of reach or has no majority.",
+        byHome(lags, l -> l.cutOff() ? 1 : 0));
+  }
+
+  void clients(PortReport port) {
+    gauge("connections", "Open WebSockets and event streams.", port.connections());
+    gauge("max_connections", "Sockets that it takes before it refuses.", port.maxConnections());
+    gauge("slow_connections", "Connections whose socket is full.", port.laggards());
+    gauge("subscriptions", "Subscriptions on all connections.", port.subscriptions());
+    counter("deliveries", "Events written to subscribers.", port.deliveries());
+    counter("resets", "Subscribers that missed events for good.", by("reason", port.resets()));
+    counter("publishes", "Events offered through this process.", by("result", port.publishes()));
+    counter("refusals", "Clients told to come back later.", by("limit", port.refusals()));
+  }
+
+  void meters(Meters.Snapshot meters) {
+    var used = new HashMap<Labels, Long>();
+    var max = new HashMap<Labels, Long>();
+    for (var usage : meters.limits()) {
+      used.put(Labels.of("limit", usage.limit()), usage.used());
+      max.put(Labels.of("limit", usage.limit()), usage.max());
+    }
+    gauge("limit_used", "How much of a limit is taken.", used);
+    gauge("limit_max", "Where it starts to refuse.", max);
+    var refused = new HashMap<Labels, Long>();
+    for (var one : meters.refused()) {
+      refused.put(Labels.of("project", one.project(), "limit", one.limit()), one.count());
+    }
+    counter("project_refusals", "For the projects refused most in the last minute.", refused);
+    histogram(
+        "ack_seconds", "From reading a publish to acknowledging it.", meters.acknowledgement());
+    histogram("delivery_seconds", "From an event's arrival here to its write.", meters.delivery());
+  }
+
+  static Map<Labels, Double> byHome(List<Lag> lags, ToDoubleFunction<Lag> value) {
+    var values = new HashMap<Labels, Double>();
+    lags.forEach(lag -> values.put(Labels.of("home", lag.home().name()), value.applyAsDouble(lag)));
+    return values;
+  }
+
+  void sources(UpstreamReport upstream) {
+    var replicas = new HashMap<Labels, Integer>();
+    for (var source : upstream.sources()) {
+      var column =
+          Labels.of(
+              "column",
+              source.column().count() == 1 ? "any" : String.valueOf(source.column().number()));
+      replicas.merge(
+          column, source.spares().size() + (source.replica().isPresent() ? 1 : 0), Math::min);
+    }
+    gauge("column_sources", "Replicas that it takes a column's lanes from, or could.", replicas);
+  }
+
+  static Map<Labels, Long> by(String label, Map<String, Long> counts) {
+    var values = new HashMap<Labels, Long>();
+    counts.forEach((name, count) -> values.put(Labels.of(label, name), count));
+    return values;
+  }
+
+  public void gauge(String name, String help, Number value) {
+    gauge(name, help, Map.of(Labels.EMPTY, value));
+  }
+
+  public void gauge(String name, String help, Map<Labels, ? extends Number> values) {
+    var gauge = GaugeSnapshot.builder().name("lantern_" + name).help(help);
+    values.forEach(
+        (labels, value) ->
+            gauge.dataPoint(new GaugeDataPointSnapshot(value.doubleValue(), labels, null)));
+    all.metricSnapshot(gauge.build());
+  }
+
+  public void counter(String name, String help, Number value) {
+    counter(name, help, Map.of(Labels.EMPTY, value));
+  }
+
+  void histogram(String name, String help, Histogram.Snapshot values) {
+    var buckets = ClassicHistogramBuckets.of(Histogram.boundsSeconds(), values.counts());
+    var point =
+        new HistogramDataPointSnapshot(
+            buckets, values.sumSeconds(), Labels.EMPTY, Exemplars.EMPTY, 0);
+    all.metricSnapshot(
+        HistogramSnapshot.builder().name("lantern_" + name).help(help).dataPoint(point).build());
+  }
+
+  /** The writer adds {@code _total} to the name. */
+  public void counter(String name, String help, Map<Labels, ? extends Number> values) {
+    var counter = CounterSnapshot.builder().name("lantern_" + name).help(help);
+    values.forEach(
+        (labels, value) ->
+            counter.dataPoint(new CounterDataPointSnapshot(value.doubleValue(), labels, null, 0)));
+    all.metricSnapshot(counter.build());
+  }
+}

@@ -1,0 +1,133 @@
+package lantern.node.admin;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import lantern.base.access.Security;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.Config;
+import lantern.base.meter.Meters;
+import lantern.base.topic.Freshness;
+import lantern.edge.port.PortReport;
+import lantern.slices.Census;
+import lantern.slices.UpstreamReport;
+
+/** A gateway's admin port: the same probes and client metrics as a replica's, and its links. */
+public final class GatewayAdmin {
+  /**
+   * The gateway to report on.
+   *
+   * @param notReady why it takes no clients
+   */
+  public record Parts(
+      Config config,
+      Region region,
+      String name,
+      Security security,
+      Freshness freshness,
+      Meters meters,
+      Supplier<Optional<String>> notReady,
+      Supplier<PortReport> port,
+      LongSupplier receivedBytes,
+      Supplier<CompletableFuture<UpstreamReport>> upstream) {}
+
+  private final Parts parts;
+  private final String configId;
+  private final long startedNanos = System.nanoTime();
+
+  public GatewayAdmin(Parts parts) {
+    this.parts = parts;
+    this.configId = parts.config.id();
+  }
+
+  public Admin listen(InetSocketAddress bind) throws IOException {
+    return Admin.start(bind, new Guard(parts.security.access(), this::route));
+  }
+
+  /** Safe on any thread. */
+  public Census census(boolean stopping) {
+    var clients = Reading.clients(parts.port.get());
+    return new Census(
+        Reading.VERSION,
+        configId,
+        uptimeMillis(),
+        clients.connections(),
+        clients.subscriptions(),
+        clients.publishes(),
+        clients.deliveries(),
+        clients.resets(),
+        System.currentTimeMillis(),
+        stopping,
+        parts.meters.refusals.recent(System.nanoTime()));
+  }
+
+  private long uptimeMillis() {
+    return Duration.ofNanos(System.nanoTime() - startedNanos).toMillis();
+  }
+
+  private Optional<Reply> route(String method, String path, HttpExchange exchange)
+      throws IOException, Probe.Stuck {
+    return Optional.ofNullable(
+        switch (method + " " + path) {
+          case "GET /healthz" -> {
+            upstream();
+            yield Reply.text(200, "ok");
+          }
+          case "GET /readyz" -> Reply.readiness(parts.notReady.get());
+          case "GET /metrics" -> metrics(upstream());
+          case "GET /v1/state" -> Reply.json(200, state(upstream()));
+          default -> null;
+        });
+  }
+
+  private UpstreamReport upstream() throws Probe.Stuck {
+    return Probe.await(parts.upstream.get());
+  }
+
+  private List<Reading.Lag> lags() {
+    return Reading.Lag.all(parts.config, parts.freshness);
+  }
+
+  private GatewayState state(UpstreamReport upstream) {
+    return new GatewayState(
+        parts.name,
+        parts.region.name(),
+        Reading.VERSION,
+        configId,
+        uptimeMillis(),
+        parts.notReady.get().orElse(null),
+        upstream.replica().map(ReplicaId::name).orElse(null),
+        upstream.spares().stream().map(ReplicaId::name).toList(),
+        SourceState.all(upstream),
+        upstream.topics(),
+        upstream.moves(),
+        lags().stream()
+            .map(lag -> new GatewayState.Home(lag.home().name(), lag.state(), lag.millis()))
+            .toList(),
+        Reading.clients(parts.port.get()));
+  }
+
+  private Reply metrics(UpstreamReport upstream) throws IOException {
+    var out = new Exposition();
+    out.identity("gateway", parts.name, parts.region, parts.notReady.get().isEmpty());
+    out.keys(parts.security.troubles(), parts.security.certificateExpiries());
+    out.clients(parts.port.get());
+    out.meters(parts.meters.snapshot(System.nanoTime()));
+    out.lags(lags());
+    out.sources(upstream);
+    out.gauge("gateway_spares", "Replicas that are ready to take over.", upstream.spares().size());
+    out.gauge("gateway_topics", "Topics that it follows.", upstream.topics());
+    out.gauge("replay_reads_waiting", "Reads of old events that wait.", upstream.readsWaiting());
+    out.counter("gateway_received_bytes", "Read from replicas.", parts.receivedBytes.getAsLong());
+    out.counter(
+        "gateway_moves", "Moves to another replica.", Exposition.by("reason", upstream.moves()));
+    return out.toReply();
+  }
+}

@@ -1,0 +1,84 @@
+package lantern.node.admin;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import lantern.base.access.Access;
+import lantern.base.access.Grant;
+import lantern.base.access.Verdict;
+
+/** Keeps {@code /v1/} for admin tokens, and turns a failure into a reply. */
+public record Guard(Access access, Router router) implements HttpHandler {
+  private static final Logger LOG = System.getLogger(Guard.class.getName());
+  private static final Pattern BEARER = Pattern.compile("(?i)Bearer +([\\w.-]+)");
+
+  /** The paths of a replica's admin port, or of a gateway's. */
+  public interface Router extends AutoCloseable {
+    /** Empty if there is no such path for this method. */
+    Optional<Reply> route(String method, String path, HttpExchange exchange)
+        throws IOException, Probe.Stuck;
+
+    @Override
+    default void close() {}
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      answer(exchange).send(exchange);
+    }
+  }
+
+  static Optional<String> bearer(Headers headers) {
+    return Optional.ofNullable(headers.getFirst("Authorization"))
+        .map(BEARER::matcher)
+        .filter(Matcher::matches)
+        .map(matcher -> matcher.group(1));
+  }
+
+  private Reply answer(HttpExchange exchange) throws IOException {
+    try {
+      return route(exchange);
+    } catch (Probe.Stuck e) {
+      return Reply.error(503, "not_ready", Probe.Stuck.ADVICE);
+    } catch (RuntimeException e) {
+      LOG.log(Level.ERROR, "an admin request failed", e);
+      return Reply.error(500, "internal", "its admin port failed; see its log");
+    }
+  }
+
+  private Reply route(HttpExchange exchange) throws IOException, Probe.Stuck {
+    String path = exchange.getRequestURI().getRawPath();
+    if (path.startsWith("/v1/") && access.isOn()) {
+      Verdict verdict =
+          bearer(exchange.getRequestHeaders()).map(access::verify).orElse(Verdict.NO_TOKEN);
+      if (verdict instanceof Verdict.Refused(String cause)) {
+        return Reply.error(401, "unauthorized", "needs a valid admin token: " + cause);
+      }
+      if (verdict instanceof Verdict.Accepted(Grant grant, _) && !grant.isAdmin()) {
+        return Reply.error(403, "forbidden", "the token lacks `admin`");
+      }
+    }
+    // HAProxy's health checks are OPTIONS by default.
+    String method = exchange.getRequestMethod().replace("HEAD", "GET").replace("OPTIONS", "GET");
+    return (path.equals("/") ? root(method, exchange) : router.route(method, path, exchange))
+        .orElseGet(() -> Reply.error(404, "not_found", "no such path for this method"));
+  }
+
+  /** Most load balancers check {@code /} by default, so only a browser is spared a 503 there. */
+  private Optional<Reply> root(String method, HttpExchange exchange)
+      throws IOException, Probe.Stuck {
+    Optional<Reply> page = router.route(method, "/", exchange);
+    String accept = exchange.getRequestHeaders().getFirst("Accept");
+    if (page.isPresent() && accept != null && accept.contains("text/html")) return page;
+    return router
+        .route(method, "/readyz", exchange)
+        .map(readiness -> readiness.status() == 200 ? page.orElse(readiness) : readiness);
+  }
+}

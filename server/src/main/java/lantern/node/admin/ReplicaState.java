@@ -1,0 +1,174 @@
+package lantern.node.admin;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import lantern.base.meter.Refusals;
+import lantern.base.meter.Usage;
+import lantern.node.net.NetworkReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to {@code GET /v1/state}. Counts run from the start of the process.
+ *
+ * @param leads the numbers of the home lanes that it leads
+ * @param feeds the lanes that it pulls into its region
+ * @param configId the same on replicas whose files agree in all but addresses and paths
+ * @param notReady why it takes no clients; null when it is ready
+ * @param detouredHomes those that it publishes to through a neighbour, for want of its own way
+ * @param peers null from a release that is too old to say
+ * @param certificateExpiries in seconds since 1970, by setting
+ * @param sick why it leaves its duties to its neighbours; null when it is well
+ * @param refused the projects refused most in the last minute
+ * @param gateways those that use this replica
+ * @param departedGateways those whose links ended while they used it, in the last day
+ * @param bottlenecks the links and egresses that have been seen full, in any region
+ * @param column null if its region has only one, or its release has none
+ * @param sources one for each other column
+ */
+public record ReplicaState(
+    String replica,
+    List<Integer> leads,
+    List<Feed> feeds,
+    String region,
+    String version,
+    String configId,
+    long uptimeMs,
+    @Nullable String notReady,
+    List<Lane> lanes,
+    List<Home> homes,
+    List<String> silentNeighbours,
+    List<String> detouredHomes,
+    @Nullable Peers peers,
+    Clients clients,
+    Disk disk,
+    List<String> keyTroubles,
+    Map<String, Long> certificateExpiries,
+    @Nullable String sick,
+    List<Usage> limits,
+    List<Refusals.Refused> refused,
+    List<Gateway> gateways,
+    List<Gateway> departedGateways,
+    List<Bottleneck> bottlenecks,
+    @Nullable Column column,
+    List<SourceState> sources) {
+
+  /** Older releases report none of these lists. */
+  public ReplicaState {
+    detouredHomes = Objects.requireNonNullElse(detouredHomes, List.of());
+    limits = Objects.requireNonNullElse(limits, List.of());
+    gateways = Objects.requireNonNullElse(gateways, List.of());
+    departedGateways = Objects.requireNonNullElse(departedGateways, List.of());
+    bottlenecks = Objects.requireNonNullElse(bottlenecks, List.of());
+    sources = Objects.requireNonNullElse(sources, List.of());
+    refused = Objects.requireNonNullElse(refused, List.of());
+  }
+
+  /**
+   * A gateway, by its own latest account, which it gives twice a second.
+   *
+   * @param gateway its admin address
+   * @param topics those that it follows
+   * @param atEpochMs when it gave that account, by its own clock
+   * @param stopping it was told to stop
+   * @param goneMs since its link ended; null while it uses this replica
+   */
+  public record Gateway(
+      String gateway,
+      String version,
+      String configId,
+      long uptimeMs,
+      long topics,
+      Clients clients,
+      long atEpochMs,
+      boolean stopping,
+      List<Refusals.Refused> refused,
+      @Nullable Long goneMs) {
+    public Gateway {
+      refused = Objects.requireNonNullElse(refused, List.of());
+    }
+  }
+
+  /**
+   * It keeps the other homes' lanes whose numbers are {@code number}, modulo {@code count}.
+   *
+   * @param whole it has caught up on all of those
+   * @param surplusLanes how many of other columns it has yet to delete
+   * @param wholeKeepers how many it hears in each column, itself included
+   */
+  public record Column(
+      int number, int count, boolean whole, int surplusLanes, List<Integer> wholeKeepers) {}
+
+  public record Feed(String home, int lane, String parent) {}
+
+  /**
+   * Rates count the lanes' own bytes, each second.
+   *
+   * @param to null for the egress, which all of a region's outgoing links share
+   * @param load what the trees send through it, not counting backlogs
+   * @param full it is holding bytes back now
+   */
+  public record Bottleneck(
+      String from, @Nullable String to, long capacity, long load, boolean full) {
+    public String name() {
+      return to == null ? "the egress of " + from : "the link from " + from + " to " + to;
+    }
+  }
+
+  /** One of its own region's lanes; see {@link lantern.replication.consensus.GroupReport}. */
+  public record Lane(
+      int lane,
+      long term,
+      @Nullable String leader,
+      List<String> voters,
+      boolean confirmed,
+      long committedThrough,
+      long elections,
+      @Nullable String trouble) {}
+
+  /**
+   * @param state {@code live}, {@code lagging} or {@code cut_off}, as subscribers are told
+   * @param lagMs null if the home was never heard
+   * @param eventsReceived from other regions, like the bytes and the route changes
+   */
+  public record Home(
+      String home,
+      String state,
+      @Nullable Long lagMs,
+      long eventsApplied,
+      long eventsReceived,
+      long bytesReceived,
+      long routeChanges) {}
+
+  /**
+   * @param udpBlockedTo the regions that it reaches by TCP alone
+   * @param tcpCauses for each of those, {@code blocked}, {@code small_packets} or {@code policed}
+   * @param otherFormats the regions with replicas that it refuses for their peer format, and which
+   * @param otherClusters the processes that it refuses for their cluster's name
+   * @param unresolved the replicas whose peer names DNS does not answer for
+   * @param heardRegions those that it hears straight; null from a release that is too old to say
+   */
+  public record Peers(
+      List<String> udpBlockedTo,
+      Map<String, String> tcpCauses,
+      Map<String, Long> otherFormats,
+      List<NetworkReport.Stranger> otherClusters,
+      List<String> unresolved,
+      @Nullable List<String> heardRegions) {
+    /** Older releases report fewer of these. */
+    public Peers {
+      tcpCauses = Objects.requireNonNullElse(tcpCauses, Map.of());
+      otherClusters = Objects.requireNonNullElse(otherClusters, List.of());
+      unresolved = Objects.requireNonNullElse(unresolved, List.of());
+    }
+  }
+
+  public record Clients(
+      long connections, long subscriptions, long publishes, long deliveries, long resets) {}
+
+  /**
+   * @param room {@code plenty}, {@code short} or {@code full}
+   * @param refusesWrites so it counts as full, whatever is free
+   */
+  public record Disk(String room, long usedBytes, long freeBytes, boolean refusesWrites) {}
+}

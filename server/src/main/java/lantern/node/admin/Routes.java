@@ -1,0 +1,104 @@
+package lantern.node.admin;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import lantern.base.config.Config;
+import lantern.node.replica.Controls;
+import lantern.node.replica.Controls.Change;
+import org.jspecify.annotations.Nullable;
+
+/** What each path of a replica's admin port answers. */
+final class Routes implements Guard.Router {
+  private static final int CHANGE_MAX_BYTES = 16 * 1024;
+
+  /** Each holds a connection to every replica. */
+  private static final int VIEWS_MAX_AT_ONCE = 4;
+
+  private final Config config;
+  private final Controls controls;
+  private final Probe probe;
+  private final Semaphore views = new Semaphore(VIEWS_MAX_AT_ONCE);
+
+  /** Made on first use: most replicas are never asked, and it takes time to start. */
+  private @Nullable AdminClient client;
+
+  Routes(Admin.Parts parts) {
+    this.config = parts.config();
+    this.controls = parts.controls();
+    this.probe = new Probe(parts);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (client != null) client.close();
+  }
+
+  @Override
+  public Optional<Reply> route(String method, String path, HttpExchange exchange)
+      throws IOException, Probe.Stuck {
+    return Optional.ofNullable(
+        switch (method + " " + path) {
+          case "GET /healthz" -> health();
+          case "GET /readyz" -> Reply.readiness(probe.notReady());
+          case "GET /votez" ->
+              probe
+                  .report()
+                  .notVoting()
+                  .map(why -> Reply.text(503, why))
+                  .orElse(Reply.text(200, "ok"));
+          case "GET /stopz" ->
+              probe
+                  .report()
+                  .whyNeeded()
+                  .map(why -> Reply.text(409, why + "; bring the other replicas back first"))
+                  .orElse(Reply.text(200, "ok"));
+          case "GET /metrics" -> Metrics.of(probe.read());
+          case "GET /v1/state" -> Reply.json(200, probe.read().state());
+          case "GET /v1/cluster" -> cluster(Guard.bearer(exchange.getRequestHeaders()));
+          case "POST /v1/members" -> change(exchange);
+          default -> method.equals("GET") ? ConsoleFiles.find(path).orElse(null) : null;
+        });
+  }
+
+  private Reply health() throws Probe.Stuck {
+    probe.report();
+    return Reply.text(200, "ok");
+  }
+
+  private Reply cluster(Optional<String> token) {
+    if (!views.tryAcquire()) return Reply.error(429, "overloaded", "too many views at once; retry");
+    try {
+      return Reply.json(200, client().view(token));
+    } finally {
+      views.release();
+    }
+  }
+
+  private Reply change(HttpExchange exchange) throws IOException, Probe.Stuck {
+    // Browsers put an Origin on every POST, even to a host whose name the page has rebound to ours.
+    Headers headers = exchange.getRequestHeaders();
+    String type = headers.getFirst("Content-Type");
+    if (headers.containsKey("Origin") || type == null || !type.startsWith("application/json")) {
+      return Reply.error(403, "forbidden", "send application/json, and not from a web page");
+    }
+    Change change;
+    try {
+      byte[] body = exchange.getRequestBody().readNBytes(CHANGE_MAX_BYTES);
+      change = Json.read(body, ChangeRequest.class).toChange();
+    } catch (IOException | IllegalArgumentException e) {
+      return Reply.error(
+          400, "bad_request", "send {\"add\": ID}, {\"remove\": ID} or {\"gone\": [ID, ...]}");
+    }
+    return Probe.await(controls.change(change))
+        .map(reason -> Reply.error(409, "refused", reason))
+        .orElse(Reply.json(202, ChangeRequest.of(change)));
+  }
+
+  private synchronized AdminClient client() {
+    if (client == null) client = new AdminClient(config);
+    return client;
+  }
+}

@@ -1,0 +1,233 @@
+package lantern.node.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import lantern.base.access.Authority;
+import lantern.base.access.PeerTls;
+import lantern.base.config.Config;
+import lantern.base.config.Config.KeyFile;
+import lantern.base.config.ConfigException;
+import lantern.base.config.Notation;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "init",
+    description = {
+      "Write a secure config, with its keys and certificates.",
+      "DIR gets lantern.yaml, a token secret, a certificate authority, and for each replica a"
+          + " folder to copy to its machine. After an edit of DIR/lantern.yaml, run it again: it"
+          + " brings those folders up to date, and keeps every key. All gateways share the folder"
+          + " DIR/gateway, whose certificates cannot act for a replica."
+    },
+    footer = {
+      "%nFor example:",
+      "  lantern init cluster --region lisbon=lis1.example,lis2.example,lis3.example"
+    })
+final class InitCommand implements Callable<Void> {
+  private static final String CONFIG = "lantern.yaml";
+
+  private static final String GATEWAY_FOLDER = "gateway";
+  private static final String SETTINGS =
+      """
+      cluster: lantern-%08x
+      retention: 10m
+      max_hold: 30m
+      drain: 20s
+      auth: {hmac_secret_file: jwt.key}
+      # Browsers do not trust this cluster's own authority. For them, replace these two files.
+      client_tls: {cert: client-cert.pem, key: client-key.pem}
+      peer_tls: {ca: ca.pem, cert: peer-cert.pem, key: peer-key.pem}
+      regions:
+      """;
+
+  @Parameters(paramLabel = "DIR", description = "The folder to write to.")
+  private Path dir = Path.of("");
+
+  @Option(
+      names = "--region",
+      paramLabel = "NAME=HOST,...",
+      description = "A region and its machines. Default: local, three replicas on this machine.")
+  private List<String> regions = new ArrayList<>();
+
+  @Option(
+      names = "--gateway-host",
+      paramLabel = "HOST",
+      split = ",",
+      description = "Issue the gateways a client certificate for these. Default: this machine.")
+  private List<String> gatewayHosts = new ArrayList<>();
+
+  @Option(names = "--renew", description = "Give every folder a new peer certificate and key.")
+  private boolean renew;
+
+  @Override
+  public Void call() throws IOException, GeneralSecurityException {
+    gatewayHosts.replaceAll(InitCommand::checkedHost);
+    Config config = Files.exists(dir.resolve(CONFIG)) ? existingConfig() : newConfig();
+    if (isYetToBeMade("jwt.key", config)) write(dir.resolve("jwt.key"), Authority.newSecret());
+    if (isYetToBeMade("ca.pem", config)) {
+      write(Authority.create(), dir.resolve("ca.pem"), dir.resolve("ca.key"));
+    }
+    var authority =
+        new Authority(
+            new KeyFile(dir.resolve("ca.pem"), "the authority"),
+            new KeyFile(dir.resolve("ca.key"), "the authority"));
+    for (Config.Replica replica : config.replicas()) {
+      String id = replica.id().name();
+      fillFolder(id, id, List.of(replica.client().getHostString()), false, authority);
+    }
+    fillGatewayFolder(config, authority);
+
+    String first = config.replicas().getFirst().id().name();
+    System.out.printf(
+        """
+        Wrote %s, and a folder for each of its %d replicas.
+        Copy each folder to its machine, keep %s off them all, and start each like this:
+          lantern serve --config %s --replica %s --data data/%5$s
+        To add gateways, copy %6$s to their machines; see lantern gateway --help.
+        """,
+        dir.resolve(CONFIG),
+        config.replicas().size(),
+        dir.resolve("ca.key"),
+        dir.resolve(first).resolve(CONFIG),
+        first,
+        dir.resolve(GATEWAY_FOLDER));
+    return null;
+  }
+
+  /** A new one would not match what the replicas hold, and would be copied over it. */
+  private boolean isYetToBeMade(String name, Config config) {
+    if (Files.exists(dir.resolve(name))) return false;
+    for (Config.Replica replica : config.replicas()) {
+      Path copy = dir.resolve(replica.id().name()).resolve(name);
+      if (Files.exists(copy)) {
+        throw new ConfigException(
+            "%s is missing; copy %s there, or delete the replicas' folders to start with new keys"
+                .formatted(dir.resolve(name), copy));
+      }
+    }
+    return true;
+  }
+
+  private Config existingConfig() {
+    if (!regions.isEmpty()) {
+      throw new ConfigException(
+          dir.resolve(CONFIG) + " exists; edit it, then run this again without --region");
+    }
+    return Config.load(dir.resolve(CONFIG));
+  }
+
+  private Config newConfig() throws IOException {
+    write(dir.resolve(CONFIG), configText());
+    try {
+      return Config.load(dir.resolve(CONFIG));
+    } catch (ConfigException e) {
+      Files.delete(dir.resolve(CONFIG));
+      throw e;
+    }
+  }
+
+  /** Replicas that share a host get the next ports up. */
+  private String configText() {
+    var text = new StringBuilder(SETTINGS.formatted(ThreadLocalRandom.current().nextInt()));
+    var countByHost = new HashMap<String, Integer>();
+    for (String region :
+        regions.isEmpty() ? List.of("local=127.0.0.1,127.0.0.1,127.0.0.1") : regions) {
+      String[] nameAndHosts = region.split("=", 2);
+      try {
+        if (nameAndHosts.length < 2) throw new IllegalArgumentException("expected NAME=HOST,...");
+        String name = Notation.name(nameAndHosts[0]);
+        text.append("  ").append(name).append(":\n");
+        int number = 0;
+        for (String host : nameAndHosts[1].split(",", -1)) {
+          int offset = countByHost.merge(host, 1, Integer::sum) - 1;
+          text.append(
+              "    - {id: %s-%d, client: \"%s\", peer: \"%s\", admin: \"%s\"}\n"
+                  .formatted(
+                      name,
+                      ++number,
+                      address(host, 8080 + offset),
+                      address(host, 7400 + offset),
+                      address(host, 9400 + offset)));
+        }
+      } catch (IllegalArgumentException e) {
+        throw new ConfigException("--region " + region + ": " + e.getMessage());
+      }
+    }
+    return text.toString();
+  }
+
+  private static String checkedHost(String host) {
+    try {
+      return Notation.address(host + ":443").getHostString();
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--gateway-host " + host + ": expected a host name or address");
+    }
+  }
+
+  private static String address(String host, int port) {
+    return Notation.hostAndPort(Notation.address(host + ":" + port));
+  }
+
+  private void fillGatewayFolder(Config config, Authority authority)
+      throws IOException, GeneralSecurityException {
+    if (config.replicas().stream().anyMatch(one -> one.id().name().equals(GATEWAY_FOLDER))) {
+      throw new ConfigException("a replica named gateway has the gateways' folder; rename it");
+    }
+    var hosts = gatewayHosts.isEmpty() ? List.of("localhost", "127.0.0.1") : gatewayHosts;
+    fillFolder(GATEWAY_FOLDER, PeerTls.GATEWAY_NAME, hosts, !gatewayHosts.isEmpty(), authority);
+  }
+
+  private void fillFolder(
+      String name,
+      String peerName,
+      List<String> clientHosts,
+      boolean hasNewHosts,
+      Authority authority)
+      throws IOException, GeneralSecurityException {
+    Path folder = dir.resolve(name);
+    for (String shared : List.of(CONFIG, "jwt.key", "ca.pem")) {
+      write(folder.resolve(shared), Files.readAllBytes(dir.resolve(shared)));
+    }
+    if (renew || Files.notExists(folder.resolve("peer-cert.pem"))) {
+      var issued = authority.issue(List.of(peerName));
+      write(issued, folder.resolve("peer-cert.pem"), folder.resolve("peer-key.pem"));
+    }
+    if (hasNewHosts || Files.notExists(folder.resolve("client-cert.pem"))) {
+      var issued = authority.issueForBrowsers(clientHosts);
+      write(issued, folder.resolve("client-cert.pem"), folder.resolve("client-key.pem"));
+    }
+  }
+
+  /** The key goes first, so that an interrupted run leaves no certificate without one. */
+  private static void write(Authority.Issued issued, Path cert, Path key) throws IOException {
+    write(key, issued.key());
+    write(cert, issued.cert());
+  }
+
+  private static void write(Path file, String text) throws IOException {
+    write(file, text.getBytes(UTF_8));
+  }
+
+  /** In one step, since a replica may be reading it, and for the owner's eyes only. */
+  private static void write(Path file, byte[] contents) throws IOException {
+    Path folder = Files.createDirectories(file.toAbsolutePath().getParent());
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+    Path draft = Files.createTempFile(folder, ".", ".new", ownerOnly);
+    Files.move(Files.write(draft, contents, SYNC), file, ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,58 @@
+package lantern.node.cli;
+
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.Config;
+import lantern.node.admin.AdminClient;
+import lantern.node.replica.Controls.Change;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "members", description = "Add a voter to a region, or remove one.")
+final class MembersCommand {
+  @Command(
+      description = {
+        "Make a replica a voter of its region.",
+        "First list it in the config, restart the others one at a time with that file, and start"
+            + " it. It copies the lanes, but its acknowledgements count only after this.",
+        Credentials.ADMIN_HELP
+      })
+  int add(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "ID", description = "The replica.") ReplicaId id)
+      throws InterruptedException {
+    Config config = options.config();
+    Region region = config.replica(id).region();
+    return options.carryOut(config, region, new Change.Add(id), id + " votes in " + region + ".");
+  }
+
+  @Command(
+      description = {
+        "End a replica's vote in its region.",
+        "Afterwards stop it, take it out of the config, and restart the others one at a time."
+            + " To replace a machine, use none of this: start the same ID on an empty folder.",
+        Credentials.ADMIN_HELP
+      })
+  int remove(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "ID", description = "The replica.") ReplicaId id)
+      throws InterruptedException {
+    Config config = options.config();
+    Region region = config.topology().has(id) ? config.replica(id).region() : votesIn(config, id);
+    return options.carryOut(
+        config, region, new Change.Remove(id), id + " does not vote in " + region + " now.");
+  }
+
+  /** For a replica that was taken out of the file too early. */
+  private static Region votesIn(Config config, ReplicaId id) {
+    try (var client = new AdminClient(config)) {
+      return client.view(Credentials.forAdmin(config)).regions().stream()
+          .flatMap(region -> region.states().stream())
+          .filter(state -> state.lanes().stream().anyMatch(l -> l.voters().contains(id.name())))
+          .map(state -> new Region(state.region()))
+          .findFirst()
+          .orElseGet(() -> config.replica(id).region());
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package lantern.node.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lantern.base.cluster.Topology;
+import lantern.node.admin.BottleneckView;
+import lantern.node.admin.ClusterView;
+import lantern.node.admin.ClusterView.Problem;
+import lantern.node.admin.ClusterView.RegionView;
+import lantern.node.admin.GatewayView.Standing;
+import lantern.node.admin.ReplicaState;
+
+/** A cluster as text whose size follows the number of regions, not of replicas. */
+final class StatusScreen {
+  private static final int PROBLEMS_MAX = 10;
+  private static final int BOTTLENECKS_MAX = 5;
+  private static final int NAMES_MAX = 3;
+
+  private StatusScreen() {}
+
+  static String of(ClusterView view) {
+    return Stream.of(
+            regions(view),
+            columns(view),
+            lags(view),
+            bottlenecks(view.bottlenecks()),
+            problems(view.problems()))
+        .filter(part -> !part.isEmpty())
+        .collect(joining("\n\n"));
+  }
+
+  private static String regions(ClusterView view) {
+    var header =
+        List.of("REGION", "READY", "LANES LED", "GATEWAYS", "CONNECTIONS", "LEAST DISK FREE");
+    return table(header, view.regions().stream().map(StatusScreen::regionRow));
+  }
+
+  private static List<String> regionRow(RegionView region) {
+    List<ReplicaState> states = region.states();
+    long ready = states.stream().filter(state -> state.notReady() == null).count();
+    long led = states.stream().flatMap(state -> state.leads().stream()).distinct().count();
+    var free = states.stream().mapToLong(state -> state.disk().freeBytes()).min();
+    return List.of(
+        region.region(),
+        ready + "/" + region.replicas().size(),
+        led + "/" + Topology.LANES_PER_HOME,
+        gateways(region),
+        String.format(Locale.ROOT, "%,d", sum(states, StatusScreen::connections)),
+        free.isEmpty() ? "-" : String.format(Locale.ROOT, "%.1f GB", free.getAsLong() / 1e9));
+  }
+
+  private static String gateways(RegionView region) {
+    long lost = region.count(Standing.LOST);
+    return region.count(Standing.READY) + (lost == 0 ? "" : ", " + lost + " lost");
+  }
+
+  /** With those of its gateways. */
+  private static long connections(ReplicaState state) {
+    return state.clients().connections()
+        + state.gateways().stream().mapToLong(gateway -> gateway.clients().connections()).sum();
+  }
+
+  private static String columns(ClusterView view) {
+    int most = view.regions().stream().mapToInt(it -> it.wholeKeepers().size()).max().orElse(0);
+    if (most == 0) return "";
+    return table(
+        row("WHOLE KEEPERS", IntStream.range(0, most).mapToObj(number -> "column " + number)),
+        view.regions().stream()
+            .filter(region -> !region.wholeKeepers().isEmpty())
+            .map(region -> columnsRow(region, most)));
+  }
+
+  private static List<String> columnsRow(RegionView region, int width) {
+    var counts = region.wholeKeepers().stream().map(String::valueOf);
+    return row(
+        "in " + region.region(), Stream.concat(counts, Stream.generate(() -> "-")).limit(width));
+  }
+
+  /** One row for each region, one column for each home. */
+  private static String lags(ClusterView view) {
+    var homes = view.regions().stream().map(RegionView::region).toList();
+    return table(
+        row("WORST LAG FROM", homes.stream()),
+        view.regions().stream()
+            .map(region -> row("in " + region.region(), homes.stream().map(h -> lag(region, h)))));
+  }
+
+  private static String lag(RegionView region, String home) {
+    var seen =
+        region.states().stream()
+            .flatMap(state -> state.homes().stream())
+            .filter(standing -> standing.home().equals(home))
+            .toList();
+    if (seen.isEmpty()) return "-";
+    var linked = seen.stream().filter(standing -> !standing.state().equals("cut_off")).toList();
+    if (linked.isEmpty()) return "cut off";
+    var worst =
+        linked.stream().map(ReplicaState.Home::lagMs).filter(Objects::nonNull).max(Long::compare);
+    return worst.map(millis -> millis + " ms").orElse("never heard") + detours(region, home);
+  }
+
+  private static String detours(RegionView region, String home) {
+    String parents =
+        region.states().stream()
+            .flatMap(state -> state.feeds().stream())
+            .filter(feed -> feed.home().equals(home) && !feed.parent().equals(home))
+            .map(ReplicaState.Feed::parent)
+            .distinct()
+            .sorted()
+            .collect(joining(","));
+    return parents.isEmpty() ? "" : " via " + parents;
+  }
+
+  private static String bottlenecks(List<BottleneckView> all) {
+    if (all.isEmpty()) return "";
+    var rows =
+        all.stream()
+            .limit(BOTTLENECKS_MAX)
+            .map(
+                it ->
+                    List.of(
+                        it.name(),
+                        it.full() ? "full" : "has room",
+                        BottleneckView.describeRate(it.capacity()),
+                        BottleneckView.describeRate(it.load()),
+                        it.describeLanes()));
+    return table(List.of("BOTTLENECK", "NOW", "CAPACITY", "FEEDS NEED", "CARRIES"), rows)
+        + rest(all, BOTTLENECKS_MAX);
+  }
+
+  private static String rest(List<?> all, int shown) {
+    return all.size() > shown
+        ? "\nand " + (all.size() - shown) + " more; --json lists them all"
+        : "";
+  }
+
+  private static String problems(List<Problem> problems) {
+    if (problems.isEmpty()) return "No problems.";
+    return problems.stream()
+        .limit(PROBLEMS_MAX)
+        .map(problem -> Terminal.oneLine("! " + names(problem.replicas()) + ": " + problem.what()))
+        .collect(joining("\n", "", rest(problems, PROBLEMS_MAX)));
+  }
+
+  private static String names(List<String> replicas) {
+    String first = replicas.stream().limit(NAMES_MAX).collect(joining(", "));
+    int others = replicas.size() - NAMES_MAX;
+    return others > 0 ? first + " and " + others + " more" : first;
+  }
+
+  private static long sum(List<ReplicaState> states, ToLongFunction<ReplicaState> value) {
+    return states.stream().mapToLong(value).sum();
+  }
+
+  private static List<String> row(String first, Stream<String> rest) {
+    return Stream.concat(Stream.of(first), rest).toList();
+  }
+
+  private static String table(List<String> header, Stream<List<String>> body) {
+    List<List<String>> rows = Stream.concat(Stream.of(header), body).toList();
+    String format =
+        IntStream.range(0, header.size())
+            .map(column -> rows.stream().mapToInt(row -> row.get(column).length()).max().orElse(1))
+            .mapToObj(width -> "%-" + width + "s")
+            .collect(joining("   "));
+    return rows.stream()
+        .map(row -> Terminal.oneLine(format.formatted(row.toArray()).stripTrailing()))
+        .collect(joining("\n"));
+  }
+}

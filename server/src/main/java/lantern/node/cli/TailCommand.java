@@ -1,0 +1,138 @@
+package lantern.node.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import lantern.node.admin.Json;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "tail",
+    description = {
+      "Print topics' events as they arrive, one JSON object a line.",
+      "It reconnects and resumes by itself. Resets, lag and errors go to standard error.",
+      Credentials.HELP
+    },
+    footer = {
+      "%nFor example:",
+      "  lantern tail lisbon/demo --cursor 0 --url http://127.0.0.1:8501"
+    })
+final class TailCommand implements Callable<Integer> {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final int SILENCE_MAX_MILLIS = 35_000;
+
+  private record Frame(String type, @Nullable String error, @Nullable String message) {}
+
+  @Parameters(paramLabel = "TOPIC", arity = "1..32", description = "Such as lisbon/acme/roadmap.")
+  private List<String> topics = new ArrayList<>();
+
+  @Option(
+      names = "--cursor",
+      paramLabel = "CURSOR",
+      description = "Start after this, one a topic with commas between; 0 is the first event.")
+  private String cursors = "";
+
+  @Option(names = "--count", paramLabel = "N", description = "Stop after this many events.")
+  private long eventsLeft = Long.MAX_VALUE;
+
+  @Mixin private ClientOptions client = new ClientOptions();
+
+  // JSON is UTF-8 whatever the locale says.
+  private final PrintStream out = new PrintStream(System.out, true, UTF_8);
+  private boolean everConnected;
+
+  @Override
+  public Integer call() throws GeneralSecurityException, IOException, InterruptedException {
+    if (cursors.equals("0")) cursors = String.join(",", Collections.nCopies(topics.size(), "0"));
+    List<String> urls = client.urls();
+    SSLContext tls = client.tls();
+    for (int attempt = 0; ; attempt++) {
+      String url = urls.get(attempt % urls.size());
+      try (BufferedReader stream = open(url, tls)) {
+        everConnected = true;
+        OptionalInt exitCode = follow(stream);
+        if (exitCode.isPresent()) return exitCode.getAsInt();
+      } catch (IOException e) {
+        System.err.println("lantern: cannot read " + url + ": " + e);
+        if (!everConnected && attempt + 1 == urls.size()) return 1;
+      }
+      Thread.sleep(ThreadLocalRandom.current().nextLong(200, 1000));
+    }
+  }
+
+  /** Not the newer HTTP client, which cannot time out a stream that has gone silent. */
+  private BufferedReader open(String url, SSLContext tls) throws IOException {
+    String query = topics.stream().map(topic -> "topic=" + encode(topic)).collect(joining("&"));
+    if (!cursors.isEmpty()) query += "&cursor=" + encode(cursors);
+    var http = (HttpURLConnection) URI.create(url + "/v1/events?" + query).toURL().openConnection();
+    if (http instanceof HttpsURLConnection https) https.setSSLSocketFactory(tls.getSocketFactory());
+    http.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+    http.setReadTimeout(SILENCE_MAX_MILLIS);
+    http.setInstanceFollowRedirects(false);
+    Credentials.given().ifPresent(jwt -> http.setRequestProperty("Authorization", "Bearer " + jwt));
+    if (http.getResponseCode() != 200) {
+      http.disconnect();
+      throw new IOException("status " + http.getResponseCode() + "; is that a client port?");
+    }
+    return new BufferedReader(new InputStreamReader(http.getInputStream(), UTF_8));
+  }
+
+  /** Empty if the stream ended and should be opened again. */
+  private OptionalInt follow(BufferedReader stream) throws IOException {
+    String data = "";
+    String id = cursors;
+    while (eventsLeft > 0 && !System.out.checkError()) {
+      String line = stream.readLine();
+      if (line == null) return OptionalInt.empty();
+      if (line.startsWith("data:")) data = line.substring("data:".length()).strip();
+      if (line.startsWith("id:")) id = line.substring("id:".length()).strip();
+      // Only a blank line shows that a frame arrived whole.
+      if (!line.isEmpty() || data.isEmpty()) continue;
+      Frame frame = Json.read(data.getBytes(UTF_8), Frame.class);
+      if (frame.error() != null) return refused(frame);
+      show(frame, data);
+      cursors = id;
+      data = "";
+    }
+    return OptionalInt.of(0);
+  }
+
+  private void show(Frame frame, String json) {
+    if (frame.type().equals("event")) {
+      out.println(Terminal.oneLine(json));
+      eventsLeft--;
+    } else if (!frame.type().equals("ping")) {
+      System.err.println(Terminal.oneLine(json));
+    }
+  }
+
+  private static OptionalInt refused(Frame frame) {
+    System.err.println(Terminal.oneLine("lantern: " + frame.error() + ": " + frame.message()));
+    boolean passes = "overloaded".equals(frame.error()) || "not_ready".equals(frame.error());
+    return passes ? OptionalInt.empty() : OptionalInt.of(1);
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, UTF_8);
+  }
+}

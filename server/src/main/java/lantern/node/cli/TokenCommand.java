@@ -1,0 +1,81 @@
+package lantern.node.cli;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import lantern.base.access.Grant;
+import lantern.base.access.Mint;
+import lantern.base.config.Config;
+import lantern.base.config.ConfigException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "token",
+    description = "Print a token that this cluster accepts.",
+    footer = {
+      "%nA pattern is a topic, a prefix such as lisbon/acme/*, or *. For example:",
+      "  export LANTERN_TOKEN=$(lantern token --subscribe 'lisbon/acme/*' --ttl 15m)"
+    })
+final class TokenCommand implements Runnable {
+  @Mixin private ConfigOption config = new ConfigOption();
+
+  @Option(names = "--subscribe", paramLabel = "PATTERN", description = "Topics it may read.")
+  private List<String> subscribe = new ArrayList<>();
+
+  @Option(names = "--publish", paramLabel = "PATTERN", description = "Topics it may write.")
+  private List<String> publish = new ArrayList<>();
+
+  @Option(
+      names = "--reset",
+      paramLabel = "PATTERN",
+      description = "Topics on which its resets may skip numbers, as the outbox's do.")
+  private List<String> reset = new ArrayList<>();
+
+  @Option(names = "--admin", description = "It may read the cluster's state and change members.")
+  private boolean admin;
+
+  @Option(names = "--ttl", paramLabel = "TIME", description = "How long it lasts. Default: 1h.")
+  private Duration ttl = Duration.ofHours(1);
+
+  @Option(
+      names = "--private-key",
+      paramLabel = "FILE",
+      description = "The PEM key to sign with, if the config has public_key_file or jwks_url.")
+  private @Nullable Path privateKey;
+
+  @Override
+  public void run() {
+    if (!reset.isEmpty() && publish.isEmpty()) {
+      throw new ConfigException("a reset is a publish, so --reset needs --publish too");
+    }
+    if (subscribe.isEmpty() && publish.isEmpty() && !admin) {
+      throw new ConfigException("give at least one of --subscribe, --publish and --admin");
+    }
+    for (String pattern : Stream.of(subscribe, publish, reset).flatMap(List::stream).toList()) {
+      if (!Grant.isPattern(pattern)) {
+        throw new ConfigException(pattern + " matches no topic; write a/b, a/b/* or *");
+      }
+    }
+    long expiry = Instant.now().plus(ttl).toEpochMilli();
+    System.out.println(mint().token(new Grant(subscribe, publish, reset, admin, expiry)));
+  }
+
+  private Mint mint() {
+    Config.Auth auth =
+        config
+            .load()
+            .auth()
+            .orElseThrow(() -> new ConfigException("auth is none: no token needed"));
+    if (privateKey != null) {
+      return Mint.ofPrivateKey(new Config.KeyFile(privateKey, "--private-key"), auth.parties());
+    }
+    return Mint.of(auth)
+        .orElseThrow(() -> new ConfigException("the config has no secret: give --private-key"));
+  }
+}

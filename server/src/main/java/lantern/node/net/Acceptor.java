@@ -1,0 +1,194 @@
+package lantern.node.net;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import lantern.base.access.PeerTls;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.peer.WireReader;
+
+/** Accepts connections on the peer port, and checks who has called. */
+final class Acceptor {
+  /** Takes each connection that has been admitted. */
+  interface Sink {
+    Consumer<ByteBuffer> framesOf(Connection connection, Greeting greeting);
+
+    void opened(Connection connection, Greeting greeting);
+  }
+
+  private record Refusal(long format, long atNanos) {}
+
+  private static final int UNGREETED_MAX = 256;
+  private static final long REPORT_REFUSAL_NANOS = SECONDS.toNanos(30);
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private final ReplicaId self;
+  private final Channels channels;
+  private final Sink sink;
+  private final Queue<Acceptor> forGateways = new ArrayDeque<>();
+  private final Map<ReplicaId, Refusal> refusals = new ConcurrentHashMap<>();
+  private int ungreeted;
+
+  Acceptor(EventLoop loop, Topology topology, ReplicaId self, Channels channels, Sink sink) {
+    this.loop = loop;
+    this.topology = topology;
+    this.self = self;
+    this.channels = channels;
+    this.sink = sink;
+  }
+
+  void passGatewaysTo(Acceptor other) {
+    forGateways.add(other);
+  }
+
+  /** The replicas that have lately called in another peer format, and which. */
+  Map<ReplicaId, Long> otherFormats() {
+    refusals
+        .values()
+        .removeIf(refusal -> System.nanoTime() - refusal.atNanos > REPORT_REFUSAL_NANOS);
+    var formats = new HashMap<ReplicaId, Long>();
+    refusals.forEach((id, refusal) -> formats.put(id, refusal.format));
+    return formats;
+  }
+
+  void listen(InetSocketAddress address) throws IOException {
+    var server = new ServerBootstrap().group(loop).channel(Sockets.serverChannel());
+    server
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childHandler(Channels.initializer(this::accept));
+    Sockets.longLinkBufferBytes().ifPresent(bytes -> server.option(ChannelOption.SO_RCVBUF, bytes));
+    var bound = server.bind(address).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen for peers on " + address + ": " + bound.cause().getMessage());
+    }
+  }
+
+  private void accept(Channel channel) {
+    var deadline = limitGreeting(channel);
+    Consumer<ByteBuf> fromGateway =
+        firstBytes -> {
+          var next = forGateways.poll();
+          if (next == null) {
+            firstBytes.release();
+            channel.close();
+            return;
+          }
+          forGateways.add(next);
+          deadline.cancel(false);
+          channel.config().setAutoRead(false);
+          channel.deregister().addListener(_ -> next.adopt(channel, firstBytes));
+        };
+    channel
+        .pipeline()
+        .addLast(
+            Preface.reader(bytes -> awaitGreeting(channel, bytes, false, deadline), fromGateway));
+  }
+
+  private void adopt(Channel channel, ByteBuf firstBytes) {
+    loop.register(channel)
+        .addListener(
+            registered -> {
+              if (!registered.isSuccess()) {
+                firstBytes.release();
+                return;
+              }
+              awaitGreeting(channel, firstBytes, true, limitGreeting(channel));
+              // TLS sends its answer only when a read ends.
+              channel.pipeline().fireChannelReadComplete();
+              channel.config().setAutoRead(true);
+            });
+  }
+
+  /** Closes the channel unless what this returns is cancelled in time. */
+  private Future<?> limitGreeting(Channel channel) {
+    var deadline = loop.schedule(() -> channel.close(), Pipes.ANSWER_NANOS, NANOSECONDS);
+    deadline.addListener(_ -> ungreeted--);
+    channel.closeFuture().addListener(_ -> deadline.cancel(false));
+    if (++ungreeted > UNGREETED_MAX) channel.close();
+    return deadline;
+  }
+
+  private void awaitGreeting(
+      Channel channel, ByteBuf firstBytes, boolean isGateway, Future<?> deadline) {
+    channels.tls.ifPresent(
+        peerTls -> channel.pipeline().addLast(peerTls.accepting(channel.alloc())));
+    Consumer<ByteBuffer> firstFrame =
+        frame -> {
+          var greeting = Greeting.decode(Receiver.copyOf(frame));
+          checkFormat(channel, greeting);
+          String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
+          if (!channels.isOfCluster(greeting, host)) {
+            // It hangs up once it has read why. A close from here could overtake the answer.
+            answer(channel, greeting, _ -> _ -> {});
+          } else if (!greeting.isForKnownPurpose()) {
+            channel.close();
+          } else {
+            admit(channel, greeting, isGateway);
+            deadline.cancel(false);
+            sink.opened(
+                answer(channel, greeting, opened -> sink.framesOf(opened, greeting)), greeting);
+          }
+        };
+    channel.pipeline().addLast(channels.receiver(channel, firstFrame)).fireChannelRead(firstBytes);
+  }
+
+  private Connection answer(
+      Channel channel, Greeting greeting, Function<Connection, Consumer<ByteBuffer>> framesOf) {
+    var connection = channels.newConnection(greeting.from());
+    channels.attach(channel, connection, framesOf.apply(connection));
+    connection.connected(channel);
+    connection.send(greeting.answer(self, channels.cluster).encode(), new byte[0]);
+    connection.flush();
+    return connection;
+  }
+
+  private void checkFormat(Channel channel, Greeting greeting) {
+    if (greeting.format() != Greeting.PEER_FORMAT) {
+      if (topology.has(greeting.from()) && channels.isCertified(channel, greeting.from()))
+        refusals.put(greeting.from(), new Refusal(greeting.format(), System.nanoTime()));
+      throw new WireReader.Malformed(NetworkReport.otherFormat(greeting.format()));
+    }
+  }
+
+  private void admit(Channel channel, Greeting greeting, boolean isGateway) {
+    if (isGateway != greeting.isFromGateway()) {
+      throw new WireReader.Malformed("it asks for a service that is not for its kind");
+    }
+    if (!isGateway && (!topology.has(greeting.from()) || greeting.from().equals(self))) {
+      throw new WireReader.Malformed("it is not in this replica's config file");
+    }
+    if (!greeting.to().equals(self)) {
+      throw new WireReader.Malformed(greeting.from() + " has this address for another replica");
+    }
+    if (isGateway
+        && !channels
+            .tls
+            .map(peers -> peers.allowsGateway(Channels.tlsSession(channel)))
+            .orElse(true)) {
+      throw new WireReader.Malformed("its certificate does not name " + PeerTls.GATEWAY_NAME);
+    }
+    if (!isGateway && !channels.isCertified(channel, greeting.from())) {
+      throw new WireReader.Malformed("its certificate does not name " + greeting.from());
+    }
+    refusals.remove(greeting.from());
+  }
+}

@@ -1,0 +1,198 @@
+package lantern.node.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import lantern.base.peer.Pipe;
+import lantern.node.net.Signal.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether a path that carries UDP does clearly better over TCP, as it does where UDP
+ * alone is policed. In a trial the datagrams stay where they are, the other carrier takes padding,
+ * and the receiver counts what each brings. So nothing crosses twice, or waits on the trial.
+ *
+ * <p>TCP is tried when the sender falls behind, at a rate that is not rising. A link that is full
+ * for everyone queues or drops TCP's packets too, and padding would only take room from feeds. So
+ * no trial starts while there is a queue, and TCP's ends at the first sign of either.
+ */
+final class CarrierTrial {
+  /** Enough for TCP to be clearly better. UDP need only be as good, and gets one. */
+  static final int TCP_PADDING_PER_DATAGRAM = 2;
+
+  /** Rates are taken between receipts that are at least this far apart. */
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(700);
+
+  private static final int SUSPECT_PERIODS = 3;
+  private static final double RISING = 1.25;
+  private static final long QUEUE_NANOS = MILLISECONDS.toNanos(8);
+  private static final long BASE_ROUND_TRIP_NANOS = MINUTES.toNanos(1);
+
+  // A trial lasts at most this long and so many round trips, for TCP's slow start.
+  private static final long TRIAL_NANOS = SECONDS.toNanos(5);
+  private static final int TRIAL_ROUND_TRIPS = 20;
+
+  private static final double CLEARLY_BETTER = 1.5;
+  private static final double AS_GOOD = 0.9;
+  private static final double CROWDED_OUT = 0.7;
+
+  // TCP may resend so many segments, and this share of its padding, on a link that has room.
+  private static final int STRAY_SEGMENTS = 3;
+  private static final double STRAY_SHARE = 0.04;
+
+  /** UDP must be as good for so many periods, which outlasts a policer's burst. */
+  private static final int RETURN_PERIODS = 4;
+
+  private static final long REST_MIN_NANOS = SECONDS.toNanos(15);
+  private static final long REST_MAX_NANOS = MINUTES.toNanos(4);
+
+  private boolean prefersTcp;
+  private boolean isRunning;
+  private long beganAtNanos;
+  private long restNanos = REST_MIN_NANOS;
+
+  /** When the trial that is running ends, or else the rest. */
+  private long untilNanos;
+
+  private @Nullable Receipt periodStart;
+  private boolean fellBehind;
+
+  /** The receipts of this period that met a queue, less those that met none. */
+  private int queueVotes;
+
+  private double lastUdpRate;
+
+  /** The periods in a row that speak for a trial, or for UDP in a trial. */
+  private int periods;
+
+  /** Bytes a second, at best, before the trial. */
+  private double udpAloneRate;
+
+  /** The connection that this trial pads. */
+  private @Nullable Pipe padded;
+
+  private long paddingFrames;
+  private long resentBefore;
+
+  // The quickest round trip since a time, and the quickest in the span before it.
+  private long baseSinceNanos;
+  private long baseNanos = Long.MAX_VALUE;
+  private long olderBaseNanos = Long.MAX_VALUE;
+
+  CarrierTrial(long nowNanos) {
+    this.untilNanos = nowNanos;
+    this.baseSinceNanos = nowNanos;
+  }
+
+  boolean prefersTcp() {
+    return prefersTcp;
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  /** Whether it wants a receipt every tick, as it does in a trial and on the way to one. */
+  boolean isWatching(long nowNanos) {
+    return isRunning || (periods > 0 && nowNanos - untilNanos >= 0);
+  }
+
+  void fallsBehind() {
+    fellBehind = true;
+  }
+
+  void padded(Pipe pipe) {
+    if (!pipe.equals(padded)) {
+      padded = pipe;
+      paddingFrames = 0;
+      resentBefore = pipe.resentSegments();
+    }
+    paddingFrames++;
+  }
+
+  void tick(long nowNanos) {
+    if (isRunning && (nowNanos - untilNanos >= 0 || losesPadding())) end(prefersTcp, nowNanos);
+  }
+
+  void learn(Receipt receipt, long nowNanos) {
+    long roundTripNanos = nowNanos - receipt.report().sentAtNanos();
+    queueVotes += queueNanos(roundTripNanos, nowNanos) > QUEUE_NANOS ? 1 : -1;
+    var start = periodStart;
+    if (start == null || start.report().keyId() != receipt.report().keyId()) {
+      periodStart = receipt;
+      return;
+    }
+    double seconds = (receipt.atNanos() - start.atNanos()) / 1e9;
+    if (seconds < PERIOD_NANOS / 1e9) return;
+    periodStart = receipt;
+    boolean queues = queueVotes >= 0;
+    queueVotes = 0;
+    double udpRate = (receipt.udpBytes() - start.udpBytes()) / seconds;
+    double tcpRate = (receipt.tcpBytes() - start.tcpBytes()) / seconds;
+    if (isRunning) {
+      // UDP would lose for the part of a period in which it was sent nothing.
+      boolean isWhole = start.report().sentAtNanos() - beganAtNanos >= 0;
+      if (isWhole || !prefersTcp) compare(udpRate, tcpRate, queues, nowNanos);
+    } else {
+      periods = fellBehind && !queues && udpRate <= RISING * lastUdpRate ? periods + 1 : 0;
+      // The trouble began within the first of those periods, so that one does not count.
+      udpAloneRate = periods <= 2 ? udpRate : Math.max(udpAloneRate, udpRate);
+      boolean isWorthTrying = prefersTcp ? !queues : periods >= SUSPECT_PERIODS;
+      if (isWorthTrying && nowNanos - untilNanos >= 0) begin(nowNanos);
+    }
+    fellBehind = false;
+    lastUdpRate = udpRate;
+  }
+
+  /** TCP must also beat what UDP did alone, or it may only have pushed UDP off a shared link. */
+  private void compare(double udpRate, double tcpRate, boolean queues, long nowNanos) {
+    if (!prefersTcp) {
+      // TCP's slow start looks like a queue too, but takes nothing from UDP.
+      boolean isFull = losesPadding() || (queues && udpRate < CROWDED_OUT * udpAloneRate);
+      // TCP is offered more, so it would also win where UDP is on its way up.
+      boolean isHeld = fellBehind && udpRate <= RISING * udpAloneRate;
+      if (isFull) end(false, nowNanos);
+      else if (isHeld && tcpRate > CLEARLY_BETTER * Math.max(udpRate, udpAloneRate))
+        end(true, nowNanos);
+    } else if (udpRate < AS_GOOD * tcpRate) {
+      end(true, nowNanos);
+    } else if (++periods >= RETURN_PERIODS) {
+      end(false, nowNanos);
+    }
+  }
+
+  private boolean losesPadding() {
+    return padded != null
+        && padded.resentSegments() - resentBefore
+            > STRAY_SEGMENTS + STRAY_SHARE * (double) paddingFrames;
+  }
+
+  private void begin(long nowNanos) {
+    isRunning = true;
+    beganAtNanos = nowNanos;
+    periods = 0;
+    untilNanos = nowNanos + TRIAL_NANOS + TRIAL_ROUND_TRIPS * baseNanos;
+  }
+
+  /** Each trial that changes nothing doubles the rest. Back on UDP, TCP may be tried at once. */
+  private void end(boolean isTcpBetter, long nowNanos) {
+    boolean changes = isTcpBetter != prefersTcp;
+    restNanos = changes ? REST_MIN_NANOS : Math.min(REST_MAX_NANOS, 2 * restNanos);
+    untilNanos = changes && !isTcpBetter ? nowNanos : nowNanos + restNanos;
+    prefersTcp = isTcpBetter;
+    isRunning = false;
+    padded = null;
+    periods = 0;
+  }
+
+  private long queueNanos(long roundTripNanos, long nowNanos) {
+    if (nowNanos - baseSinceNanos > BASE_ROUND_TRIP_NANOS) {
+      baseSinceNanos = nowNanos;
+      olderBaseNanos = baseNanos;
+      baseNanos = roundTripNanos;
+    }
+    baseNanos = Math.min(baseNanos, roundTripNanos);
+    return roundTripNanos - Math.min(baseNanos, olderBaseNanos);
+  }
+}

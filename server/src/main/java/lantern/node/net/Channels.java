@@ -1,0 +1,117 @@
+package lantern.node.net;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
+import lantern.base.access.PeerTls;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.peer.Link;
+import lantern.base.peer.WireReader;
+
+/** What dialled and accepted connections share: their pipeline, certificates, and the flush. */
+final class Channels {
+  private static final System.Logger LOG = System.getLogger(Channels.class.getName());
+
+  /** The cores give up far sooner. This only collects links that none of them looks after. */
+  private static final int ABANDONED_SECONDS = 30;
+
+  private static final long COMPLAIN_EVERY_NANOS = SECONDS.toNanos(10);
+
+  final Optional<PeerTls> tls;
+  final String cluster;
+  final Strangers strangers = new Strangers();
+  private final List<Connection> unflushed = new ArrayList<>();
+  private long complainAtNanos = System.nanoTime();
+
+  Channels(Optional<PeerTls> tls, String cluster) {
+    this.cluster = cluster;
+    this.tls = tls;
+  }
+
+  Connection newConnection(ReplicaId peer) {
+    return new Connection(peer, unflushed::add);
+  }
+
+  void flush() {
+    for (int i = 0; i < unflushed.size(); i++) unflushed.get(i).flush();
+    unflushed.clear();
+  }
+
+  boolean isCertified(Channel channel, ReplicaId id) {
+    return tls.isEmpty() || tls.get().names(tlsSession(channel), id);
+  }
+
+  /** Whether the greeting is from this cluster. If not, operators are told. */
+  boolean isOfCluster(Greeting greeting, String address) {
+    if (greeting.cluster().equals(cluster)) return true;
+    strangers.refused(
+        new NetworkReport.Stranger(greeting.from() + " at " + address, greeting.cluster()));
+    return false;
+  }
+
+  static SSLSession tlsSession(Channel channel) {
+    return channel.pipeline().get(SslHandler.class).engine().getSession();
+  }
+
+  void attach(Channel channel, Connection connection, Consumer<ByteBuffer> frames) {
+    Sockets.tune(channel);
+    connection.attach(channel);
+    channel
+        .pipeline()
+        .addFirst(
+            new ReadTimeoutHandler(ABANDONED_SECONDS),
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object bytes) {
+                connection.heard();
+                context.fireChannelRead(bytes);
+              }
+            })
+        .get(Receiver.class)
+        .redirect(
+            Link.MAX_FRAME_BYTES,
+            frame -> {
+              if (!connection.isClosed()) frames.accept(frame);
+            });
+  }
+
+  Receiver receiver(Channel channel, Consumer<ByteBuffer> firstFrame) {
+    return new Receiver(
+        Greeting.MAX_BYTES,
+        firstFrame,
+        failure -> {
+          var cause = failure.getCause() == null ? failure : failure.getCause();
+          boolean misconfigured =
+              cause instanceof WireReader.Malformed || cause instanceof SSLException;
+          if (misconfigured) complain(channel, String.valueOf(cause.getMessage()));
+        });
+  }
+
+  void complain(Channel channel, String why) {
+    if (System.nanoTime() - complainAtNanos < 0) return;
+    complainAtNanos = System.nanoTime() + COMPLAIN_EVERY_NANOS;
+    LOG.log(
+        System.Logger.Level.WARNING, "dropped the peer at {0}: {1}", channel.remoteAddress(), why);
+  }
+
+  static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        setUp.accept(channel);
+      }
+    };
+  }
+}

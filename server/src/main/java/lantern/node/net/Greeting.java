@@ -1,0 +1,80 @@
+package lantern.node.net;
+
+import java.util.Optional;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.peer.Service;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+
+/**
+ * The first frame from each end of a connection, the dialler's first. Up to the two names it is the
+ * same in every format, so that a process can say whom it refuses and why.
+ *
+ * @param cluster the sender's {@code cluster} setting, or empty if it has none
+ * @param purpose {@link #DATAGRAMS}, or one more than the place of a {@link Service}
+ */
+record Greeting(long format, ReplicaId from, ReplicaId to, String cluster, long purpose) {
+  static final int MAX_BYTES = 1024;
+
+  /** Covers every message between processes. Adding a message or a field does not change it. */
+  static final int PEER_FORMAT = 3;
+
+  private static final long DATAGRAMS = 0;
+  private static final String PRODUCT = "lantern";
+
+  /**
+   * @param service empty if the connection is for a session of datagrams
+   */
+  @SuppressWarnings("EnumOrdinal")
+  Greeting(ReplicaId from, ReplicaId to, String cluster, Optional<Service> service) {
+    this(PEER_FORMAT, from, to, cluster, service.map(one -> one.ordinal() + 1L).orElse(DATAGRAMS));
+  }
+
+  /** Empty for a session of datagrams, and for a service that this release does not have. */
+  Optional<Service> service() {
+    return isForDatagrams() || !isForKnownPurpose()
+        ? Optional.empty()
+        : Optional.of(Service.values()[(int) purpose - 1]);
+  }
+
+  boolean isForDatagrams() {
+    return purpose == DATAGRAMS;
+  }
+
+  boolean isForKnownPurpose() {
+    return purpose <= Service.values().length;
+  }
+
+  boolean isFromGateway() {
+    return service().equals(Optional.of(Service.GATEWAY));
+  }
+
+  Greeting answer(ReplicaId self, String ownCluster) {
+    return new Greeting(PEER_FORMAT, self, from, ownCluster, purpose);
+  }
+
+  byte[] encode() {
+    var out = new WireWriter().text(PRODUCT).number(format).text(from.name()).text(to.name());
+    return out.text(cluster).number(purpose).toBytes();
+  }
+
+  static Greeting decode(byte[] frame) {
+    var in = new WireReader(frame);
+    if (!in.text().equals(PRODUCT)) throw new WireReader.Malformed("it is not a Lantern replica");
+    long format = in.number();
+    var from = new ReplicaId(name(in));
+    var to = new ReplicaId(name(in));
+    return format == PEER_FORMAT
+        ? new Greeting(format, from, to, name(in), in.count())
+        : new Greeting(format, from, to, "", DATAGRAMS);
+  }
+
+  /** A name ends up in logs and on operators' terminals. */
+  private static String name(WireReader in) {
+    String name = in.text();
+    if (name.length() > 300 || name.chars().anyMatch(c -> c < ' ' || c > '~')) {
+      throw new WireReader.Malformed("a name is not short, printable text");
+    }
+    return name;
+  }
+}

@@ -1,0 +1,139 @@
+package lantern.node.net;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import lantern.base.access.PeerTls;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.Config;
+import lantern.base.peer.Datagrams;
+import lantern.base.peer.Link;
+import lantern.base.peer.Network;
+import lantern.base.peer.Service;
+
+/** The peer port: links over TCP, and datagrams over UDP. Use it on its loop, except to listen. */
+public final class PeerNetwork implements Network, Datagrams {
+  /** Takes each frame and datagram that arrives. */
+  public interface Inbox {
+    /** The frame is good only until this returns. */
+    void receive(Service service, Link link, ByteBuffer frame);
+
+    void receive(ReplicaId from, byte[] datagram);
+  }
+
+  private final Inbox inbox;
+  private final Channels channels;
+  private final Addresses addresses;
+  private final Dialler dialler;
+  private final Acceptor acceptor;
+  private final DatagramNetwork datagrams;
+  private volatile List<PeerNetwork> forGateways = List.of();
+
+  public PeerNetwork(
+      EventLoop loop, Config config, ReplicaId self, Optional<PeerTls> tls, Inbox inbox) {
+    this.inbox = inbox;
+    this.channels = new Channels(tls, config.cluster().orElse(""));
+    this.addresses = new Addresses(config.replicas(), InetAddress::getByName, System::nanoTime);
+    this.dialler = new Dialler(loop, addresses, self, channels);
+    this.acceptor = new Acceptor(loop, config.topology(), self, channels, new Accepted());
+    this.datagrams = new DatagramNetwork(loop, self, addresses, dialler, channels, inbox);
+  }
+
+  /** Has each gateway served by the next of these, which run on other threads. Call it first. */
+  public void passGatewaysTo(List<PeerNetwork> networks) {
+    forGateways = List.copyOf(networks);
+    networks.forEach(network -> acceptor.passGatewaysTo(network.acceptor));
+  }
+
+  /** Call it off the loop. */
+  public void listen(InetSocketAddress address) throws IOException {
+    acceptor.listen(address);
+    datagrams.listen(address);
+  }
+
+  @Override
+  public Link dial(ReplicaId peer, Service service) {
+    var connection = channels.newConnection(peer);
+    var link = new Link(connection);
+    dialler.dial(
+        connection,
+        service,
+        frame -> inbox.receive(service, link, frame),
+        () -> link.ping(System.nanoTime()));
+    return link;
+  }
+
+  @Override
+  public void send(ReplicaId to, byte[] datagram) {
+    datagrams.send(to, datagram);
+  }
+
+  @Override
+  public void sendTimed(ReplicaId to, byte[] datagram, int timeOffset) {
+    datagrams.sendTimed(to, datagram, timeOffset);
+  }
+
+  @Override
+  public long unreadNanos(long nowNanos) {
+    return datagrams.unreadNanos(nowNanos);
+  }
+
+  @Override
+  public long overflows() {
+    return datagrams.overflows();
+  }
+
+  @Override
+  public int maxBytes(ReplicaId to) {
+    return datagrams.maxBytes(to);
+  }
+
+  @Override
+  public boolean isReliable(ReplicaId to) {
+    return datagrams.isReliable(to);
+  }
+
+  @Override
+  public void fallsBehind(ReplicaId to) {
+    datagrams.fallsBehind(to);
+  }
+
+  /** Ends a turn. Datagrams are timed as they are sealed, and some of them may go over TCP. */
+  public void flush() {
+    channels.flush();
+    datagrams.flush();
+    channels.flush();
+  }
+
+  /** Safe on any thread. */
+  public NetworkReport report() {
+    var strangers =
+        Stream.concat(Stream.of(this), forGateways.stream())
+            .flatMap(network -> network.channels.strangers.recent().stream())
+            .distinct()
+            .toList();
+    return new NetworkReport(
+        datagrams.onTcp(), acceptor.otherFormats(), strangers, addresses.failing());
+  }
+
+  private final class Accepted implements Acceptor.Sink {
+    @Override
+    public Consumer<ByteBuffer> framesOf(Connection connection, Greeting greeting) {
+      if (greeting.isForDatagrams()) return frame -> datagrams.receive(connection, frame);
+      var link = new Link(connection);
+      var service = greeting.service().orElseThrow();
+      return frame -> inbox.receive(service, link, frame);
+    }
+
+    @Override
+    public void opened(Connection connection, Greeting greeting) {
+      if (greeting.isForDatagrams()) datagrams.opened(connection);
+    }
+  }
+}

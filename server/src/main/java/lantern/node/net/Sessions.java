@@ -1,0 +1,107 @@
+package lantern.node.net;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.peer.Datagrams;
+import lantern.base.peer.Pipe;
+import lantern.base.peer.WireReader;
+
+/**
+ * A session for each replica that datagrams are exchanged with, so at most as many as the config
+ * file lists. It has no socket or clock. A UDP packet is known by its key, not by its source, and
+ * is never answered.
+ */
+final class Sessions {
+  /** What sessions need of the world. */
+  interface Edge {
+    /** The pipe is later given to {@link Sessions#opened}, or closes. */
+    Pipe dial(ReplicaId peer);
+
+    /** Finds the peer's address anew, for later packets. */
+    void lookUp(ReplicaId peer);
+
+    void sendPacket(ReplicaId to, byte[] packet);
+
+    /** Whether a packet too large for its path is dropped, so that one which arrives has fitted. */
+    boolean neverFragments();
+
+    void deliver(ReplicaId from, byte[] datagram);
+  }
+
+  private final ReplicaId self;
+  private final Edge edge;
+  private final RandomGenerator random;
+  private final Map<ReplicaId, Session> sessions = new HashMap<>();
+  private final Map<Long, Opener> openers = new HashMap<>();
+
+  /**
+   * @param random must be fit for keys
+   */
+  Sessions(ReplicaId self, Edge edge, RandomGenerator random) {
+    this.self = self;
+    this.edge = edge;
+    this.random = random;
+  }
+
+  void send(ReplicaId to, byte[] datagram, long nowNanos) {
+    session(to, nowNanos).send(datagram, nowNanos);
+  }
+
+  int maxBytes(ReplicaId to) {
+    var session = sessions.get(to);
+    return session == null ? Datagrams.MIN_BYTES : session.maxBytes();
+  }
+
+  boolean isReliable(ReplicaId to, long nowNanos) {
+    return sessions.get(to) instanceof Session session && session.onTcp(nowNanos).isPresent();
+  }
+
+  void fallsBehind(ReplicaId to) {
+    if (sessions.get(to) instanceof Session session) session.fallsBehind();
+  }
+
+  /** Takes a connection, dialled by either end, once it is known who is at the other. */
+  void opened(Pipe pipe, long nowNanos) {
+    // A new connection may be from a new machine.
+    edge.lookUp(pipe.peer());
+    session(pipe.peer(), nowNanos).opened(pipe, nowNanos);
+  }
+
+  void receiveFrame(Pipe pipe, byte[] frame, long nowNanos) {
+    try {
+      var session = session(pipe.peer(), nowNanos);
+      new WireReader(frame).readOrSkip(in -> session.receive(pipe, Signal.decode(in), nowNanos));
+    } catch (WireReader.Malformed e) {
+      pipe.close();
+    }
+  }
+
+  /** Takes any bytes that reach the UDP port. */
+  void receivePacket(byte[] packet, long nowNanos) {
+    if (packet.length < DatagramKey.OVERHEAD_BYTES) return;
+    var opener = openers.get(DatagramKey.idOf(packet));
+    if (opener == null) return;
+    byte[] datagram = opener.open(packet, nowNanos);
+    if (datagram != null) session(opener.peer, nowNanos).receiveByUdp(datagram, nowNanos);
+  }
+
+  /** Call it every {@link Session#TICK_NANOS}. */
+  void tick(long nowNanos) {
+    sessions.values().forEach(session -> session.tick(nowNanos));
+  }
+
+  /** The replicas to which datagrams go over TCP, and why. */
+  Map<ReplicaId, TcpCause> onTcp(long nowNanos) {
+    var causes = new HashMap<ReplicaId, TcpCause>();
+    sessions.forEach(
+        (id, session) -> session.onTcp(nowNanos).ifPresent(why -> causes.put(id, why)));
+    return causes;
+  }
+
+  private Session session(ReplicaId peer, long nowNanos) {
+    return sessions.computeIfAbsent(
+        peer, _ -> new Session(self, peer, edge, new Inbound(peer, openers, random), nowNanos));
+  }
+}

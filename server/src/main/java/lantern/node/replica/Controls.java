@@ -1,0 +1,31 @@
+package lantern.node.replica;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import lantern.base.cluster.ReplicaId;
+
+/** What an operator may ask of a running replica. Safe on any thread. */
+public interface Controls {
+  /** Caught up with its own region, and not stopping. */
+  boolean isReady();
+
+  CompletableFuture<ReplicaReport> report();
+
+  /**
+   * Makes a change in the lanes that this replica leads or, for a vouch, may come to lead. Send it
+   * to every replica of the region, and again until the reports show it; repeating is harmless.
+   * Gives the reason if it is refused.
+   */
+  CompletableFuture<Optional<String>> change(Change change);
+
+  /** A change to the region's voters. */
+  sealed interface Change {
+    record Add(ReplicaId id) implements Change {}
+
+    record Remove(ReplicaId id) implements Change {}
+
+    /** These machines are gone for good, and the others' disks hold all that was acknowledged. */
+    record Vouch(List<ReplicaId> gone) implements Change {}
+  }
+}

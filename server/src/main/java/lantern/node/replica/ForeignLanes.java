@@ -1,0 +1,135 @@
+package lantern.node.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.base.cluster.Column;
+import lantern.base.cluster.LaneId;
+import lantern.base.log.Lane;
+import lantern.replication.relay.Relay;
+
+/**
+ * This replica's copies of the other homes' lanes: which are whole, which it serves slices of, and
+ * when it deletes those that it holds for another column.
+ */
+final class ForeignLanes {
+  private static final System.Logger LOG = System.getLogger(ForeignLanes.class.getName());
+  private static final long TEND_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A lane under load is caught up only now and then. */
+  private static final long WHOLE_FOR_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** Long enough to have heard every neighbour, and for a gateway between replicas to land. */
+  private static final long SPARE_FOR_NANOS = MILLISECONDS.toNanos(10_000);
+
+  /** For those who take slices of a lane to move to another keeper, before it is deleted. */
+  private static final long NOTICE_NANOS = MILLISECONDS.toNanos(3000);
+
+  /** Deleting gigabytes at once could stall the home's fsyncs, on every replica together. */
+  private static final long BETWEEN_DELETIONS_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final class Copy {
+    final Lane lane;
+    boolean hasCaughtUp;
+    long caughtUpAtNanos;
+
+    /** When the region last had a use for it. */
+    long neededAtNanos;
+
+    Copy(Lane lane, long nowNanos) {
+      this.lane = lane;
+      this.neededAtNanos = nowNanos;
+    }
+
+    boolean isWhole(long nowNanos) {
+      return isServed(nowNanos)
+          && nowNanos - caughtUpAtNanos < WHOLE_FOR_NANOS
+          && lane.index().isWhole();
+    }
+
+    boolean isServed(long nowNanos) {
+      return lane.isKept() && hasCaughtUp && !(isSurplus() && hasBeenSpare(0, nowNanos));
+    }
+
+    boolean isSurplus() {
+      return lane.keeping() == Lane.Keeping.SURPLUS;
+    }
+
+    boolean hasBeenSpare(long longerNanos, long nowNanos) {
+      return nowNanos - neededAtNanos > SPARE_FOR_NANOS + longerNanos;
+    }
+  }
+
+  private final Column column;
+  private final Keepers keepers;
+  private final Relay relay;
+  private final Map<LaneId, Copy> copies = new LinkedHashMap<>();
+  private boolean servesOldGateway;
+  private long tendAtNanos;
+  private long deleteAtNanos;
+
+  ForeignLanes(Column column, List<Lane> lanes, Keepers keepers, Relay relay, long nowNanos) {
+    this.column = column;
+    this.keepers = keepers;
+    this.relay = relay;
+    this.tendAtNanos = nowNanos;
+    this.deleteAtNanos = nowNanos;
+    lanes.forEach(lane -> copies.put(lane.id(), new Copy(lane, nowNanos)));
+  }
+
+  boolean serves(LaneId id, long nowNanos) {
+    return copies.get(id) instanceof Copy copy && copy.isServed(nowNanos);
+  }
+
+  void noteOldGateways(boolean isAnyAttached) {
+    servesOldGateway = isAnyAttached;
+  }
+
+  /**
+   * @param isStaying the replica is not stopping, and its disk works
+   */
+  void turn(boolean isStaying, long nowNanos) {
+    if (nowNanos < tendAtNanos) return;
+    boolean hasSlept = nowNanos - tendAtNanos > NOTICE_NANOS / 2;
+    tendAtNanos = nowNanos + TEND_NANOS;
+    int wholeLanes = isStaying ? -1 : 0;
+    for (var copy : copies.values()) {
+      if (isCaughtUp(copy.lane, nowNanos)) {
+        copy.hasCaughtUp = true;
+        copy.caughtUpAtNanos = nowNanos;
+      }
+      if (!copy.isWhole(nowNanos)) wholeLanes &= ~(1 << copy.lane.id().number());
+    }
+    keepers.announce(new Keepers.Announcement(column, wholeLanes, servesOldGateway));
+    if (column.equals(Column.ALL)) return;
+    keepers.turn(nowNanos);
+    for (var copy : copies.values()) if (copy.isSurplus()) review(copy, hasSlept, nowNanos);
+  }
+
+  ColumnReport report() {
+    return keepers.report((int) copies.values().stream().filter(Copy::isSurplus).count());
+  }
+
+  /** A column that is all empty is level with itself, but has yet to fetch what there is. */
+  private boolean isCaughtUp(Lane lane, long nowNanos) {
+    return lane.isKept()
+        && relay.isCaughtUp(lane.id())
+        && lane.isApplied()
+        && (lane.log().committedThrough() > 0 || relay.isUnfed(lane.id(), nowNanos));
+  }
+
+  /** While the home is out of reach, a copy that is deleted by mistake could not be replaced. */
+  private void review(Copy copy, boolean hasSlept, long nowNanos) {
+    var id = copy.lane.id();
+    if (hasSlept || !keepers.canSpare(id.number()) || relay.isUnfed(id, nowNanos)) {
+      copy.neededAtNanos = nowNanos;
+    }
+    if (!copy.hasBeenSpare(NOTICE_NANOS, nowNanos) || nowNanos < deleteAtNanos) return;
+    if (!relay.tryToRelease(id, nowNanos)) return;
+    deleteAtNanos = nowNanos + BETWEEN_DELETIONS_NANOS;
+    copy.lane.letGo();
+    LOG.log(System.Logger.Level.INFO, "lane {0} is deleted here: its column keeps it", id);
+  }
+}

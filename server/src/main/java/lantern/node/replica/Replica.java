@@ -1,0 +1,294 @@
+package lantern.node.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.Column;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.log.Lane;
+import lantern.base.log.LogId;
+import lantern.base.log.Room;
+import lantern.base.peer.Datagrams;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Network;
+import lantern.base.peer.Service;
+import lantern.base.topic.Freshness.Standing;
+import lantern.replication.consensus.Consensus;
+import lantern.replication.consensus.Retention;
+import lantern.replication.consensus.Witnesses;
+import lantern.replication.health.Health;
+import lantern.replication.health.Stall;
+import lantern.replication.publish.Publishing;
+import lantern.replication.relay.Relay;
+import lantern.replication.wan.Wan;
+
+/**
+ * Publishing numbers events, consensus commits them, the relay spreads them, and lanes apply them.
+ */
+public final class Replica {
+  /** Neighbours may still be sending to a leader that has just handed over. */
+  private static final long DRAIN_MIN_NANOS = MILLISECONDS.toNanos(300);
+
+  /** A leader with no heir cannot hand over, and should not wait long for one. */
+  private static final long HANDOVER_MAX_NANOS = MILLISECONDS.toNanos(1500);
+
+  private sealed interface Phase {
+    record Starting() implements Phase {}
+
+    record Serving() implements Phase {}
+
+    record Draining(long sinceNanos) implements Phase {}
+  }
+
+  private final ReplicaId self;
+  private final Region region;
+  private final Supplier<Room> room;
+  private final List<Lane> lanes;
+  private final Health health;
+  private final Wan wan;
+  private final Witnesses witnesses;
+  private final Consensus consensus;
+  private final Publishing publishing;
+  private final Relay relay;
+  private final Column column;
+  private final Keepers keepers;
+  private final ForeignLanes foreignLanes;
+  private Phase phase = new Phase.Starting();
+
+  /**
+   * @param lanes every lane of the topology, in its order
+   */
+  public Replica(
+      ReplicaId self,
+      Topology topology,
+      Column column,
+      Retention.Policy retention,
+      List<Lane> lanes,
+      Network network,
+      Datagrams datagrams,
+      Supplier<Room> room,
+      RandomGenerator random,
+      LongSupplier wallMillis,
+      long nowNanos) {
+    this.self = self;
+    this.region = topology.regionOf(self);
+    this.room = room;
+    this.lanes = lanes;
+    var byId = new LinkedHashMap<LaneId, Lane>();
+    lanes.forEach(lane -> byId.put(lane.id(), lane));
+    var homeLanes = topology.lanes(region).stream().map(byId::get).toList();
+    var foreign = lanes.stream().filter(lane -> !homeLanes.contains(lane)).toList();
+    for (var lane : foreign) if (!column.keeps(lane.id().number())) lane.disown();
+    this.column = column;
+    health = new Health(self, topology, lanes, network, nowNanos);
+    keepers = new Keepers(self, topology, column, health);
+    wan = new Wan(self, topology, datagrams, random, nowNanos);
+    witnesses = new Witnesses(region, topology, lanes, this::pullersMark, network, random);
+    consensus =
+        new Consensus(
+            self,
+            topology,
+            homeLanes,
+            retention,
+            health,
+            witnesses,
+            room,
+            random,
+            wallMillis,
+            nowNanos);
+    publishing =
+        new Publishing(self, topology, homeLanes, consensus, wan, health, room, random, nowNanos);
+    relay =
+        new Relay(self, topology, byId, consensus, network, wan, health, room, random, nowNanos);
+    foreignLanes = new ForeignLanes(column, foreign, keepers, relay, nowNanos);
+    health.consensus().deliverTo(consensus);
+    health.publishes().deliverTo(publishing);
+    health.copies().deliverTo(relay);
+  }
+
+  public Endpoint endpoint(Service service) {
+    return switch (service) {
+      case CONTROL -> health.control();
+      case BULK -> health.bulk();
+      case RELAY -> relay;
+      case RECOVERY -> witnesses;
+      case GATEWAY -> throw new IllegalArgumentException("gateways have threads of their own");
+    };
+  }
+
+  /** Takes a datagram from a replica of another region. */
+  public void receive(ReplicaId from, byte[] datagram, long nowNanos) {
+    wan.receive(from, datagram, nowNanos);
+  }
+
+  public void publish(
+      List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer, long nowNanos) {
+    publishing.publish(drafts, askedAtNanos, answer, nowNanos);
+  }
+
+  /** False while a publish to that home would be refused at once, for want of a way to it. */
+  public boolean canPublish(Region home, long nowNanos) {
+    return publishing.canPublish(home, nowNanos);
+  }
+
+  /** Acts on all input since the last turn, and returns the latest time for the next. */
+  public long turn(long nowNanos) {
+    long next = health.turn(nowNanos);
+    wan.setSlack(health.slackNanos());
+    wan.advance(nowNanos);
+    if (phase instanceof Phase.Starting && notCaughtUp(nowNanos).isEmpty()) {
+      phase = new Phase.Serving();
+      health.setServing(true);
+    }
+    consensus.advance(phase instanceof Phase.Serving, nowNanos);
+    boolean moreToApply = false;
+    for (var lane : lanes) moreToApply |= lane.apply();
+    next = Math.min(next, publishing.turn(nowNanos));
+    next = Math.min(next, consensus.turn(nowNanos));
+    next = Math.min(next, witnesses.turn(nowNanos));
+    next = Math.min(next, relay.turn(nowNanos));
+    foreignLanes.turn(isStaying(), nowNanos);
+    next = Math.min(next, wan.flush(nowNanos));
+    return moreToApply ? nowNanos : next;
+  }
+
+  /** Why this replica takes no clients. Once it has caught up, only its own trouble ends that. */
+  public Optional<String> notReady(long nowNanos) {
+    return switch (phase) {
+      case Phase.Starting _ -> notCaughtUp(nowNanos).or(() -> Optional.of("starting"));
+      case Phase.Draining _ -> Optional.of("stopping");
+      case Phase.Serving _ -> trouble(nowNanos);
+    };
+  }
+
+  public Column column() {
+    return column;
+  }
+
+  /**
+   * Whether gateways and neighbours may take slices of a lane here. Those of another home need no
+   * readiness, which waits on this region's own leaders.
+   */
+  public boolean serves(LaneId lane, long nowNanos) {
+    if (lane.home().equals(region)) return notReady(nowNanos).isEmpty();
+    return isStaying() && foreignLanes.serves(lane, nowNanos);
+  }
+
+  /** While such a gateway uses any replica, none of the region's deletes a lane. */
+  public void noteOldGateways(boolean isAnyAttached) {
+    foreignLanes.noteOldGateways(isAnyAttached);
+  }
+
+  private Optional<LogId> pullersMark(LaneId lane) {
+    return relay.pullersMark(lane);
+  }
+
+  private boolean isStaying() {
+    return !(phase instanceof Phase.Draining) && health.unreadiness() != Stall.HUNG_DISK;
+  }
+
+  public boolean isSick() {
+    return health.isSick();
+  }
+
+  /** Says where to learn of a moment before which most of its viewers lack nothing. */
+  public void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {
+    health.watchViewers(servedAsOfNanos);
+  }
+
+  /** How many viewers it should send away in each second, because it cannot keep up. */
+  public int dismissalsPerSecond() {
+    return health.dismissalsPerSecond();
+  }
+
+  private Optional<String> trouble(long nowNanos) {
+    var stall = health.unreadiness();
+    if (room.get() != Room.FULL) return unless(stall == Stall.NONE, stall.advice());
+    return unless(
+        stall != Stall.BEHIND && !consensus.isLeftBehind(nowNanos),
+        "its disk is full, and the region has gone on without it; make room");
+  }
+
+  private Optional<String> notCaughtUp(long nowNanos) {
+    return consensus
+        .notCaughtUp(publishing::leaderOutOfReach, nowNanos)
+        .or(() -> unless(relay.isCaughtUp(nowNanos), "copying lanes from its neighbours"))
+        .or(() -> unless(lanes.stream().allMatch(Lane::isApplied), "indexing lanes"))
+        .or(() -> unless(publishing.hasLookedAround(nowNanos), "connecting to other regions"));
+  }
+
+  private static Optional<String> unless(boolean done, String doing) {
+    return done ? Optional.empty() : Optional.of(doing);
+  }
+
+  /** A home is as fresh as the stalest of its lanes that are kept here. */
+  public Standing standing(Region home, long nowNanos) {
+    boolean cutOff =
+        home.equals(region)
+            ? publishing.isHomeSilent(home, nowNanos)
+            : relay.isCutOff(home, !canPublish(home, nowNanos), nowNanos);
+    long asOfNanos = nowNanos;
+    for (var lane : lanes) {
+      if (!lane.id().home().equals(home) || !lane.isKept()) continue;
+      if (lane.asOfNanos().isEmpty()) return new Standing(OptionalLong.empty(), cutOff);
+      asOfNanos = Math.min(asOfNanos, lane.asOfNanos().getAsLong());
+    }
+    return new Standing(OptionalLong.of(asOfNanos), cutOff);
+  }
+
+  /** Gives the reason if the change is refused. */
+  public Optional<String> change(Controls.Change change, long nowNanos) {
+    return switch (change) {
+      case Controls.Change.Add(var id) -> consensus.addVoter(id, nowNanos);
+      case Controls.Change.Remove(var id) ->
+          keepers
+              .objectToRemoving(id, consensus.voters())
+              .or(() -> consensus.removeVoter(id, nowNanos));
+      case Controls.Change.Vouch(var gone) -> consensus.vouch(gone, nowNanos);
+    };
+  }
+
+  /** Starts handing every duty to other replicas. */
+  public void drain(long nowNanos) {
+    phase = new Phase.Draining(nowNanos);
+    health.setServing(false);
+    publishing.drain();
+    relay.drain(nowNanos);
+  }
+
+  /** Stopping now would disturb nobody. */
+  public boolean isDrained(long nowNanos) {
+    return phase instanceof Phase.Draining(long sinceNanos)
+        && nowNanos - sinceNanos > (consensus.leadsAny() ? HANDOVER_MAX_NANOS : DRAIN_MIN_NANOS)
+        && publishing.isDrained()
+        && relay.isDrained(nowNanos);
+  }
+
+  public ReplicaReport report(long nowNanos) {
+    Map<Region, Long> applied = new LinkedHashMap<>();
+    lanes.forEach(lane -> applied.merge(lane.id().home(), lane.eventsApplied(), Long::sum));
+    return new ReplicaReport(
+        self,
+        notReady(nowNanos).orElse(null),
+        health.sickness(),
+        room.get(),
+        consensus.report(publishing::leaderOutOfReach, nowNanos),
+        publishing.detouredHomes(nowNanos),
+        relay.report(),
+        foreignLanes.report(),
+        applied);
+  }
+}

@@ -1,0 +1,70 @@
+package lantern.node.server;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import lantern.base.config.Config;
+
+/**
+ * Turns an address in the config into one to listen on. Debian and Ubuntu map a machine's own name
+ * to 127.0.1.1, so a port that is listed by that name may be out of every other machine's reach.
+ *
+ * @param bindHost {@code --bind}, which replaces every listed host
+ * @param resolver looks up a name, and leaves the address unresolved if it finds none
+ */
+record Binding(Optional<String> bindHost, UnaryOperator<InetSocketAddress> resolver) {
+  private static final System.Logger LOG = System.getLogger(Binding.class.getName());
+
+  static final Binding AS_LISTED = new Binding(Optional.empty());
+
+  Binding(Optional<String> bindHost) {
+    this(bindHost, named -> new InetSocketAddress(named.getHostString(), named.getPort()));
+  }
+
+  InetSocketAddress of(InetSocketAddress listed) throws IOException {
+    String host = bindHost.orElse(listed.getHostString());
+    var address = resolver.apply(InetSocketAddress.createUnresolved(host, listed.getPort()));
+    if (address.isUnresolved()) {
+      throw new IOException(
+          "cannot find the address of %s; check the name, or listen on 0.0.0.0 (for a replica, with --bind)"
+              .formatted(host));
+    }
+    if (isLoopbackByName(listed, address)) {
+      LOG.log(System.Logger.Level.WARNING, outOfReach(listed, address));
+    }
+    return address;
+  }
+
+  /** Refuses a peer port that replicas on other machines could not reach. */
+  InetSocketAddress ofPeerPort(InetSocketAddress listed, List<Config.Replica> replicas)
+      throws IOException {
+    var address = of(listed);
+    if (isLoopbackByName(listed, address) && replicas.stream().anyMatch(this::isElsewhere)) {
+      throw new IOException(outOfReach(listed, address));
+    }
+    return address;
+  }
+
+  private boolean isElsewhere(Config.Replica replica) {
+    return resolver.apply(replica.peer()).getAddress() instanceof InetAddress address
+        && !address.isLoopbackAddress();
+  }
+
+  private boolean isLoopbackByName(InetSocketAddress listed, InetSocketAddress resolved) {
+    String host = listed.getHostString();
+    return bindHost.isEmpty()
+        && resolved.getAddress().isLoopbackAddress()
+        && !host.equalsIgnoreCase("localhost")
+        && NetUtil.createByteArrayFromIpAddressString(host) == null;
+  }
+
+  private static String outOfReach(InetSocketAddress listed, InetSocketAddress resolved) {
+    return "%s is the loopback address %s here, so no other machine can reach port %d; give that name its real address in /etc/hosts, or listen on that address (for a replica, with --bind)"
+        .formatted(
+            listed.getHostString(), resolved.getAddress().getHostAddress(), listed.getPort());
+  }
+}

@@ -1,0 +1,136 @@
+package lantern.node.server;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Link;
+import lantern.node.net.Sockets;
+import org.jspecify.annotations.Nullable;
+
+/** A thread that owns cores. It takes all waiting input, and then runs one turn. */
+final class CoreThread {
+  private static final System.Logger LOG = System.getLogger(CoreThread.class.getName());
+  private static final int BROKEN_EXIT_CODE = 70;
+
+  /** Sockets are read at least this often, so that no flood of publishes can hide a neighbour. */
+  private static final long TASKS_MAX_MILLIS = 2;
+
+  /** Waking and flushing cost more than a message does, so under load input waits for company. */
+  private static final long TURN_EVERY_NANOS = MICROSECONDS.toNanos(700);
+
+  /** So many may follow each other at once, which is all that a lone publish needs. */
+  private static final int TURNS_AT_ONCE = 16;
+
+  private final EventLoop loop;
+  private final AtomicBoolean turnQueued = new AtomicBoolean();
+  private final Runnable runTurn = () -> guarded(this::turn);
+  private @Nullable LongUnaryOperator turn;
+  private @Nullable ScheduledFuture<?> timer;
+  private long timerAtNanos;
+  private long pacedUntilNanos = System.nanoTime();
+
+  CoreThread(String name) {
+    var threads = new DefaultThreadFactory(name, true);
+    this.loop =
+        new SingleThreadIoEventLoop(
+            null,
+            threads,
+            Sockets.ioHandler(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASKS_MAX_MILLIS);
+  }
+
+  EventLoop loop() {
+    return loop;
+  }
+
+  /**
+   * @param turn takes the time, and gives the latest time for the next turn
+   */
+  void start(LongUnaryOperator turn) {
+    execute(_ -> this.turn = turn);
+  }
+
+  /** No turn runs once this returns. */
+  void stop() {
+    ask(_ -> turn = null).join();
+    loop.shutdownGracefully(0, 0, NANOSECONDS).awaitUninterruptibly();
+  }
+
+  /** Asks for a turn, from any thread. */
+  void wake() {
+    if (!turnQueued.getAndSet(true) && !loop.isShuttingDown()) loop.execute(runTurn);
+  }
+
+  /** Gives the cores input, from any thread. A turn follows. */
+  void execute(LongConsumer input) {
+    loop.execute(() -> run(input));
+  }
+
+  /** The same, on the core thread itself. */
+  void run(LongConsumer input) {
+    guarded(input);
+    wake();
+  }
+
+  /** Hands a link's frame to its endpoint, on the core thread. */
+  void deliver(Link link, ByteBuffer frame, Endpoint endpoint) {
+    boolean needsTurn = !link.isOnlySignOfLife(frame);
+    guarded(nowNanos -> link.deliver(frame, endpoint, nowNanos));
+    if (needsTurn) wake();
+  }
+
+  <T> CompletableFuture<T> ask(LongFunction<T> question) {
+    var answer = new CompletableFuture<T>();
+    execute(nowNanos -> answer.complete(question.apply(nowNanos)));
+    return answer;
+  }
+
+  private void turn(long nowNanos) {
+    turnQueued.set(false);
+    if (turn == null) return;
+    long nextNanos = turn.applyAsLong(nowNanos);
+    pace(nowNanos);
+
+    if (timer != null && timerAtNanos <= nextNanos) return;
+    if (timer != null) timer.cancel(false);
+    timerAtNanos = nextNanos;
+    // Scheduled even when due at once, so that sockets are read between turns.
+    timer = loop.schedule(this::ring, nextNanos - System.nanoTime(), NANOSECONDS);
+  }
+
+  private void pace(long nowNanos) {
+    pacedUntilNanos =
+        Math.max(pacedUntilNanos, nowNanos - TURNS_AT_ONCE * TURN_EVERY_NANOS) + TURN_EVERY_NANOS;
+    LockSupport.parkNanos(pacedUntilNanos - System.nanoTime());
+  }
+
+  private void ring() {
+    timer = null;
+    wake();
+  }
+
+  /** A core that has thrown may hold any state, so the process ends and starts from its disk. */
+  private static void guarded(LongConsumer work) {
+    try {
+      work.accept(System.nanoTime());
+    } catch (RuntimeException | Error e) {
+      LOG.log(System.Logger.Level.ERROR, "the process is stopping, to be safe", e);
+      Exit.halt(BROKEN_EXIT_CODE);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package lantern.node.server;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+import lantern.base.access.Origins;
+import lantern.base.access.Security;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.Config;
+import lantern.base.config.Notation;
+import lantern.base.meter.Meters;
+import lantern.edge.port.ClientPort;
+import lantern.node.admin.GatewayAdmin;
+import lantern.slices.Census;
+import lantern.slices.FirstSearch;
+import lantern.slices.Upstream;
+
+/** Builds a gateway: a replica's client port, over links to replicas in place of a log. */
+public final class GatewayServer {
+  private static final System.Logger LOG = System.getLogger(GatewayServer.class.getName());
+
+  private final Config config;
+  private final Meters meters = new Meters();
+  private final Security security;
+  private final LinkThread<Upstream> links;
+  private final FirstSearch search;
+  private final ClientPort port;
+  private final GatewayAdmin admin;
+  private volatile boolean stopping;
+
+  private GatewayServer(
+      Config config, Region region, InetSocketAddress client, InetSocketAddress adminAddress)
+      throws IOException {
+    this.config = config;
+    this.security = Security.open(config);
+    var topology = config.topology();
+    String name = Notation.hostAndPort(adminAddress);
+    links = linksOf(config, region, name, security, this::census);
+    var upstream = links.core;
+    search = new FirstSearch(upstream);
+    port =
+        ClientPort.start(
+            Binding.AS_LISTED.of(client),
+            new ClientPort.Parts(
+                topology,
+                region,
+                upstream,
+                upstream,
+                upstream::publish,
+                () -> notReady().isEmpty(),
+                security.access(),
+                security.clientTls(),
+                Origins.of(config, client),
+                InstantSource.system(),
+                Path.of(System.getProperty("java.io.tmpdir"), "lantern-" + UUID.randomUUID()),
+                () -> true,
+                meters));
+    admin =
+        new GatewayAdmin(
+            new GatewayAdmin.Parts(
+                config,
+                region,
+                name,
+                security,
+                upstream,
+                meters,
+                this::notReady,
+                port::report,
+                links.receivedBytes::sum,
+                () -> links.ask(upstream::report)));
+    links.start();
+    admin.listen(Binding.AS_LISTED.of(adminAddress));
+  }
+
+  /** Never returns. SIGTERM drains the gateway and ends the process with code 0. */
+  public static void run(
+      Config config, Region region, InetSocketAddress client, InetSocketAddress admin)
+      throws IOException, InterruptedException {
+    Server.prepareProcess();
+    var server = new GatewayServer(config, region, client, admin);
+    Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
+    LOG.log(System.Logger.Level.INFO, "a gateway of {0} started", region);
+    Thread.currentThread().join();
+  }
+
+  /** Starts only a gateway's links to its replicas, to put those under load. */
+  public static Upstream withoutClients(Config config, Region region, String name)
+      throws IOException {
+    var links = linksOf(config, region, name, Security.open(config), () -> Census.NONE);
+    links.start();
+    return links.core;
+  }
+
+  private static LinkThread<Upstream> linksOf(
+      Config config, Region region, String name, Security security, Supplier<Census> census) {
+    return LinkThread.ofUpstream(
+        config,
+        new ReplicaId(name),
+        security.peerTls(),
+        parts -> Upstream.ofGateway(parts, region, census, System.nanoTime()));
+  }
+
+  private Census census() {
+    return admin.census(stopping);
+  }
+
+  private Optional<String> notReady() {
+    if (stopping) return Optional.of("stopping");
+    if (!links.core.isReady()) {
+      var network = links.network.report();
+      String suspects = network.unresolved().isEmpty() ? "" : "DNS, ";
+      return network.strangers().stream()
+          .findFirst()
+          .map(stranger -> "it " + stranger.advice())
+          .or(
+              () ->
+                  Optional.of(
+                      "it reaches no ready replica; check "
+                          + suspects
+                          + "their peer ports, and peer_tls"));
+    }
+    if (!security.hasKeys()) return Optional.of("it has no token keys; check auth.jwks_url");
+    return search.notReady(System.nanoTime());
+  }
+
+  private void stop() {
+    stopping = true;
+    links.core.sendCensus();
+    port.drain(config.drain());
+    LOG.log(System.Logger.Level.INFO, "stopped");
+    // A signal would otherwise set the exit code.
+    Exit.halt(0);
+  }
+}

@@ -1,0 +1,94 @@
+package lantern.node.server;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import lantern.base.access.PeerTls;
+import lantern.base.admission.InFlight;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.Config;
+import lantern.node.net.PeerNetwork;
+import lantern.slices.Departures;
+import lantern.slices.GatewayService;
+import lantern.slices.WatchLimit;
+import lantern.storage.index.Indexes;
+
+/**
+ * The threads on which a replica serves gateways and other columns, so that none of that work
+ * delays consensus.
+ */
+final class GatewayThreads {
+  /** A topic takes 36 to 72 bytes of a watch table. */
+  private static final int HEAP_BYTES_PER_TOPIC = 256;
+
+  /** Of one gateway's pages, those that have been read and wait for its link. */
+  private static final int PAGE_BUDGET_BYTES = 8 << 20;
+
+  private final List<LinkThread<GatewayService>> threads = new ArrayList<>();
+  private boolean hasTakersOfAll;
+
+  GatewayThreads(
+      Config config,
+      ReplicaId self,
+      Optional<PeerTls> tls,
+      Indexes indexes,
+      RunningReplica replica,
+      InFlight publishBytes) {
+    var source =
+        new GatewayService.Source(
+            config.topology(),
+            indexes::applied,
+            () -> indexes.packedReader(PAGE_BUDGET_BYTES),
+            new WatchLimit(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC),
+            replica,
+            publishBytes.bound(replica)::publish,
+            replica::canPublish,
+            replica::fitness,
+            replica::serves,
+            this::takers,
+            isAny -> noteTakersOfAll(isAny, replica));
+    // Each thread reads every batch, so more of them cost more when all is calm.
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    for (int i = 0; i < count; i++) {
+      threads.add(
+          new LinkThread<>(
+              "gateways",
+              config,
+              self,
+              tls,
+              (_, wake) -> new GatewayService(source, wake, System.nanoTime())));
+    }
+    threads.forEach(thread -> indexes.whenApplied(thread.core::noteApplied));
+    threads.forEach(LinkThread::start);
+  }
+
+  List<PeerNetwork> networks() {
+    return threads.stream().map(thread -> thread.network).toList();
+  }
+
+  /** Safe on any thread. */
+  List<GatewayService.Attached> gateways() {
+    return takers().stream().filter(one -> !one.taker().isReplica()).toList();
+  }
+
+  /** Safe on any thread. */
+  List<Departures.Departed> departed() {
+    return threads.stream()
+        .flatMap(thread -> thread.core.departures().recent(System.nanoTime()).stream())
+        .toList();
+  }
+
+  /** Sends the answers that are owed, and closes the links. */
+  void stop() {
+    threads.forEach(LinkThread::stop);
+  }
+
+  private List<GatewayService.Attached> takers() {
+    return threads.stream().flatMap(thread -> thread.core.attached().stream()).toList();
+  }
+
+  private synchronized void noteTakersOfAll(boolean isAny, RunningReplica replica) {
+    if (hasTakersOfAll != isAny) replica.noteOldGateways(isAny);
+    hasTakersOfAll = isAny;
+  }
+}

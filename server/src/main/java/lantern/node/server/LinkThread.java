@@ -1,0 +1,100 @@
+package lantern.node.server;
+
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import lantern.base.access.PeerTls;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.Config;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Link;
+import lantern.base.peer.Network;
+import lantern.base.peer.Service;
+import lantern.node.net.PeerNetwork;
+import lantern.slices.Upstream;
+
+/** Runs one end of the links between gateways and replicas, on a thread and network of its own. */
+final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
+  private static final int HEAP_BYTES_PER_TOPIC = 1536;
+
+  /** Over half a second of the slices for 15,000 viewers at the full load. */
+  private static final int WINDOW_BYTES = 2 << 20;
+
+  final PeerNetwork network;
+  final E core;
+  final LongAdder receivedBytes = new LongAdder();
+  private final CoreThread thread;
+
+  /**
+   * @param newCore is given the network, and a way to ask for a turn
+   */
+  LinkThread(
+      String name,
+      Config config,
+      ReplicaId self,
+      Optional<PeerTls> tls,
+      BiFunction<Network, Runnable, E> newCore) {
+    this.thread = new CoreThread(name);
+    this.network = new PeerNetwork(thread.loop(), config, self, tls, this);
+    this.core = newCore.apply(network, thread::wake);
+  }
+
+  /** The end that takes slices. */
+  static LinkThread<Upstream> ofUpstream(
+      Config config,
+      ReplicaId self,
+      Optional<PeerTls> tls,
+      Function<Upstream.Parts, Upstream> newCore) {
+    long maxTopics = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC;
+    return new LinkThread<>(
+        "upstream",
+        config,
+        self,
+        tls,
+        (network, wake) ->
+            newCore.apply(
+                new Upstream.Parts(
+                    config.topology(),
+                    network,
+                    maxTopics,
+                    WINDOW_BYTES,
+                    wake,
+                    new SplittableRandom())));
+  }
+
+  void start() {
+    thread.start(this::turn);
+  }
+
+  /** After one last turn. */
+  void stop() {
+    thread.ask(this::turn).join();
+    thread.stop();
+  }
+
+  <T> CompletableFuture<T> ask(LongFunction<T> question) {
+    return thread.ask(question);
+  }
+
+  @Override
+  public void receive(Service service, Link link, ByteBuffer frame) {
+    receivedBytes.add(frame.remaining());
+    thread.deliver(link, frame, core);
+  }
+
+  @Override
+  public void receive(ReplicaId from, byte[] datagram) {
+    throw new IllegalStateException("no datagram passes between a gateway and a replica");
+  }
+
+  private long turn(long nowNanos) {
+    long nextNanos = core.turn(nowNanos);
+    network.flush();
+    return nextNanos;
+  }
+}

@@ -1,0 +1,49 @@
+package lantern.node.server;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import lantern.base.access.PeerTls;
+import lantern.base.cluster.Column;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.Config;
+import lantern.base.topic.Freshness;
+import lantern.base.topic.Topics;
+import lantern.slices.FirstSearch;
+import lantern.slices.RoutedTopics;
+import lantern.slices.Upstream;
+import lantern.slices.UpstreamReport;
+
+/** The thread on which a replica takes slices of the lanes that other columns keep. */
+final class OtherColumns {
+  private final LinkThread<Upstream> links;
+  private final FirstSearch search;
+
+  private OtherColumns(LinkThread<Upstream> links) {
+    this.links = links;
+    this.search = new FirstSearch(links.core);
+    links.start();
+  }
+
+  /** Empty in a region of one column. */
+  static Optional<OtherColumns> start(
+      Config config, ReplicaId self, Column own, Optional<PeerTls> tls) {
+    if (own.count() == 1) return Optional.empty();
+    var links =
+        LinkThread.ofUpstream(
+            config, self, tls, parts -> Upstream.ofReplica(parts, self, own, System.nanoTime()));
+    return Optional.of(new OtherColumns(links));
+  }
+
+  RoutedTopics beside(Topics kept, Freshness keptFreshness) {
+    return new RoutedTopics(kept, keptFreshness, links.core);
+  }
+
+  CompletableFuture<UpstreamReport> report() {
+    return links.ask(links.core::report);
+  }
+
+  /** See {@link FirstSearch#notReady}. */
+  Optional<String> notReady(long nowNanos) {
+    return search.notReady(nowNanos);
+  }
+}

@@ -1,0 +1,216 @@
+package lantern.node.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import lantern.base.access.PeerTls;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.Publisher;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.config.Config;
+import lantern.base.log.Lane;
+import lantern.base.peer.Link;
+import lantern.base.peer.Service;
+import lantern.base.topic.Freshness;
+import lantern.edge.delivery.Delivery;
+import lantern.node.net.NetworkReport;
+import lantern.node.net.PeerNetwork;
+import lantern.node.replica.Controls;
+import lantern.node.replica.Replica;
+import lantern.node.replica.ReplicaReport;
+import lantern.replication.consensus.Retention;
+import lantern.slices.Fitness;
+import lantern.storage.disk.Disk;
+import lantern.storage.index.Indexes;
+
+/** A replica on its thread, with a real disk and network, as the other threads may use it. */
+final class RunningReplica implements Publisher, Freshness, Controls {
+  private static final System.Logger LOG = System.getLogger(RunningReplica.class.getName());
+  private static final long SHOW_EVERY_NANOS = MILLISECONDS.toNanos(15);
+  private static final Standing NEVER_HEARD = new Standing(OptionalLong.empty(), false);
+
+  private final CoreThread core;
+  private final Topology topology;
+  private final Disk disk;
+  private final Indexes indexes;
+  private final Optional<OtherColumns> others;
+  private final PeerNetwork network;
+  private final Replica replica;
+
+  private volatile Map<Region, Standing> standings = Map.of();
+  private volatile boolean ready;
+  private volatile boolean sick;
+  private volatile int dismissalsPerSecond;
+  private volatile List<Region> reachable = List.of();
+  private volatile Set<LaneId> served = Set.of();
+  private long showAtNanos = System.nanoTime();
+
+  RunningReplica(
+      CoreThread core,
+      Config config,
+      ReplicaId self,
+      Disk disk,
+      Indexes indexes,
+      Optional<OtherColumns> others,
+      Optional<PeerTls> tls) {
+    this.core = core;
+    this.topology = config.topology();
+    this.disk = disk;
+    this.indexes = indexes;
+    this.others = others;
+    this.network = new PeerNetwork(core.loop(), config, self, tls, new Inbox());
+    var lanes =
+        topology.lanes().stream().map(id -> new Lane(id, disk.log(id), indexes.of(id))).toList();
+    var retention =
+        new Retention.Policy(config.retention().plus(Delivery.JUDGES_WITHIN), config.maxHold());
+    RandomGenerator random = new SecureRandom();
+    this.replica =
+        new Replica(
+            self,
+            topology,
+            disk.column(),
+            retention,
+            lanes,
+            network,
+            network,
+            disk::room,
+            random,
+            System::currentTimeMillis,
+            System.nanoTime());
+  }
+
+  void start(InetSocketAddress peerAddress, List<PeerNetwork> forGateways) throws IOException {
+    network.passGatewaysTo(forGateways);
+    network.listen(peerAddress);
+    core.start(this::turn);
+  }
+
+  private final class Inbox implements PeerNetwork.Inbox {
+    @Override
+    public void receive(Service service, Link link, ByteBuffer frame) {
+      core.deliver(link, frame, replica.endpoint(service));
+    }
+
+    @Override
+    public void receive(ReplicaId from, byte[] datagram) {
+      core.run(nowNanos -> replica.receive(from, datagram, nowNanos));
+    }
+  }
+
+  private long turn(long nowNanos) {
+    long nextNanos = replica.turn(nowNanos);
+    disk.flush();
+    network.flush();
+    indexes.flush();
+    if (nowNanos >= showAtNanos) show(nowNanos);
+    return nextNanos;
+  }
+
+  /** After the flush, so that subscribers are handed an event before any standing covers it. */
+  private void show(long nowNanos) {
+    showAtNanos = nowNanos + SHOW_EVERY_NANOS;
+    var now = new HashMap<Region, Standing>();
+    topology.regions().forEach(home -> now.put(home, replica.standing(home, nowNanos)));
+    standings = now;
+    var notReady = replica.notReady(nowNanos).or(() -> others.flatMap(it -> it.notReady(nowNanos)));
+    if (ready != notReady.isEmpty()) {
+      LOG.log(System.Logger.Level.INFO, notReady.map(why -> "not ready: " + why).orElse("ready"));
+    }
+    ready = notReady.isEmpty();
+    served =
+        topology.lanes().stream()
+            .filter(it -> replica.serves(it, nowNanos))
+            .collect(Collectors.toSet());
+    sick = replica.isSick();
+    dismissalsPerSecond = replica.dismissalsPerSecond();
+    reachable = topology.regions().stream().filter(it -> replica.canPublish(it, nowNanos)).toList();
+  }
+
+  @Override
+  public void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {
+    core.execute(nowNanos -> replica.publish(drafts, askedAtNanos, answer, nowNanos));
+  }
+
+  @Override
+  public Standing of(Region home) {
+    return standings.getOrDefault(home, NEVER_HEARD);
+  }
+
+  @Override
+  public boolean isReady() {
+    return ready;
+  }
+
+  boolean canPublish(Region home) {
+    return reachable.contains(home);
+  }
+
+  boolean serves(LaneId lane) {
+    return served.contains(lane);
+  }
+
+  void noteOldGateways(boolean isAnyAttached) {
+    core.execute(_ -> replica.noteOldGateways(isAnyAttached));
+  }
+
+  void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {
+    core.execute(_ -> replica.watchViewers(servedAsOfNanos));
+  }
+
+  int dismissalsPerSecond() {
+    return dismissalsPerSecond;
+  }
+
+  Fitness fitness() {
+    return Fitness.of(ready, sick);
+  }
+
+  @Override
+  public CompletableFuture<ReplicaReport> report() {
+    return core.ask(replica::report);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> change(Change change) {
+    return core.ask(nowNanos -> replica.change(change, nowNanos));
+  }
+
+  NetworkReport network() {
+    return network.report();
+  }
+
+  void startDraining() {
+    core.execute(
+        nowNanos -> {
+          replica.drain(nowNanos);
+          show(nowNanos);
+        });
+  }
+
+  void awaitDrained(Duration atMost) {
+    long endNanos = System.nanoTime() + atMost.toNanos();
+    while (!core.ask(replica::isDrained).join() && System.nanoTime() < endNanos) {
+      LockSupport.parkNanos(SHOW_EVERY_NANOS);
+    }
+  }
+}

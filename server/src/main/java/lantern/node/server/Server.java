@@ -1,0 +1,144 @@
+package lantern.node.server;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import lantern.base.access.Origins;
+import lantern.base.access.Security;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.config.Config;
+import lantern.base.log.Room;
+import lantern.base.meter.Meters;
+import lantern.base.topic.Freshness;
+import lantern.base.topic.Topics;
+import lantern.edge.port.ClientPort;
+import lantern.node.admin.Admin;
+import lantern.slices.UpstreamReport;
+import lantern.storage.disk.Disk;
+import lantern.storage.index.IndexLimits;
+import lantern.storage.index.Indexes;
+
+/** Builds one replica from its parts, and takes it down in order. */
+public final class Server {
+  private static final System.Logger LOG = System.getLogger(Server.class.getName());
+
+  /** Beyond {@code drain}: for publishes under way, and for other regions to turn elsewhere. */
+  private static final Duration HANDOVER_MAX = Duration.ofSeconds(5);
+
+  private final Config config;
+  private final CoreThread core = new CoreThread("core");
+  private final Meters meters = new Meters();
+  private final Disk disk;
+  private final Indexes indexes;
+  private final RunningReplica replica;
+  private final ClientPort gateway;
+  private final GatewayThreads gateways;
+
+  private Server(Config config, ReplicaId self, Path data, Optional<String> bindHost)
+      throws IOException {
+    this.config = config;
+    var listed = config.replica(self);
+    var topology = config.topology();
+    var binding = new Binding(bindHost);
+    var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
+    var security = Security.open(config);
+    disk = Disk.open(data, config.cluster().orElse(""), self, topology, core::wake);
+    indexes =
+        Indexes.open(
+            disk,
+            listed.region(),
+            topology,
+            config.retention(),
+            IndexLimits.ofThisMachine(),
+            core::wake);
+    meters.watch(indexes::keys);
+    meters.watch(indexes::topicsInMemory);
+    var others = OtherColumns.start(config, self, disk.column(), security.peerTls());
+    replica = new RunningReplica(core, config, self, disk, indexes, others, security.peerTls());
+    var routed = others.map(it -> it.beside(indexes.topics(), replica));
+    Topics topics = routed.isPresent() ? routed.get() : indexes.topics();
+    Freshness freshness = routed.isPresent() ? routed.get() : replica;
+    gateway =
+        ClientPort.start(
+            binding.of(listed.client()),
+            new ClientPort.Parts(
+                topology,
+                listed.region(),
+                topics,
+                freshness,
+                replica,
+                () -> replica.isReady() && security.hasKeys(),
+                security.access(),
+                security.clientTls(),
+                Origins.of(config, listed.client()),
+                InstantSource.system(),
+                data.resolve("spill"),
+                () -> disk.room() != Room.FULL,
+                meters));
+    replica.watchViewers(gateway::mostServedAsOfNanos);
+    gateway.dismissSubscribersAt(replica::dismissalsPerSecond);
+    gateways =
+        new GatewayThreads(
+            config, self, security.peerTls(), indexes, replica, gateway.publishBytes());
+    replica.start(peerAddress, gateways.networks());
+    Admin.start(
+        binding.of(listed.admin()),
+        new Admin.Parts(
+            config,
+            self,
+            security,
+            replica,
+            freshness,
+            gateway::report,
+            disk::report,
+            indexes::report,
+            replica::network,
+            gateways::gateways,
+            gateways::departed,
+            () ->
+                others
+                    .map(OtherColumns::report)
+                    .orElse(CompletableFuture.completedFuture(UpstreamReport.NONE)),
+            meters));
+  }
+
+  /** Never returns. SIGTERM drains the replica and ends the process with code 0. */
+  public static void run(Config config, ReplicaId self, Path data, Optional<String> bindHost)
+      throws IOException, InterruptedException {
+    prepareProcess();
+    Heap.growInBackground(config.replicas().size());
+    var server = new Server(config, self, data, bindHost);
+    Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
+    LOG.log(System.Logger.Level.INFO, "{0} started on {1}", self, data);
+    Thread.currentThread().join();
+  }
+
+  static void prepareProcess() {
+    // The JVM would otherwise remember a replaced machine's old address for half a minute.
+    java.security.Security.setProperty("networkaddress.cache.ttl", "1");
+    java.security.Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Thread.setDefaultUncaughtExceptionHandler(Server::crash);
+  }
+
+  /** A replica that has lost a thread may give wrong answers, and a restart costs only time. */
+  private static void crash(Thread thread, Throwable cause) {
+    LOG.log(System.Logger.Level.ERROR, "stopping, after a fault in " + thread.getName(), cause);
+    Exit.halt(1);
+  }
+
+  private void stop() {
+    replica.startDraining();
+    gateway.drain(config.drain());
+    replica.awaitDrained(HANDOVER_MAX);
+    core.stop();
+    gateways.stop();
+    indexes.close();
+    disk.close();
+    LOG.log(System.Logger.Level.INFO, "stopped");
+    // A signal would otherwise set the exit code.
+    Exit.halt(0);
+  }
+}

@@ -1,0 +1,2 @@
+/** The process: opens the edges, runs the replica's cores on one thread, and drains on SIGTERM. */
+package lantern.node.server;

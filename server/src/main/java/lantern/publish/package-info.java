@@ -1,7 +1,0 @@
-/**
- * Carries a publish from any replica to its lane's leader, numbers its events there, and brings
- * back the answer. A refusal is given only where no copy can have reached a log. Runs on the core
- * thread, except that each of the client port's threads has a {@link lantern.publish.Door} too.
- * Uses {@code consensus}, {@code log} and {@code peer}; touches no socket, file or clock.
- */
-package lantern.publish;

@@ -1,0 +1,19 @@
+package lantern.replication.consensus;
+
+import lantern.base.log.Entry;
+import lantern.base.log.Room;
+
+/** The right to write a lane, for the current turn only. */
+public interface Appender {
+  /** All that was written has committed and been applied, so the index says what comes next. */
+  boolean isReady();
+
+  /** The room that a majority of the home has. Other regions' disks play no part. */
+  Room room();
+
+  /** Writes the next entry, when ready. With no events, its commit still proves who leads. */
+  Entry write(int eventCount, byte[] body, long nowNanos);
+
+  /** A batch is likely to follow shortly, so the latest commit can travel with it. */
+  void expectBatch();
+}

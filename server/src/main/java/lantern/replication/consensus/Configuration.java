@@ -1,0 +1,111 @@
+package lantern.replication.consensus;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+
+/**
+ * A lane's voters. The newest configuration in a replica's log is in force there.
+ *
+ * <p>An old disk looks healthy, so a voter is one incarnation of a replica. One that cannot prove
+ * its disk current is given a new join token, and takes it only when it holds a configuration that
+ * the others committed without it. By then it has all that its earlier incarnations ever
+ * acknowledged, and no election that they voted in can still be won. Only a vote or an
+ * acknowledgement that shows the voter's join token is counted.
+ *
+ * @param absences the regions that are cut off. They are kept here because every replica can read
+ *     the newest configuration back, however old it is.
+ */
+record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences) {
+  /**
+   * @param trusted the incarnation may take the join token before the configuration commits,
+   *     because no earlier incarnation needs ruling out: every replica took part in the election,
+   *     or the voter is a new one
+   */
+  record Voter(long incarnation, long joinToken, boolean trusted) {
+    static final Voter VACANT = new Voter(0, 0, false);
+  }
+
+  /** What an empty log starts from. Nobody counts, so only a recovery can elect. */
+  static Configuration seed(Collection<ReplicaId> ids) {
+    var voters = new TreeMap<ReplicaId, Voter>();
+    ids.forEach(id -> voters.put(id, Voter.VACANT));
+    return new Configuration(voters, List.of());
+  }
+
+  /** The voters run to the end, or to an empty name that the absences follow. */
+  static Configuration decode(Entry entry) {
+    var in = new WireReader(entry.body());
+    var voters = new TreeMap<ReplicaId, Voter>();
+    while (in.hasMore()) {
+      String name = in.text();
+      if (name.isEmpty()) return new Configuration(voters, in.packed(() -> Absence.read(in)));
+      voters.put(new ReplicaId(name), new Voter(in.int64(), in.int64(), in.flag()));
+    }
+    return new Configuration(voters, List.of());
+  }
+
+  byte[] encode() {
+    var out = new WireWriter();
+    voters.forEach(
+        (id, voter) ->
+            out.text(id.name())
+                .int64(voter.incarnation)
+                .int64(voter.joinToken)
+                .flag(voter.trusted));
+    if (!absences.isEmpty()) out.text("").packed(absences, absence -> absence.write(out));
+    return out.toBytes();
+  }
+
+  List<ReplicaId> ids() {
+    return List.copyOf(voters.keySet());
+  }
+
+  Optional<Voter> voter(ReplicaId id) {
+    return Optional.ofNullable(voters.get(id));
+  }
+
+  boolean has(ReplicaId id) {
+    return voters.containsKey(id);
+  }
+
+  int majority() {
+    return voters.size() / 2 + 1;
+  }
+
+  boolean counts(ReplicaId id, Incarnation incarnation) {
+    var voter = voters.get(id);
+    return voter != null
+        && incarnation.joinToken() != 0
+        && incarnation.joinToken() == voter.joinToken;
+  }
+
+  boolean holdsForMajority(Predicate<ReplicaId> test) {
+    int count = 0;
+    for (var id : voters.keySet()) if (test.test(id)) count++;
+    return count >= majority();
+  }
+
+  Configuration with(ReplicaId id, Voter voter) {
+    var changed = new TreeMap<>(voters);
+    changed.put(id, voter);
+    return new Configuration(changed, absences);
+  }
+
+  Configuration without(ReplicaId id) {
+    var changed = new TreeMap<>(voters);
+    changed.remove(id);
+    return new Configuration(changed, absences);
+  }
+
+  Configuration with(List<Absence> absences) {
+    return new Configuration(voters, absences);
+  }
+}

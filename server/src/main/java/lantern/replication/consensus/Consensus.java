@@ -1,0 +1,285 @@
+package lantern.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.log.Lane;
+import lantern.base.log.LogId;
+import lantern.base.log.RegionRoom;
+import lantern.base.log.Room;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Link;
+import lantern.base.peer.WireReader;
+import lantern.replication.health.Health;
+import lantern.replication.relay.HomeLanes;
+
+/** The groups of all this replica's home lanes, over one link to each neighbour. */
+public final class Consensus implements Endpoint, HomeLanes, Leaders {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
+
+  /** With no leader for this long after starting, a replica serves what it has. */
+  private static final long LEADERLESS_START_NANOS = SECONDS.toNanos(3);
+
+  /** How long an operator's word holds. The commands repeat it until they are done. */
+  private static final long ORDER_NANOS = SECONDS.toNanos(30);
+
+  /** What the neighbours know. It only explains trouble, and decides nothing. */
+  public interface Hearsay {
+    Optional<ReplicaId> leaderOutOfReach(LaneId lane, long nowNanos);
+  }
+
+  private final Host host;
+  private final Region home;
+  private final List<Group> groups;
+  private final long startedAtNanos;
+  private RegionRoom homeRoom = RegionRoom.PLENTY;
+  private long tickAtNanos;
+  private long vouchedUntilNanos;
+  private long leavingUntilNanos;
+
+  public Consensus(
+      ReplicaId self,
+      Topology topology,
+      List<Lane> homeLanes,
+      Retention.Policy policy,
+      Health health,
+      Witnesses witnesses,
+      Supplier<Room> room,
+      RandomGenerator random,
+      LongSupplier wallMillis,
+      long nowNanos) {
+    this.home = topology.regionOf(self);
+    var retention = new Retention(policy, topology, home, nowNanos);
+    var host = new Host(self, topology, health, retention, witnesses, room, random, wallMillis);
+    this.host = host;
+    this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
+    this.startedAtNanos = nowNanos;
+    this.tickAtNanos = nowNanos;
+    this.vouchedUntilNanos = nowNanos;
+    this.leavingUntilNanos = nowNanos;
+  }
+
+  @Override
+  public void receive(Link link, WireReader in, long nowNanos) {
+    groups.get(in.below(groups.size())).receive(link, Message.decode(in), nowNanos);
+  }
+
+  /**
+   * The first half of a turn: commits, elections and configuration changes. Batches are written
+   * between this and {@link #turn}, which sends.
+   *
+   * @param serving the replica is ready and not stopping
+   */
+  public void advance(boolean serving, long nowNanos) {
+    host.willingToLead =
+        serving
+            && !host.health.isSick()
+            && host.room.get() != Room.FULL
+            && nowNanos >= leavingUntilNanos;
+    if (nowNanos >= tickAtNanos) {
+      tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
+
+      host.health.setLanesLed(
+          (int) groups.stream().filter(it -> it.asLeader().isPresent()).count());
+      host.lanesSent = (int) groups.stream().filter(it -> it.sendsEntries(nowNanos)).count();
+      if (nowNanos >= vouchedUntilNanos) host.gone = List.of();
+      if (groups.stream().anyMatch(group -> group.mayNeedRecovery(nowNanos))) {
+        host.witnesses.ask(nowNanos);
+      }
+      for (var group : groups) {
+        long applied = group.lane.index().appliedThrough();
+        host.retention.heard(home, group.lane.id().number(), applied, homeRoom, nowNanos);
+      }
+    }
+    for (var group : groups) group.advance(nowNanos);
+  }
+
+  @Override
+  public long turn(long nowNanos) {
+    for (var group : groups) group.speak(nowNanos);
+    return tickAtNanos;
+  }
+
+  @Override
+  public Optional<ReplicaId> leader(int lane, long nowNanos) {
+    return Optional.ofNullable(groups.get(lane).role().leader(nowNanos));
+  }
+
+  @Override
+  public Optional<? extends Appender> appender(int lane) {
+    return groups.get(lane).asLeader();
+  }
+
+  @Override
+  public boolean wantsCatchUp(LaneId lane) {
+    return switch (groups.get(lane.number()).role()) {
+      case Follower follower -> follower.wantsCatchUp();
+      case Candidate _ -> true;
+      case Leader _ -> false;
+    };
+  }
+
+  @Override
+  public boolean leads(LaneId lane) {
+    return groups.get(lane.number()).asLeader().isPresent();
+  }
+
+  @Override
+  public void dispute(LaneId lane, LogId theirs, long nowNanos) {
+    var group = groups.get(lane.number());
+    group.asLeader().ifPresent(leader -> leader.dispute(theirs));
+    leader(lane.number(), nowNanos)
+        .ifPresent(leader -> group.send(leader, new Message.Dispute(theirs), nowNanos));
+  }
+
+  @Override
+  public void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos) {
+    boolean isOurs = shown.epoch().equals(groups.get(lane.number()).log.last().epoch());
+    host.retention.heard(region, lane.number(), isOurs ? shown.position() : 0, room, nowNanos);
+  }
+
+  @Override
+  public void noteOwnRoom(RegionRoom room) {
+    homeRoom = room;
+  }
+
+  /**
+   * Why this replica should not take clients yet. Where there is a leader it waits to be confirmed.
+   */
+  public Optional<String> notCaughtUp(Hearsay hearsay, long nowNanos) {
+    for (var group : groups) {
+      boolean led = group.role().leader(nowNanos) != null;
+      boolean keepsUp = !(group.role() instanceof Follower follower) || follower.isInStep();
+      boolean joined = group.isConfirmed() || !group.configuration().has(host.self);
+      boolean waitedEnough = nowNanos - startedAtNanos > LEADERLESS_START_NANOS;
+      if (led && !(keepsUp && joined && group.lane.asOfNanos().isPresent())) {
+        return Optional.of("catching up with the leader of lane " + group.lane.id());
+      }
+      boolean mayBeRolledBack =
+          group.incarnation().isSuspect() && group.configuration().has(host.self);
+      if (!led && (!waitedEnough || group.log.committedThrough() == 0 || mayBeRolledBack)) {
+        return Optional.of(trouble(group, hearsay, nowNanos));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A leader is writing entries that this replica cannot take. */
+  public boolean isLeftBehind(long nowNanos) {
+    return groups.stream()
+        .anyMatch(
+            group ->
+                group.role() instanceof Follower follower
+                    && follower.leader(nowNanos) != null
+                    && !follower.isInStep());
+  }
+
+  /** Those that vote in any lane. Lanes differ only while a change is under way. */
+  public List<ReplicaId> voters() {
+    return groups.stream()
+        .flatMap(group -> group.configuration().ids().stream())
+        .distinct()
+        .toList();
+  }
+
+  public boolean leadsAny() {
+    return groups.stream().anyMatch(group -> group.asLeader().isPresent());
+  }
+
+  /** Gives the reason if the change is refused. */
+  public Optional<String> addVoter(ReplicaId id, long nowNanos) {
+    if (!host.topology.replicas(home).contains(id)) {
+      return Optional.of(
+          id
+              + " is not in "
+              + home
+              + " in the config file that "
+              + host.self
+              + " was started with");
+    }
+    if (id.equals(host.self)) leavingUntilNanos = nowNanos;
+    return inLedLanes(membership -> membership.add(id, nowNanos));
+  }
+
+  /** Gives the reason if the change is refused. */
+  public Optional<String> removeVoter(ReplicaId id, long nowNanos) {
+    if (id.equals(host.self)) leavingUntilNanos = nowNanos + ORDER_NANOS;
+    return inLedLanes(membership -> membership.remove(id, nowNanos));
+  }
+
+  /** Lets a recovery go ahead without these replicas. Gives the reason if that is refused. */
+  public Optional<String> vouch(List<ReplicaId> gone, long nowNanos) {
+    for (var id : gone) {
+      if (host.reaches(id)) return Optional.of(id + " is running, so it is not gone");
+    }
+    for (var group : groups) {
+      var configuration = group.configuration();
+      if (configuration.ids().stream().filter(id -> !gone.contains(id)).count()
+          < configuration.majority()) {
+        return Optional.of(
+            "the rest are not a majority; start the lost replicas on empty folders instead");
+      }
+    }
+    host.gone = List.copyOf(gone);
+    vouchedUntilNanos = nowNanos + ORDER_NANOS;
+    return Optional.empty();
+  }
+
+  public List<GroupReport> report(Hearsay hearsay, long nowNanos) {
+    return groups.stream().map(group -> report(group, hearsay, nowNanos)).toList();
+  }
+
+  private GroupReport report(Group group, Hearsay hearsay, long nowNanos) {
+    var leader = group.role().leader(nowNanos);
+    return new GroupReport(
+        group.lane.id().number(),
+        group.term(),
+        leader,
+        group.configuration().ids(),
+        group.isConfirmed(),
+        group.hasMetAll(),
+        group.isConfirmed()
+            && group.configuration().voters().size() > 2
+            && !group.role().isSpare(nowNanos),
+        group.log.committedThrough(),
+        group.elections(),
+        leader == null ? trouble(group, hearsay, nowNanos) : null);
+  }
+
+  private String trouble(Group group, Hearsay hearsay, long nowNanos) {
+    var leader = hearsay.leaderOutOfReach(group.lane.id(), nowNanos);
+    if (leader.isPresent() && !host.reaches(leader.get())) {
+      return "cannot reach %s, which leads and has a majority; check the firewall between their peer ports"
+          .formatted(leader.get());
+    }
+    var away = group.everyone().stream().filter(id -> !host.reaches(id)).toList();
+    var configuration = group.configuration();
+    if (away.isEmpty()) return "electing a leader";
+    if (group.log.last().position() == 0) {
+      return "this disk is empty, and a region forms only with all its replicas up; start " + away;
+    }
+    if (configuration.ids().stream().filter(host::reaches).count() < configuration.majority()) {
+      return "no majority: start or reconnect " + away;
+    }
+    return "too few replicas can prove that their disks are current, so all must take part; start "
+        + away
+        + ", on empty folders if need be, or declare them gone with `lantern vouch`";
+  }
+
+  private Optional<String> inLedLanes(Function<Membership, Optional<String>> change) {
+    return groups.stream()
+        .flatMap(group -> group.asLeader().stream())
+        .flatMap(leader -> change.apply(leader.membership()).stream())
+        .findFirst();
+  }
+}

@@ -1,0 +1,232 @@
+package lantern.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.OptionalInt;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
+import lantern.base.log.LaneLog;
+import lantern.base.log.LogId;
+import lantern.base.peer.Link;
+import lantern.base.peer.WireReader;
+import lantern.replication.consensus.Message.Ack;
+import lantern.replication.consensus.Message.Append;
+import lantern.replication.consensus.Message.Dispute;
+import lantern.replication.consensus.Message.RequestVote;
+import lantern.replication.consensus.Message.RequestVoteReply;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the leader's entries, and stands for election when the leader falls silent. */
+final class Follower implements Role {
+
+  /** Four missed heartbeats. */
+  private static final long LEADER_SILENT_NANOS = MILLISECONDS.toNanos(450);
+
+  private static final long ACK_EVERY_NANOS = MILLISECONDS.toNanos(150);
+  private static final long STAGGER_NANOS = MILLISECONDS.toNanos(30);
+  private static final int STAGGERED = 2;
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(100);
+
+  private record Vote(ReplicaId candidate, RequestVoteReply reply) {}
+
+  private final Group group;
+  private final LaneLog log;
+  private final PreVotes preVotes;
+
+  private @Nullable Link leader;
+  private long heardAtNanos;
+  private long standAtNanos;
+  private long staggerNanos = -1;
+  private @Nullable Vote unsentVote;
+
+  /** Until then the candidate that it voted for may still win, so it helps no other. */
+  private long votedUntilNanos;
+
+  /** Our log is known to be the leader's through here. */
+  private long matchedThrough;
+
+  private boolean inStep;
+  private int others;
+  private boolean mustCatchUp;
+  private boolean unanswered;
+  private @Nullable Ack acked;
+  private long ackedAtNanos;
+
+  Follower(Group group, long nowNanos) {
+    this.group = group;
+    this.log = group.log;
+    this.preVotes = new PreVotes(group);
+    this.standAtNanos = nowNanos + RETRY_NANOS;
+    this.votedUntilNanos = nowNanos;
+  }
+
+  @Override
+  public @Nullable ReplicaId leader(long nowNanos) {
+    if (leader == null || leader.isClosed()) return null;
+    long patienceNanos = LEADER_SILENT_NANOS + group.host.health.graceNanos(nowNanos);
+    return nowNanos - heardAtNanos > patienceNanos ? null : leader.peer();
+  }
+
+  @Override
+  public boolean isSpare(long nowNanos) {
+    return others >= group.configuration().majority() && leader(nowNanos) != null;
+  }
+
+  boolean wantsCatchUp() {
+    return leader == null || mustCatchUp;
+  }
+
+  boolean isInStep() {
+    return leader != null && inStep;
+  }
+
+  /** Whether a later append has overtaken this one, by another way. */
+  boolean hasGonePast(Append append) {
+    return append.previousPosition() + append.entries().size() < matchedThrough;
+  }
+
+  /** Takes an append whose time is on the local clock. */
+  void receive(Link link, Append append, long nowNanos) {
+    if (!link.equals(leader)) acked = null;
+    leader = link;
+    heardAtNanos = nowNanos;
+    unanswered = true;
+    others = append.others();
+    group.meet(others);
+    if (hasOtherHistory(append)) {
+      startOver(link, nowNanos);
+      return;
+    }
+    inStep = log.canAppend() && copy(append);
+    mustCatchUp = append.catchUp() && !inStep;
+    long committed = Math.min(append.committedThrough(), matchedThrough);
+    if (committed > log.committedThrough() && committed <= log.last().position())
+      group.lane.commit(committed);
+    append.asOfNanos().ifPresent(asOf -> group.lane.vouch(append.committedThrough(), asOf));
+  }
+
+  /** Takes the leader's word on a committed entry that its appends do not name. */
+  void compare(Link link, LogId committed, long nowNanos) {
+    if (hasCommittedOther(committed.position(), committed.chain())) startOver(link, nowNanos);
+  }
+
+  private boolean hasCommittedOther(long position, long chain) {
+    Entry ours = group.lane.committed();
+    if (position == ours.position()) return ours.chain() != chain;
+    return position > 0
+        && position < ours.position()
+        && log.read(position, 1) instanceof LaneLog.Read.Entries(var held)
+        && held.getFirst().chain() != chain;
+  }
+
+  private void startOver(Link leader, long nowNanos) {
+    group.send(leader.peer(), new Dispute(group.lane.committed().logId()), nowNanos);
+    group.lane.yieldToOtherHistory();
+  }
+
+  /** Returns whether the entries fit our log. */
+  private boolean copy(Append append) {
+    long position = append.previousPosition();
+    long chain = append.previousChain();
+    for (Entry entry : append.entries()) {
+      if (entry.position() != position + 1
+          || entry.previousChain() != chain
+          || entry.term() > append.term()) {
+        throw new WireReader.Malformed("entries do not follow each other");
+      }
+      if (entry.position() > log.committedThrough()) {
+        if (!holds(position, chain)) return false;
+        group.lane.put(entry);
+      }
+      position = entry.position();
+      chain = entry.chain();
+    }
+    if (!holds(position, chain)) return false;
+    matchedThrough = Math.max(matchedThrough, position);
+    return true;
+  }
+
+  private boolean holds(long position, long chain) {
+    return position >= log.committedThrough()
+        && log.recent(position).filter(entry -> entry.chain() == chain).isPresent();
+  }
+
+  /** Two committed histories differ only after most disks were lost, or wrongly vouched for. */
+  private boolean hasOtherHistory(Append append) {
+    Entry ours = group.lane.committed();
+    // A shorter leader that needs this replica for its majority never gets as far as committing.
+    if (append.previousPosition() < ours.position()
+        && hasCommittedOther(append.previousPosition(), append.previousChain())) {
+      return true;
+    }
+    // A leader holds all that committed in earlier terms, even what is trimmed here.
+    if (ours.term() < append.term() && append.lastPosition() < ours.committedThrough()) return true;
+    if (append.committedThrough() < ours.position()) {
+      return append.asOfNanos().isPresent() && ours.term() < append.term();
+    }
+    return append.previousPosition() == ours.position() && append.previousChain() != ours.chain();
+  }
+
+  void voteOnceSynced(ReplicaId candidate, RequestVoteReply reply) {
+    unsentVote = new Vote(candidate, reply);
+  }
+
+  void preVoteAskedBy(ReplicaId candidate, RequestVote request, long nowNanos) {
+    preVotes.add(candidate, request, nowNanos);
+  }
+
+  @Override
+  public void advance(long nowNanos) {
+    if (leader != null && leader(nowNanos) == null) {
+      leader = null;
+      standAtNanos = nowNanos;
+      votedUntilNanos = nowNanos;
+    }
+    if (unsentVote != null) votedUntilNanos = nowNanos + LEADER_SILENT_NANOS;
+    if (leader != null || nowNanos < votedUntilNanos) return;
+    if (preVotes.answer(nowNanos)) standAtNanos = nowNanos + LEADER_SILENT_NANOS;
+    if (staggerNanos < 0) staggerNanos = drawStaggerNanos(nowNanos);
+    if (nowNanos < standAtNanos + staggerNanos) return;
+    if (Candidate.mayStand(group)) group.become(Candidate.preVoting(group, nowNanos));
+    else standAtNanos = nowNanos + RETRY_NANOS;
+  }
+
+  /** The first few stand in turn, which saves messages. Ranks settle it when more stand at once. */
+  private long drawStaggerNanos(long nowNanos) {
+    var host = group.host;
+    long ahead = group.preferred().stream().filter(id -> host.health.isHeard(id, nowNanos)).count();
+    long turns = Math.min(ahead, STAGGERED) + (host.willingToLead ? 0 : STAGGERED + 1);
+    return turns * STAGGER_NANOS + host.random.nextLong(STAGGER_NANOS / 2);
+  }
+
+  @Override
+  public void speak(long nowNanos) {
+    if (unsentVote != null && log.isHardStateSynced()) {
+      group.send(unsentVote.candidate, unsentVote.reply, nowNanos);
+      unsentVote = null;
+    }
+    if (leader == null) return;
+    staggerNanos = -1;
+    long synced = log.isHardStateSynced() ? Math.min(matchedThrough, log.syncedThrough()) : 0;
+    boolean news = acked == null || acked.inStep() != inStep || acked.syncedThrough() != synced;
+    boolean overdue = unanswered && nowNanos - ackedAtNanos >= ACK_EVERY_NANOS;
+    boolean nearlyThere = unanswered && !inStep && !mustCatchUp && log.canAppend();
+    if (!news && !overdue && !nearlyThere) return;
+    long next =
+        Math.max(Math.min(matchedThrough, log.last().position()), log.committedThrough()) + 1;
+    var host = group.host;
+    acked =
+        new Ack(
+            group.term(),
+            group.incarnation(),
+            inStep,
+            next,
+            synced,
+            host.room.get(),
+            host.willingToLead && group.hasMetAll(),
+            OptionalInt.of(host.lanesSent));
+    ackedAtNanos = nowNanos;
+    unanswered = false;
+    group.send(leader.peer(), acked, nowNanos);
+  }
+}

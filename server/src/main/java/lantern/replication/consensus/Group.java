@@ -1,0 +1,303 @@
+package lantern.replication.consensus;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
+import lantern.base.log.HardState;
+import lantern.base.log.Lane;
+import lantern.base.log.LaneLog;
+import lantern.base.peer.Encoder;
+import lantern.base.peer.Link;
+import lantern.replication.consensus.Message.Ack;
+import lantern.replication.consensus.Message.Append;
+import lantern.replication.consensus.Message.Committed;
+import lantern.replication.consensus.Message.Dispute;
+import lantern.replication.consensus.Message.Forward;
+import lantern.replication.consensus.Message.Forwarded;
+import lantern.replication.consensus.Message.RequestVote;
+import lantern.replication.consensus.Message.RequestVoteReply;
+import lantern.replication.consensus.Message.TimeoutNow;
+
+/**
+ * This replica's part in one lane's Raft group: its term, its vote, its join token and its role.
+ */
+final class Group {
+  final Host host;
+  final Lane lane;
+  final LaneLog log;
+
+  private final Encoder<Message> encoder;
+  private Role role;
+  private Configuration configuration;
+
+  /** This replica's own line of the configuration, which every turn looks at. */
+  private Configuration.Voter voter = Configuration.Voter.VACANT;
+
+  private Entry configurationEntry = Entry.NONE;
+  private Entry last = Entry.NONE;
+  private long grewAtNanos;
+  private long elections;
+  private boolean hasMetAll;
+  private long forwardsUntilNanos = Long.MIN_VALUE;
+
+  Group(Host host, Lane lane, long nowNanos) {
+    this.host = host;
+    this.lane = lane;
+    this.log = lane.log();
+    this.encoder = new Encoder<>(message -> message.encode(lane.id().number()));
+    this.configuration = seed();
+    this.grewAtNanos = nowNanos;
+    this.role = new Follower(this, nowNanos);
+    refresh(nowNanos);
+  }
+
+  void receive(Link link, Message message, long nowNanos) {
+    refresh(nowNanos);
+    switch (message) {
+      case Append append when append.term() < term() -> send(link.peer(), refusal(), nowNanos);
+      case Append append ->
+          follow(append.term(), nowNanos)
+              .receive(link, append.translated(link::toLocalNanos), nowNanos);
+      case Forward forward -> {
+        passOn(link, forward, nowNanos);
+        receive(link, forward.append(), nowNanos);
+      }
+      case Forwarded forwarded -> take(link, forwarded, nowNanos);
+      case Ack ack when ack.term() > term() -> follow(ack.term(), nowNanos);
+      case Ack ack -> {
+        if (ack.term() == term() && role instanceof Leader leader) {
+          leader.receive(link.peer(), ack, nowNanos);
+        }
+      }
+      case RequestVote request -> answer(link.peer(), request, nowNanos);
+      case RequestVoteReply reply -> {
+        if (role instanceof Candidate candidate) candidate.receive(link.peer(), reply, nowNanos);
+      }
+      case TimeoutNow timeoutNow -> {
+        if (timeoutNow.term() == term() && role instanceof Follower)
+          role = Candidate.transferTarget(this, nowNanos);
+      }
+      case Committed committed -> {
+        if (committed.term() == term() && role instanceof Follower follower)
+          follower.compare(link, committed.logId(), nowNanos);
+      }
+      case Dispute dispute -> {
+        if (role instanceof Leader leader) leader.dispute(dispute.theirs());
+      }
+    }
+  }
+
+  /** What is dropped here is sent again by the leader, which misses its acknowledgement. */
+  private void passOn(Link leader, Forward forward, long nowNanos) {
+    forwardsUntilNanos = nowNanos + 2 * FollowerStream.HEARTBEAT_NANOS;
+    var forwarded = new Forwarded(leader.peer(), forward.append().translated(leader::toLocalNanos));
+    for (var id : forward.to()) {
+      var link = host.mesh.link(id);
+      if (link != null && link.queuedBytes() <= FollowerStream.QUEUED_MAX_BYTES) {
+        send(id, forwarded, nowNanos);
+      }
+    }
+  }
+
+  /**
+   * Times cross by the links that the append took. This replica's own link to the leader may be to
+   * a later process, with another clock.
+   */
+  private void take(Link forwarder, Forwarded forwarded, long nowNanos) {
+    var append = forwarded.append();
+    var leader = host.mesh.link(forwarded.leader());
+    if (leader == null || append.term() < term()) return;
+    var follower = follow(append.term(), nowNanos);
+    if (!follower.hasGonePast(append)) {
+      follower.receive(leader, append.translated(forwarder::toLocalNanos), nowNanos);
+    }
+  }
+
+  /** Whether this replica sends the lane's entries to others, as its leader or as a forwarder. */
+  boolean sendsEntries(long nowNanos) {
+    return role instanceof Leader || nowNanos < forwardsUntilNanos;
+  }
+
+  void advance(long nowNanos) {
+    refresh(nowNanos);
+    role.advance(nowNanos);
+  }
+
+  void speak(long nowNanos) {
+    refresh(nowNanos);
+    role.speak(nowNanos);
+  }
+
+  /** Entering a term spends the vote in it, so a term is all that a vote needs stored. */
+  private void answer(ReplicaId candidate, RequestVote request, long nowNanos) {
+    if (request.preVote() && role instanceof Candidate rival && rival.yieldsTo(request))
+      stepDown(nowNanos);
+    if (request.preVote() && role instanceof Follower follower) {
+      follower.preVoteAskedBy(candidate, request, nowNanos);
+    } else if (!request.preVote() && request.isAsNewAs(last) && request.term() > term()) {
+      var vote = new RequestVoteReply(request.term(), request.round(), incarnation(), true);
+      follow(request.term(), nowNanos).voteOnceSynced(candidate, vote);
+    } else {
+      refuse(candidate, request, nowNanos);
+    }
+  }
+
+  void refuse(ReplicaId candidate, RequestVote request, long nowNanos) {
+    send(candidate, new RequestVoteReply(term(), request.round(), incarnation(), false), nowNanos);
+  }
+
+  /** Notices what happened to the log, here or in a catch-up from a neighbour. */
+  void refresh(long nowNanos) {
+    if (log.hardState().incarnation() == 0) {
+      var found = log.last().position() == 0 ? log.hardState().emptied() : log.hardState();
+      lane.store(new HardState(term(), host.drawName(), found.joinToken()));
+      role = new Follower(this, nowNanos);
+    }
+    if (log.last().chain() != last.chain()) {
+      last = log.last();
+      grewAtNanos = nowNanos;
+      readConfiguration();
+      if (last.term() > term()) follow(last.term(), nowNanos);
+    }
+    takeJoinToken();
+  }
+
+  private void readConfiguration() {
+    var entry =
+        last.position() == 0 ? Entry.NONE : log.configurationAt(last.position()).orElseThrow();
+    if (entry.chain() == configurationEntry.chain()) return;
+    configurationEntry = entry;
+    configuration = entry.position() == 0 ? seed() : Configuration.decode(entry);
+    voter = configuration.voter(host.self).orElse(Configuration.Voter.VACANT);
+  }
+
+  private boolean isConfigurationCommitted() {
+    return configurationEntry.position() <= log.committedThrough();
+  }
+
+  private void takeJoinToken() {
+    var hardState = log.hardState();
+    if (voter.incarnation() != hardState.incarnation()
+        || voter.joinToken() == hardState.joinToken()) return;
+    if (lane.survivesRestart() && (voter.trusted() || isConfigurationCommitted())) {
+      lane.store(new HardState(hardState.term(), hardState.incarnation(), voter.joinToken()));
+    }
+  }
+
+  Follower follow(long term, long nowNanos) {
+    if (term == term() && role instanceof Follower follower) return follower;
+    enter(term);
+    var follower = new Follower(this, nowNanos);
+    role = follower;
+    return follower;
+  }
+
+  void stepDown(long nowNanos) {
+    follow(term(), nowNanos);
+  }
+
+  void become(Role role) {
+    this.role = role;
+  }
+
+  void enter(long term) {
+    if (term > term())
+      lane.store(new HardState(term, log.hardState().incarnation(), log.hardState().joinToken()));
+  }
+
+  void countElection() {
+    elections++;
+  }
+
+  void send(ReplicaId to, Message message, long nowNanos) {
+    host.mesh.send(to, encoder.encode(message), nowNanos);
+  }
+
+  /** The voters that come before this replica for the lane. */
+  List<ReplicaId> preferred() {
+    return host.topology.preferenceOrder(configuration.ids(), lane.id()).stream()
+        .takeWhile(id -> !id.equals(host.self))
+        .toList();
+  }
+
+  Role role() {
+    return role;
+  }
+
+  Optional<Leader> asLeader() {
+    return role instanceof Leader leader ? Optional.of(leader) : Optional.empty();
+  }
+
+  long term() {
+    return log.hardState().term();
+  }
+
+  Incarnation incarnation() {
+    return new Incarnation(log.hardState().incarnation(), log.hardState().joinToken());
+  }
+
+  Configuration configuration() {
+    return configuration;
+  }
+
+  boolean isConfirmed() {
+    return configuration.counts(host.self, incarnation());
+  }
+
+  /** Takes the leader's count of the other voters that work. */
+  void meet(int others) {
+    if (hasMetAll || others + 1 < configuration.majority()) return;
+    hasMetAll =
+        configuration.ids().stream().filter(id -> !id.equals(host.self) && host.reaches(id)).count()
+            >= others;
+  }
+
+  /**
+   * Since it started, this replica has reached as many voters as its leader does. Two that restart
+   * in turn may each hold a stale address for the other, and until then neither should take a lane.
+   */
+  boolean hasMetAll() {
+    return hasMetAll;
+  }
+
+  /** If so, the other regions are asked now, while the last replicas are still starting. */
+  boolean mayNeedRecovery(long nowNanos) {
+    return role.leader(nowNanos) == null
+        && last.position() > 0
+        && !(isConfirmed() && Candidate.mayStand(this));
+  }
+
+  /** When the log last changed. Its newest entry was written no later. */
+  long grewAtNanos() {
+    return grewAtNanos;
+  }
+
+  long elections() {
+    return elections;
+  }
+
+  /**
+   * Who must take part in a recovery. An old configuration may lack a replica that holds a newer
+   * one, so those in the config file are asked too.
+   */
+  Set<ReplicaId> everyone() {
+    var everyone = new TreeSet<>(configuration.ids());
+    everyone.addAll(host.neighbours);
+    host.gone.forEach(everyone::remove);
+    everyone.add(host.self);
+    return everyone;
+  }
+
+  private Configuration seed() {
+    return Configuration.seed(host.topology.replicas(lane.id().home()));
+  }
+
+  /** Tells a leader of an earlier term that it is over. */
+  private Ack refusal() {
+    return new Ack(term(), incarnation(), false, 1, 0, host.room.get(), false, OptionalInt.empty());
+  }
+}

@@ -1,0 +1,68 @@
+package lantern.replication.consensus;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.log.Room;
+import lantern.base.peer.Channel;
+import lantern.replication.health.Health;
+
+/** What the groups of one replica share. */
+final class Host {
+  final ReplicaId self;
+  final Topology topology;
+  final List<ReplicaId> neighbours;
+  final Channel mesh;
+  final Health health;
+  final Retention retention;
+  final Witnesses witnesses;
+  final Supplier<Room> room;
+  final RandomGenerator random;
+
+  /** Only to raise the term of a recovery. It may be wrong by any amount. */
+  final LongSupplier wallMillis;
+
+  /**
+   * Ready, well, staying and with disk to spare. An unwilling replica still leads if no other can.
+   */
+  boolean willingToLead;
+
+  /** How many lanes it leads or passes on. Leaders choose the forwarders that have fewest. */
+  int lanesSent;
+
+  /** The replicas that an operator has declared gone for good. */
+  List<ReplicaId> gone = List.of();
+
+  Host(
+      ReplicaId self,
+      Topology topology,
+      Health health,
+      Retention retention,
+      Witnesses witnesses,
+      Supplier<Room> room,
+      RandomGenerator random,
+      LongSupplier wallMillis) {
+    this.self = self;
+    this.topology = topology;
+    this.neighbours = topology.neighbours(self);
+    this.mesh = health.consensus();
+    this.health = health;
+    this.retention = retention;
+    this.witnesses = witnesses;
+    this.room = room;
+    this.random = random;
+    this.wallMillis = wallMillis;
+  }
+
+  boolean reaches(ReplicaId id) {
+    return id.equals(self) || mesh.link(id) != null;
+  }
+
+  /** For incarnations, join tokens and epochs: never 0, and in practice never the same twice. */
+  long drawName() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,292 @@
+package lantern.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static lantern.base.cluster.Invariants.check;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
+import lantern.base.log.LaneLog;
+import lantern.base.log.LogId;
+import lantern.base.log.Room;
+import lantern.base.topic.Epoch;
+import lantern.replication.consensus.Message.Ack;
+
+/**
+ * Writes the lane, one entry at a time: the next is written when the last has committed. Load then
+ * makes batches larger, whoever numbers events sees only committed state, and configurations change
+ * one at a time.
+ */
+final class Leader implements Role, Appender {
+  private static final System.Logger LOG = System.getLogger(Leader.class.getName());
+  private static final long NO_OP_NANOS = MILLISECONDS.toNanos(100);
+  private static final long REVIEW_NANOS = MILLISECONDS.toNanos(20);
+  private static final long FIRST_REVIEW_NANOS = MILLISECONDS.toNanos(800);
+
+  private final Group group;
+  private final Host host;
+  private final LaneLog log;
+  private final Map<ReplicaId, FollowerStream> streams = new TreeMap<>();
+  private final Fanout fanout;
+  private final Membership membership;
+  private final LeadershipTransfer handover;
+  private final Disputes disputes;
+  private final long electedAtNanos;
+
+  /** The local time at which the lane's clock read 0. */
+  private final long clockZeroNanos;
+
+  private Entry written;
+  private long writtenAtNanos;
+  private long committedAtNanos;
+  private OptionalLong asOfNanos = OptionalLong.empty();
+  private long reviewAtNanos;
+  private Room room = Room.PLENTY;
+  private boolean isSpare;
+  private boolean batchWaits;
+
+  private Leader(Group group, long nowNanos) {
+    this.group = group;
+    this.host = group.host;
+    this.log = group.log;
+    host.neighbours.forEach(id -> streams.put(id, new FollowerStream(group, id, nowNanos)));
+    this.fanout = new Fanout(group, streams.values());
+    this.membership = new Membership(group, streams);
+    this.handover = new LeadershipTransfer(group, streams, nowNanos);
+    this.disputes = new Disputes(group.lane);
+    this.electedAtNanos = nowNanos;
+    this.committedAtNanos = nowNanos;
+    this.reviewAtNanos = nowNanos;
+    this.written = log.last();
+    this.clockZeroNanos = group.grewAtNanos() - MILLISECONDS.toNanos(written.clockMillis());
+  }
+
+  /** A first entry of its own term is what lets a leader commit those before it. */
+  static void start(Group group, long nowNanos) {
+    var leader = new Leader(group, nowNanos);
+    group.become(leader);
+    leader.noOp(leader.written.epoch(), nowNanos);
+  }
+
+  /** One entry admits the voters and sets the epoch, so nothing commits under the wrong one. */
+  static void recover(Group group, Configuration configuration, Epoch epoch, long nowNanos) {
+    LOG.log(System.Logger.Level.INFO, "lane {0} formed with all its replicas", group.lane.id());
+    var leader = new Leader(group, nowNanos);
+    group.become(leader);
+    leader.reconfigure(configuration, epoch, nowNanos);
+  }
+
+  @Override
+  public ReplicaId leader(long nowNanos) {
+    return host.self;
+  }
+
+  @Override
+  public boolean isSpare(long nowNanos) {
+    return isSpare;
+  }
+
+  void receive(ReplicaId from, Ack ack, long nowNanos) {
+    var stream = streams.get(from);
+    if (stream != null) stream.receive(ack, nowNanos);
+  }
+
+  void dispute(LogId theirs) {
+    disputes.add(theirs);
+  }
+
+  Membership membership() {
+    return membership;
+  }
+
+  @Override
+  public void advance(long nowNanos) {
+    batchWaits = false;
+    if (!ownsLog()) {
+      group.stepDown(nowNanos);
+      return;
+    }
+    commit(nowNanos);
+    if (nowNanos >= reviewAtNanos) review(nowNanos);
+    if (!group.role().equals(this) || !mayWrite()) return;
+    if (disputes.isUpheld()) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "lane {0} lost history that others hold; it starts a new epoch",
+          group.lane.id());
+      noOp(new Epoch(host.drawName()), nowNanos);
+    } else {
+      membership
+          .nextConfiguration(nowNanos)
+          .or(() -> withNewAbsences(nowNanos))
+          .ifPresent(configuration -> reconfigure(configuration, written.epoch(), nowNanos));
+    }
+  }
+
+  @Override
+  public void speak(long nowNanos) {
+    if (!ownsLog()) return;
+    if (mayWrite() && nowNanos >= noOpAtNanos()) noOp(written.epoch(), nowNanos);
+    fanout.speak(asOfNanos, !batchWaits, nowNanos);
+    if (isCommitted()) handover.speak(nowNanos);
+  }
+
+  private Optional<Configuration> withNewAbsences(long nowNanos) {
+    var configuration = group.configuration();
+    var absences =
+        host.retention.absences(
+            group.lane.id().number(), configuration.absences(), clockMillis(nowNanos), nowNanos);
+    return absences.equals(configuration.absences())
+        ? Optional.empty()
+        : Optional.of(configuration.with(absences));
+  }
+
+  private long clockMillis(long nowNanos) {
+    return NANOSECONDS.toMillis(nowNanos - clockZeroNanos);
+  }
+
+  private void commit(long nowNanos) {
+    if (!isCommitted()
+        && group.configuration().holdsForMajority(id -> syncedThrough(id) >= written.position())) {
+      group.lane.commit(written.position());
+      committedAtNanos = nowNanos;
+      fanout.noteCommit(nowNanos - writtenAtNanos);
+    }
+    if (isCommitted()) {
+      asOfNanos = OptionalLong.of(writtenAtNanos);
+      group.lane.vouch(written.position(), writtenAtNanos);
+    }
+  }
+
+  private long syncedThrough(ReplicaId id) {
+    if (id.equals(host.self)) {
+      return group.isConfirmed() && log.isHardStateSynced() ? log.syncedThrough() : 0;
+    }
+    var stream = streams.get(id);
+    return stream != null && group.configuration().counts(id, stream.ack().incarnation())
+        ? stream.ack().syncedThrough()
+        : 0;
+  }
+
+  private void review(long nowNanos) {
+    reviewAtNanos = nowNanos + REVIEW_NANOS;
+    var configuration = group.configuration();
+    // After a recovery the others may have much to copy, and each election would interrupt that.
+    boolean isNew = asOfNanos.isEmpty();
+    boolean heard =
+        configuration.holdsForMajority(
+            id ->
+                membership.isPresent(id, nowNanos)
+                    || (isNew && membership.isCatchingUp(id, nowNanos)));
+    if (!heard && nowNanos - electedAtNanos > FIRST_REVIEW_NANOS) {
+      group.stepDown(nowNanos);
+      return;
+    }
+    long roomy = configuration.ids().stream().filter(id -> roomOf(id) == Room.PLENTY).count();
+    long notFull = configuration.ids().stream().filter(id -> roomOf(id) != Room.FULL).count();
+    room =
+        notFull < configuration.majority()
+            ? Room.FULL
+            : roomy < configuration.majority() ? Room.SHORT : Room.PLENTY;
+    reviewSpares(nowNanos);
+    fanout.review(nowNanos);
+    handover.review(nowNanos);
+  }
+
+  private void reviewSpares(long nowNanos) {
+    var configuration = group.configuration();
+    int working = (int) configuration.ids().stream().filter(id -> isWorking(id, nowNanos)).count();
+    isSpare = working > configuration.majority();
+    group.meet(working - 1);
+    streams.forEach((id, stream) -> stream.setOthers(working - (isWorking(id, nowNanos) ? 1 : 0)));
+  }
+
+  private boolean isWorking(ReplicaId id, long nowNanos) {
+    var stream = streams.get(id);
+    return membership.isPresent(id, nowNanos) && (stream == null || stream.isFit(nowNanos));
+  }
+
+  private Room roomOf(ReplicaId id) {
+    var stream = streams.get(id);
+    return stream != null ? stream.ack().room() : host.room.get();
+  }
+
+  @Override
+  public boolean isReady() {
+    var index = group.lane.index();
+    return ownsLog()
+        && mayWrite()
+        && index.appliedThrough() == written.position()
+        && index.isWhole();
+  }
+
+  @Override
+  public Room room() {
+    return host.room.get() == Room.FULL ? Room.FULL : room;
+  }
+
+  @Override
+  public Entry write(int eventCount, byte[] body, long nowNanos) {
+    check(isReady(), "events are numbered from committed state");
+    var kind = eventCount == 0 ? Entry.Kind.NO_OP : Entry.Kind.BATCH;
+    return append(kind, written.epoch(), eventCount, body, nowNanos);
+  }
+
+  @Override
+  public void expectBatch() {
+    batchWaits = true;
+  }
+
+  private void noOp(Epoch epoch, long nowNanos) {
+    append(Entry.Kind.NO_OP, epoch, 0, new byte[0], nowNanos);
+  }
+
+  private void reconfigure(Configuration configuration, Epoch epoch, long nowNanos) {
+    append(Entry.Kind.CONFIGURATION, epoch, 0, configuration.encode(), nowNanos);
+  }
+
+  private Entry append(Entry.Kind kind, Epoch epoch, int eventCount, byte[] body, long nowNanos) {
+    long clockMillis = clockMillis(nowNanos);
+    var absences = group.configuration().absences();
+    var limits = host.retention.limits(group.lane, absences, clockMillis, nowNanos);
+    var stamp =
+        new Entry.Stamp(
+            epoch,
+            group.term(),
+            clockMillis,
+            log.committedThrough(),
+            limits.reachedThrough(),
+            limits.expiredThrough());
+    written = written.next(kind, stamp, eventCount, body);
+    writtenAtNanos = nowNanos;
+    group.lane.put(written);
+    group.refresh(nowNanos);
+    return written;
+  }
+
+  /** False once a neighbour has brought entries that a later leader committed. */
+  private boolean ownsLog() {
+    return log.last().chain() == written.chain();
+  }
+
+  private boolean isCommitted() {
+    return log.committedThrough() == written.position();
+  }
+
+  private boolean mayWrite() {
+    return isCommitted() && !handover.isUnderWay() && log.canAppend();
+  }
+
+  /**
+   * On a common beat, so that one replica's lanes share packets and fsyncs. The wait counts from
+   * the last commit, or slow commits would leave no room for a batch between two no-op entries.
+   */
+  private long noOpAtNanos() {
+    long waitNanos = batchWaits ? 3 * NO_OP_NANOS : NO_OP_NANOS / 2;
+    return Math.ceilDiv(committedAtNanos + waitNanos, NO_OP_NANOS) * NO_OP_NANOS;
+  }
+}

@@ -1,0 +1,125 @@
+package lantern.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import lantern.base.log.RegionRoom;
+
+/**
+ * What one region has reported of one lane since this process started: how far it had the lane and
+ * when, and the state of its disks.
+ */
+final class Receipts {
+  /**
+   * A reported position is confirmed once the region has gone on reporting for this long. Until
+   * then it may have reached only the replicas that keep the lane, and be lost with them.
+   */
+  static final long CONFIRM_NANOS = SECONDS.toNanos(2);
+
+  private static final long SILENT_NANOS = SECONDS.toNanos(5);
+
+  /** What expires in a shortage is gone for good, so one that passes sooner does not count. */
+  private static final long LASTING_SHORTAGE_NANOS = SECONDS.toNanos(5);
+
+  private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(400);
+  private static final int SAMPLES_PER_WINDOW = 4096;
+
+  private record Sample(long atNanos, long position) {}
+
+  private final long retentionNanos;
+  private final long spacingNanos;
+
+  // Each is oldest first. A sample passes through both, and leaves when it is a retention old.
+  private final Deque<Sample> unconfirmed = new ArrayDeque<>();
+  private final Deque<Sample> confirmed = new ArrayDeque<>();
+
+  private long confirmedThrough;
+  private long aRetentionAgo;
+  private long sampleAtNanos;
+  private long heardAtNanos;
+  private boolean isShort;
+  private long shortSinceNanos;
+
+  /** It has been heard, and could store the lane. */
+  private boolean wasPresent;
+
+  private long presentAtNanos;
+  private long presentThrough;
+
+  Receipts(Duration retention, long nowNanos) {
+    this.retentionNanos = retention.toNanos();
+    this.spacingNanos = Math.max(SAMPLE_NANOS, retentionNanos / SAMPLES_PER_WINDOW);
+    this.sampleAtNanos = nowNanos;
+    this.heardAtNanos = nowNanos;
+    this.presentAtNanos = nowNanos;
+  }
+
+  void heard(long position, RegionRoom room, long nowNanos) {
+    boolean isBack = nowNanos - heardAtNanos > SILENT_NANOS;
+    heardAtNanos = nowNanos;
+    if (isBack || !isShort) shortSinceNanos = nowNanos;
+    isShort = room.mostAreShort();
+    if (isBack) unconfirmed.clear();
+    if (nowNanos >= sampleAtNanos) {
+      sampleAtNanos = nowNanos + spacingNanos;
+      unconfirmed.add(new Sample(nowNanos, position));
+    }
+    while (isOlderThan(CONFIRM_NANOS, unconfirmed, nowNanos)) {
+      confirmed.add(unconfirmed.removeFirst());
+      confirmedThrough = confirmed.getLast().position;
+    }
+    age(nowNanos);
+    if (room.cannotStore()) return;
+    wasPresent = true;
+    presentAtNanos = nowNanos;
+    presentThrough = confirmedThrough;
+  }
+
+  long confirmedThrough() {
+    return confirmedThrough;
+  }
+
+  /** How far it had confirmed when it was last present. A full disk may go on storing a while. */
+  long presentThrough() {
+    return presentThrough;
+  }
+
+  /** How far the region had the lane a whole retention ago, as far as this process knows. */
+  long aRetentionAgo(long nowNanos) {
+    age(nowNanos);
+    return aRetentionAgo;
+  }
+
+  boolean isPresent(long nowNanos) {
+    return wasPresent && !isAbsent(nowNanos);
+  }
+
+  /** Just after this process has started, a region may be neither present nor absent. */
+  boolean isAbsent(long nowNanos) {
+    return absentNanos(nowNanos) > SILENT_NANOS;
+  }
+
+  long absentNanos(long nowNanos) {
+    return nowNanos - presentAtNanos;
+  }
+
+  /** Whether most of the region's disks are short of room, and have been for a while. */
+  boolean hasLastingShortage(long nowNanos) {
+    return isShort
+        && heardAtNanos - shortSinceNanos >= LASTING_SHORTAGE_NANOS
+        && nowNanos - heardAtNanos < SILENT_NANOS;
+  }
+
+  private void age(long nowNanos) {
+    while (isOlderThan(retentionNanos, confirmed, nowNanos)) {
+      aRetentionAgo = confirmed.removeFirst().position;
+    }
+  }
+
+  private static boolean isOlderThan(long nanos, Deque<Sample> samples, long nowNanos) {
+    return !samples.isEmpty() && nowNanos - samples.getFirst().atNanos >= nanos;
+  }
+}

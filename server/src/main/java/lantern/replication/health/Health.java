@@ -1,0 +1,330 @@
+package lantern.replication.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.log.Lane;
+import lantern.base.peer.Channel;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Link;
+import lantern.base.peer.Mesh;
+import lantern.base.peer.Network;
+import lantern.base.peer.Service;
+import lantern.base.peer.WireReader;
+import lantern.replication.health.Heartbeat.State;
+
+/**
+ * The one view of this replica's health and its neighbours', for consensus, publishing and the
+ * relay. Any bytes on either link to a neighbour show that it lives, so a heartbeat is sent only
+ * when there is nothing else to send, or this replica's health has changed.
+ */
+public final class Health implements Endpoint {
+  private static final System.Logger LOG = System.getLogger(Health.class.getName());
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
+
+  /** While its work hardly waits there is little to judge. Otherwise it does so on every tick. */
+  private static final long JUDGE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Just over the time between a lane's no-op entries, which then serve in its place. */
+  private static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(110);
+
+  /** A puller that hears too few stops at the first, before it is replaced at the second. */
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(240);
+
+  private static final long SILENT_NANOS = MILLISECONDS.toNanos(400);
+
+  private static final Limit QUICK = new Limit(1, MILLISECONDS.toNanos(1));
+
+  /** How many more viewers a well neighbour can take in each second, and hardly notice. */
+  private static final int ARRIVALS_PER_SECOND = 500;
+
+  private final Mesh control;
+  private final Mesh bulk;
+  private final Channel heartbeats;
+  private final Channel consensus;
+  private final Channel publishes;
+  private final Channel copies;
+  private final Channel routing;
+  private final Neighbours neighbours;
+  private final Pauses pauses;
+  private final Vitals vitals;
+  private final Sickness sickness;
+  private final Backlog backlog;
+  private final Map<ReplicaId, Link> toldOn = new HashMap<>();
+  private Heartbeat told = Heartbeat.UNHEARD;
+  private boolean isServing;
+  private Stall shownSickness = Stall.NONE;
+  private boolean isUnready;
+  private boolean isStrained;
+  private boolean mayBeSplit;
+  private int lanesLed;
+  private int lanesPulled;
+  private long version;
+  private long tickAtNanos;
+  private long judgeAtNanos;
+  private long toldAtNanos;
+
+  public Health(
+      ReplicaId self, Topology topology, List<Lane> lanes, Network network, long nowNanos) {
+    var ids = topology.neighbours(self);
+    neighbours = new Neighbours(self, ids);
+    control = new Mesh(self, ids, network, Service.CONTROL, this::graceNanos, nowNanos);
+    heartbeats = control.openChannel();
+    heartbeats.deliverTo(this);
+    consensus = control.openChannel();
+    routing = control.openChannel();
+    bulk = new Mesh(self, ids, network, Service.BULK, this::graceNanos, nowNanos);
+    publishes = bulk.openChannel();
+    copies = bulk.openChannel();
+    var region = topology.regionOf(self);
+    var homeLanes = lanes.stream().filter(lane -> lane.id().home().equals(region)).toList();
+    pauses = new Pauses(nowNanos);
+    vitals = new Vitals(homeLanes, lanes, nowNanos);
+    sickness = new Sickness(nowNanos);
+    backlog = new Backlog(nowNanos);
+    tickAtNanos = nowNanos;
+    judgeAtNanos = nowNanos;
+  }
+
+  /** The connections that carry heartbeats and consensus, which never queue behind other data. */
+  public Mesh control() {
+    return control;
+  }
+
+  /** The connections that carry publishes and copies of lanes. */
+  public Mesh bulk() {
+    return bulk;
+  }
+
+  public Channel consensus() {
+    return consensus;
+  }
+
+  public Channel publishes() {
+    return publishes;
+  }
+
+  public Channel copies() {
+    return copies;
+  }
+
+  public Channel routing() {
+    return routing;
+  }
+
+  /** One that is starting or stopping is not judged, and no neighbour counts on it. */
+  public void setServing(boolean isServing) {
+    this.isServing = isServing;
+  }
+
+  public void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {
+    vitals.watchViewers(servedAsOfNanos);
+  }
+
+  public void setLanesLed(int lanes) {
+    lanesLed = lanes;
+  }
+
+  public void setLanesPulled(int lanes) {
+    lanesPulled = lanes;
+  }
+
+  /** Whether the two would be more evenly loaded if this replica gave that neighbour a lane. */
+  public boolean evensLoadToGive(ReplicaId neighbour) {
+    return lanesLed + lanesPulled > neighbours.duties(neighbour) + 1;
+  }
+
+  /** The same, if it took one. */
+  public boolean evensLoadToTake(ReplicaId neighbour) {
+    return neighbours.duties(neighbour) > lanesLed + lanesPulled + 1;
+  }
+
+  /** Whether its work waits no longer than is usual, so that it makes a good heir. */
+  public boolean isQuick(ReplicaId neighbour) {
+    long usualNanos = neighbours.usual().median().processorNanos();
+    return QUICK.excessNanos(neighbours.processorNanos(neighbour), usualNanos) <= 0;
+  }
+
+  /** Why this replica should leave its duties to a neighbour. None if no neighbour would do. */
+  public Stall sickness() {
+    return shownSickness;
+  }
+
+  public boolean isSick() {
+    return shownSickness != Stall.NONE;
+  }
+
+  /** Why it should take no clients. */
+  public Stall unreadiness() {
+    if (vitals.isDiskHung()) return Stall.HUNG_DISK;
+    return isUnready ? Stall.BEHIND : Stall.NONE;
+  }
+
+  /** How many viewers it should send away in each second, because it cannot keep up. */
+  public int dismissalsPerSecond() {
+    if (!isUnready || !backlog.isOverLimit()) return 0;
+    return ARRIVALS_PER_SECOND * neighbours.takingViewers() / (1 + neighbours.behind());
+  }
+
+  /** It has been heard too lately to be given up. */
+  public boolean isHeard(ReplicaId id, long nowNanos) {
+    return silenceNanos(id, nowNanos) <= SILENT_NANOS + graceNanos(nowNanos);
+  }
+
+  /** Grows whenever the answers here change, so that a caller need not wait for its own timer. */
+  public long version() {
+    return version;
+  }
+
+  /**
+   * More neighbours have just gone quiet than are left on this side, so they may carry on alone.
+   */
+  public boolean mayBeSplit() {
+    return mayBeSplit;
+  }
+
+  /**
+   * How much longer than usual a neighbour must be silent to count as gone. Silence proves little
+   * while this replica is too busy to listen, or most of the region too busy to speak.
+   */
+  public long graceNanos(long nowNanos) {
+    boolean isBusy = neighbours.mostAreBusy() || isStrained || pauses.isBusy();
+    return pauses.pauseNanos(nowNanos) + (isBusy ? Pauses.MAX_SLACK_NANOS : pauses.slackNanos());
+  }
+
+  /** How late this replica's turns may come. Other regions are told, and wait that much longer. */
+  public long slackNanos() {
+    return pauses.slackNanos();
+  }
+
+  /** How far a pause that has only just ended outlasted the slack that others had been told. */
+  public long overrunNanos(long nowNanos) {
+    return pauses.overrunNanos(nowNanos);
+  }
+
+  @Override
+  public void receive(Link link, WireReader message, long nowNanos) {
+    neighbours.said(link.peer(), Heartbeat.read(message));
+  }
+
+  /** Call it first in every turn, since it times the gaps between them. */
+  @Override
+  public long turn(long nowNanos) {
+    pauses.turned(nowNanos);
+    vitals.turned(tickAtNanos, nowNanos);
+    control.turn(nowNanos);
+    bulk.turn(nowNanos);
+    if (nowNanos >= tickAtNanos) {
+      tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
+      listen(nowNanos);
+      vitals.tick(nowNanos);
+      if (nowNanos >= judgeAtNanos || !vitals.isCalm()) judge(nowNanos);
+      speak(nowNanos);
+    }
+    return tickAtNanos;
+  }
+
+  private void listen(long nowNanos) {
+    long graceNanos = graceNanos(nowNanos);
+    int prompt = 0;
+    int overdue = 0;
+    for (var id : neighbours.ids()) {
+      long silenceNanos = silenceNanos(id, nowNanos);
+      if (neighbours.setHeard(id, silenceNanos <= SILENT_NANOS + graceNanos)) version++;
+      if (silenceNanos == Long.MAX_VALUE) continue;
+      if (silenceNanos > OVERDUE_NANOS + graceNanos) overdue++;
+      else prompt++;
+    }
+    boolean isOutnumbered = overdue > prompt + 1;
+    if (isOutnumbered != mayBeSplit) version++;
+    mayBeSplit = isOutnumbered;
+  }
+
+  private void judge(long nowNanos) {
+    judgeAtNanos = (Math.floorDiv(nowNanos, JUDGE_NANOS) + 1) * JUDGE_NANOS;
+    vitals.measureLags(nowNanos);
+    var own = isServing ? vitals.own() : Waits.NONE;
+    var usual = neighbours.usual();
+    isStrained = usual.isStrained();
+    backlog.judge(own, usual, sickness, nowNanos);
+    isUnready = backlog.isAnnounced(nowNanos) && neighbours.canSpareThisReplica();
+    var found = backlog.isBehind() ? Stall.BEHIND : Stall.NONE;
+    sickness.judge(
+        own,
+        lanesLed + lanesPulled,
+        usual,
+        vitals.isDiskHung() ? Stall.HUNG_DISK : found,
+        nowNanos);
+    boolean hasHeir = neighbours.isAnyWell() || (vitals.isDiskHung() && neighbours.isAnyHeard());
+    show(hasHeir ? sickness.cause() : Stall.NONE, own, usual.median());
+    writeHeartbeat(nowNanos);
+  }
+
+  private void show(Stall cause, Waits own, Waits usual) {
+    if (cause == shownSickness) return;
+    if (cause == Stall.NONE) {
+      LOG.log(System.Logger.Level.INFO, "taking duties again, one at a time");
+    } else if (shownSickness == Stall.NONE) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "sick: {0}. Here: {1}. Usual: {2}",
+          cause.advice(),
+          own,
+          usual);
+    }
+    shownSickness = cause;
+    version++;
+  }
+
+  /** The largest number if there is no connection. */
+  private long silenceNanos(ReplicaId id, long nowNanos) {
+    var link = heartbeats.link(id);
+    var other = copies.link(id);
+    if (link == null) return Long.MAX_VALUE;
+    return Math.min(
+        link.silenceNanos(nowNanos), (other == null ? link : other).silenceNanos(nowNanos));
+  }
+
+  private void writeHeartbeat(long nowNanos) {
+    var own =
+        new Heartbeat(
+            pauses.isBusy(),
+            pauses.roundedLostNanos(),
+            state(),
+            lanesLed + lanesPulled,
+            sickness.sickAtNanos(),
+            vitals.toTell());
+    if (own.isNewsAfter(told, nowNanos - toldAtNanos)) {
+      told = own;
+      toldAtNanos = nowNanos;
+      toldOn.clear();
+    }
+  }
+
+  private void speak(long nowNanos) {
+    byte[] message = null;
+    for (var id : neighbours.ids()) {
+      var link = heartbeats.link(id);
+      if (link == null) continue;
+      var other = copies.link(id);
+      if (!link.equals(toldOn.put(id, link))) {
+        if (message == null) message = told.encode();
+        link.send(message, nowNanos);
+      } else if (other == null || other.idleNanos(nowNanos) >= HEARTBEAT_NANOS) {
+        link.keepAlive(HEARTBEAT_NANOS, nowNanos);
+      }
+    }
+  }
+
+  private State state() {
+    if (!isServing) return State.AWAY;
+    if (backlog.isBehind()) return State.BEHIND;
+    return sickness.cause() == Stall.NONE ? State.WELL : State.SICK;
+  }
+}

@@ -1,0 +1,99 @@
+package lantern.replication.health;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import lantern.base.cluster.ReplicaId;
+import lantern.replication.health.Heartbeat.State;
+import org.jspecify.annotations.Nullable;
+
+/** What the neighbours last said of their health, and what those who are heard add up to. */
+final class Neighbours {
+  /** One replica in this many may be unready for being behind. */
+  private static final int SPARE_ONE_IN = 4;
+
+  private final ReplicaId self;
+  private final List<ReplicaId> ids;
+  private final Map<ReplicaId, Heartbeat> said = new HashMap<>();
+  private final Map<ReplicaId, Heartbeat> heard = new LinkedHashMap<>();
+  private int busy;
+
+  /** Worked out again after any news. */
+  private @Nullable Usual usual;
+
+  Neighbours(ReplicaId self, List<ReplicaId> ids) {
+    this.self = self;
+    this.ids = ids;
+  }
+
+  List<ReplicaId> ids() {
+    return ids;
+  }
+
+  void said(ReplicaId id, Heartbeat heartbeat) {
+    said.put(id, heartbeat);
+    if (heard.replace(id, heartbeat) != null) changed();
+  }
+
+  /** Returns whether that is news. */
+  boolean setHeard(ReplicaId id, boolean isHeard) {
+    if (isHeard == heard.containsKey(id)) return false;
+    if (isHeard) heard.put(id, said.getOrDefault(id, Heartbeat.UNHEARD));
+    else heard.remove(id);
+    changed();
+    return true;
+  }
+
+  private void changed() {
+    usual = null;
+    busy = count(Heartbeat::isBusy);
+  }
+
+  boolean isAnyHeard() {
+    return !heard.isEmpty();
+  }
+
+  boolean isAnyWell() {
+    return heard.values().stream().anyMatch(it -> it.state() == State.WELL);
+  }
+
+  boolean mostAreBusy() {
+    return 2 * busy > heard.size();
+  }
+
+  int duties(ReplicaId id) {
+    return said.getOrDefault(id, Heartbeat.UNHEARD).duties();
+  }
+
+  long processorNanos(ReplicaId id) {
+    return said.getOrDefault(id, Heartbeat.UNHEARD).waits().processorNanos();
+  }
+
+  int takingViewers() {
+    return count(it -> it.state() == State.WELL || it.state() == State.SICK);
+  }
+
+  int behind() {
+    return count(it -> it.state() == State.BEHIND);
+  }
+
+  /** Of those who are behind, the lowest ids may be unready: a quarter of the region, or one. */
+  boolean canSpareThisReplica() {
+    long before =
+        heard.entrySet().stream()
+            .filter(it -> it.getValue().state() == State.BEHIND && it.getKey().compareTo(self) < 0)
+            .count();
+    return before < Math.max(1, (ids.size() + 1) / SPARE_ONE_IN);
+  }
+
+  Usual usual() {
+    if (usual == null) usual = Usual.of(heard.values(), ids.size());
+    return usual;
+  }
+
+  private int count(Predicate<Heartbeat> which) {
+    return (int) heard.values().stream().filter(which).count();
+  }
+}

@@ -1,0 +1,134 @@
+package lantern.replication.health;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Whether this replica should hold duties. It falls sick when its work waits far longer than on
+ * most neighbours. A wait that they share is the load's doing, and moving duties would only add to
+ * it. It is well once it has kept up with them for a probation, which doubles with each relapse.
+ */
+final class Sickness {
+  private static final Limit SLOW_PROCESSOR = new Limit(3, MILLISECONDS.toNanos(10));
+  private static final Limit SLOW_DISK = new Limit(3, MILLISECONDS.toNanos(100));
+
+  /** So a wait that is 10 ms too long takes 1.5 s to prove, and a single pause must be 300 ms. */
+  private static final long CLEAR_EXCESS_NANOS = MILLISECONDS.toNanos(60);
+
+  private static final long PROVEN_IN_NANOS = MILLISECONDS.toNanos(250);
+
+  /**
+   * While some neighbours are strained too, proof takes 2 s at least, since any of them may be
+   * next.
+   */
+  private static final long STRAINED_EXCESS_NANOS = CLEAR_EXCESS_NANOS / 8;
+
+  /**
+   * Among neighbours that hardly wait, a move costs little. A mean of 1 ms is then worth one: it is
+   * a stall of 45 ms in every second.
+   */
+  private static final Limit SLOW_AMONG_QUICK = new Limit(10, MICROSECONDS.toNanos(400));
+
+  private static final long SLOW_AMONG_QUICK_FOR_NANOS = SECONDS.toNanos(3);
+
+  /** A process that has just started is that slow while it compiles. */
+  private static final long WARM_UP_NANOS = SECONDS.toNanos(15);
+
+  /** Far stricter, since a slow host with no duties may wait little. It still waits the most. */
+  private static final Limit KEEPING_UP = new Limit(1, MICROSECONDS.toNanos(300));
+
+  private static final long KEEP_UP_FOR_NANOS = SECONDS.toNanos(4);
+  private static final long PROBATION_MIN_NANOS = SECONDS.toNanos(8);
+
+  /** After this long it is tried again, even if it has not quite kept up. */
+  private static final long PROBATION_MAX_NANOS = SECONDS.toNanos(128);
+
+  private final Evidence slowProcessor;
+  private final Evidence slowAmongQuick;
+  private final Evidence slowDisk;
+  private final Evidence keepingUp;
+  private final long warmAtNanos;
+  private Stall cause = Stall.NONE;
+  private long sickAtNanos;
+  private long provenAtNanos;
+  private long wellSinceNanos;
+  private long probationNanos = PROBATION_MIN_NANOS;
+
+  Sickness(long nowNanos) {
+    this.slowProcessor = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
+    this.slowAmongQuick =
+        new Evidence(SLOW_AMONG_QUICK.marginNanos() / 2, SLOW_AMONG_QUICK_FOR_NANOS, nowNanos);
+    this.warmAtNanos = nowNanos + WARM_UP_NANOS;
+    this.slowDisk = new Evidence(CLEAR_EXCESS_NANOS, PROVEN_IN_NANOS, nowNanos);
+    this.keepingUp = new Evidence(KEEPING_UP.marginNanos() / 2, KEEP_UP_FOR_NANOS, nowNanos);
+    this.wellSinceNanos = nowNanos - PROBATION_MAX_NANOS;
+  }
+
+  /**
+   * @param found what makes it sick whatever its waits, if anything
+   */
+  void judge(Waits own, int duties, Usual usual, Stall found, long nowNanos) {
+    long ownNanos = own.processorNanos();
+    var median = usual.median();
+    slowProcessor.note(excessNanos(ownNanos, duties, usual), nowNanos);
+    boolean isComparable = nowNanos >= warmAtNanos && duties <= Math.max(1, usual.duties());
+    slowAmongQuick.note(
+        SLOW_AMONG_QUICK.excessNanos(isComparable ? ownNanos : 0, usual.barNanos()), nowNanos);
+    slowDisk.note(SLOW_DISK.excessNanos(own.diskNanos(), median.diskNanos()), nowNanos);
+    keepingUp.note(-KEEPING_UP.excessNanos(ownNanos, median.processorNanos()), nowNanos);
+    var proven = found == Stall.HUNG_DISK ? found : provenOr(found);
+    if (proven != Stall.NONE) {
+      if (cause == Stall.NONE) {
+        sickAtNanos = ownNanos;
+        startProbation(nowNanos);
+      }
+      cause = proven;
+      provenAtNanos = nowNanos;
+    } else if (cause != Stall.NONE && isProbationOver(nowNanos)) {
+      cause = Stall.NONE;
+      sickAtNanos = 0;
+      wellSinceNanos = nowNanos;
+    }
+  }
+
+  /** Why it is sick, through its probation too. */
+  Stall cause() {
+    return cause;
+  }
+
+  boolean isKeepingUp() {
+    return keepingUp.isProof();
+  }
+
+  /** Its wait for a processor when it fell sick; 0 while it is well. */
+  long sickAtNanos() {
+    return sickAtNanos;
+  }
+
+  /**
+   * A wait grows faster than the load, so an heir with twice the duties may wait four times as
+   * long.
+   */
+  private static long excessNanos(long ownNanos, int duties, Usual usual) {
+    double load = usual.duties() == 0 ? 1 : Math.max(1, (double) duties / usual.duties());
+    long excessNanos =
+        SLOW_PROCESSOR.excessNanos((long) (ownNanos / load / load), usual.barNanos());
+    return usual.areSomeStrained() ? Math.min(excessNanos, STRAINED_EXCESS_NANOS) : excessNanos;
+  }
+
+  private Stall provenOr(Stall otherwise) {
+    if (slowProcessor.isProof() || slowAmongQuick.isProof()) return Stall.PROCESSOR;
+    return slowDisk.isProof() ? Stall.SLOW_DISK : otherwise;
+  }
+
+  private void startProbation(long nowNanos) {
+    boolean isRelapse = nowNanos - wellSinceNanos < PROBATION_MAX_NANOS;
+    probationNanos =
+        isRelapse ? Math.min(2 * probationNanos, PROBATION_MAX_NANOS) : PROBATION_MIN_NANOS;
+  }
+
+  private boolean isProbationOver(long nowNanos) {
+    return nowNanos - provenAtNanos >= (keepingUp.isProof() ? probationNanos : PROBATION_MAX_NANOS);
+  }
+}

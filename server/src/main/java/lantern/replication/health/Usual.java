@@ -1,0 +1,66 @@
+package lantern.replication.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import lantern.replication.health.Heartbeat.State;
+
+/**
+ * What a replica judges its own waits against. Where a duty is itself what makes a replica slow,
+ * moving it only makes the next one slow. So the figures are those of neighbours that have duties,
+ * or had until they fell sick.
+ *
+ * @param median of two middle figures the worse, so a replica that is worse still is in a minority
+ * @param tailNanos the wait for a processor that a quarter of them reach, and at least two. The
+ *     sick count with the wait that made them so, or each would lower the bar for the next.
+ * @param isStrained most of them wait so long that they have little room for another's work
+ */
+record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
+  private static final long STRAINED_NANOS = MILLISECONDS.toNanos(10);
+
+  /**
+   * @param neighbours how many there are, heard or not. For lags one that does not serve counts as
+   *     far behind, so that viewers are sent away only if most replicas would do better.
+   */
+  static Usual of(Collection<Heartbeat> heard, int neighbours) {
+    var serving = heard.stream().filter(it -> it.state() != State.AWAY).toList();
+    var working =
+        serving.stream().filter(it -> it.duties() > 0 || it.state() != State.WELL).toList();
+    var peers = working.size() < 2 ? serving : working;
+    var lagNanos = new LinkedHashMap<String, Long>();
+    for (var one : serving) {
+      for (String home : one.waits().lagNanos().keySet()) {
+        lagNanos.computeIfAbsent(
+            home, _ -> ranked(serving, it -> it.waits().lagNanos(home), neighbours / 2));
+      }
+    }
+    int middle = peers.size() / 2;
+    int tail = Math.max(0, peers.size() - Math.max(2, (peers.size() + 1) / 4));
+    ToLongFunction<Heartbeat> processor = it -> it.waits().processorNanos();
+    return new Usual(
+        new Waits(
+            ranked(peers, processor, middle),
+            ranked(peers, it -> it.waits().diskNanos(), middle),
+            lagNanos),
+        ranked(peers, it -> Math.max(processor.applyAsLong(it), it.sickAtNanos()), tail),
+        !peers.isEmpty() && ranked(peers, processor, (peers.size() - 1) / 2) > STRAINED_NANOS,
+        ranked(peers, Heartbeat::duties, middle));
+  }
+
+  boolean areSomeStrained() {
+    return tailNanos > STRAINED_NANOS;
+  }
+
+  /** The wait for a processor that a replica's own is held against. */
+  long barNanos() {
+    return Math.max(median.processorNanos(), tailNanos);
+  }
+
+  /** The figure that so many are smaller than. */
+  private static long ranked(List<Heartbeat> among, ToLongFunction<Heartbeat> figure, int rank) {
+    return among.stream().mapToLong(figure).sorted().skip(rank).findFirst().orElse(Waits.UNKNOWN);
+  }
+}

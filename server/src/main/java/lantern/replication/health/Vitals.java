@@ -1,0 +1,111 @@
+package lantern.replication.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import lantern.base.log.Lane;
+
+/** Measures this replica's own {@link Waits}. It judges nothing but a disk that hangs. */
+final class Vitals {
+  /** A longer pause counts as this long, so that it is soon forgotten once it is over. */
+  private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long CALM_NANOS = MILLISECONDS.toNanos(5);
+  private static final long HUNG_NANOS = MILLISECONDS.toNanos(1500);
+  private static final long STAYS_HUNG_NANOS = SECONDS.toNanos(2);
+
+  private final List<Lane> lanes;
+  private final WorkerWatch workerWatch;
+  private final DiskWatch diskWatch;
+  private final WaitMeter processor = new WaitMeter();
+  private final WaitMeter disk = new WaitMeter();
+  private final Map<String, WaitMeter> meanLags = new LinkedHashMap<>();
+  private final Map<String, Long> lagNanos = new LinkedHashMap<>();
+  private Supplier<OptionalLong> viewers = OptionalLong::empty;
+  private long turnedAtNanos;
+  private long tickedAtNanos;
+  private long lagsAtNanos;
+  private long hungUntilNanos;
+  private boolean isSampleDue;
+
+  Vitals(List<Lane> homeLanes, List<Lane> lanes, long nowNanos) {
+    this.lanes = lanes;
+    this.workerWatch = new WorkerWatch(lanes);
+    this.diskWatch = new DiskWatch(homeLanes, lanes);
+    this.turnedAtNanos = nowNanos;
+    this.tickedAtNanos = nowNanos;
+    this.lagsAtNanos = nowNanos;
+    this.hungUntilNanos = nowNanos;
+  }
+
+  /**
+   * Call it first in every turn.
+   *
+   * @param dueAtNanos when a timer should have brought this turn, at the latest
+   */
+  void turned(long dueAtNanos, long nowNanos) {
+    long gapNanos = Math.min(nowNanos - turnedAtNanos, LONGEST_GAP_NANOS);
+    long lateNanos = Math.clamp(nowNanos - dueAtNanos, 0, gapNanos);
+    processor.noteAge(Math.max(lateNanos, workerWatch.waitNanos(gapNanos)), gapNanos);
+    turnedAtNanos = nowNanos;
+    if (isSampleDue) isSampleDue = !workerWatch.sample();
+  }
+
+  void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {
+    viewers = servedAsOfNanos;
+  }
+
+  void tick(long nowNanos) {
+    // While the process stood still, the disk's threads did too.
+    long elapsedNanos = Math.min(nowNanos - tickedAtNanos, Pauses.USUAL_GAP_NANOS);
+    long diskWaitNanos = diskWatch.waitNanos(elapsedNanos);
+    disk.note(diskWaitNanos, elapsedNanos);
+    if (diskWaitNanos > HUNG_NANOS) hungUntilNanos = nowNanos + STAYS_HUNG_NANOS;
+    tickedAtNanos = nowNanos;
+    isSampleDue = true;
+  }
+
+  void measureLags(long nowNanos) {
+    lagNanos.clear();
+    for (var lane : lanes) {
+      var asOfNanos = lane.asOfNanos();
+      long nanos =
+          asOfNanos.isEmpty() ? Waits.UNKNOWN : Math.max(0, nowNanos - asOfNanos.getAsLong());
+      lagNanos.merge(lane.id().home().name(), nanos, Math::max);
+    }
+    lagNanos.values().removeIf(nanos -> nanos == Waits.UNKNOWN);
+    viewers.get().ifPresent(asOf -> lagNanos.put(Waits.VIEWERS, Math.max(0, nowNanos - asOf)));
+    meanLags.keySet().retainAll(lagNanos.keySet());
+    lagNanos.forEach(
+        (home, nanos) ->
+            meanLags
+                .computeIfAbsent(home, _ -> new WaitMeter())
+                .note(nanos, nowNanos - lagsAtNanos));
+    lagsAtNanos = nowNanos;
+  }
+
+  boolean isCalm() {
+    return Math.max(processor.nanos(), disk.nanos()) < CALM_NANOS;
+  }
+
+  boolean isDiskHung() {
+    return tickedAtNanos < hungUntilNanos;
+  }
+
+  /** To judge this replica by. Its lags are the latest, so that a catch-up shows at once. */
+  Waits own() {
+    return new Waits(processor.nanos(), disk.nanos(), lagNanos);
+  }
+
+  /** For the neighbours. A disk that hangs sets no standard for theirs. */
+  Waits toTell() {
+    var means = new LinkedHashMap<String, Long>();
+    meanLags.forEach((home, meter) -> means.put(home, meter.nanos()));
+    return new Waits(processor.nanos(), isDiskHung() ? 0 : disk.nanos(), means);
+  }
+}

@@ -1,0 +1,26 @@
+package lantern.replication.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** A moving average, over about the last half second, of how long some work has been waiting. */
+final class WaitMeter {
+  private static final double FADE_NANOS = MILLISECONDS.toNanos(500);
+
+  private double meanNanos;
+
+  /** Notes the average wait during a span of time that has just ended. */
+  void note(long waitNanos, long spanNanos) {
+    meanNanos += (waitNanos - meanNanos) * -Math.expm1(-spanNanos / FADE_NANOS);
+  }
+
+  /** Notes a span at whose end the oldest work had waited this long. */
+  void noteAge(long ageNanos, long spanNanos) {
+    if (spanNanos == 0) return;
+    double waitingNanos = Math.min(ageNanos, spanNanos);
+    note((long) ((ageNanos - waitingNanos / 2) * waitingNanos / spanNanos), spanNanos);
+  }
+
+  long nanos() {
+    return (long) meanNanos;
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * Gets an event numbered, committed in its home, and copied into every region. It uses only {@code
+ * base}, and touches no socket, file or clock.
+ */
+package lantern.replication;

@@ -1,0 +1,208 @@
+package lantern.replication.plan;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
+import lantern.replication.plan.Plan.Bottleneck;
+import lantern.replication.plan.Plan.Route;
+import lantern.replication.plan.TreeSearch.Limit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the regions' surveys into a plan for all homes. It starts from the parents that the pullers
+ * report and from the last plan's bottlenecks, so any replica can take over.
+ */
+final class Planner {
+  /** What passing through a region adds to a lane's delay. */
+  private static final double HOP_MILLIS = 20;
+
+  /** Lanes leave a full resource at once if their feeds need more than this part of it. */
+  private static final double SHORT_SHARE = 0.9;
+
+  /** A lane that moves brings a round trip of backlog. The detour clears that in this time. */
+  private static final long MOVE_GAP_NANOS = Capacity.MEMORY_NANOS;
+
+  /** After this long over capacity, with no link come back, more moves would only chase noise. */
+  private static final long HOPE_NANOS = SECONDS.toNanos(20);
+
+  /** Searching one lane takes about the cube of the regions. This is all 40 lanes of five. */
+  private static final int SEARCH_BUDGET = 5000;
+
+  private final List<Region> regions;
+  private final int lanesPerHome;
+  private final List<Outbound> outbound = new ArrayList<>();
+  private final List<LaneTree> trees = new ArrayList<>();
+  private long hopefulAtNanos;
+  private int nextTurn;
+
+  Planner(Topology topology, Plan last, long nowNanos) {
+    this.regions = topology.regions();
+    this.lanesPerHome = topology.lanesPerHome();
+    this.hopefulAtNanos = nowNanos;
+    regions.forEach(_ -> outbound.add(new Outbound(regions.size(), nowNanos)));
+    topology.lanes().forEach(lane -> trees.add(new LaneTree(lane, regions, outbound, nowNanos)));
+    last.routes().forEach(route -> trees.forEach(tree -> tree.assume(route)));
+    for (var known : last.bottlenecks()) {
+      var to = known.to() == null ? known.from() : known.to();
+      capacity(regions.indexOf(known.from()), regions.indexOf(to))
+          .assume((double) known.capacity());
+    }
+  }
+
+  /**
+   * @param heard the surveys of the regions that are heard
+   */
+  Plan plan(Map<Region, Survey> heard, long nowNanos) {
+    var surveys = regions.stream().map(heard::get).toArray(Survey[]::new);
+    for (int from = 0; from < regions.size(); from++) readLinks(from, surveys, nowNanos);
+    trees.forEach(tree -> tree.read(surveys, nowNanos));
+    var demands = trees.stream().map(LaneTree::demand).toList();
+    for (int first = 0; first < trees.size(); first += lanesPerHome) {
+      Demand.followBurst(demands.subList(first, first + lanesPerHome));
+    }
+
+    var lanes = lanes(Demand.meanUrgency(demands), nowNanos);
+    int[][] better = newSearch(nowNanos).improve(lanes);
+    for (int i = 0; i < better.length; i++) {
+      if (!mayMoveNow(lanes.get(i).tree(), better[i], nowNanos)) better[i] = lanes.get(i).tree();
+    }
+    var routes = new ArrayList<Route>();
+    for (int i = 0; i < better.length; i++) routes.addAll(trees.get(i).advise(better[i], nowNanos));
+    var bottlenecks = bottlenecks(nowNanos);
+    if (bottlenecks.stream().noneMatch(it -> it.load() > it.capacity())) hopefulAtNanos = nowNanos;
+    return new Plan(routes, bottlenecks, probes(surveys, nowNanos));
+  }
+
+  private List<Probe> probes(@Nullable Survey[] surveys, long nowNanos) {
+    double allFeeds = trees.stream().mapToDouble(tree -> tree.demand().rate()).sum();
+    var probes = new ArrayList<Probe>();
+    for (int from = 0; from < regions.size(); from++) {
+      if (!(surveys[from] instanceof Survey survey)) continue;
+      var out = outbound.get(from);
+      if (out.reviewProbes(survey.probeMicros(), allFeeds, nowNanos)) {
+        trees.forEach(tree -> tree.forgive(nowNanos));
+      }
+      if (out.probe(regions.get(from), regions, nowNanos) instanceof Probe it) probes.add(it);
+    }
+    return probes;
+  }
+
+  /**
+   * Repairs already carry what a full link cannot. So its lanes leave one at a time, and each shows
+   * whether the detour has room before the next goes. A full egress leaves no such time.
+   */
+  private boolean mayMoveNow(int[] tree, int[] better, long nowNanos) {
+    if (outbound.stream().anyMatch(it -> it.egress().isFull(nowNanos))) return true;
+    var left =
+        IntStream.range(0, tree.length)
+            .filter(to -> better[to] != tree[to])
+            .mapToObj(to -> outbound.get(tree[to]).link(to))
+            .filter(link -> link.capacity.isFull(nowNanos))
+            .toList();
+    if (left.stream().anyMatch(link -> nowNanos - link.leftAtNanos < MOVE_GAP_NANOS)) return false;
+    left.forEach(link -> link.leftAtNanos = nowNanos);
+    return true;
+  }
+
+  /** Among many regions the lanes take turns, so that a round stays short. */
+  private List<TreeSearch.Lane> lanes(double meanUrgency, long nowNanos) {
+    int turns = Math.max(lanesPerHome, (int) (SEARCH_BUDGET / Math.pow(regions.size(), 3)));
+    boolean isHopeless = nowNanos - hopefulAtNanos > HOPE_NANOS;
+    var lanes = new ArrayList<TreeSearch.Lane>();
+    for (int i = 0; i < trees.size(); i++) {
+      boolean hasTurn = Math.floorMod(i - nextTurn, trees.size()) < turns;
+      if (isHopeless && trees.get(i).hasMovedLately(nowNanos)) hasTurn = false;
+      lanes.add(trees.get(i).toSearch(meanUrgency, hasTurn, nowNanos));
+    }
+    nextTurn = (nextTurn + turns) % trees.size();
+    return lanes;
+  }
+
+  private void readLinks(int from, @Nullable Survey[] surveys, long nowNanos) {
+    var inflows = new @Nullable LinkSample[regions.size()];
+    for (int to = 0; to < regions.size(); to++) {
+      inflows[to] = inflow(surveys[to], from);
+      // Orders and requests go the other way.
+      boolean isUp = inflows[to] != null && inflow(surveys[from], to) != null;
+      boolean endsAreHeard = surveys[from] != null && surveys[to] != null;
+      var flaps = outbound.get(from).link(to).flaps;
+      if (isUp && !flaps.isUp()) hopefulAtNanos = nowNanos;
+      flaps.observe(isUp, endsAreHeard, nowNanos);
+    }
+    boolean isShedding = surveys[from] instanceof Survey own && own.isShedding();
+    outbound.get(from).learn(inflows, isShedding, nowNanos);
+  }
+
+  private @Nullable LinkSample inflow(@Nullable Survey survey, int from) {
+    return survey == null ? null : survey.inflows().get(regions.get(from));
+  }
+
+  private TreeSearch newSearch(long nowNanos) {
+    double[][] delayMillis = new double[regions.size()][regions.size()];
+    var limits = new Limit[regions.size()][regions.size()];
+    for (int from = 0; from < regions.size(); from++) {
+      for (int to = 0; to < regions.size(); to++) {
+        var link = outbound.get(from).link(to);
+        delayMillis[from][to] = link.delayMillis + HOP_MILLIS;
+        limits[from][to] = limit(capacity(from, to), nowNanos);
+      }
+    }
+    guessEgresses(limits);
+    return new TreeSearch(delayMillis, limits);
+  }
+
+  /**
+   * Once two egresses are known, the others are guessed to be alike. Otherwise each round would
+   * fill the next one in line.
+   */
+  private void guessEgresses(Limit[][] limits) {
+    var egresses = outbound.stream().map(Outbound::egress).toList();
+    double[] known =
+        egresses.stream().mapToDouble(Capacity::rate).filter(Double::isFinite).toArray();
+    if (known.length < 2) return;
+    double largest = Arrays.stream(known).max().orElseThrow();
+    for (int from = 0; from < regions.size(); from++) {
+      if (Double.isFinite(limits[from][from].capacity())) continue;
+      double guess = Math.max(largest, 2 * egresses.get(from).peak());
+      limits[from][from] = new Limit(guess, Double.POSITIVE_INFINITY);
+    }
+  }
+
+  /** A resource with room may be full for a moment, as for one large event. That moves nothing. */
+  private static Limit limit(Capacity capacity, long nowNanos) {
+    if (!capacity.isFull(nowNanos)) return new Limit(capacity.rate(), Double.POSITIVE_INFINITY);
+    return new Limit(capacity.rate(), capacity.hasLongBeenFull() ? 0 : SHORT_SHARE);
+  }
+
+  private List<Bottleneck> bottlenecks(long nowNanos) {
+    double[][] loads = new double[regions.size()][regions.size()];
+    trees.forEach(tree -> tree.addLoads(loads));
+    var bottlenecks = new ArrayList<Bottleneck>();
+    for (int from = 0; from < regions.size(); from++) {
+      for (int to = 0; to < regions.size(); to++) {
+        var capacity = capacity(from, to);
+        capacity.carry(loads[from][to]);
+        if (Double.isInfinite(capacity.rate())) continue;
+        bottlenecks.add(
+            new Bottleneck(
+                regions.get(from),
+                from == to ? null : regions.get(to),
+                (long) capacity.rate(),
+                (long) loads[from][to],
+                capacity.isFull(nowNanos)));
+      }
+    }
+    return bottlenecks;
+  }
+
+  /** Of a link, or of the egress if both regions are the same. */
+  private Capacity capacity(int from, int to) {
+    return from == to ? outbound.get(from).egress() : outbound.get(from).link(to).capacity;
+  }
+}

@@ -1,0 +1,307 @@
+package lantern.replication.plan;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.peer.Channel;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Link;
+import lantern.base.peer.WireReader;
+import lantern.replication.plan.Plan.Bottleneck;
+import lantern.replication.plan.Plan.Route;
+import lantern.replication.wan.Priority;
+import lantern.replication.wan.Wan;
+import lantern.replication.wan.WanLink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries surveys to the planner, and its plan back to the pullers.
+ *
+ * <p>Each region has a designated replica, as a network has in OSPF. It adds up its neighbours'
+ * surveys and sends the sum to every other region, through a third where a link is down or full. Of
+ * the regions that hear each other, the first by name plans for them all.
+ */
+public final class Routing implements Endpoint, Wan.Listener {
+  /** How often a survey goes while a link is congested, and a plan is made. */
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(95);
+
+  /** The same while all is calm. */
+  private static final long CALM_ROUND_NANOS = 3 * ROUND_NANOS;
+
+  /** What is older than this is unknown. */
+  private static final long STALE_NANOS = SECONDS.toNanos(2);
+
+  private record Dated(Survey survey, long atNanos) {}
+
+  private final ReplicaId self;
+  private final Region region;
+  private final Topology topology;
+  private final Channel neighbours;
+  private final Meter meter;
+  private final Wan wan;
+  private final PlanCodec codec;
+  private final Prober prober;
+  private final Map<ReplicaId, Dated> surveys = new LinkedHashMap<>();
+  private final Map<Region, LinkState> states = new LinkedHashMap<>();
+  private final Map<LaneId, Route> routes = new HashMap<>();
+
+  private @Nullable ReplicaId designated;
+  private @Nullable Planner planner;
+  private Plan plan = Plan.NONE;
+  private List<Region> heard = List.of();
+  private long planAtNanos;
+  private long surveyedAtNanos;
+  private long floodedAtNanos;
+  private long floodedAllAtNanos;
+  private long toldAtNanos;
+
+  public Routing(ReplicaId self, Topology topology, Wan wan, Channel neighbours, long nowNanos) {
+    this.self = self;
+    this.region = topology.regionOf(self);
+    this.topology = topology;
+    this.neighbours = neighbours;
+    this.meter = new Meter(region, topology, wan, nowNanos);
+    this.wan = wan;
+    this.codec = new PlanCodec(topology);
+    this.prober = new Prober(codec);
+    this.planAtNanos =
+        surveyedAtNanos = floodedAtNanos = floodedAllAtNanos = toldAtNanos = nowNanos;
+    wan.listen(Wan.User.PLAN, this);
+    neighbours.deliverTo(this);
+  }
+
+  /** Counts some of a lane's bytes, which have come from another region. */
+  public void received(WanLink link, int bytes) {
+    meter.count(link, bytes);
+  }
+
+  /** Where this region should pull a lane. With no advice, that is its home. */
+  public Route route(LaneId lane) {
+    var route = routes.get(lane);
+    return route != null ? route : new Route(lane, region, lane.home(), lane.home());
+  }
+
+  /**
+   * Whether the way here from a region would have room to spare with so many more bytes a second.
+   */
+  public boolean hasRoom(Region from, long rate) {
+    for (var it : plan.bottlenecks()) {
+      boolean isOnTheWay = it.from().equals(from) && leadsHere(it);
+      if (isOnTheWay && it.load() + rate > TreeSearch.FREE_SHARE * it.capacity()) return false;
+    }
+    return true;
+  }
+
+  public boolean isPlanner() {
+    return planner != null;
+  }
+
+  /** The other regions that this replica hears straight. Only a puller listens to them all. */
+  public List<Region> heard() {
+    return heard;
+  }
+
+  public List<Bottleneck> bottlenecks() {
+    return plan.bottlenecks();
+  }
+
+  /**
+   * Call it several times in each round.
+   *
+   * @param designated the replica that speaks for this region, if any can
+   * @param feeds the lanes that this replica is the puller of
+   */
+  public void tend(
+      @Nullable ReplicaId designated, Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
+    this.designated = designated;
+    if (nowNanos - planAtNanos > 2 * STALE_NANOS) adopt(Plan.NONE, nowNanos);
+    if (nowNanos - surveyedAtNanos >= ROUND_NANOS) survey(feeds, nowNanos);
+    if (!self.equals(designated)) planner = null;
+    else if (nowNanos - floodedAtNanos >= ROUND_NANOS) speak(nowNanos);
+  }
+
+  @Override
+  public void receive(Link link, WireReader in, long nowNanos) {
+    switch (codec.read(in)) {
+      case PlanCodec.OfReplica(var survey) -> surveys.put(link.peer(), new Dated(survey, nowNanos));
+      case PlanCodec.OfRegion(var state) ->
+          take(state.at(link.toLocalNanos(state.atNanos())), nowNanos);
+      case PlanCodec.Advice(var advice) -> adopt(advice, nowNanos);
+      case PlanCodec.Padding _, PlanCodec.Echo _ -> {}
+    }
+  }
+
+  @Override
+  public void receive(WanLink link, WireReader in, boolean late, long nowNanos) {
+    switch (codec.read(in)) {
+      case PlanCodec.OfRegion(var state) ->
+          passOn(state.at(link.toLocalNanos(state.atNanos())), nowNanos);
+      case PlanCodec.Padding padding -> prober.receive(link, padding, nowNanos);
+      case PlanCodec.Echo echo -> prober.receive(echo);
+      case PlanCodec.OfReplica _, PlanCodec.Advice _ -> {}
+    }
+  }
+
+  /** Whoever hears a link state passes it to its own region's designated replica. */
+  private void passOn(LinkState state, long nowNanos) {
+    if (self.equals(designated)) take(state, nowNanos);
+    else if (designated != null)
+      neighbours.send(designated, codec.write(new PlanCodec.OfRegion(state)), nowNanos);
+  }
+
+  @Override
+  public long turn(long nowNanos) {
+    return Long.MAX_VALUE;
+  }
+
+  private void survey(Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
+    var pulled = feeds.get();
+    long shedRate = wan.egress().isShedding() ? Survey.homeRate(pulled) : 0;
+    var survey = new Survey(meter.read(nowNanos), pulled, shedRate, prober.delayMicros());
+    heard = List.copyOf(survey.inflows().keySet());
+    if (!isDue(survey.isCongested(), surveyedAtNanos, nowNanos)) return;
+    surveyedAtNanos = nowNanos;
+    meter.restart(nowNanos);
+    if (self.equals(designated)) surveys.put(self, new Dated(survey, nowNanos));
+    else if (designated != null)
+      neighbours.send(designated, codec.write(new PlanCodec.OfReplica(survey)), nowNanos);
+  }
+
+  private static boolean isDue(boolean isCongested, long lastNanos, long nowNanos) {
+    return isCongested || nowNanos - lastNanos >= CALM_ROUND_NANOS;
+  }
+
+  private void speak(long nowNanos) {
+    surveys.values().removeIf(dated -> nowNanos - dated.atNanos > 2 * CALM_ROUND_NANOS);
+    states.values().removeIf(state -> nowNanos - state.atNanos() > STALE_NANOS);
+    var own = Survey.sum(surveys.values().stream().map(Dated::survey).toList());
+    var planners = plannersState();
+    boolean plans = planners == null;
+    boolean isCongested =
+        own.isCongested() || states.values().stream().anyMatch(it -> it.survey().isCongested());
+    if (!isDue(isCongested, floodedAtNanos, nowNanos)) return;
+    floodedAtNanos = nowNanos;
+
+    if (plans) {
+      if (planner == null) planner = new Planner(topology, plan, nowNanos);
+      var all = new LinkedHashMap<>(Map.of(region, own));
+      states.forEach((other, state) -> all.put(other, state.survey()));
+      follow(planner.plan(all, nowNanos), nowNanos);
+    } else {
+      planner = null;
+    }
+    var known = List.copyOf(states.keySet());
+    flood(
+        new LinkState(region, nowNanos, own, known, plans ? plan : null),
+        planners == null ? region : planners.region(),
+        nowNanos);
+  }
+
+  /** That of the first region by name which hears this one, unless this one comes first. */
+  private @Nullable LinkState plannersState() {
+    return states.values().stream()
+        .filter(state -> state.known().contains(region))
+        .filter(state -> state.region().name().compareTo(region.name()) < 0)
+        .min(Comparator.comparing(state -> state.region().name()))
+        .orElse(null);
+  }
+
+  private void take(LinkState state, long nowNanos) {
+    var old = states.get(state.region());
+    if (state.region().equals(region) || !topology.has(state.region())) return;
+    if (old != null && old.atNanos() >= state.atNanos()) return;
+    if (nowNanos - state.atNanos() > STALE_NANOS) return;
+    states.put(state.region(), state);
+    var advice = state.plan();
+    if (advice != null && state.equals(plannersState())) follow(advice, nowNanos);
+  }
+
+  /**
+   * Sends this region's state, and others' to those that may not have them first-hand. Between two
+   * regions that do not plan they go seldom, only so that either could take over.
+   */
+  private void flood(LinkState own, Region planning, long nowNanos) {
+    boolean isAllDue = nowNanos - floodedAllAtNanos >= STALE_NANOS / 4;
+    if (isAllDue) floodedAllAtNanos = nowNanos;
+    var all = new ArrayList<>(states.values());
+    all.addFirst(own);
+    for (var to : topology.regions()) {
+      if (to.equals(region)) continue;
+      var link = meter.freshestLink(to, nowNanos);
+      var theirs = states.get(to);
+      for (var state : all) {
+        var of = state.region();
+        boolean isDue = isAllDue || to.equals(planning) || of.equals(planning);
+        boolean isHeard = of.equals(to) || (theirs != null && theirs.survey().hearsWell(of));
+        if (!isDue || (isHeard && !of.equals(region))) continue;
+        byte[] message = codec.write(new PlanCodec.OfRegion(state));
+        link.send(Wan.User.PLAN, Priority.CONTROL, message, nowNanos);
+      }
+    }
+  }
+
+  /** Adopts a plan, and gives the neighbours this region's part of it. */
+  private void follow(Plan next, long nowNanos) {
+    var before = Map.copyOf(routes);
+    adopt(next, nowNanos);
+    var probes = next.probes().stream().filter(it -> it.from().equals(region)).toList();
+    prober.send(probes, to -> meter.freshestLink(to, nowNanos), nowNanos);
+    if (routes.equals(before) && nowNanos - toldAtNanos < STALE_NANOS / 2) return;
+    toldAtNanos = nowNanos;
+    var part =
+        new Plan(
+            next.routes().stream().filter(routes::containsValue).toList(),
+            next.bottlenecks(),
+            List.of());
+    byte[] message = codec.write(new PlanCodec.Advice(part));
+    for (var id : topology.neighbours(self)) neighbours.send(id, message, nowNanos);
+  }
+
+  /** Lanes that come back to a mended link must not meet the rates that it was left with. */
+  private void liftLimits(Plan next, long nowNanos) {
+    for (var old : plan.bottlenecks()) {
+      boolean stands =
+          next.bottlenecks().stream()
+              .filter(it -> it.from().equals(old.from()) && Objects.equals(it.to(), old.to()))
+              .anyMatch(it -> it.full() || it.capacity() < 2 * old.capacity());
+      if (stands || !leadsHere(old)) continue;
+      for (var link : meter.links(old.from())) link.forgetLimit(nowNanos);
+    }
+  }
+
+  /** A sender learns of its own direction from its grants, but not that answers cannot get back. */
+  private Set<Region> crowdedRegions() {
+    return plan.bottlenecks().stream()
+        .filter(it -> region.equals(it.to()) && it.capacity() - it.load() <= Outbound.CONTROL_RATE)
+        .map(Bottleneck::from)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean leadsHere(Bottleneck bottleneck) {
+    return bottleneck.to() == null || region.equals(bottleneck.to());
+  }
+
+  private void adopt(Plan next, long nowNanos) {
+    if (nowNanos - planAtNanos < STALE_NANOS) liftLimits(next, nowNanos);
+    plan = next;
+    wan.setCrowded(crowdedRegions());
+    planAtNanos = nowNanos;
+    routes.clear();
+    for (var route : next.routes())
+      if (route.region().equals(region)) routes.put(route.lane(), route);
+  }
+}

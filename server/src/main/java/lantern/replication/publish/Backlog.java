@@ -1,0 +1,34 @@
+package lantern.replication.publish;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Bounds the wait in a queue behind the doors. A door sees all of a home's lanes together, and may
+ * miss that one leader or link is offered too much. As in CoDel, a queue counts as standing only if
+ * it is being served and still does not empty, so a burst or a stall is not refused.
+ */
+final class Backlog {
+  private static final long STANDING_NANOS = MILLISECONDS.toNanos(500);
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(300);
+  private static final long SWEEP_EVERY_NANOS = MILLISECONDS.toNanos(50);
+
+  private long sweepAtNanos = Long.MAX_VALUE;
+
+  /** Call it after serving from the queue. If true, refuse those that are {@link #isOverdue}. */
+  boolean needsSweep(boolean isEmpty, long nowNanos) {
+    if (isEmpty) sweepAtNanos = Long.MAX_VALUE;
+    else if (sweepAtNanos == Long.MAX_VALUE) sweepAtNanos = nowNanos + STANDING_NANOS;
+    if (nowNanos < sweepAtNanos) return false;
+    sweepAtNanos = nowNanos + SWEEP_EVERY_NANOS;
+    return true;
+  }
+
+  /** The queue has been emptied without being served. */
+  void clear() {
+    sweepAtNanos = Long.MAX_VALUE;
+  }
+
+  static boolean isOverdue(Parcel parcel, long nowNanos) {
+    return nowNanos - parcel.cameAtNanos > PATIENCE_NANOS;
+  }
+}

@@ -1,0 +1,166 @@
+package lantern.replication.publish;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static lantern.base.cluster.Invariants.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import lantern.base.admission.Outcome;
+import lantern.base.cluster.LaneId;
+import lantern.base.fairness.FairQueue;
+import lantern.base.peer.Link;
+import lantern.base.peer.WireReader;
+import lantern.replication.publish.Message.Forward;
+import lantern.replication.publish.Message.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parcels that go out on one link. The link's own queue is first come, first served, so it is
+ * kept short. Parcels wait here instead, where projects take turns and a refusal is still possible.
+ */
+final class Hop {
+  /** A project with no more than this waiting or unanswered is never heavy. */
+  private static final int LIGHT_BYTES = 64 << 10;
+
+  private static final int NEIGHBOUR_QUEUE_BYTES = 256 << 10;
+
+  /**
+   * Parcels count after their callers have given up too, so this also bounds the peer's replies.
+   */
+  private static final long UNREPLIED_MAX_BYTES = 64 << 20;
+
+  private static final long WAIT_NANOS = MILLISECONDS.toNanos(1000);
+
+  /**
+   * @param scope for the receiver
+   */
+  private record Waiting(Parcel parcel, Parcel.Scope scope, long untilNanos) {}
+
+  private final Link link;
+  private final @Nullable Tunnel tunnel;
+  private final Consumer<Parcel> notStored;
+  private final FairQueue<String, Waiting> light = new FairQueue<>();
+  private final FairQueue<String, Waiting> heavy = new FairQueue<>();
+  private final Backlog backlog = new Backlog();
+  private final Map<Long, Parcel> unreplied = new LinkedHashMap<>();
+
+  /** Waiting or unreplied. */
+  private final Map<String, Long> bytesByProject = new HashMap<>();
+
+  private long unrepliedBytes;
+  private long nextId;
+
+  /**
+   * @param tunnel the link's, or null for a link to a neighbour
+   * @param notStored takes back a parcel that was certainly not stored by way of this link
+   */
+  Hop(Link link, @Nullable Tunnel tunnel, Consumer<Parcel> notStored) {
+    this.link = link;
+    this.tunnel = tunnel;
+    this.notStored = notStored;
+  }
+
+  void add(Parcel parcel, Parcel.Scope scope, long nowNanos) {
+    if (!hasWaiting()) backlog.clear();
+    long own = bytesByProject.merge(parcel.project, parcel.sizeBytes, Long::sum);
+    long all = light.size() + heavy.size() + unrepliedBytes + parcel.sizeBytes;
+    var queue = own > LIGHT_BYTES && own * bytesByProject.size() >= all ? heavy : light;
+    long untilNanos = Math.min(parcel.deadlineNanos, nowNanos + WAIT_NANOS);
+    queue.add(parcel.project, new Waiting(parcel, scope, untilNanos), parcel.sizeBytes);
+  }
+
+  /** Sends what the link has room for, and returns whether more waits. */
+  boolean pump(long nowNanos) {
+    long firstId = nextId;
+    pump(light, Traffic.LIGHT, nowNanos);
+    pump(heavy, Traffic.HEAVY, nowNanos);
+    // Between regions a burst may well take a second, while the link's rate is being found.
+    if (tunnel == null && nextId > firstId && backlog.needsSweep(!hasWaiting(), nowNanos)) {
+      refuseIf(it -> Backlog.isOverdue(it.parcel, nowNanos));
+    }
+    return hasWaiting();
+  }
+
+  private void pump(FairQueue<String, Waiting> queue, Traffic traffic, long nowNanos) {
+    while (!queue.isEmpty() && hasRoom(traffic, nowNanos)) {
+      var next = queue.takeNext().item();
+      var parcel = next.parcel;
+      parcel.leave();
+      unreplied.put(nextId, parcel);
+      unrepliedBytes += parcel.sizeBytes;
+      long deadlineNanos = link.toPeerNanos(parcel.deadlineNanos);
+      byte[] message = new Forward(nextId++, deadlineNanos, next.scope, parcel.drafts).encode();
+      if (tunnel == null) link.send(message, nowNanos);
+      else tunnel.send(traffic, message, nowNanos);
+    }
+  }
+
+  /** A link to a neighbour also carries copies of lanes, and publishes do not wait for those. */
+  private boolean hasRoom(Traffic traffic, long nowNanos) {
+    if (!link.isUp() || unrepliedBytes >= UNREPLIED_MAX_BYTES) return false;
+    if (tunnel != null) return !tunnel.isBackedUp(traffic, nowNanos);
+    return Math.min(link.queuedBytes(), unrepliedBytes) < NEIGHBOUR_QUEUE_BYTES;
+  }
+
+  void receive(Reply reply) {
+    var parcel = unreplied.get(reply.id());
+    if (parcel == null) return;
+    int count = reply.outcomes().size();
+    if (count != 0 && count != parcel.drafts.size()) {
+      throw new WireReader.Malformed("a reply does not fit its parcel");
+    }
+    unreplied.remove(reply.id());
+    unrepliedBytes -= parcel.sizeBytes;
+    forget(parcel);
+    check(
+        bytesByProject.isEmpty() == (unrepliedBytes == 0 && !hasWaiting()),
+        "a link's bytes are those of its parcels");
+    if (count == 0) notStored.accept(parcel);
+    else parcel.answer(reply.outcomes());
+  }
+
+  /** Hands back what should now go another way, and refuses what has waited too long. */
+  void shed(Predicate<LaneId> leadsTo, long nowNanos) {
+    if (!hasWaiting()) return;
+    takeIf(it -> !leadsTo.test(it.parcel.lane)).forEach(notStored);
+    refuseIf(it -> nowNanos > it.untilNanos);
+  }
+
+  private void refuseIf(Predicate<Waiting> isChosen) {
+    takeIf(isChosen).forEach(parcel -> parcel.refuse(Outcome.Refused.OVERLOADED));
+  }
+
+  private List<Parcel> takeIf(Predicate<Waiting> isChosen) {
+    var taken = new ArrayList<Parcel>();
+    for (var queue : List.of(light, heavy))
+      queue.takeIf(isChosen).forEach(it -> taken.add(it.parcel));
+    taken.forEach(this::forget);
+    return taken;
+  }
+
+  /** The peer may have stored these, so only their callers can try again. */
+  void giveUp(Predicate<LaneId> isLost) {
+    for (var parcel : unreplied.values()) {
+      if (isLost.test(parcel.lane)) parcel.giveUp();
+    }
+  }
+
+  /** Whether a caller still awaits an answer by way of this link. */
+  boolean isBusy() {
+    return hasWaiting() || unreplied.values().stream().anyMatch(parcel -> !parcel.isAnswered());
+  }
+
+  private boolean hasWaiting() {
+    return !light.isEmpty() || !heavy.isEmpty();
+  }
+
+  private void forget(Parcel parcel) {
+    bytesByProject.computeIfPresent(
+        parcel.project, (_, bytes) -> bytes == parcel.sizeBytes ? null : bytes - parcel.sizeBytes);
+  }
+}

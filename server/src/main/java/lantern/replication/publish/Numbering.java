@@ -1,0 +1,173 @@
+package lantern.replication.publish;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.Outcome.Refused;
+import lantern.base.log.LaneIndex;
+import lantern.base.log.LaneIndex.Numbered;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.KeyDigest;
+import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers the events of one entry, on a worker. */
+final class Numbering {
+  /** What a lane's leader may refuse a topic by. */
+  record Limits(TopicThrottle throttle, Rations keys, Rations topics) {}
+
+  /**
+   * An entry's body, and the answers that become true if it commits.
+   *
+   * @param outcomes a list for each parcel
+   */
+  record Batch(int eventCount, byte[] body, List<List<Outcome>> outcomes) {}
+
+  /** One draft, from when its key is hashed until it has its outcome. */
+  private static final class Slot {
+    final Draft draft;
+    final @Nullable KeyDigest key;
+
+    /** The parcel's next draft of the same topic. */
+    @Nullable Slot next;
+
+    Outcome outcome = Refused.OVERLOADED;
+
+    Slot(Draft draft) {
+      this.draft = draft;
+      this.key = draft.key() == null ? null : KeyDigest.of(draft.topic(), draft.key());
+    }
+  }
+
+  /** A topic's part of the batch. */
+  private static final class Series {
+    final List<Numbered> events = new ArrayList<>(1);
+
+    /** Its drafts in the parcel being numbered. */
+    @Nullable Slot first;
+
+    @Nullable Slot last;
+
+    void add(Slot slot) {
+      if (last == null) first = slot;
+      else last.next = slot;
+      last = slot;
+    }
+  }
+
+  private final LaneIndex index;
+  private final Epoch epoch;
+  private final Limits limits;
+  private final Map<Topic, Series> byTopic;
+  private final Map<KeyDigest, Long> keysInBatch;
+
+  private Numbering(LaneIndex index, Epoch epoch, Limits limits, int topics, int keys) {
+    this.index = index;
+    this.epoch = epoch;
+    this.limits = limits;
+    this.byTopic = LinkedHashMap.newLinkedHashMap(topics);
+    this.keysInBatch = HashMap.newHashMap(keys);
+  }
+
+  static Batch batchOf(List<List<Draft>> parcels, LaneIndex index, Epoch epoch, Limits limits) {
+    var slots = new ArrayList<Slot>();
+    var topics = new ArrayList<Topic>();
+    var keys = new ArrayList<KeyDigest>();
+    for (var parcel : parcels) {
+      for (var draft : parcel) {
+        var slot = new Slot(draft);
+        slots.add(slot);
+        topics.add(draft.topic());
+        if (slot.key != null) keys.add(slot.key);
+      }
+    }
+    index.prefetch(topics, keys);
+
+    var numbering = new Numbering(index, epoch, limits, topics.size(), keys.size());
+    var outcomes = new ArrayList<List<Outcome>>(parcels.size());
+    int start = 0;
+    for (var parcel : parcels) {
+      outcomes.add(numbering.number(slots.subList(start, start + parcel.size())));
+      start += parcel.size();
+    }
+    var events = new ArrayList<Numbered>(slots.size());
+    for (var series : numbering.byTopic.values()) series.events.forEach(events::add);
+    return new Batch(
+        events.size(), events.isEmpty() ? new byte[0] : index.encode(events), outcomes);
+  }
+
+  private List<Outcome> number(List<Slot> parcel) {
+    var touched = new ArrayList<Series>(parcel.size());
+    for (var slot : parcel) {
+      var series = byTopic.computeIfAbsent(slot.draft.topic(), _ -> new Series());
+      if (series.first == null) touched.add(series);
+      series.add(slot);
+    }
+    for (var series : touched) {
+      try {
+        number(requireNonNull(series.first), series.events);
+      } catch (UncheckedIOException unreadable) {
+        // The disk could not give the topic's head, so its drafts stay refused.
+      }
+      series.first = series.last = null;
+    }
+    var outcomes = new ArrayList<Outcome>(parcel.size());
+    for (var slot : parcel) outcomes.add(slot.outcome);
+    return outcomes;
+  }
+
+  /** A request's new events for one topic are stored in order, all or none. */
+  private void number(Slot first, List<Numbered> events) {
+    var topic = first.draft.topic();
+    int earlierEvents = events.size();
+    long head = events.isEmpty() ? index.lastSeq(topic) : events.getLast().seq();
+    long seq = head;
+    int newBytes = 0;
+    int newKeys = 0;
+    Outcome failure = limits.throttle.refusal(topic).orElse(null);
+    if (head == 0 && !limits.topics.admits(topic)) failure = Refused.TOO_MANY_TOPICS;
+    for (var slot = first; slot != null; slot = slot.next) {
+      var draft = slot.draft;
+      var original = original(slot.key);
+      if (original.isEmpty()) {
+        boolean skips = draft.isReset() && draft.seq().orElse(0) > seq + 1;
+        seq = skips ? draft.seq().getAsLong() : seq + 1;
+        if (failure == null && skips && !draft.maySkip()) failure = Refused.MAY_NOT_SKIP;
+        if (failure == null && draft.seq().orElse(seq) != seq) failure = new Outcome.WrongSeq(head);
+        events.add(new Numbered(topic, seq, slot.key, draft.data()));
+        newBytes += draft.sizeBytes();
+        if (slot.key != null && keysInBatch.put(slot.key, seq) == null) newKeys++;
+      }
+      slot.outcome =
+          new Outcome.Stored(new Cursor(epoch, original.orElse(seq)), original.isPresent());
+    }
+    if (failure == null && newKeys > 0 && !limits.keys.admits(topic))
+      failure = Refused.TOO_MANY_KEYS;
+    if (failure == null) {
+      limits.throttle.charge(topic, newBytes);
+      limits.keys.charge(topic, newKeys);
+      if (head == 0) limits.topics.charge(topic, 1);
+      return;
+    }
+    while (events.size() > earlierEvents) keysInBatch.remove(events.removeLast().key());
+    for (var slot = first; slot != null; slot = slot.next) {
+      if (slot.outcome instanceof Outcome.Stored stored && stored.cursor().seq() > head) {
+        slot.outcome = failure;
+      }
+    }
+  }
+
+  private OptionalLong original(@Nullable KeyDigest key) {
+    if (key == null) return OptionalLong.empty();
+    return keysInBatch.get(key) instanceof Long seq ? OptionalLong.of(seq) : index.seqOfKey(key);
+  }
+}

@@ -1,0 +1,318 @@
+package lantern.replication.publish;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static lantern.base.cluster.Invariants.check;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import lantern.base.admission.Door;
+import lantern.base.admission.Draft;
+import lantern.base.admission.InFlight;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.Outcome.Refused;
+import lantern.base.admission.SplitRequest;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.fairness.Shares;
+import lantern.base.log.Lane;
+import lantern.base.log.Room;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Link;
+import lantern.base.peer.WireReader;
+import lantern.replication.consensus.Leaders;
+import lantern.replication.health.Health;
+import lantern.replication.publish.Message.Forward;
+import lantern.replication.publish.Message.Reply;
+import lantern.replication.publish.Message.Status;
+import lantern.replication.publish.Message.Ways;
+import lantern.replication.publish.Parcel.Scope;
+import lantern.replication.wan.Wan;
+import org.jspecify.annotations.Nullable;
+
+/** Moves each parcel one step: to the sequencer here, to its leader, or towards its home. */
+public final class Publishing implements Endpoint {
+  private static final long WRITE_WITHIN_NANOS = MILLISECONDS.toNanos(3000);
+
+  /** After the deadline, for the commit and the way back. Together they stay under 5 s. */
+  private static final long ANSWER_WITHIN_NANOS = MILLISECONDS.toNanos(1500);
+
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(5);
+
+  private static final long AWAIT_ROOM_NANOS = MILLISECONDS.toNanos(1);
+
+  /** Ticks stop while the process does, so after a pause the next commit has this many to come. */
+  private static final int HOME_LOST_TICKS = 4;
+
+  private static final long IN_HAND_MAX_BYTES = 64 << 20;
+
+  private record Due(Link link, Reply reply) {}
+
+  private final Region region;
+  private final Topology topology;
+  private final List<Lane> homeLanes;
+  private final Supplier<Room> room;
+  private final Health health;
+  private final Partners partners;
+  private final Paths paths;
+  private final Router router;
+  private final Sequencers sequencers;
+
+  private final Set<Parcel> inHand = new LinkedHashSet<>();
+  private final Shares<String> inHandBytes = new Shares<>(IN_HAND_MAX_BYTES);
+  private final Map<Link, Hop> hops = new LinkedHashMap<>();
+  private final List<Due> replies = new ArrayList<>();
+  private List<Parcel> held = new ArrayList<>();
+
+  /** The sender's own door cannot tell this region's queue from the distance to it. */
+  private final Door fromAbroad;
+
+  /** The door's clock: the time of the call that is under way. */
+  private long clockNanos;
+
+  private int givenUpTicks;
+  private long tickAtNanos;
+  private long retryAtNanos;
+  private boolean leaving;
+
+  public Publishing(
+      ReplicaId self,
+      Topology topology,
+      List<Lane> homeLanes,
+      Leaders leaders,
+      Wan wan,
+      Health health,
+      Supplier<Room> room,
+      RandomGenerator random,
+      long nowNanos) {
+    this.region = topology.regionOf(self);
+    this.topology = topology;
+    this.homeLanes = homeLanes;
+    this.room = room;
+    this.health = health;
+    this.partners = new Partners(self, topology, wan, this, random, nowNanos);
+    this.paths = partners.paths;
+    this.router = new Router(self, topology, leaders, health, partners, nowNanos);
+    this.sequencers =
+        new Sequencers(
+            homeLanes, leaders, topology.replicas(region).size(), this::takeBack, nowNanos);
+    this.fromAbroad =
+        new Door(
+            (drafts, askedAtNanos, answer) ->
+                accept(
+                    drafts, askedAtNanos + WRITE_WITHIN_NANOS, Scope.ANY_WAY, answer, clockNanos),
+            new InFlight(IN_HAND_MAX_BYTES / 2),
+            region,
+            () -> clockNanos);
+    this.tickAtNanos = nowNanos;
+    this.retryAtNanos = nowNanos;
+  }
+
+  /** Takes a client's request, which arrived at {@code askedAtNanos}. */
+  public void publish(
+      List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer, long nowNanos) {
+    SplitRequest.split(
+        drafts,
+        topic -> topic.lane(topology),
+        answer,
+        (part, partAnswer) ->
+            accept(part, askedAtNanos + WRITE_WITHIN_NANOS, Scope.ANY_WAY, partAnswer, nowNanos));
+  }
+
+  @Override
+  public void receive(Link link, WireReader in, long nowNanos) {
+    clockNanos = nowNanos;
+    switch (Message.decode(in)) {
+      case Status status -> partners.receive(link, status);
+      case Forward forward -> receive(link, forward, nowNanos);
+      case Reply reply -> {
+        if (hops.get(link) instanceof Hop hop) hop.receive(reply);
+      }
+      case Ways ways -> router.detours.receive(link, ways);
+    }
+  }
+
+  private void receive(Link link, Forward forward, long nowNanos) {
+    var drafts = forward.drafts();
+    if (drafts.stream().map(draft -> draft.topic().lane(topology)).distinct().count() != 1) {
+      throw new WireReader.Malformed("a parcel is not of one lane");
+    }
+    var home = drafts.getFirst().topic().home();
+    if (forward.scope() == Scope.OWN_WAY ? !topology.has(home) : !home.equals(region)) {
+      throw new WireReader.Malformed("a parcel has come the wrong way for its home");
+    }
+    long deadlineNanos = Math.min(forward.deadlineNanos(), nowNanos + WRITE_WITHIN_NANOS);
+    Consumer<List<Outcome>> answer =
+        outcomes -> replies.add(new Due(link, new Reply(forward.id(), outcomes)));
+    if (forward.scope() != Scope.ANY_WAY) {
+      accept(drafts, deadlineNanos, forward.scope(), answer, nowNanos);
+    } else {
+      fromAbroad.publish(drafts, deadlineNanos - WRITE_WITHIN_NANOS, nowNanos, answer);
+    }
+  }
+
+  private void accept(
+      List<Draft> drafts,
+      long deadlineNanos,
+      Scope scope,
+      Consumer<List<Outcome>> caller,
+      long nowNanos) {
+    LaneId lane = drafts.getFirst().topic().lane(topology);
+    var parcel =
+        new Parcel(
+            lane,
+            drafts,
+            deadlineNanos,
+            nowNanos,
+            scope,
+            (done, outcomes) -> {
+              if (inHand.remove(done)) inHandBytes.giveBack(done.project, done.sizeBytes);
+              caller.accept(outcomes);
+            });
+    if (inHandBytes.tryTake(parcel.project, parcel.sizeBytes)) {
+      inHand.add(parcel);
+      dispatch(parcel, nowNanos);
+    } else {
+      parcel.refuse(Refused.OVERLOADED);
+    }
+  }
+
+  private void dispatch(Parcel parcel, long nowNanos) {
+    if (nowNanos > parcel.deadlineNanos) {
+      parcel.refuse(Refused.HOME_UNREACHABLE);
+    } else if (router.leads(parcel.lane)) {
+      sequencers.add(parcel);
+    } else if (router.next(parcel.lane, parcel.scope, nowNanos) instanceof Router.Next next) {
+      forward(parcel, next, nowNanos);
+    } else if (parcel.scope != Scope.ANY_WAY || canPublish(parcel.lane.home(), nowNanos)) {
+      takeBack(parcel); // An election or a reroute is worth waiting for.
+    } else {
+      boolean isFull = parcel.lane.home().equals(region) && room.get() == Room.FULL;
+      parcel.refuse(isFull ? Refused.NO_DISK_SPACE : Refused.HOME_UNREACHABLE);
+    }
+  }
+
+  private void forward(Parcel parcel, Router.Next next, long nowNanos) {
+    var tunnel = next.tunnel();
+    if (tunnel != null
+        && tunnel.route().roundTripNanos() > WRITE_WITHIN_NANOS + ANSWER_WITHIN_NANOS) {
+      parcel.refuse(Refused.HOME_UNREACHABLE);
+    } else {
+      hops.computeIfAbsent(next.link(), link -> new Hop(link, tunnel, this::takeBack))
+          .add(parcel, next.scope(), nowNanos);
+    }
+  }
+
+  /** The parcel was certainly not stored, so whoever looks for its way may try again. */
+  private void takeBack(Parcel parcel) {
+    parcel.comeBack();
+    if (parcel.scope != Scope.ANY_WAY) parcel.giveBack();
+    else if (!parcel.isAnswered()) held.add(parcel);
+  }
+
+  @Override
+  public long turn(long nowNanos) {
+    clockNanos = nowNanos;
+    if (nowNanos >= tickAtNanos) tick(nowNanos);
+    if (!held.isEmpty() && nowNanos >= retryAtNanos) {
+      retryAtNanos = nowNanos + RETRY_NANOS;
+      var again = held;
+      held = new ArrayList<>();
+      again.forEach(parcel -> dispatch(parcel, nowNanos));
+    }
+    sequencers.settle();
+    long next = fromAbroad.turn(nowNanos);
+    next = Math.min(next, sequencers.turn(givenUpTicks >= HOME_LOST_TICKS, nowNanos));
+    for (var due : replies) due.link.send(due.reply.encode(), nowNanos);
+    replies.clear();
+    for (var hop : hops.values()) {
+      if (hop.pump(nowNanos)) next = Math.min(next, nowNanos + AWAIT_ROOM_NANOS);
+    }
+    if (!held.isEmpty()) next = Math.min(next, retryAtNanos);
+    return Math.min(Math.min(next, tickAtNanos), partners.pump(nowNanos));
+  }
+
+  private void tick(long nowNanos) {
+    tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
+    homeLanes.forEach(lane -> lane.asOfNanos().ifPresent(paths::sightedOwnHome));
+    givenUpTicks = isHomeSilent(region, nowNanos) ? Math.min(givenUpTicks + 1, HOME_LOST_TICKS) : 0;
+    partners.tick(
+        leaving,
+        health.isSick(),
+        link -> hops.get(link) instanceof Hop hop && hop.isBusy(),
+        nowNanos);
+    router.tick(leaving, nowNanos);
+    hops.forEach((link, hop) -> review(link, hop, nowNanos));
+    hops.keySet().removeIf(Link::isClosed);
+    inHand.stream()
+        .filter(parcel -> nowNanos > parcel.deadlineNanos + ANSWER_WITHIN_NANOS)
+        .toList()
+        .forEach(Parcel::giveUp);
+    held.removeIf(Parcel::isAnswered);
+    check(inHand.isEmpty() == (inHandBytes.used() == 0), "bytes are held only for publishes");
+  }
+
+  /**
+   * No answer is worth waiting for once the link has closed, or it leads to a silent neighbour and
+   * there is another way.
+   */
+  private void review(Link link, Hop hop, long nowNanos) {
+    Function<LaneId, Router.@Nullable Next> way =
+        lane -> router.next(lane, Scope.ANY_WAY, nowNanos);
+    Predicate<LaneId> leadsTo =
+        lane -> way.apply(lane) instanceof Router.Next next && next.link().equals(link);
+    hop.shed(leadsTo, nowNanos);
+    if (link.isClosed()) {
+      hop.giveUp(_ -> true);
+    } else if (topology.regionOf(link.peer()).equals(region)
+        && !health.isHeard(link.peer(), nowNanos)) {
+      hop.giveUp(lane -> router.leads(lane) || (way.apply(lane) != null && !leadsTo.test(lane)));
+    }
+  }
+
+  /** A publish taken now would not be refused only because the replica has just started. */
+  public boolean hasLookedAround(long nowNanos) {
+    return paths.hasLookedAround(nowNanos);
+  }
+
+  /** This replica has not seen the home commit for so long that it counts as lost here. */
+  public boolean isHomeSilent(Region home, long nowNanos) {
+    return paths.isGivenUp(home, nowNanos);
+  }
+
+  /** This replica or a neighbour has lately seen the home commit. */
+  public boolean canPublish(Region home, long nowNanos) {
+    return !isHomeSilent(home, nowNanos) || router.isDetoured(home, nowNanos);
+  }
+
+  /** The homes that some publishes reach through a neighbour, for want of another way. */
+  public List<Region> detouredHomes(long nowNanos) {
+    return topology.regions().stream().filter(home -> router.isDetoured(home, nowNanos)).toList();
+  }
+
+  /** A leader that this replica does not reach, and a neighbour does. */
+  public Optional<ReplicaId> leaderOutOfReach(LaneId homeLane, long nowNanos) {
+    return Optional.ofNullable(router.detours.to(homeLane, nowNanos)).map(Detours.Detour::next);
+  }
+
+  public void drain() {
+    leaving = true;
+  }
+
+  /** Stopping now would leave no publish without its answer. */
+  public boolean isDrained() {
+    return inHand.isEmpty() && !fromAbroad.hasWaiting() && !partners.isInUse();
+  }
+}

@@ -1,0 +1,199 @@
+package lantern.replication.publish;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static lantern.base.cluster.Invariants.check;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.Outcome.Refused;
+import lantern.base.fairness.FairQueue;
+import lantern.base.fairness.FairQueue.Place;
+import lantern.base.log.Entry;
+import lantern.base.log.Lane;
+import lantern.base.log.LaneIndex.Prepared;
+import lantern.base.log.Room;
+import lantern.replication.consensus.Appender;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the parcels that wait at a lane's leader into batches, and answers them on commit. Projects
+ * take turns, so a flood from one delays another by a batch or two.
+ */
+final class Sequencer {
+  /** A batch ends with the parcel that takes it past this. */
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /** Or one project's part past this for each worker: a few milliseconds of their time. */
+  private static final int PROJECT_BYTES_PER_WORKER = 256 << 10;
+
+  private static final int BACKLOG_BYTES = 6 << 20;
+
+  /** A parcel this near its deadline is refused, lest it pass while its batch is being prepared. */
+  private static final long PREPARE_NANOS = MILLISECONDS.toNanos(100);
+
+  private record Preparing(List<Place<String, Parcel>> places, Prepared<Numbering.Batch> batch) {}
+
+  private record Written(List<Parcel> parcels, List<List<Outcome>> outcomes, Entry entry) {}
+
+  private final Lane lane;
+  private final Consumer<Parcel> notStored;
+  private final int projectBatchBytes;
+  private final FairQueue<String, Parcel> waiting = new FairQueue<>();
+  private final Backlog backlog = new Backlog();
+
+  /** Used by the worker, so only between batches here. */
+  private final Numbering.Limits limits;
+
+  /** No later than the deadline of any parcel that has not been written. */
+  private long firstDeadlineNanos = Long.MAX_VALUE;
+
+  /** A project that has the lane to itself delays nobody, and may fill whole batches. */
+  private long sharedUntilNanos = Long.MIN_VALUE;
+
+  private String lastProject = "";
+  private @Nullable Preparing preparing;
+  private @Nullable Written written;
+
+  /**
+   * @param notStored takes back a parcel that this replica will certainly never store
+   */
+  Sequencer(Lane lane, Consumer<Parcel> notStored, long nowNanos) {
+    this.lane = lane;
+    this.notStored = notStored;
+    this.projectBatchBytes =
+        Math.min(BATCH_BYTES, PROJECT_BYTES_PER_WORKER * lane.index().workers());
+    this.limits =
+        new Numbering.Limits(
+            new TopicThrottle(),
+            new Rations(lane.index()::keys, nowNanos),
+            new Rations(lane.index()::topics, nowNanos));
+  }
+
+  void add(Parcel parcel) {
+    if (waiting.isEmpty()) backlog.clear();
+    if (!parcel.project.equals(lastProject)) sharedUntilNanos = parcel.deadlineNanos;
+    lastProject = parcel.project;
+    waiting.add(parcel.project, parcel, parcel.sizeBytes);
+    firstDeadlineNanos = Math.min(firstDeadlineNanos, parcel.deadlineNanos);
+  }
+
+  boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  boolean hasFullBatch() {
+    return waiting.size() >= projectBatchBytes;
+  }
+
+  boolean isPreparing() {
+    return preparing != null;
+  }
+
+  /** The next batch waits only for the index, which will wake the core. */
+  boolean isBeingApplied() {
+    return lane.index().isApplying();
+  }
+
+  /**
+   * Whoever leads by now, the entry that committed in the batch's place tells its fate. The answers
+   * wait until it is applied, so that a publisher can read here what it has written.
+   */
+  void settle() {
+    if (written == null || lane.index().appliedThrough() < written.entry.position()) return;
+    var batch = written;
+    var committed = lane.log().recent(batch.entry.position());
+    written = null;
+    if (committed.isEmpty()) {
+      batch.parcels.forEach(Parcel::giveUp);
+    } else if (committed.get().chain() != batch.entry.chain()) {
+      batch.parcels.forEach(notStored);
+    } else {
+      for (int i = 0; i < batch.parcels.size(); i++)
+        batch.parcels.get(i).answer(batch.outcomes.get(i));
+    }
+  }
+
+  /** This replica no longer leads. */
+  void giveBack() {
+    abandonBatch();
+    if (hasWaiting()) waiting.takeIf(_ -> true).forEach(notStored);
+  }
+
+  /**
+   * Refuses what has waited too long, or cannot be written.
+   *
+   * @param isHomeLost nothing commits, though this replica may still hear a majority
+   */
+  void shed(Appender appender, boolean isHomeLost, long nowNanos) {
+    if (!hasWaiting() && !isPreparing()) return;
+    boolean isFull = appender.room() == Room.FULL;
+    boolean isStuck = isHomeLost || (isFull && !lane.log().canAppend());
+    if (!isStuck && nowNanos <= firstDeadlineNanos) return;
+    Predicate<Parcel> isLate = parcel -> nowNanos + PREPARE_NANOS > parcel.deadlineNanos;
+    var beingPrepared = preparing == null ? List.<Parcel>of() : parcelsIn(preparing.places);
+    if (isStuck || beingPrepared.stream().anyMatch(isLate)) abandonBatch();
+    firstDeadlineNanos = nowNanos + PREPARE_NANOS;
+    var why = isHomeLost ? Refused.HOME_UNREACHABLE : Refused.OVERLOADED;
+    for (var parcel : waiting.takeIf(isLate.or(_ -> isStuck))) {
+      parcel.refuse(isFull ? Refused.NO_DISK_SPACE : why);
+    }
+  }
+
+  /** Call it when the appender is ready, and nothing is being prepared. */
+  void prepare(Appender appender, long nowNanos) {
+    check(preparing == null, "a lane's worker has one batch at a time");
+    var backlogged =
+        waiting.size() > BACKLOG_BYTES ? waiting.partiesWithOver(BATCH_BYTES) : Set.<String>of();
+    limits.throttle().update(appender.room(), backlogged, nowNanos);
+    limits.keys().update(nowNanos);
+    limits.topics().update(nowNanos);
+    var places =
+        waiting.take(BATCH_BYTES, nowNanos < sharedUntilNanos ? projectBatchBytes : BATCH_BYTES);
+    if (backlog.needsSweep(waiting.isEmpty(), nowNanos)) {
+      waiting
+          .takeIf(it -> Backlog.isOverdue(it, nowNanos))
+          .forEach(it -> it.refuse(Refused.OVERLOADED));
+    }
+    var parcels = places.stream().map(place -> place.item().drafts).toList();
+    var index = lane.index();
+    var epoch = lane.committed().epoch();
+    preparing =
+        new Preparing(
+            places, index.prepare(() -> Numbering.batchOf(parcels, index, epoch, limits)));
+  }
+
+  /** Call it after {@link #shed}, so that no parcel is written after its deadline. */
+  void writeIfPrepared(Appender appender, long nowNanos) {
+    if (preparing == null || !preparing.batch.isDone() || !appender.isReady()) return;
+    var parcels = parcelsIn(preparing.places);
+    var batch = preparing.batch.result().orElse(null);
+    if (batch == null) abandonBatch();
+    preparing = null;
+    if (batch == null || parcels.isEmpty()) return;
+    if (written != null) {
+      // The lane was replaced under it, so its position will never tell.
+      written.parcels.forEach(Parcel::giveUp);
+    }
+    check(batch.outcomes().size() == parcels.size(), "a batch answers each of its parcels");
+    for (var parcel : parcels) {
+      check(nowNanos <= parcel.deadlineNanos, "no publish is written after its deadline");
+      parcel.leave();
+    }
+    var entry = appender.write(batch.eventCount(), batch.body(), nowNanos);
+    written = new Written(parcels, batch.outcomes(), entry);
+  }
+
+  /** Its parcels wait again, but no other batch starts until the worker has finished with it. */
+  private void abandonBatch() {
+    if (preparing == null) return;
+    preparing.places.forEach(waiting::putBack);
+    preparing = preparing.batch.isDone() ? null : new Preparing(List.of(), preparing.batch);
+  }
+
+  private static List<Parcel> parcelsIn(List<Place<String, Parcel>> places) {
+    return places.stream().map(Place::item).toList();
+  }
+}

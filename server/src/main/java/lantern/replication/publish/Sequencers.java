@@ -1,0 +1,79 @@
+package lantern.replication.publish;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.function.Consumer;
+import lantern.base.log.Lane;
+import lantern.replication.consensus.Leaders;
+
+/** Has the lanes that this replica leads write together, to share packets and an fsync. */
+final class Sequencers {
+  private static final long IN_SIGHT_NANOS = MILLISECONDS.toNanos(3);
+
+  private final List<Sequencer> sequencers;
+  private final Leaders leaders;
+  private final Cadence cadence;
+  private int newEvents;
+
+  /**
+   * @param notStored takes back a parcel that this replica will certainly never store
+   */
+  Sequencers(
+      List<Lane> homeLanes,
+      Leaders leaders,
+      int replicas,
+      Consumer<Parcel> notStored,
+      long nowNanos) {
+    this.sequencers =
+        homeLanes.stream().map(lane -> new Sequencer(lane, notStored, nowNanos)).toList();
+    this.leaders = leaders;
+    this.cadence = new Cadence(replicas, nowNanos);
+  }
+
+  void add(Parcel parcel) {
+    sequencers.get(parcel.lane.number()).add(parcel);
+    newEvents += parcel.drafts.size();
+  }
+
+  /** Answers what has committed. Call it before each turn. */
+  void settle() {
+    sequencers.forEach(Sequencer::settle);
+  }
+
+  /** Writes what is due, and returns the latest time for the next turn. */
+  long turn(boolean isHomeLost, long nowNanos) {
+    cadence.noteArrivals(newEvents);
+    newEvents = 0;
+    boolean due = nowNanos >= cadence.dueAtNanos();
+    // Followers show an event once they hear of its commit, so that waits only for a batch in
+    // sight.
+    boolean soon = cadence.dueAtNanos() - nowNanos <= IN_SIGHT_NANOS;
+    boolean batchWaits = false;
+    for (int lane = 0; lane < sequencers.size(); lane++) {
+      var sequencer = sequencers.get(lane);
+      var appender = leaders.appender(lane).orElse(null);
+      if (appender == null) {
+        sequencer.giveBack();
+        continue;
+      }
+      sequencer.shed(appender, isHomeLost, nowNanos);
+      sequencer.writeIfPrepared(appender, nowNanos);
+      if (sequencer.isPreparing()) {
+        appender.expectBatch();
+      } else if (sequencer.hasWaiting() && appender.isReady()) {
+        if (due || sequencer.hasFullBatch()) {
+          sequencer.prepare(appender, nowNanos);
+          appender.expectBatch();
+          cadence.noteBatch(nowNanos);
+        } else {
+          if (soon) appender.expectBatch();
+          batchWaits = true;
+        }
+      } else if (soon && sequencer.hasWaiting() && sequencer.isBeingApplied()) {
+        appender.expectBatch();
+      }
+    }
+    return batchWaits ? cadence.dueAtNanos() : Long.MAX_VALUE;
+  }
+}

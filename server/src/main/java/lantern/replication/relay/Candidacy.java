@@ -1,0 +1,116 @@
+package lantern.replication.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import lantern.base.log.Room;
+import lantern.replication.health.Stall;
+import lantern.replication.relay.LaneStatus.Fitness;
+
+/**
+ * How good a puller of one lane this replica would make. One that finds no source lets its
+ * neighbours try: the fault may be its own, and surely is if one of them still has a source.
+ */
+final class Candidacy {
+  /** Whether this replica could feed its region now. */
+  enum Reach {
+    /** It is neither the puller nor the standby, so it is not in touch with other regions. */
+    NOT_LOOKING,
+    SEARCHING,
+    FOUND,
+    /** It had a source, and is searching again. */
+    LOST;
+
+    Reach next(boolean isLooking, boolean hasSource) {
+      if (hasSource) return FOUND;
+      if (!isLooking) return NOT_LOOKING;
+      return this == FOUND || this == LOST ? LOST : SEARCHING;
+    }
+  }
+
+  private static final long UNWRITABLE_NANOS = SECONDS.toNanos(1);
+  private static final long STRANDED_NANOS = SECONDS.toNanos(3);
+
+  /** Time for a neighbour that has lost the same links to say so. */
+  private static final long STRANDED_ALONE_NANOS = MILLISECONDS.toNanos(150);
+
+  private static final long STAND_ASIDE_NANOS = SECONDS.toNanos(10);
+
+  private final Neighbourhood neighbourhood;
+  private final LocalLane localLane;
+  private final Copier copier;
+  private final Streak unwritable = new Streak();
+  private final Streak stranded = new Streak();
+  private final Streak strandedAlone = new Streak();
+
+  private Reach reach = Reach.NOT_LOOKING;
+  private Fitness fitness = Fitness.BEHIND;
+  private long standAsideUntilNanos;
+  private boolean isLeaving;
+
+  Candidacy(Neighbourhood neighbourhood, LocalLane localLane, Copier copier, long nowNanos) {
+    this.neighbourhood = neighbourhood;
+    this.localLane = localLane;
+    this.copier = copier;
+    this.standAsideUntilNanos = nowNanos;
+  }
+
+  Fitness fitness() {
+    return fitness;
+  }
+
+  boolean hasSource() {
+    return reach == Reach.FOUND;
+  }
+
+  void leave() {
+    isLeaving = true;
+  }
+
+  /** A disk that is only slow still stores something now and then. */
+  void noteStored() {
+    unwritable.reset();
+  }
+
+  /** Its disk is full, or has taken nothing of the lane for a while. */
+  boolean cannotStore(long nowNanos) {
+    return isDiskFull() || cannotWrite(nowNanos);
+  }
+
+  /** Nothing more can be stored here until someone makes room. */
+  boolean isOutOfRoom(long nowNanos) {
+    return isDiskFull() && cannotWrite(nowNanos);
+  }
+
+  /**
+   * @param isLooking it is in touch with other regions about this lane
+   */
+  void review(boolean isLooking, boolean hasSource, Peers peers, long nowNanos) {
+    reach = reach.next(isLooking, hasSource);
+    unwritable.note(!localLane.lane().log().canAppend(), nowNanos);
+    stranded.note(reach == Reach.SEARCHING || reach == Reach.LOST, nowNanos);
+    strandedAlone.note(reach == Reach.LOST && peers.any(it -> it.status().hasSource()), nowNanos);
+    if (hasSource) standAsideUntilNanos = nowNanos;
+    if (stranded.hasLasted(STRANDED_NANOS, nowNanos)
+        || strandedAlone.hasLasted(STRANDED_ALONE_NANOS, nowNanos)) {
+      standAsideUntilNanos = nowNanos + STAND_ASIDE_NANOS;
+    }
+    fitness = assess(nowNanos);
+  }
+
+  private Fitness assess(long nowNanos) {
+    if (isLeaving) return Fitness.LEAVING;
+    if (!copier.isLevel() || cannotWrite(nowNanos)) return Fitness.BEHIND;
+    boolean isUnfed = localLane.isHome() ? !hasSource() : nowNanos < standAsideUntilNanos;
+    if (isUnfed || isDiskFull()) return Fitness.UNFED;
+    return neighbourhood.health().sickness() == Stall.NONE ? Fitness.FIT : Fitness.SICK;
+  }
+
+  private boolean cannotWrite(long nowNanos) {
+    return unwritable.hasLasted(UNWRITABLE_NANOS, nowNanos);
+  }
+
+  private boolean isDiskFull() {
+    return neighbourhood.ownRoom() == Room.FULL;
+  }
+}

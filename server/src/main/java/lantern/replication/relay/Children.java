@@ -1,0 +1,151 @@
+package lantern.replication.relay;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.base.cluster.ReplicaId;
+import lantern.replication.relay.WanMessage.Advert;
+import lantern.replication.relay.WanMessage.Head;
+import lantern.replication.relay.WanMessage.Order;
+import lantern.replication.relay.WanMessage.Upstream;
+import lantern.replication.wan.WanLink;
+
+/** The pullers of other regions that are in touch with this replica about one lane. */
+final class Children {
+  /** What the lane's relay knows. */
+  interface Host {
+    /** Only a region's puller serves other regions, and only the side of each that is to be fed. */
+    boolean serves(ReplicaId puller, long nowNanos);
+
+    Advert advert(boolean serves, Head head, long rate, long nowNanos);
+  }
+
+  private final Context context;
+  private final LocalLane localLane;
+  private final Host host;
+  private final WanCodec codec;
+  private final LaneRate rate;
+  private final Map<ReplicaId, Child> children = new LinkedHashMap<>();
+  private final Streak woken = new Streak();
+  private long wokeAtNanos = Long.MIN_VALUE / 2;
+  private long tendedAtNanos;
+  private boolean hasNews;
+
+  Children(Context context, LocalLane localLane, Host host) {
+    this.context = context;
+    this.localLane = localLane;
+    this.host = host;
+    this.codec = new WanCodec(localLane.id());
+    this.rate = new LaneRate(localLane);
+  }
+
+  boolean isEmpty() {
+    return children.isEmpty();
+  }
+
+  LaneRate rate() {
+    rate.update();
+    return rate;
+  }
+
+  boolean isAnyActive(long nowNanos) {
+    for (var child : children.values()) if (child.isActive(nowNanos)) return true;
+    return false;
+  }
+
+  /** Those whose subscriptions have been accepted. */
+  List<ReplicaId> accepted() {
+    return children.values().stream()
+        .filter(Child::isAccepted)
+        .map(it -> it.link().peer())
+        .toList();
+  }
+
+  /** Brings the next adverts forward. */
+  void announce() {
+    hasNews = true;
+  }
+
+  void receive(WanLink link, Upstream message, long nowNanos) {
+    var child = children.get(link.peer());
+    if (child == null) {
+      rate.update();
+      child = new Child(link, localLane, rate, context, nowNanos);
+      children.put(link.peer(), child);
+      advertise(child, nowNanos);
+    }
+    boolean wasSubscribed = child.isSubscribed();
+    child.receive(message, nowNanos);
+    if (!maySendTo(child, nowNanos)) child.refuse();
+    if (message instanceof Order && !wasSubscribed && child.isSubscribed()) replaceOthers(child);
+    if (!(message instanceof WanMessage.Report)) context.scheduler().add(child);
+  }
+
+  /** Call it when the lane has grown. */
+  void stir(long nowNanos) {
+    for (var child : children.values())
+      if (child.isActive(nowNanos)) context.scheduler().add(child);
+  }
+
+  /** A subscription ends with either puller, or the tree could close a loop. */
+  void tend(long nowNanos) {
+    boolean isPollDue = hasNews || Beats.isPollDue(tendedAtNanos, nowNanos);
+    boolean wasPaused = nowNanos - tendedAtNanos > Beats.POLL_NANOS;
+    tendedAtNanos = nowNanos;
+    hasNews = false;
+    notePause(nowNanos);
+    if (children.isEmpty()) return;
+    rate.update();
+    for (var each = children.values().iterator(); each.hasNext(); ) {
+      var child = each.next();
+      if (!maySendTo(child, nowNanos)) child.refuse();
+      if (wasPaused) child.wake(nowNanos);
+      child.tend(nowNanos);
+      long silenceNanos = child.silenceNanos(nowNanos);
+      if (silenceNanos > Beats.FORGET_NANOS + child.link().roundTripNanos()) each.remove();
+      if (silenceNanos > Beats.LEASE_NANOS + Beats.POLL_NANOS) continue;
+      if (isPollDue || !isHeard(child, nowNanos)) advertise(child, nowNanos);
+      else if (child.isOwedHead()) codec.send(child.link(), child.head(), nowNanos);
+    }
+  }
+
+  /**
+   * After a long pause the puller may have written this replica off, and asked another. So may it
+   * just after any order that it sent before it could hear that the pause was over.
+   */
+  private boolean maySendTo(Child child, long nowNanos) {
+    notePause(nowNanos);
+    long unawareNanos = child.link().roundTripNanos() - Beats.FAST_NANOS / 5;
+    return !hasJustWoken(nowNanos)
+        && nowNanos >= wokeAtNanos + unawareNanos
+        && host.serves(child.link().peer(), nowNanos);
+  }
+
+  private void notePause(long nowNanos) {
+    if (woken.note(hasJustWoken(nowNanos), nowNanos).holds()) wokeAtNanos = woken.sinceNanos();
+  }
+
+  private boolean hasJustWoken(long nowNanos) {
+    long overrunNanos = context.neighbourhood().health().overrunNanos(nowNanos);
+    return overrunNanos >= Beats.PAUSE_NANOS - Beats.FAST_NANOS / 2;
+  }
+
+  /** One that is not heard must not wait for this replica, although it hears it. */
+  private void advertise(Child child, long nowNanos) {
+    boolean serves = isHeard(child, nowNanos) && host.serves(child.link().peer(), nowNanos);
+    codec.send(
+        child.link(), host.advert(serves, child.head(), rate.bytesPerSecond(), nowNanos), nowNanos);
+  }
+
+  private static boolean isHeard(Child child, long nowNanos) {
+    return child.silenceNanos(nowNanos) < Beats.LEASE_NANOS - Relay.TEND_NANOS;
+  }
+
+  /** A region has one puller, so the newest to subscribe has taken over. */
+  private void replaceOthers(Child newest) {
+    for (var other : children.values()) {
+      boolean isRival = other.link().region().equals(newest.link().region());
+      if (isRival && !other.equals(newest)) other.endSubscription();
+    }
+  }
+}

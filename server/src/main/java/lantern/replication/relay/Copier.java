@@ -1,0 +1,184 @@
+package lantern.replication.relay;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.peer.Link;
+import lantern.base.topic.Epoch;
+import lantern.replication.relay.Message.Flow;
+import org.jspecify.annotations.Nullable;
+
+/** Pulls a lane from a neighbour, and knows whether this replica is level with them. */
+final class Copier {
+  private static final long WINDOW_BYTES = 1 << 20;
+  private static final long STALL_NANOS = SECONDS.toNanos(3);
+  private static final long SHUN_NANOS = SECONDS.toNanos(10);
+  private static final long LEVEL_WITHIN_NANOS = SECONDS.toNanos(2);
+  private static final long LEVEL_WITHIN_ENTRIES = 1000;
+
+  private final LocalLane localLane;
+  private final RelayCounters tally = new RelayCounters();
+  private final Streak owed = new Streak();
+
+  /** Neighbours that said they were ahead and sent nothing, such as those of another history. */
+  private final Map<ReplicaId, Long> shunnedUntilNanos = new HashMap<>();
+
+  private @Nullable Inlet inlet;
+  private @Nullable Epoch homeEpoch;
+
+  // A lane under load is never quite level, so it chases what the neighbours had a moment ago.
+  private long targetPosition = Long.MAX_VALUE;
+  private long targetAtNanos;
+  private long reachedPosition;
+  private long reachedAsOfNanos;
+  private boolean level;
+
+  Copier(LocalLane localLane, long nowNanos) {
+    this.localLane = localLane;
+    this.targetAtNanos = nowNanos;
+    this.reachedAsOfNanos = nowNanos - LEVEL_WITHIN_NANOS;
+  }
+
+  /**
+   * A longer copy of a lost history must neither be copied nor make this one look behind. Its own
+   * epoch would not tell, since a new history may begin with entries of the old.
+   *
+   * @param epoch the one that the home is writing, if this replica hears of it first-hand
+   */
+  void heed(@Nullable Epoch epoch) {
+    homeEpoch = epoch;
+  }
+
+  /** A puller that hands over may be the only one with its last entries, however slow it was. */
+  void stopShunning(ReplicaId neighbour) {
+    shunnedUntilNanos.remove(neighbour);
+  }
+
+  boolean isLevel() {
+    return level;
+  }
+
+  /** Level, and subscribers can see it. */
+  boolean isCaughtUp() {
+    var index = localLane.lane().index();
+    return level && index.isWhole() && index.appliedThrough() >= reachedPosition;
+  }
+
+  /** The neighbour that a puller collects from. */
+  @Nullable Peer aheadInEpoch(Peers peers) {
+    var own = localLane.mark();
+    return pick(
+        peers,
+        peer ->
+            hasMore(peer)
+                && (own.position() == 0 || own.epoch().equals(peer.status().mark().epoch())));
+  }
+
+  /** The neighbour to catch up from, and then to stay with. */
+  @Nullable Peer aheadOrPresent(Peers peers) {
+    var ahead = pick(peers, this::hasMore);
+    return ahead != null ? ahead : present(peers);
+  }
+
+  /**
+   * The neighbour through which the puller's entries should come. A shunned puller is left only for
+   * a neighbour that does better, since it may be the only one with anything to send.
+   */
+  @Nullable Peer upstream(Peers peers, long nowNanos) {
+    var puller = peers.puller();
+    var source = puller == null ? peers.bridge() : puller;
+    if (source != null && !isShunned(source)) return source;
+    var other = aheadOrPresent(peers);
+    boolean doesBetter =
+        other != null && (hasMore(other) || (inlet != null && isFlowing(inlet, nowNanos)));
+    return source == null || doesBetter ? other : source;
+  }
+
+  /** Copies within a region are cheap, so a change of source needs no fence. */
+  void follow(@Nullable Peer source, long nowNanos) {
+    if (inlet != null
+        && (source == null || inlet.isOver() || !inlet.link().equals(source.link()))) {
+      stop(nowNanos);
+    }
+    if (source == null) return;
+    if (inlet == null) inlet = new Inlet(source.link(), localLane, tally, WINDOW_BYTES, nowNanos);
+    inlet.store(nowNanos);
+    inlet.grant(WINDOW_BYTES, nowNanos);
+    if (owed.note(hasMore(source) && !willServeLater(source), nowNanos)
+            .hasLasted(STALL_NANOS, nowNanos)
+        && inlet.stalledNanos(nowNanos) > STALL_NANOS) {
+      shunnedUntilNanos.put(source.id(), nowNanos + SHUN_NANOS);
+    } else if (isFlowing(inlet, nowNanos)) {
+      shunnedUntilNanos.remove(source.id());
+    }
+  }
+
+  /** Whoever gave up on it would count as level, and take over a lane that it cannot go on with. */
+  private boolean willServeLater(Peer peer) {
+    return !localLane.isHome()
+        && peer.isPuller()
+        && peer.status().isRefilling()
+        && peer.status().hasSource();
+  }
+
+  private static boolean isFlowing(Inlet inlet, long nowNanos) {
+    return inlet.takenBytes() > 0 && inlet.stalledNanos(nowNanos) < Beats.LEASE_NANOS;
+  }
+
+  void stop(long nowNanos) {
+    if (inlet != null) inlet.abandon(nowNanos);
+    inlet = null;
+    owed.reset();
+  }
+
+  void receive(Link link, Flow flow, long nowNanos) {
+    if (inlet == null || !inlet.owns(link, flow)) return;
+    inlet.receive(flow, nowNanos);
+    inlet.grant(WINDOW_BYTES, nowNanos);
+  }
+
+  void measure(Peers peers, long nowNanos) {
+    shunnedUntilNanos.values().removeIf(untilNanos -> nowNanos > untilNanos);
+    long position = localLane.position();
+    long furthest = position;
+    for (var peer : peers.all()) {
+      if (hasMore(peer)) furthest = Math.max(furthest, peer.status().mark().position());
+    }
+    targetPosition = Math.min(targetPosition, furthest);
+    if (position >= targetPosition) {
+      reachedPosition = targetPosition;
+      reachedAsOfNanos = position == furthest ? nowNanos : targetAtNanos;
+      targetPosition = furthest;
+      targetAtNanos = nowNanos;
+    }
+    level =
+        nowNanos - reachedAsOfNanos < LEVEL_WITHIN_NANOS
+            && furthest - position < LEVEL_WITHIN_ENTRIES;
+  }
+
+  /** The present source if it will do, or else one that is not busy being the puller. */
+  private @Nullable Peer pick(Peers peers, Predicate<Peer> among) {
+    var present = present(peers);
+    if (present != null && among.test(present)) return present;
+    var idle = peers.best(among.and(peer -> !peer.isPuller()));
+    return idle != null ? idle : peers.best(among);
+  }
+
+  private @Nullable Peer present(Peers peers) {
+    var present = inlet == null ? null : peers.get(inlet.link().peer());
+    return present == null || isShunned(present) ? null : present;
+  }
+
+  private boolean hasMore(Peer peer) {
+    var mark = peer.status().mark();
+    boolean isLost = homeEpoch != null && !homeEpoch.equals(mark.epoch());
+    return localLane.isBehind(mark) && !isLost && !isShunned(peer);
+  }
+
+  private boolean isShunned(Peer peer) {
+    return shunnedUntilNanos.containsKey(peer.id());
+  }
+}

@@ -1,0 +1,135 @@
+package lantern.replication.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.LaneLog;
+import lantern.base.peer.Link;
+import lantern.base.peer.Service;
+import lantern.base.topic.Epoch;
+import lantern.replication.relay.Message.Fetch;
+import lantern.replication.relay.Message.Fetched;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches a lane's damaged entries again: from a neighbour, or failing all, another region. */
+final class DamageRepair {
+  private static final int FETCH_BYTES = 1 << 20;
+  private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(100);
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(2);
+
+  private record Asked(Link link, Fetch fetch, long untilNanos) {}
+
+  private final Context context;
+  private final LocalLane localLane;
+  private final LaneLog log;
+  private final Donors donors;
+
+  /** The latest request of each peer, if its entries are still on their way from the disk. */
+  private final Map<ReplicaId, Asked> loading = new LinkedHashMap<>();
+
+  private @Nullable Link link;
+
+  /** Ours when the link was made. Answers on it are good only for that history. */
+  private Epoch epoch;
+
+  private boolean hasAnswered;
+  private long wantedPosition;
+  private long askAtNanos;
+  private long giveUpAtNanos;
+
+  DamageRepair(Context context, LocalLane localLane) {
+    this.context = context;
+    this.localLane = localLane;
+    this.epoch = localLane.mark().epoch();
+    this.log = localLane.lane().log();
+    this.donors = new Donors(context, localLane.id());
+  }
+
+  /**
+   * Answers now, or on the turn that the entries have been loaded. An answer with no entries names
+   * the last position that is trimmed here, or 0 if this replica cannot help for another reason.
+   */
+  void answer(Link from, Fetch fetch, long nowNanos) {
+    var asked = new Asked(from, fetch, nowNanos + PATIENCE_NANOS);
+    if (tryToAnswer(asked, nowNanos)) loading.remove(from.peer());
+    else loading.put(from.peer(), asked);
+  }
+
+  private boolean tryToAnswer(Asked asked, long nowNanos) {
+    long position = asked.fetch.position();
+    // Old entries show nothing of whose history they are, since a new epoch may keep them.
+    boolean canHelp =
+        position >= 1
+            && position <= localLane.position()
+            && asked.fetch.newest().epoch().equals(localLane.mark().epoch());
+    var answer =
+        !canHelp
+            ? new Fetched(localLane.id(), 0, List.of())
+            : switch (log.read(position, FETCH_BYTES)) {
+              case LaneLog.Read.Entries(var entries) ->
+                  new Fetched(localLane.id(), position, entries);
+              case LaneLog.Read.Trimmed _ ->
+                  new Fetched(localLane.id(), log.firstPosition() - 1, List.of());
+              case LaneLog.Read.Pending _ -> null;
+            };
+    if (answer != null) answer.sendOn(asked.link, nowNanos);
+    return answer != null;
+  }
+
+  void receive(Link from, Fetched fetched) {
+    var damaged = log.damagedPosition();
+    if (!from.equals(link) || damaged.isEmpty()) return;
+    if (!fetched.entries().isEmpty()) {
+      if (fetched.position() != damaged.getAsLong()) return;
+      localLane.lane().repair(epoch, fetched.entries());
+      hasAnswered = true;
+      return;
+    }
+    if (isOurs() && localLane.lane().doWithout(fetched.position())) localLane.timeline().clear();
+    if (log.damagedPosition().equals(damaged)) from.close();
+  }
+
+  /** Now and then: looks for damage, and dials the next donor if there is any. */
+  void tend(long nowNanos) {
+    boolean isDamaged = log.damagedPosition().isPresent();
+    // Damage is found a stretch at a time, so a donor that has helped is kept for the next.
+    if (link != null && (nowNanos > giveUpAtNanos || link.isClosed() || !isOurs())) {
+      link.close();
+      link = null;
+    }
+    if (link != null || !isDamaged) return;
+    var donor = donors.next();
+    if (donor.isEmpty()) return;
+    link = context.network().dial(donor.get(), Service.RELAY);
+    hasAnswered = false;
+    epoch = localLane.mark().epoch();
+    wantedPosition = 0;
+    giveUpAtNanos = nowNanos + PATIENCE_NANOS;
+  }
+
+  /** On every turn, so that a repair keeps pace with the disks at both ends. */
+  void turn(long nowNanos) {
+    if (!loading.isEmpty()) {
+      loading
+          .values()
+          .removeIf(it -> !it.link.isUp() || nowNanos > it.untilNanos || tryToAnswer(it, nowNanos));
+    }
+    if (link == null || !link.isUp()) return;
+    long position = log.damagedPosition().orElse(0);
+    boolean isNew = position != wantedPosition;
+    wantedPosition = position;
+    if (isNew && hasAnswered) donors.helped(link.peer());
+    if (position == 0 || (!isNew && nowNanos < askAtNanos)) return;
+    if (isNew) giveUpAtNanos = nowNanos + PATIENCE_NANOS;
+    askAtNanos = nowNanos + ASK_AGAIN_NANOS + link.roundTripNanos();
+    new Fetch(localLane.id(), localLane.mark(), position).sendOn(link, nowNanos);
+  }
+
+  private boolean isOurs() {
+    return epoch.equals(localLane.mark().epoch());
+  }
+}

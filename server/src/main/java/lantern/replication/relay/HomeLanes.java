@@ -1,0 +1,28 @@
+package lantern.replication.relay;
+
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.log.LogId;
+import lantern.base.log.RegionRoom;
+
+/** What the relay asks of, and tells, the part of the replica that writes its own home's lanes. */
+public interface HomeLanes {
+  /** No leader feeds this home lane here, so its committed entries should come from a neighbour. */
+  boolean wantsCatchUp(LaneId lane);
+
+  /** This replica is the lane's leader. */
+  boolean leads(LaneId lane);
+
+  /** Another region holds a mark that is not in this lane. If that is so, the epoch changes. */
+  void dispute(LaneId lane, LogId theirs, long nowNanos);
+
+  /**
+   * News of another region, by any path. Each home replica needs it about twice a second.
+   *
+   * @param shown how far the region shows the lane. Only the epoch and the position count.
+   */
+  void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos);
+
+  /** The state of the disks of all this region's replicas, whether or not they vote. */
+  void noteOwnRoom(RegionRoom room);
+}

@@ -1,0 +1,303 @@
+package lantern.replication.relay;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Lane;
+import lantern.base.log.LogId;
+import lantern.base.peer.Link;
+import lantern.base.topic.Epoch;
+import lantern.replication.plan.Feed;
+import lantern.replication.relay.LaneStatus.Claim;
+import lantern.replication.relay.LaneStatus.Fitness;
+import lantern.replication.relay.Message.Credit;
+import lantern.replication.relay.Message.Fetch;
+import lantern.replication.relay.Message.Fetched;
+import lantern.replication.relay.Message.Flow;
+import lantern.replication.relay.Message.Held;
+import lantern.replication.relay.Message.Pull;
+import lantern.replication.relay.Message.Stop;
+import lantern.replication.relay.WanMessage.Advert;
+import lantern.replication.relay.WanMessage.Downstream;
+import lantern.replication.relay.WanMessage.Head;
+import lantern.replication.relay.WanMessage.Path;
+import lantern.replication.relay.WanMessage.Report;
+import lantern.replication.relay.WanMessage.Upstream;
+import lantern.replication.wan.WanLink;
+import org.jspecify.annotations.Nullable;
+
+/** One lane on this replica: where its entries come from, and who is served. */
+final class LaneRelay implements Children.Host {
+  private final Context context;
+  private final LocalLane localLane;
+  private final Bulletins bulletins = new Bulletins();
+  private final Copier copier;
+  private final Candidacy candidacy;
+  private final Succession succession;
+
+  /** Idle in the lane's home, where consensus fills the log. */
+  private final Intake intake;
+
+  private final Outlets outlets;
+  private final Children children;
+  private final DamageRepair repair;
+
+  private Peers peers;
+  private @Nullable Region parentRegion;
+  private long pulledThrough;
+  private long passedOnThrough;
+  private long dueNanos = Long.MAX_VALUE;
+
+  LaneRelay(Context context, Lane lane, RelayCounters tally, long nowNanos) {
+    this.context = context;
+    this.localLane = new LocalLane(lane, context.region(), nowNanos);
+    this.copier = new Copier(localLane, nowNanos);
+    this.candidacy = new Candidacy(context.neighbourhood(), localLane, copier, nowNanos);
+    this.succession = new Succession(context, lane, candidacy, copier);
+    this.intake =
+        new Intake(
+            context, localLane, copier, candidacy, succession.duty(), bulletins, tally, nowNanos);
+    this.outlets = new Outlets(context, localLane);
+    this.children = new Children(context, localLane, this);
+    this.repair = new DamageRepair(context, localLane);
+    this.peers = new Peers(context.self(), List.of());
+  }
+
+  LocalLane localLane() {
+    return localLane;
+  }
+
+  Bulletins bulletins() {
+    return bulletins;
+  }
+
+  Intake intake() {
+    return intake;
+  }
+
+  Outlets outlets() {
+    return outlets;
+  }
+
+  Children children() {
+    return children;
+  }
+
+  /** The replica of another region that feeds this one, once it has accepted. */
+  @Nullable ReplicaId parent() {
+    return intake.puller() instanceof Puller puller ? puller.parent() : null;
+  }
+
+  /** The replica of this region that has the duty, as far as this one knows. */
+  @Nullable ReplicaId puller() {
+    return succession.puller();
+  }
+
+  @Nullable ReplicaId fitPuller() {
+    return succession.standing().fitPuller();
+  }
+
+  /** What the planner needs to know, if this replica has the duty. */
+  @Nullable Feed feed(long nowNanos) {
+    if (!hasDuty()) return null;
+    if (localLane.isHome()) {
+      var rate = children.rate();
+      return new Feed(context.region(), rate.bytesPerSecond(), rate.heldBytesPerSecond(), 0);
+    }
+    long lagNanos = nowNanos - localLane.lane().asOfNanos().orElse(nowNanos);
+    return parentRegion == null
+        ? null
+        : new Feed(parentRegion, 0, 0, Math.max(0, lagNanos) / 1_000_000);
+  }
+
+  /** Whether this replica, or a neighbour that keeps the lane, could feed the region now. */
+  boolean isOnOffer() {
+    return succession.standing().hasSource() || peers.any(peer -> peer.status().hasSource());
+  }
+
+  boolean isKept() {
+    return localLane.lane().isKept();
+  }
+
+  /** Stops taking a lane that is about to be deleted, unless the region still needs this copy. */
+  boolean tryToRelease(long nowNanos) {
+    if (succession.standing().claim() != Claim.NONE || !intake.reassembly().isEmpty()) return false;
+    intake.stop(nowNanos);
+    context.neighbourhood().announce(nowNanos);
+    return true;
+  }
+
+  Optional<LogId> pullersMark() {
+    return Optional.ofNullable(peers.puller()).map(it -> it.status().mark());
+  }
+
+  boolean isCaughtUp() {
+    return copier.isCaughtUp();
+  }
+
+  /** Nothing more can be stored here until someone makes room. */
+  boolean isOutOfRoom(long nowNanos) {
+    return candidacy.isOutOfRoom(nowNanos);
+  }
+
+  void leave() {
+    candidacy.leave();
+  }
+
+  /** Whether a neighbour has taken over, with all that was pulled here, or none could. */
+  boolean isHandedOver(long nowNanos) {
+    if (!peers.any(peer -> peer.status().fitness() != Fitness.LEAVING)) return true;
+    return !hasDuty()
+        && intake.reassembly().isEmpty()
+        && !children.isAnyActive(nowNanos)
+        && peers.any(peer -> peer.status().mark().position() >= pulledThrough);
+  }
+
+  void receive(Link link, Message.OfLane message, long nowNanos) {
+    switch (message) {
+      case Flow flow -> {
+        if (localLane.isHome() && !context.home().wantsCatchUp(localLane.id()))
+          copier.stop(nowNanos);
+        copier.receive(link, flow, nowNanos);
+        if (intake.puller() instanceof Puller puller) puller.receive(link, flow, nowNanos);
+      }
+      case Pull pull -> outlets.open(link, pull, nowNanos);
+      case Credit credit -> outlets.receive(link, credit);
+      case Stop stop -> outlets.receive(link, stop, nowNanos);
+      case Fetch fetch -> repair.answer(link, fetch, nowNanos);
+      case Fetched fetched -> repair.receive(link, fetched);
+      case Held held -> {
+        if (isTakenIn()) intake.inherit(held, nowNanos);
+      }
+    }
+  }
+
+  void receive(WanLink link, WanMessage message, boolean late, long nowNanos) {
+    if (message instanceof Report report) bulletins.addAll(report.bulletins(), link::toLocalNanos);
+    if (message instanceof Advert advert) bulletins.addAll(advert.bulletins(), link::toLocalNanos);
+    switch (message) {
+      case Upstream request -> {
+        if (!late) children.receive(link, request, nowNanos);
+      }
+      case Downstream answer -> {
+        if (isTakenIn()) intake.receive(link, answer, late, nowNanos);
+      }
+    }
+  }
+
+  /** It has the duty of bringing this lane in from another region. */
+  boolean pullsIn() {
+    return !localLane.isHome() && succession.standing().claim() == Claim.PULLER;
+  }
+
+  boolean hasGrown() {
+    return localLane.position() != passedOnThrough;
+  }
+
+  /** Takes in what has come from other regions, and passes on what is new. */
+  void turn(long nowNanos) {
+    if (localLane.isHome()) localLane.followConsensus();
+    else dueNanos = intake.turn(nowNanos);
+    if (hasGrown()) {
+      children.stir(nowNanos);
+      candidacy.noteStored();
+    }
+    passedOnThrough = localLane.position();
+  }
+
+  /** The latest time for the next {@link #turn}. */
+  long dueNanos() {
+    return dueNanos;
+  }
+
+  DamageRepair repair() {
+    return repair;
+  }
+
+  void tend(long nowNanos) {
+    var neighbourhood = context.neighbourhood();
+    peers = Peers.of(context.self(), localLane.id(), neighbourhood.heard());
+    copier.heed(homeEpoch(nowNanos));
+    var formerPuller = succession.puller();
+    if (!isKept()) succession.observe(peers);
+    else if (neighbourhood.isSettled()) reviewDuty(nowNanos);
+    if (!Objects.equals(formerPuller, succession.puller())) children.announce();
+    if (localLane.isHome()) {
+      boolean wanted = context.home().wantsCatchUp(localLane.id());
+      copier.follow(wanted ? copier.aheadOrPresent(peers) : null, nowNanos);
+    } else if (isKept()) {
+      intake.tend(peers, nowNanos);
+    }
+    // A region that is to take this one as its parent waits to see the new path.
+    var next = intake.puller() instanceof Puller puller ? puller.nextParentRegion() : null;
+    if (!Objects.equals(next, parentRegion)) children.announce();
+    parentRegion = next;
+    outlets.tend();
+    children.tend(nowNanos);
+    repair.tend(nowNanos);
+  }
+
+  LaneStatus status(long nowNanos) {
+    boolean hasNews = localLane.isHome() && !children.isEmpty();
+    var standing = succession.standing();
+    return new LaneStatus(
+        localLane.id(),
+        localLane.mark(),
+        standing.fitness(),
+        standing.hasSource(),
+        succession.turn(),
+        standing.claim(),
+        standing.fitPuller(),
+        localLane.isDisputed(),
+        hasNews ? bulletins.all(nowNanos) : List.of(),
+        intake.piecesWith(),
+        !localLane.lane().index().isWhole());
+  }
+
+  private void reviewDuty(long nowNanos) {
+    copier.measure(peers, nowNanos);
+    boolean hasSource =
+        localLane.isHome()
+            ? LocalLane.isFed(localLane.unfedNanos(nowNanos))
+            : homeEpoch(nowNanos) != null;
+    candidacy.review(intake.puller() != null, hasSource, peers, nowNanos);
+    if (hasDuty() && !localLane.isHome()) pulledThrough = localLane.position();
+    succession.review(peers, intake.isPulling(), nowNanos);
+  }
+
+  /** Whether it is another home's lane, of which this replica keeps a copy. */
+  private boolean isTakenIn() {
+    return !localLane.isHome() && isKept();
+  }
+
+  private boolean hasDuty() {
+    return succession.standing().claim() == Claim.PULLER;
+  }
+
+  /** Known only while a region that the home is feeding would serve this replica. */
+  private @Nullable Epoch homeEpoch(long nowNanos) {
+    return intake.puller() instanceof Puller puller ? puller.homeEpoch(nowNanos) : null;
+  }
+
+  @Override
+  public boolean serves(ReplicaId otherPuller, long nowNanos) {
+    return (localLane.isHome() || hasDuty()) && !bulletins.isOutranked(otherPuller, nowNanos);
+  }
+
+  @Override
+  public Advert advert(boolean serves, Head head, long rate, long nowNanos) {
+    return new Advert(
+        succession.puller(),
+        serves,
+        context.neighbourhood().side(),
+        localLane.mark().epoch(),
+        head,
+        rate,
+        localLane.unfedNanos(nowNanos),
+        intake.puller() instanceof Puller puller ? puller.path() : Path.NONE,
+        bulletins.contested(nowNanos),
+        context.neighbourhood().justLost());
+  }
+}

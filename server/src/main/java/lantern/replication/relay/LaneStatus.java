@@ -1,0 +1,53 @@
+package lantern.replication.relay;
+
+import java.util.List;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.LogId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica tells its neighbours about one lane.
+ *
+ * @param hasSource it could feed the region now
+ * @param turn its place in the succession, by its own config file
+ * @param puller the fit puller that it hears directly, if any
+ * @param disputed its mark is not in the home's history
+ * @param bulletins in the lane's home, news of the other regions
+ * @param piecesWith if it holds pieces that it has not stored, the neighbour that it has sent them
+ *     to, or else itself
+ * @param isRefilling its copy began with a snapshot and is not yet whole, so it can give none
+ */
+record LaneStatus(
+    LaneId lane,
+    LogId mark,
+    Fitness fitness,
+    boolean hasSource,
+    int turn,
+    Claim claim,
+    @Nullable ReplicaId puller,
+    boolean disputed,
+    List<Bulletin> bulletins,
+    @Nullable ReplicaId piecesWith,
+    boolean isRefilling) {
+
+  /** How good a puller it would make, best first. The order is part of the peer format. */
+  enum Fitness {
+    FIT,
+    /** It keeps stalling. */
+    SICK,
+    /** It has found no way to a working home, or its disk is full. */
+    UNFED,
+    /** It is behind its neighbours, or cannot write. */
+    BEHIND,
+    LEAVING
+  }
+
+  /** The order is part of the peer format. */
+  enum Claim {
+    NONE,
+    /** It will be the puller as soon as the present one lets go. */
+    READY,
+    PULLER
+  }
+}

@@ -1,0 +1,48 @@
+package lantern.replication.relay;
+
+import java.util.HashMap;
+import java.util.Map;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Room;
+import lantern.base.peer.Link;
+import lantern.replication.relay.Message.Status;
+import org.jspecify.annotations.Nullable;
+
+/** Another replica of this region that is being heard, and what it last said. */
+final class Neighbour {
+  private final Link link;
+  private final Status status;
+  private final Map<LaneId, Peer> lanes;
+
+  /**
+   * @param ownIds this replica's own object for each lane. Every lane looks itself up in every
+   *     neighbour 20 times a second, and the same object is found without comparing names.
+   */
+  Neighbour(Link link, Status status, Map<LaneId, LaneId> ownIds) {
+    this.link = link;
+    this.status = status;
+    this.lanes = HashMap.newHashMap(status.lanes().size());
+    for (var lane : status.lanes()) {
+      var rank = new Peer.Rank(status.hearsMajority(), lane.fitness(), lane.turn(), link.peer());
+      lanes.put(ownIds.getOrDefault(lane.lane(), lane.lane()), new Peer(link, rank, lane));
+    }
+  }
+
+  ReplicaId id() {
+    return link.peer();
+  }
+
+  Link link() {
+    return link;
+  }
+
+  Room room() {
+    return status.room();
+  }
+
+  /** Null if it does not keep the lane, or its config file lacks the lane's home. */
+  @Nullable Peer in(LaneId lane) {
+    return lanes.get(lane);
+  }
+}

@@ -1,0 +1,164 @@
+package lantern.replication.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.log.RegionRoom;
+import lantern.base.log.Room;
+import lantern.base.peer.Link;
+import lantern.replication.health.Health;
+import lantern.replication.relay.Message.Status;
+
+/** Who in this region is being heard, and the statuses that they trade. */
+final class Neighbourhood {
+  private static final long STATUS_EVERY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long LONG_PAUSE_NANOS = MILLISECONDS.toNanos(700);
+  private static final long WAIT_FOR_ALL_NANOS = MILLISECONDS.toNanos(600);
+  private static final long WAIT_FOR_MAJORITY_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** Among so many, statuses are sent half as often. A change is still told at once. */
+  private static final int MANY = 16;
+
+  private final ReplicaId self;
+  private final List<ReplicaId> ids;
+  private final Map<LaneId, LaneId> laneIds = new HashMap<>();
+  private final Health health;
+  private final Supplier<Room> room;
+  private final Map<ReplicaId, Neighbour> heard = new LinkedHashMap<>();
+
+  /** When each neighbour was last heard, or else when this process started. */
+  private final Map<ReplicaId, Long> heardAtNanos = new HashMap<>();
+
+  /** Those that were heard until a moment ago, with when they were given up. */
+  private final Map<ReplicaId, Long> lostAtNanos = new LinkedHashMap<>();
+
+  private Side side;
+  private boolean settled;
+  private long awakeSinceNanos;
+
+  /** Until then, those who seem to be heard may have hung up during a pause. */
+  private long caughtUpAtNanos = Long.MIN_VALUE;
+
+  private long statusAtNanos;
+  private long tendedVersion;
+
+  Neighbourhood(
+      ReplicaId self, Topology topology, Health health, Supplier<Room> room, long nowNanos) {
+    this.self = self;
+    this.ids = topology.neighbours(self);
+    topology.lanes().forEach(lane -> laneIds.put(lane, lane));
+    this.health = health;
+    this.room = room;
+    this.side = new Side(ids.isEmpty(), 1, self);
+    this.awakeSinceNanos = nowNanos;
+    this.statusAtNanos = nowNanos;
+    ids.forEach(id -> heardAtNanos.put(id, nowNanos));
+  }
+
+  Collection<Neighbour> heard() {
+    return heard.values();
+  }
+
+  List<ReplicaId> silent() {
+    return ids.stream().filter(id -> !heard.containsKey(id)).toList();
+  }
+
+  /** Other regions are told, and need not wait to see whether these have only paused. */
+  List<ReplicaId> justLost() {
+    return List.copyOf(lostAtNanos.keySet());
+  }
+
+  Side side() {
+    return side;
+  }
+
+  /** False just after a start or a pause, when not hearing a neighbour proves nothing. */
+  boolean isSettled() {
+    return settled;
+  }
+
+  Room ownRoom() {
+    return room.get();
+  }
+
+  /** Whether a neighbour is silent, but has not been for this long, and so may soon be back. */
+  boolean isBrieflySilent(ReplicaId id, long withinNanos, long nowNanos) {
+    return heardAtNanos.get(id) instanceof Long atNanos
+        && !heard.containsKey(id)
+        && nowNanos - atNanos < withinNanos;
+  }
+
+  boolean areMostDisksShort() {
+    var rooms = new ArrayList<>(List.of(room.get()));
+    heard.values().forEach(neighbour -> rooms.add(neighbour.room()));
+    return RegionRoom.areMostShort(rooms, ids.size() + 1);
+  }
+
+  Health health() {
+    return health;
+  }
+
+  /** Someone's health has changed since the last {@link #tend}. */
+  boolean hasNews() {
+    return health.version() != tendedVersion;
+  }
+
+  void receive(Link link, Status status, long nowNanos) {
+    if (!link.equals(health.copies().link(link.peer()))) return;
+    heardAtNanos.put(link.peer(), nowNanos);
+    lostAtNanos.remove(link.peer());
+    if (heard.put(link.peer(), new Neighbour(link, status, laneIds)) == null) announce(nowNanos);
+  }
+
+  /** After a long pause the neighbours have closed their links, and need time to come back. */
+  void wake(long pausedNanos, long nowNanos) {
+    awakeSinceNanos = nowNanos;
+    if (pausedNanos <= LONG_PAUSE_NANOS) return;
+    settled = false;
+    caughtUpAtNanos = nowNanos + Beats.SLOW_NANOS;
+  }
+
+  void tend(long nowNanos) {
+    tendedVersion = health.version();
+    long awakeNanos = nowNanos - awakeSinceNanos;
+    lostAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > Beats.LEASE_NANOS);
+    for (var each = heard.values().iterator(); each.hasNext(); ) {
+      var neighbour = each.next();
+      if (!neighbour.link().isClosed() && health.isHeard(neighbour.id(), nowNanos)) continue;
+      each.remove();
+      // After a pause of its own, a closed link says nothing of the neighbour.
+      if (settled) lostAtNanos.put(neighbour.id(), nowNanos);
+    }
+    var least = self;
+    for (var id : heard.keySet()) if (id.compareTo(least) < 0) least = id;
+    side = new Side(heard.size() + 1 >= majority(), heard.size() + 1, least);
+    settled |=
+        (heard.size() == ids.size() && nowNanos >= caughtUpAtNanos)
+            || awakeNanos > (side.isMajority() ? WAIT_FOR_ALL_NANOS : WAIT_FOR_MAJORITY_NANOS);
+  }
+
+  /** Brings the next status forward. */
+  void announce(long nowNanos) {
+    statusAtNanos = nowNanos;
+  }
+
+  void sendStatusIfDue(Supplier<List<LaneStatus>> lanes, long nowNanos) {
+    if (nowNanos < statusAtNanos || ids.isEmpty()) return;
+    statusAtNanos = nowNanos + (ids.size() < MANY ? 1 : 2) * STATUS_EVERY_NANOS;
+    byte[] status = MessageCodec.write(new Status(side.isMajority(), room.get(), lanes.get()));
+    for (var id : ids) health.copies().send(id, status, nowNanos);
+  }
+
+  private int majority() {
+    return (ids.size() + 1) / 2 + 1;
+  }
+}

@@ -1,0 +1,370 @@
+package lantern.replication.relay;
+
+import java.util.List;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.peer.Link;
+import lantern.base.topic.Epoch;
+import lantern.replication.relay.RoutePolicy.Reason;
+import lantern.replication.relay.WanMessage.Advert;
+import lantern.replication.relay.WanMessage.Downstream;
+import lantern.replication.relay.WanMessage.Head;
+import lantern.replication.relay.WanMessage.Path;
+import lantern.replication.relay.WanMessage.Piece;
+import lantern.replication.relay.WanMessage.Progress;
+import lantern.replication.relay.WanMessage.Report;
+import lantern.replication.relay.WanMessage.Served;
+import lantern.replication.relay.WanMessage.Stop;
+import lantern.replication.relay.WanMessage.Verdict;
+import lantern.replication.relay.WanMessage.Watermark;
+import lantern.replication.wan.WanLink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls a lane into this region. It subscribes to one parent, and requests from any region what
+ * that one's link loses. No link owns data: a sender never sends anything again by itself.
+ */
+final class Puller {
+  /** Where the lane is coming from. */
+  private sealed interface State {}
+
+  /** No subscription has the rest of the lane. */
+  private record Unattached() implements State {}
+
+  /** If the parent ends the subscription itself, as after a pause, it is asked again. */
+  private record Following(Source parent) implements State {}
+
+  /**
+   * The parent has been told to stop. From its fence the lane comes from the successor, or from the
+   * best there is by then.
+   */
+  private record Leaving(Source parent, @Nullable Source successor) implements State {}
+
+  private record Snapshotting(SnapshotPull pull) implements State {}
+
+  /**
+   * What a replica's pullers may hold out of order or for a slow disk, if each has its usual lanes.
+   */
+  private static final long BUDGET_BYTES = 64 << 20;
+
+  private static final long MIN_WINDOW_BYTES = 2 << 20;
+  private static final long MAX_WINDOW_BYTES = 8 << 20;
+
+  private final Context context;
+  private final LocalLane localLane;
+  private final Bulletins bulletins;
+  private final RelayCounters tally;
+  private final WanCodec codec;
+  private final Sources sources;
+  private final RoutePolicy policy;
+  private final GapRequests repairs;
+  private final Reassembly reassembly;
+  private final RouteChanges changes;
+  private final long windowBytes;
+
+  private State state = new Unattached();
+  private boolean mayPull;
+  private long reportedAtNanos;
+
+  Puller(
+      Context context,
+      LocalLane localLane,
+      Reassembly reassembly,
+      Bulletins bulletins,
+      RelayCounters tally,
+      long nowNanos) {
+    this.context = context;
+    this.localLane = localLane;
+    this.reassembly = reassembly;
+    this.bulletins = bulletins;
+    this.tally = tally;
+    this.codec = new WanCodec(localLane.id());
+    this.sources = new Sources(context, localLane.id(), codec);
+    this.policy = new RoutePolicy(context, localLane, sources);
+    this.repairs = new GapRequests(context.routing(), localLane, sources, nowNanos);
+    this.changes = new RouteChanges(localLane.id(), tally);
+    this.windowBytes = windowBytes(context);
+    this.reportedAtNanos = nowNanos;
+  }
+
+  /** How far one lane's parent may be ahead of its log. */
+  static long windowBytes(Context context) {
+    var topology = context.topology();
+    long lanes = Math.max(1, topology.regions().size() - 1L) * topology.lanesPerHome();
+    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / lanes;
+    return Math.clamp(share, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  }
+
+  /** Whether another region still owes it anything. */
+  boolean isPulling() {
+    if (state instanceof Snapshotting) return true;
+    for (var source : sources.all()) if (source.owesAnything()) return true;
+    return false;
+  }
+
+  /** The replica that feeds this one, once it has accepted. */
+  @Nullable ReplicaId parent() {
+    var parent = presentParent();
+    return parent != null && isAcceptedBy(parent) ? parent.link().peer() : null;
+  }
+
+  @Nullable Epoch homeEpoch(long nowNanos) {
+    return sources.homeEpoch(nowNanos);
+  }
+
+  Path path() {
+    return policy.path(nextParent());
+  }
+
+  /** The region that it pulls from, or is moving to. */
+  @Nullable Region nextParentRegion() {
+    var next = nextParent();
+    return next == null ? null : next.region();
+  }
+
+  void receive(Link link, Message.Flow flow, long nowNanos) {
+    if (state instanceof Snapshotting(var pull)) pull.receive(link, flow, nowNanos);
+  }
+
+  void receive(WanLink link, Downstream message, boolean late, long nowNanos) {
+    var source = sources.on(link);
+    if (source != null) source.spoke(nowNanos);
+    var subscription = source == null || late ? null : source.subscription();
+    switch (message) {
+      case Piece piece -> {
+        if (subscription != null) subscription.receive(piece, reassembly, nowNanos);
+      }
+      case Progress progress -> {
+        if (subscription == null || subscription.id() != progress.subscription()) return;
+        subscription.receive(progress, reassembly, nowNanos);
+        noteFed(link, progress.unfedNanos(), nowNanos);
+        if (progress.watermark() instanceof Watermark(var mark, long asOfNanos)) {
+          reassembly.add(new Watermark(mark, link.toLocalNanos(asOfNanos)));
+        }
+      }
+      case Head head -> {
+        if (source != null && !late) source.receive(head);
+      }
+      case Served served -> {
+        if (source != null && !late) source.receive(served, reassembly);
+      }
+      case Advert advert -> {
+        if (late) return;
+        sources.receive(link, advert, nowNanos);
+        noteFed(link, advert.unfedNanos(), nowNanos);
+      }
+    }
+  }
+
+  /**
+   * @param mayPull false while it only stands by, or should stop at a fence
+   */
+  void tend(boolean mayPull, long nowNanos) {
+    this.mayPull = mayPull;
+    var added = sources.tend(mayPull, nowNanos);
+    boolean isDue = Beats.isPollDue(reportedAtNanos, nowNanos);
+    for (var source : isDue ? sources.all() : added) report(source, nowNanos);
+    reportedAtNanos = nowNanos;
+    if (state instanceof Snapshotting(var pull) && (!mayPull || pull.tend(nowNanos)))
+      detach(nowNanos);
+    startOverIfNeeded(nowNanos);
+    sources.allowFor(context.neighbourhood().health().graceNanos(nowNanos));
+    policy.observe(nowNanos);
+    repairs.chooseFallback(nowNanos);
+    steer(nowNanos);
+  }
+
+  /**
+   * Acts on what has arrived, and returns the latest time for the next turn.
+   *
+   * @param hasDuty false while it only stands by, and so takes its entries from the puller
+   */
+  long turn(boolean hasDuty, long nowNanos) {
+    startOverIfNeeded(nowNanos);
+    if (hasDuty) reassembly.store();
+    sources.allowFor(context.neighbourhood().health().graceNanos(nowNanos));
+    if (needsSteering(nowNanos)) steer(nowNanos);
+    long nextNanos = mayPull ? repairs.ask(reassembly, nextParent(), nowNanos) : Long.MAX_VALUE;
+    for (var source : sources.all()) {
+      source.dropSubscriptionIfDone();
+      nextNanos = Math.min(nextNanos, source.repeatRequest(reassembly, nowNanos));
+      var subscription = source.subscription();
+      if (subscription == null) continue;
+      order(source, subscription, nowNanos);
+      nextNanos = Math.min(nextNanos, subscription.orderAtNanos());
+      long silentAtNanos = sources.silentAtNanos(source, nowNanos);
+      if (silentAtNanos > nowNanos) nextNanos = Math.min(nextNanos, silentAtNanos);
+    }
+    return nextNanos;
+  }
+
+  /** Expects nothing more from any source. What has arrived stays with the lane. */
+  void detach(long nowNanos) {
+    if (state instanceof Snapshotting(var pull)) pull.close();
+    for (var source : sources.all()) if (source.owesAnything()) writeOff(source, nowNanos);
+    state = new Unattached();
+  }
+
+  /** The one that holds the newest subscription. */
+  private @Nullable Source presentParent() {
+    return switch (state) {
+      case Unattached _, Snapshotting _ -> null;
+      case Following(var parent) -> parent;
+      case Leaving(var parent, _) -> parent;
+    };
+  }
+
+  private @Nullable Source nextParent() {
+    return state instanceof Leaving(_, var successor) && successor != null
+        ? successor
+        : presentParent();
+  }
+
+  /** Calm turns are many, and leave the routes to {@link #tend}. */
+  private boolean needsSteering(long nowNanos) {
+    if (!mayPull || state instanceof Snapshotting) return false;
+    var parent = presentParent();
+    return parent == null || reassembly.wantsTail() || !sources.isHeard(parent, nowNanos);
+  }
+
+  private void steer(long nowNanos) {
+    for (var source : sources.all()) if (source.owesAnything()) review(source, nowNanos);
+    if (presentParent() instanceof Source parent && isAcceptedBy(parent)) {
+      localLane.setDisputed(false);
+      changes.acceptedBy(parent.region());
+    }
+    boolean isFenced = reassembly.wantsTail();
+    switch (state) {
+      case Snapshotting _ -> {}
+      case Unattached _ -> attach(null, nowNanos);
+      case Following(var parent) -> {
+        if (isFenced) attach(parent, nowNanos);
+      }
+      case Leaving(var parent, var successor) -> {
+        if (isFenced) attach(successor, nowNanos);
+        else if (!mayPull) state = new Following(parent);
+      }
+    }
+  }
+
+  /** Gives the rest of the lane to this source if it will still do, and otherwise to the best. */
+  private void attach(@Nullable Source preferred, long nowNanos) {
+    state = new Unattached();
+    if (!mayPull) return;
+    boolean willDo =
+        preferred != null
+            && preferred.equals(sources.on(preferred.link()))
+            && preferred.subscription() == null
+            && policy.isUsable(preferred, nowNanos);
+    var parent = willDo ? preferred : policy.chooseFirst(nowNanos);
+    if (parent == null) return;
+    state = new Following(parent);
+    report(parent, nowNanos); // The sender must know which side of the region is asking.
+    int id = context.random().nextInt(1, Integer.MAX_VALUE);
+    parent.subscribe(id, reassembly.takeTail(), nowNanos);
+  }
+
+  /** Decides whether a source should go on with what it owes. */
+  private void review(Source source, long nowNanos) {
+    source.dropSubscriptionIfDone();
+    boolean isOpen = mayPull && source.isSubscribed();
+    var move = isOpen ? policy.review(source, nowNanos) : null;
+    if (move != null) {
+      state = new Leaving(source, move.to());
+      changes.leaving(move.reason());
+    }
+    boolean stays = isOpen && move == null;
+    if (!sources.isHeard(source, nowNanos) && !(stays && mayYetAnswer(source, nowNanos))) {
+      if (isOpen) changes.leaving(Reason.SILENT);
+      source.fellSilent();
+      writeOff(source, nowNanos);
+    } else if (source.subscription() instanceof Subscription subscription) {
+      if (subscription.verdict() == Verdict.NEEDS_SNAPSHOT) startAfresh(source, nowNanos);
+      else if (!stays) subscription.stop(whenToStop(source, subscription, nowNanos));
+    }
+  }
+
+  /**
+   * An only parent keeps what it has in flight, in case its link has just grown longer. While no
+   * other region offers the lane it is kept for longer, so that it starts as soon as a cut heals.
+   */
+  private boolean mayYetAnswer(Source parent, long nowNanos) {
+    return parent.link().silenceNanos(nowNanos) < Beats.FORGET_NANOS
+        || !policy.allHaveAnswered(nowNanos);
+  }
+
+  /** A parent that has come to a standstill might never reach a fence that is set ahead. */
+  private Stop whenToStop(Source parent, Subscription subscription, long nowNanos) {
+    boolean isCalm =
+        mayPull
+            && sources.behindNanos(parent, nowNanos) == 0
+            && subscription.stalledNanos(nowNanos) < Beats.LEASE_NANOS
+            && !parent.link().inbound().limited();
+    return isCalm && changes.reason() == Reason.PLANNED ? Stop.SOON : Stop.NOW;
+  }
+
+  /** What is held past the snapshot is still of use, unless the lane's history is replaced. */
+  private void startAfresh(Source source, long nowNanos) {
+    boolean isReplaced = !source.isOfEpoch(localLane.mark().epoch());
+    detach(nowNanos);
+    if (isReplaced) reassembly.clear();
+    if (!mayPull) return;
+    state = new Snapshotting(new SnapshotPull(context, source, localLane, tally, nowNanos));
+  }
+
+  private void order(Source source, Subscription subscription, long nowNanos) {
+    long roomBytes = windowBytes - reassembly.heldBytesBefore(subscription.next());
+    long skipRate = repairs.skipRate(source, nowNanos);
+    var order =
+        subscription.order(
+            localLane.mark(), roomBytes, skipRate, repairs.mayBeShed(source), nowNanos);
+    if (order != null) codec.send(source.link(), order, nowNanos);
+    if (order != null && !sources.isHeard(source, nowNanos))
+      subscription.repeatOrder(nowNanos + Beats.SLOW_NANOS);
+  }
+
+  private void writeOff(Source source, long nowNanos) {
+    source.writeOff(reassembly, nowNanos);
+    report(source, nowNanos);
+  }
+
+  private void startOverIfNeeded(long nowNanos) {
+    if (reassembly.followLane()) return;
+    if (!(state instanceof Snapshotting)) detach(nowNanos);
+    reassembly.clear();
+    mayPull = false; // Until it is known again that no neighbour has more.
+  }
+
+  /**
+   * Waiting for a parent to pass the fence is lag, not a cut. But two regions may wait for each
+   * other, so there the time in transit counts, and their word cannot keep itself fresh.
+   */
+  private void noteFed(WanLink link, long unfedNanos, long nowNanos) {
+    var source = state instanceof Snapshotting(var pull) ? pull.source() : presentParent();
+    if (source == null || !source.link().equals(link)) return;
+    boolean isRooted = source.isHome() || isAcceptedBy(source);
+    localLane.fedAt(nowNanos - unfedNanos - (isRooted ? 0 : link.roundTripNanos()));
+  }
+
+  private static boolean isAcceptedBy(Source source) {
+    var subscription = source.subscription();
+    return subscription != null && subscription.verdict() == Verdict.ACCEPTED;
+  }
+
+  private void report(Source source, long nowNanos) {
+    var subscription = source.subscription();
+    if (subscription != null) subscription.repeatOrder(nowNanos);
+    var parent = presentParent();
+    boolean isFedWhole = parent() != null && context.neighbourhood().side().isMajority();
+    List<Bulletin> news =
+        source.equals(parent)
+            ? bulletins.all(nowNanos)
+            : isFedWhole ? List.of() : bulletins.from(context.self());
+    boolean wantsHeads =
+        parent != null
+            && !parent.equals(source)
+            && !(parent.region().equals(source.region()) && parent.link().inbound().limited());
+    var report = new Report(subscription == null ? 0 : subscription.id(), wantsHeads, news);
+    codec.send(source.link(), report, nowNanos);
+  }
+}

@@ -1,0 +1,305 @@
+package lantern.replication.relay;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.base.cluster.Invariants.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.log.Lane;
+import lantern.base.log.LogId;
+import lantern.base.log.RegionRoom;
+import lantern.base.log.Room;
+import lantern.base.peer.Encoder;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Link;
+import lantern.base.peer.Network;
+import lantern.base.peer.WireReader;
+import lantern.replication.health.Health;
+import lantern.replication.plan.Feed;
+import lantern.replication.plan.Routing;
+import lantern.replication.wan.Wan;
+import lantern.replication.wan.WanLink;
+import org.jspecify.annotations.Nullable;
+
+/** Moves committed entries between the replicas of a region, and between regions. */
+public final class Relay implements Endpoint, Wan.Listener {
+  static final long TEND_NANOS = MILLISECONDS.toNanos(50);
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(4);
+  private static final long CUT_OFF_NANOS = MILLISECONDS.toNanos(2500);
+  private static final long CONFIRMED_CUT_OFF_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_DRAIN_NANOS = SECONDS.toNanos(6);
+
+  /** Packets cost more than bytes, so each one sent to a neighbour puts off the next round. */
+  private static final long PACE_PER_PACKET_NANOS = MICROSECONDS.toNanos(500);
+
+  private final Context context;
+  private final Map<LaneId, LaneRelay> byId = new LinkedHashMap<>();
+  private final Map<Integer, LaneRelay> byKey = new HashMap<>();
+  private final List<LaneRelay> lanes = new ArrayList<>();
+  private final Map<Region, RelayCounters> tallies = new LinkedHashMap<>();
+  private final List<News> news = new ArrayList<>();
+  private final List<LaneRelay> homeLanes;
+
+  /** The lanes that have had input since the last turn. Most turns then touch none. */
+  private final Set<LaneRelay> stirred = new LinkedHashSet<>();
+
+  /** The lanes that may have something to send to neighbours. */
+  private final Set<LaneRelay> spreading = new LinkedHashSet<>();
+
+  private final Set<ReplicaId> reached = new HashSet<>();
+  private final Streak draining = new Streak();
+  private long tendAtNanos;
+  private long spreadAtNanos;
+  private long lanesDueNanos = Long.MAX_VALUE;
+
+  public Relay(
+      ReplicaId self,
+      Topology topology,
+      Map<LaneId, Lane> lanes,
+      HomeLanes home,
+      Network network,
+      Wan wan,
+      Health health,
+      Supplier<Room> room,
+      RandomGenerator random,
+      long nowNanos) {
+    var region = topology.regionOf(self);
+    this.context =
+        new Context(
+            self,
+            region,
+            topology,
+            home,
+            network,
+            random,
+            new Neighbourhood(self, topology, health, room, nowNanos),
+            wan,
+            new Routing(self, topology, wan, health.routing(), nowNanos),
+            new Scheduler(),
+            new DiskThrottle(nowNanos),
+            new Encoder<>(MessageCodec::write));
+    this.tendAtNanos = nowNanos;
+    this.spreadAtNanos = nowNanos;
+    for (var id : topology.lanes()) {
+      var tally = tallies.computeIfAbsent(id.home(), _ -> new RelayCounters());
+      byId.put(id, new LaneRelay(context, Objects.requireNonNull(lanes.get(id)), tally, nowNanos));
+    }
+    this.lanes.addAll(byId.values());
+    byId.forEach((id, lane) -> byKey.put(WanCodec.keyOf(id), lane));
+    check(byKey.size() == byId.size(), "each lane has a key of its own");
+    wan.listen(Wan.User.RELAY, this);
+    tallies.remove(region);
+    this.homeLanes = topology.lanes(region).stream().map(this::lane).toList();
+    for (var other : tallies.keySet()) news.add(new News(other, homeLanes, home, nowNanos));
+  }
+
+  @Override
+  public void receive(Link link, WireReader in, long nowNanos) {
+    if (!context.topology().has(link.peer())) {
+      link.close();
+      return;
+    }
+    switch (MessageCodec.read(in)) {
+      case Message.Status status -> receive(link, status, nowNanos);
+      case Message.OfLane message -> receive(link, message, nowNanos);
+    }
+  }
+
+  @Override
+  public void receive(WanLink link, WireReader in, boolean late, long nowNanos) {
+    var lane = byKey.get(in.int32());
+    if (lane == null) return;
+    lane.receive(link, WanCodec.read(in), late, nowNanos);
+    stirred.add(lane);
+  }
+
+  @Override
+  public long turn(long nowNanos) {
+    if (nowNanos >= tendAtNanos || context.neighbourhood().hasNews()) tend(nowNanos);
+    for (var lane : lanes) lane.repair().turn(nowNanos);
+    for (var lane : homeLanes) if (lane.hasGrown()) stirred.add(lane);
+    if (nowNanos >= lanesDueNanos) {
+      lanesDueNanos = Long.MAX_VALUE;
+      for (var lane : lanes) {
+        if (nowNanos >= lane.dueNanos()) stirred.add(lane);
+        else lanesDueNanos = Math.min(lanesDueNanos, lane.dueNanos());
+      }
+    }
+    for (var lane : stirred) {
+      lane.turn(nowNanos);
+      lanesDueNanos = Math.min(lanesDueNanos, lane.dueNanos());
+    }
+    spreading.addAll(stirred);
+    stirred.clear();
+    long nextNanos = Math.min(context.scheduler().turn(nowNanos), spread(nowNanos));
+    return Math.min(nextNanos, Math.min(tendAtNanos, lanesDueNanos));
+  }
+
+  /** Whether every lane is level with the neighbours that can be reached. */
+  public boolean isCaughtUp(long nowNanos) {
+    return lanes.stream().filter(LaneRelay::isKept).allMatch(LaneRelay::isCaughtUp);
+  }
+
+  /** Where the neighbour that pulls a lane last said that its copy ends. */
+  public Optional<LogId> pullersMark(LaneId lane) {
+    return lane(lane).pullersMark();
+  }
+
+  public boolean isCaughtUp(LaneId lane) {
+    return lane(lane).isCaughtUp();
+  }
+
+  /**
+   * Whether a lane has had no sign of a working leader for some time, and no keeper has a way to
+   * one.
+   */
+  public boolean isUnfed(LaneId lane, long nowNanos) {
+    return lane(lane).localLane().unfedNanos(nowNanos) > CUT_OFF_NANOS && !lane(lane).isOnOffer();
+  }
+
+  /** Stops copying a lane that is about to be deleted. False while this replica still pulls it. */
+  public boolean tryToRelease(LaneId lane, long nowNanos) {
+    return lane(lane).tryToRelease(nowNanos);
+  }
+
+  /**
+   * Whether some lane of another home has no way here from a leader, however slow, or no room.
+   *
+   * @param refusesPublishes publishing has given that home up, so there is less need to be patient
+   */
+  public boolean isCutOff(Region otherHome, boolean refusesPublishes, long nowNanos) {
+    long patienceNanos = refusesPublishes ? CONFIRMED_CUT_OFF_NANOS : CUT_OFF_NANOS;
+    for (var lane : lanes) {
+      var localLane = lane.localLane();
+      if (localLane.id().home().equals(otherHome)
+          && lane.isKept()
+          && (localLane.unfedNanos(nowNanos) > patienceNanos || lane.isOutOfRoom(nowNanos))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Starts handing this replica's pulling and serving to its neighbours. */
+  public void drain(long nowNanos) {
+    draining.note(true, nowNanos);
+    lanes.forEach(LaneRelay::leave);
+  }
+
+  public boolean isDrained(long nowNanos) {
+    return draining.hasLasted(MAX_DRAIN_NANOS, nowNanos)
+        || (draining.holds() && lanes.stream().allMatch(lane -> lane.isHandedOver(nowNanos)));
+  }
+
+  public RelayReport report() {
+    var feeds = new ArrayList<RelayReport.Feed>();
+    byId.forEach(
+        (id, lane) -> {
+          var parent = lane.parent();
+          if (parent != null) {
+            feeds.add(new RelayReport.Feed(id, context.topology().regionOf(parent)));
+          }
+        });
+    var totals = new LinkedHashMap<Region, RelayReport.Totals>();
+    tallies.forEach((home, tally) -> totals.put(home, tally.totals()));
+    return new RelayReport(
+        feeds,
+        totals,
+        context.neighbourhood().silent(),
+        context.routing().heard(),
+        context.routing().bottlenecks());
+  }
+
+  Routing routing() {
+    return context.routing();
+  }
+
+  LaneRelay lane(LaneId id) {
+    return Objects.requireNonNull(byId.get(id));
+  }
+
+  private void receive(Link link, Message.Status status, long nowNanos) {
+    context.neighbourhood().receive(link, status, nowNanos);
+    for (var laneStatus : status.lanes()) {
+      var lane = laneStatus.bulletins().isEmpty() ? null : byId.get(laneStatus.lane());
+      if (lane != null) lane.bulletins().addAll(laneStatus.bulletins(), link::toLocalNanos);
+    }
+  }
+
+  /** Sends to neighbours if it is time, and returns when to call again. */
+  private long spread(long nowNanos) {
+    if (nowNanos >= spreadAtNanos) {
+      for (var lane : spreading) lane.outlets().pump(reached, nowNanos);
+      spreadAtNanos = nowNanos + reached.size() * PACE_PER_PACKET_NANOS;
+      reached.clear();
+      spreading.removeIf(lane -> !lane.outlets().hasWork());
+    }
+    for (var lane : spreading) {
+      if (!lane.outlets().hasWork()) continue;
+      return spreadAtNanos > nowNanos ? spreadAtNanos : nowNanos + RETRY_NANOS;
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private void receive(Link link, Message.OfLane message, long nowNanos) {
+    var lane = byId.get(message.lane());
+    if (lane == null) {
+      link.close();
+      return;
+    }
+    lane.receive(link, message, nowNanos);
+    stirred.add(lane);
+  }
+
+  /** The first puller that is well and hears other regions speaks for this one in routing. */
+  private @Nullable ReplicaId designated() {
+    for (var lane : lanes) {
+      if (!lane.localLane().isHome() && lane.fitPuller() != null) return lane.fitPuller();
+    }
+    return homeLanes.getFirst().puller();
+  }
+
+  private Map<LaneId, Feed> feeds(long nowNanos) {
+    var feeds = new LinkedHashMap<LaneId, Feed>();
+    for (var lane : lanes) {
+      var feed = lane.feed(nowNanos);
+      if (feed != null) feeds.put(lane.localLane().id(), feed);
+    }
+    return feeds;
+  }
+
+  private void tend(long nowNanos) {
+    var neighbourhood = context.neighbourhood();
+    if (nowNanos - tendAtNanos > PAUSE_NANOS) {
+      neighbourhood.wake(nowNanos - tendAtNanos, nowNanos);
+    }
+    tendAtNanos = nowNanos + TEND_NANOS;
+    neighbourhood.tend(nowNanos);
+    for (var lane : lanes) lane.tend(nowNanos);
+    stirred.addAll(lanes);
+    neighbourhood.health().setLanesPulled((int) lanes.stream().filter(LaneRelay::pullsIn).count());
+    if (!news.isEmpty()) context.routing().tend(designated(), () -> feeds(nowNanos), nowNanos);
+    for (var region : news) region.tend(nowNanos);
+    context.home().noteOwnRoom(new RegionRoom(neighbourhood.areMostDisksShort(), false));
+    neighbourhood.sendStatusIfDue(
+        () -> lanes.stream().filter(LaneRelay::isKept).map(lane -> lane.status(nowNanos)).toList(),
+        nowNanos);
+  }
+}

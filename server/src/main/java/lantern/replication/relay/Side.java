@@ -1,0 +1,15 @@
+package lantern.replication.relay;
+
+import lantern.base.cluster.ReplicaId;
+
+/** The replicas of a region that one of them hears, itself included. */
+record Side(boolean isMajority, int size, ReplicaId least) {
+  /**
+   * Whether this side is fed in place of the other. Every lane gets the same answer. No majority
+   * beats another, since two of them overlap and settle the matter between themselves.
+   */
+  boolean beats(Side other) {
+    if (isMajority || other.isMajority) return !other.isMajority;
+    return size != other.size ? size > other.size : least.compareTo(other.least) < 0;
+  }
+}

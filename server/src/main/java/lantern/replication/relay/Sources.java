@@ -1,0 +1,241 @@
+package lantern.replication.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.topic.Epoch;
+import lantern.replication.relay.WanMessage.Advert;
+import lantern.replication.wan.WanLink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the replica that serves a lane in each other region, and tells when one has fallen silent.
+ * While that one is silent, outvoted or unfed, it asks others there. In the home and in its
+ * parent's region a puller keeps in touch with a second replica, to tell a pause from a cut.
+ */
+final class Sources {
+  /** Adverts differ by this much through their ages and the links' lengths alone. */
+  private static final long NOISE_NANOS = 2 * Beats.POLL_NANOS;
+
+  /** How long past its promise a source must be quiet to be overdue. */
+  private static final long PATIENCE_NANOS = Beats.SLOW_NANOS;
+
+  /** Who is polled in one region. */
+  private static final class Search {
+    final List<ReplicaId> preference;
+    ReplicaId puller;
+    @Nullable ReplicaId scout;
+    long scoutUntilNanos;
+
+    Search(List<ReplicaId> preference) {
+      this.preference = preference;
+      this.puller = preference.getFirst();
+    }
+  }
+
+  private final Context context;
+  private final LaneId lane;
+  private final WanCodec codec;
+  private final Map<Region, Search> searches = new LinkedHashMap<>();
+  private final Map<ReplicaId, Source> polled = new LinkedHashMap<>();
+  private long graceNanos;
+
+  Sources(Context context, LaneId lane, WanCodec codec) {
+    this.context = context;
+    this.lane = lane;
+    this.codec = codec;
+    for (var region : context.topology().regions()) {
+      if (region.equals(context.region())) continue;
+      searches.put(region, new Search(context.topology().preferenceOrder(region, lane)));
+    }
+  }
+
+  Collection<Source> all() {
+    return polled.values();
+  }
+
+  @Nullable Source on(WanLink link) {
+    return polled.get(link.peer());
+  }
+
+  /** The link to the replica that serves the lane best in its home. */
+  WanLink homeLink() {
+    return context.wan().link(search(lane.home()).puller);
+  }
+
+  /**
+   * When it will count as silent, unless more is heard. What it owes is then asked of others, and
+   * would come twice if it had only been held up. So one that owes something is given time for a
+   * pause, unless its whole region has gone quiet with it or has itself given it up.
+   */
+  long silentAtNanos(Source source, long nowNanos) {
+    if (source.advert() == null) return nowNanos;
+    long dueAtNanos = dueAtNanos(source, nowNanos);
+    long overdueAtNanos = dueAtNanos + PATIENCE_NANOS;
+    if (!source.owesAnything() || isReportedGone(source, nowNanos)) return overdueAtNanos;
+    long pauseOverAtNanos = dueAtNanos + Beats.PAUSE_NANOS;
+    return Math.clamp(regionQuietAtNanos(source, nowNanos), overdueAtNanos, pauseOverAtNanos);
+  }
+
+  private boolean isReportedGone(Source source, long nowNanos) {
+    // A sender that has asked for much slack may outlast its neighbours' patience, and not know.
+    if (source.link().peerSlackNanos() >= Beats.PAUSE_NANOS / 3) return false;
+    for (var other : polled.values()) {
+      if (isWitness(other, source, nowNanos) && other.hasGivenUp(source)) return true;
+    }
+    return false;
+  }
+
+  /** When a witness will be overdue too, with nothing heard from anyone in their region. */
+  private long regionQuietAtNanos(Source source, long nowNanos) {
+    long witnessDueAtNanos = Long.MAX_VALUE - PATIENCE_NANOS;
+    for (var other : polled.values()) {
+      if (!isWitness(other, source, nowNanos)) continue;
+      witnessDueAtNanos = Math.min(witnessDueAtNanos, dueAtNanos(other, nowNanos));
+    }
+    long regionHeardAtNanos = context.wan().heardAtNanos(source.region());
+    return Math.max(witnessDueAtNanos, regionHeardAtNanos) + PATIENCE_NANOS;
+  }
+
+  /** A witness is a neighbour of the source that did not fall silent before it. */
+  private boolean isWitness(Source other, Source source, long nowNanos) {
+    return !other.equals(source)
+        && other.region().equals(source.region())
+        && other.advert() != null
+        && dueAtNanos(other, nowNanos) + PATIENCE_NANOS >= dueAtNanos(source, nowNanos);
+  }
+
+  private long dueAtNanos(Source source, long nowNanos) {
+    return source.dueAtNanos(nowNanos) + graceNanos;
+  }
+
+  boolean isHeard(Source source, long nowNanos) {
+    return nowNanos < silentAtNanos(source, nowNanos);
+  }
+
+  /** Its advert, if it is heard and would serve this puller. */
+  @Nullable Advert offer(Source source, long nowNanos) {
+    var advert = source.advert();
+    return advert != null && advert.serves() && isHeard(source, nowNanos) ? advert : null;
+  }
+
+  /** That of the source which has heard the home last, if any that would serve is fed. */
+  @Nullable Epoch homeEpoch(long nowNanos) {
+    Advert freshest = null;
+    for (var source : polled.values()) {
+      var advert = offer(source, nowNanos);
+      if (advert == null || !LocalLane.isFed(advert.unfedNanos())) continue;
+      if (source.isHome()) return advert.epoch();
+      if (freshest == null || advert.unfedNanos() < freshest.unfedNanos()) freshest = advert;
+    }
+    return freshest == null ? null : freshest.epoch();
+  }
+
+  /** How much older its copy is than the newest on offer, by the lane's clock, beyond the noise. */
+  long behindNanos(Source source, long nowNanos) {
+    var own = source.advert();
+    if (own == null || (source.isHome() && LocalLane.isFed(own.unfedNanos()))) return 0;
+    long aheadMillis = 0;
+    for (var other : polled.values()) {
+      var advert = offer(other, nowNanos);
+      if (advert != null && advert.epoch().equals(own.epoch())) {
+        aheadMillis = Math.max(aheadMillis, other.clockMillis() - source.clockMillis());
+      }
+    }
+    return Math.max(
+        0, MILLISECONDS.toNanos(Math.min(aheadMillis, Integer.MAX_VALUE)) - NOISE_NANOS);
+  }
+
+  void receive(WanLink link, Advert advert, long nowNanos) {
+    var source = on(link);
+    if (source != null) source.receive(advert);
+    var search = search(link.region());
+    var named = advert.puller();
+    if (named == null || !search.preference.contains(named)) return;
+    var present = polled.get(search.puller);
+    var known = present != null && isHeard(present, nowNanos) ? present.advert() : null;
+    boolean knowsBetter =
+        known == null
+            || link.peer().equals(search.puller)
+            || advert.side().beats(known.side())
+            || (LocalLane.isFed(advert.unfedNanos()) && !LocalLane.isFed(known.unfedNanos()));
+    if (knowsBetter) search.puller = named;
+  }
+
+  /** Silence proves little while this replica is itself paused or busy. */
+  void allowFor(long graceNanos) {
+    this.graceNanos = graceNanos;
+  }
+
+  /** Chooses whom to poll, and returns those that are new. */
+  List<Source> tend(boolean isPulling, long nowNanos) {
+    var ids = new ArrayList<ReplicaId>();
+    searches.forEach(
+        (region, search) -> {
+          boolean wantsSecond = (isPulling && region.equals(lane.home())) || hasParentIn(region);
+          choose(search, wantsSecond, ids, nowNanos);
+        });
+    polled.entrySet().removeIf(it -> !ids.contains(it.getKey()) && !it.getValue().owesAnything());
+    var added = new ArrayList<Source>(0);
+    for (var id : ids) {
+      if (polled.containsKey(id)) continue;
+      var link = context.wan().link(id);
+      added.add(new Source(link, codec, link.region().equals(lane.home()), context.random()));
+      polled.put(id, added.getLast());
+    }
+    return added;
+  }
+
+  private boolean hasParentIn(Region region) {
+    for (var source : polled.values()) {
+      if (source.subscription() != null && source.region().equals(region)) return true;
+    }
+    return false;
+  }
+
+  private void choose(Search search, boolean wantsSecond, List<ReplicaId> ids, long nowNanos) {
+    ids.add(search.puller);
+    var preference = search.preference;
+    boolean found = isSound(search.puller, nowNanos);
+    if (preference.size() == 1 || (found && !wantsSecond)) return;
+    var second = preference.get(preference.getFirst().equals(search.puller) ? 1 : 0);
+    ids.add(second);
+    if (found && (isHeard(second, nowNanos) || preference.size() == 2)) return;
+    // Those that failed together may stand together in the order, so the scout is drawn.
+    var scout = search.scout;
+    boolean isOfUse =
+        scout != null
+            && (found
+                ? !scout.equals(search.puller) && isHeard(scout, nowNanos)
+                : isSound(scout, nowNanos));
+    if (scout == null || (nowNanos >= search.scoutUntilNanos && !isOfUse)) {
+      scout = preference.get(context.random().nextInt(preference.size()));
+      search.scout = scout;
+      long roundTripNanos = context.wan().link(scout).roundTripNanos();
+      search.scoutUntilNanos = nowNanos + roundTripNanos + Beats.POLL_NANOS;
+    }
+    ids.add(scout);
+  }
+
+  private boolean isHeard(ReplicaId id, long nowNanos) {
+    return polled.get(id) instanceof Source source && isHeard(source, nowNanos);
+  }
+
+  private boolean isSound(ReplicaId id, long nowNanos) {
+    var source = polled.get(id);
+    var advert = source == null ? null : offer(source, nowNanos);
+    return advert != null && advert.side().isMajority() && LocalLane.isFed(advert.unfedNanos());
+  }
+
+  private Search search(Region region) {
+    return Objects.requireNonNull(searches.get(region));
+  }
+}

@@ -1,0 +1,89 @@
+package lantern.slices;
+
+import java.util.ArrayDeque;
+import java.util.function.ToLongFunction;
+
+/**
+ * What one replica has sent a gateway that is still compressed. It is unpacked only as fast as the
+ * client port takes it, and the replica is given credit only for what has been unpacked.
+ */
+final class ReceiveWindow {
+  /** So that a turn is short, and the port can say that it is full before much more has come. */
+  private static final int UNPACK_BYTES_PER_TURN = 512 << 10;
+
+  /** What handling a message costs, in bytes of unpacking. */
+  private static final int MESSAGE_BYTES = 64;
+
+  private final ArrayDeque<Reply.Streamed> stream = new ArrayDeque<>();
+  private final ArrayDeque<Reply.Paged> pages = new ArrayDeque<>();
+
+  /** Heads, and urgent pages. They are taken however busy the client port is. */
+  private final ArrayDeque<Reply.Streamed> heads = new ArrayDeque<>();
+
+  private final ArrayDeque<Reply.Paged> urgentPages = new ArrayDeque<>();
+  private final int windowBytes;
+
+  /** Of the slices in the stream. */
+  private long waitingBytes;
+
+  // Credit that the replica has yet to be given.
+  private long sliceBytes;
+  private long pageBytes;
+
+  /**
+   * @param windowBytes of slices, and again of pages. The last entry or page may run over.
+   */
+  ReceiveWindow(int windowBytes) {
+    this.windowBytes = windowBytes;
+    this.sliceBytes = windowBytes;
+    this.pageBytes = windowBytes;
+  }
+
+  void add(Reply.Streamed reply, boolean overtakes) {
+    (overtakes ? heads : stream).add(reply);
+    if (reply instanceof Reply.Slice slice) waitingBytes += slice.creditBytes();
+  }
+
+  void add(Reply.Paged page, boolean isUrgent) {
+    (isUrgent ? urgentPages : pages).add(page);
+  }
+
+  boolean isEmpty() {
+    return stream.isEmpty() && heads.isEmpty() && pages.isEmpty() && urgentPages.isEmpty();
+  }
+
+  /** Whether so much of the stream waits here that its replica may be short of credit. */
+  boolean isBackedUp() {
+    return waitingBytes > windowBytes / 2;
+  }
+
+  /** {@code take} returns how many bytes it has unpacked. */
+  void takeStream(boolean portHasRoom, ToLongFunction<Reply.Streamed> take) {
+    for (long bytes = 0; bytes < UNPACK_BYTES_PER_TURN; ) {
+      var reply = heads.isEmpty() && portHasRoom ? stream.poll() : heads.poll();
+      if (reply == null) return;
+      if (reply instanceof Reply.Slice slice) {
+        sliceBytes += slice.creditBytes();
+        waitingBytes -= slice.creditBytes();
+      }
+      bytes += MESSAGE_BYTES + take.applyAsLong(reply);
+    }
+  }
+
+  /** Likewise. */
+  void takePages(boolean portHasRoom, ToLongFunction<Reply.Paged> take) {
+    for (long bytes = 0; bytes < UNPACK_BYTES_PER_TURN; ) {
+      var page = urgentPages.isEmpty() && portHasRoom ? pages.poll() : urgentPages.poll();
+      if (page == null) return;
+      pageBytes += page.creditBytes();
+      bytes += MESSAGE_BYTES + take.applyAsLong(page);
+    }
+  }
+
+  void giveCredit(FrameBatcher<Request> batcher, long nowNanos) {
+    if (sliceBytes + pageBytes <= windowBytes / 8) return;
+    batcher.add(new Request.Credit(sliceBytes, pageBytes), nowNanos);
+    sliceBytes = 0;
+    pageBytes = 0;
+  }
+}

@@ -1,0 +1,186 @@
+package lantern.slices;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.PublishCodec;
+import lantern.base.batch.TopicDigest;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.log.LogId;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topics;
+import lantern.base.topic.Topics.Page;
+import lantern.base.topic.Topics.Page.Part;
+
+/** What a replica says to a gateway. */
+sealed interface Reply extends Message {
+  /**
+   * The replica's own state, by which gateways choose among replicas.
+   *
+   * @param gateways how many use it, with neighbours that take slices, and its {@link Desertions}
+   */
+  record Status(Fitness fitness, int gateways, Map<Region, Home> homes) implements Reply {
+    /** A taker with a newer config file may know of more homes, which nobody serves yet. */
+    boolean serves(List<LaneId> lanes) {
+      for (var lane : lanes) {
+        if (homes.get(lane.home()) instanceof Home home && !home.serves(lane)) return false;
+      }
+      return !homes.isEmpty();
+    }
+  }
+
+  /**
+   * How a replica stands with one home.
+   *
+   * @param lagNanos of the lanes that it keeps
+   * @param servedLanes a bit for each lane number that slices may be taken of
+   */
+  record Home(long lagNanos, boolean isCutOff, boolean canPublish, int servedLanes) {
+    static final Home NEVER_HEARD = new Home(HOURS.toNanos(1), false, false, 0);
+
+    boolean serves(LaneId lane) {
+      return (servedLanes >> lane.number() & 1) == 1;
+    }
+
+    static long lagNanos(OptionalLong asOfNanos, long nowNanos) {
+      return Math.max(0, nowNanos - asOfNanos.orElse(nowNanos - NEVER_HEARD.lagNanos));
+    }
+  }
+
+  /** Part of the stream of the gateway's topics, which it must take in order. */
+  sealed interface Streamed extends Reply {}
+
+  /**
+   * Every event of the gateway's filter through this entry has been sent, or lies under a head.
+   *
+   * @param asOfNanos on the replica's clock. All that the home acknowledged before it lies at or
+   *     before that entry.
+   * @param isRestart the gateway's last position was of no use, so this holds only for topics whose
+   *     heads are sent from here on
+   * @param epochAgeNanos on a restart: the entry's epoch began at least this long ago
+   */
+  record Position(
+      LaneId lane, LogId at, OptionalLong asOfNanos, boolean isRestart, long epochAgeNanos)
+      implements Streamed {}
+
+  /** Answers a watch, in the epoch of the lane's position and as of that position or later. */
+  record Head(TopicDigest topic, long seq) implements Streamed {}
+
+  /** Answers a watch: the replica has no room for the topic, or cannot answer for it just now. */
+  record NoHead(TopicDigest topic) implements Streamed {}
+
+  /** One topic's part of a batch, as it is stored. The gateway may have these events already. */
+  record Slice(TopicDigest topic, long firstSeq, Part part) implements Streamed {
+    /** What it counts for in {@link Request.Credit}. */
+    long creditBytes() {
+      return part.blobs().length + 128L;
+    }
+  }
+
+  /** Answers a read. Any events are {@link Page.Packed}. */
+  record Paged(long readId, Topics.Answer page) implements Reply {
+    /** What it counts for in {@link Request.Credit}. */
+    long creditBytes() {
+      return page.heapBytes() + 128;
+    }
+  }
+
+  record Outcomes(long publishId, List<Outcome> outcomes) implements Reply {}
+
+  default void writeTo(WireWriter out, PartCodec parts) {
+    switch (this) {
+      case Slice(TopicDigest topic, long firstSeq, Part part) ->
+          parts.write(part, Message.write(topic, out.number(0)).number(firstSeq));
+      case Head(TopicDigest topic, long seq) -> Message.write(topic, out.number(1)).number(seq);
+      case NoHead(TopicDigest topic) -> Message.write(topic, out.number(2));
+      case Position(
+              LaneId lane,
+              LogId at,
+              OptionalLong asOfNanos,
+              boolean isRestart,
+              long epochAgeNanos) -> {
+        Message.write(lane, out.number(3)).logId(at).flag(asOfNanos.isPresent());
+        asOfNanos.ifPresent(out::int64);
+        out.flag(isRestart).number(epochAgeNanos);
+      }
+      case Paged(long id, Topics.Answer page) -> write(page, out.number(4).number(id), parts);
+      case Outcomes(long id, List<Outcome> outcomes) ->
+          out.number(5).number(id).list(outcomes, outcome -> PublishCodec.write(outcome, out));
+      case Status(Fitness fitness, int gateways, Map<Region, Home> homes) ->
+          out.number(6)
+              .choice(fitness)
+              .number(gateways)
+              .list(homes.entrySet(), it -> write(it, out));
+    }
+  }
+
+  static Reply readFrom(WireReader in, PartCodec parts) {
+    return switch (in.kind(7)) {
+      case 0 -> new Slice(Message.readDigest(in), in.count(), parts.read(in));
+      case 1 -> new Head(Message.readDigest(in), in.count());
+      case 2 -> new NoHead(Message.readDigest(in));
+      case 3 ->
+          new Position(
+              Message.readLane(in),
+              in.logId(),
+              in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
+              in.flag(),
+              in.hasMore() ? in.count() : 0);
+      case 4 -> new Paged(in.count(), readPage(in, parts));
+      case 5 -> new Outcomes(in.count(), in.list(() -> PublishCodec.readOutcome(in)));
+      default -> readStatus(in);
+    };
+  }
+
+  private static void write(Topics.Answer page, WireWriter out, PartCodec parts) {
+    switch (page) {
+      case Page.Packed(long firstSeq, List<Part> list, Cursor head) ->
+          Message.write(
+              head, out.number(0).number(firstSeq).packed(list, it -> parts.write(it, out)));
+      case Page.Expired(Cursor head) -> Message.write(head, out.number(1));
+      case Page.Requested(Cursor head) -> Message.write(head, out.number(2));
+      case Page.OtherEpoch(Cursor head) -> Message.write(head, out.number(3));
+      // A gateway reads only below its own head, so a replica with no event to give is behind it.
+      case Page.Events _, Page.Unavailable _ -> out.number(4);
+    }
+  }
+
+  private static Topics.Answer readPage(WireReader in, PartCodec parts) {
+    return switch (in.below(5)) {
+      case 0 ->
+          new Page.Packed(in.count(), in.packed(() -> parts.read(in)), Message.readCursor(in));
+      case 1 -> new Page.Expired(Message.readCursor(in));
+      case 2 -> new Page.Requested(Message.readCursor(in));
+      case 3 -> new Page.OtherEpoch(Message.readCursor(in));
+      default -> new Page.Unavailable();
+    };
+  }
+
+  private static void write(Map.Entry<Region, Home> named, WireWriter out) {
+    var home = named.getValue();
+    out.text(named.getKey().name()).number(home.lagNanos).flag(home.isCutOff).flag(home.canPublish);
+    out.int32(home.servedLanes);
+  }
+
+  private static Status readStatus(WireReader in) {
+    var fitness = in.choice(Fitness.values());
+    int gateways = in.below(Integer.MAX_VALUE);
+    var homes = new LinkedHashMap<Region, Home>();
+    in.list(() -> Map.entry(new Region(in.text()), readHome(in, fitness)))
+        .forEach(named -> homes.put(named.getKey(), named.getValue()));
+    return new Status(fitness, gateways, homes);
+  }
+
+  /** A replica that names no lanes knows of no columns, and serves them all while it is ready. */
+  private static Home readHome(WireReader in, Fitness fitness) {
+    int unnamed = fitness == Fitness.NOT_READY ? 0 : -1;
+    return new Home(in.count(), in.flag(), in.flag(), in.hasMore() ? in.int32() : unnamed);
+  }
+}

@@ -1,0 +1,101 @@
+package lantern.slices;
+
+import lantern.base.batch.AppliedLane;
+import lantern.base.cluster.LaneId;
+import lantern.base.log.Entry;
+import lantern.base.log.LogId;
+import lantern.base.peer.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's position in one lane, as its replica keeps it. */
+final class TakerCursor {
+  final Downstream gateway;
+
+  /** How many of the lane's topics are in its filter. */
+  int topics;
+
+  /** Its filter is whole, so its position may advance. */
+  private boolean isFollowing;
+
+  /** Slices of the entries through here have been sent. Null until it has a position. */
+  private @Nullable LogId at;
+
+  /** The epoch of {@link #at} had begun by then. */
+  private long epochBeganByNanos;
+
+  /** It cannot be sent all that follows its position. */
+  private boolean isLost;
+
+  private Reply.@Nullable Position told;
+
+  TakerCursor(Downstream gateway) {
+    this.gateway = gateway;
+  }
+
+  void follow(Request.Follow request, long nowNanos) {
+    if (isFollowing) throw new WireReader.Malformed("a lane is followed twice");
+    isFollowing = true;
+    at = request.after();
+    epochBeganByNanos = nowNanos - request.epochAgeNanos();
+  }
+
+  boolean isFollowing() {
+    return isFollowing;
+  }
+
+  void lose() {
+    isLost = true;
+  }
+
+  /** Its position, if that is in this entry's epoch and may advance. */
+  @Nullable LogId positionIn(LogId epochOf) {
+    return isFollowing && !isLost && at != null && at.epoch().equals(epochOf.epoch()) ? at : null;
+  }
+
+  /** Whether this is the entry that it needs next. The chain hash proves that it is. */
+  boolean isJustBefore(Entry entry) {
+    return at != null
+        && at.position() + 1 == entry.position()
+        && at.chain() == entry.previousChain()
+        && at.epoch().equals(entry.epoch());
+  }
+
+  void moveTo(LogId position) {
+    at = position;
+  }
+
+  /**
+   * Restarts it at the tip if its own position is of no use here. The gateway then asks for its
+   * heads again.
+   *
+   * <p>Epochs have no order, and a replica that is behind, or is fetching a lane again, may be in
+   * an older one. So a gateway is taken to another epoch only by a replica that has heard the home
+   * since the gateway's own began.
+   */
+  void restartIfLost(LaneId lane, AppliedLane.Tip tip, Watermarks marks, long nowNanos) {
+    if (!isFollowing) return;
+    if (at != null && at.epoch().equals(tip.id().epoch())) {
+      boolean isForeign = at.position() == tip.id().position() && !at.equals(tip.id());
+      if (!isLost && !isForeign && at.position() >= tip.expiredThrough()) return;
+    } else if (at == null
+        || marks.asOfNanos(tip.id()).orElse(epochBeganByNanos) - epochBeganByNanos > 0) {
+      epochBeganByNanos = tip.epochBeganByNanos();
+    } else {
+      return;
+    }
+    isLost = false;
+    at = tip.id();
+    told =
+        new Reply.Position(
+            lane, at, marks.asOfNanos(at), true, Math.max(0, nowNanos - tip.epochBeganByNanos()));
+    gateway.send(told, nowNanos);
+  }
+
+  /** Sends its position and lag, if they have changed. */
+  void tell(LaneId lane, Watermarks marks, long nowNanos) {
+    if (!isFollowing || isLost || at == null) return;
+    var position = new Reply.Position(lane, at, marks.asOfNanos(at), false, 0);
+    if (!position.equals(told)) gateway.send(position, nowNanos);
+    told = position;
+  }
+}

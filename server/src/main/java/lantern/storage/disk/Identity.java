@@ -1,0 +1,113 @@
+package lantern.storage.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+
+/**
+ * Whose data a folder holds. It is stored twice, so that either copy may be torn or damaged.
+ *
+ * @param cluster the cluster's name, or empty if it has none
+ * @param peers the other replicas that the config file listed at the last start
+ */
+record Identity(
+    int format, String cluster, String region, String replica, int lanes, List<String> peers) {
+  static final int FORMAT = 2;
+  static final List<String> FILES = List.of("identity-a", "identity-b");
+
+  static Identity of(String cluster, ReplicaId self, Topology topology) {
+    List<String> peers =
+        topology.regions().stream()
+            .flatMap(region -> topology.replicas(region).stream())
+            .filter(replica -> !replica.equals(self))
+            .map(ReplicaId::name)
+            .toList();
+    String region = topology.regionOf(self).name();
+    return new Identity(FORMAT, cluster, region, self.name(), topology.lanesPerHome(), peers);
+  }
+
+  /**
+   * Refuses a folder that is another's, and otherwise brings both copies up to date. Returns the
+   * format that it was in.
+   */
+  int claim(Volume volume) throws IOException {
+    Optional<Identity> a = read(volume, FILES.getFirst());
+    Optional<Identity> b = read(volume, FILES.getLast());
+    Optional<Identity> stored = a.or(() -> b);
+    // Until logs exist, a copy that can be read may be one whose sync failed.
+    boolean holdsLogs = !FILES.containsAll(volume.list());
+    if (stored.isPresent()) {
+      checkSameAs(stored.get());
+    } else if (holdsLogs) {
+      throw refusal("it holds logs, but its identity files are missing or damaged");
+    }
+    int found = stored.orElse(this).format;
+    if (holdsLogs && a.equals(b) && a.equals(Optional.of(this))) return found;
+    try {
+      // The copy that was read goes last, so that a whole one exists at every moment.
+      for (String file : a.isPresent() ? FILES.reversed() : FILES) {
+        volume.write(file, 0, encode());
+        volume.sync(file);
+        volume.release(file);
+        volume.syncNames();
+      }
+    } catch (IOException failure) {
+      if (!holdsLogs) throw failure;
+      DiskHealth.LOG.log(System.Logger.Level.WARNING, "Cannot update the identity: {0}", failure);
+    }
+    return found;
+  }
+
+  private void checkSameAs(Identity stored) throws IOException {
+    if (!stored.replica.equals(replica) || !stored.region.equals(region)) {
+      throw refusal(
+          "it belongs to replica %s of %s, not to %s of %s"
+              .formatted(stored.replica, stored.region, replica, region));
+    }
+    if (!stored.cluster.isEmpty() && !stored.cluster.equals(cluster)) {
+      throw refusal("it belongs to cluster \"%s\", not \"%s\"".formatted(stored.cluster, cluster));
+    }
+    boolean sharesNoPeer =
+        !stored.peers.isEmpty() && !peers.isEmpty() && Collections.disjoint(stored.peers, peers);
+    if (stored.cluster.isEmpty() && sharesNoPeer) {
+      throw refusal(
+          "it belongs to another cluster: the config lists none of its former peers, such as "
+              + stored.peers.getFirst());
+    }
+    if (stored.lanes != lanes) {
+      throw refusal("it has %d lanes a home, not %d".formatted(stored.lanes, lanes));
+    }
+  }
+
+  private static IOException refusal(String reason) {
+    return new IOException(reason + ". Give this replica its own folder, or an empty one");
+  }
+
+  ByteBuffer encode() {
+    String names = String.join("\n", cluster, region, replica, String.join("\n", peers));
+    byte[] text = names.getBytes(UTF_8);
+    return Envelope.wrap(8 + text.length, out -> out.putInt(format).putInt(lanes).put(text));
+  }
+
+  private static Optional<Identity> read(Volume volume, String file) throws IOException {
+    Optional<ByteBuffer> body = Envelope.open(volume.readAll(file));
+    if (body.isEmpty()) return Optional.empty();
+    int format = body.get().getInt();
+    if (format > FORMAT) {
+      throw new IOException(
+          "it has format %d, and this version reads up to format %d. Run a newer Lantern"
+              .formatted(format, FORMAT));
+    }
+    int lanes = body.get().getInt();
+    List<String> names = UTF_8.decode(body.get()).toString().lines().toList();
+    List<String> peers = names.subList(3, names.size());
+    return Optional.of(
+        new Identity(format, names.get(0), names.get(1), names.get(2), lanes, peers));
+  }
+}

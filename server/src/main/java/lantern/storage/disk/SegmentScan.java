@@ -1,0 +1,178 @@
+package lantern.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import lantern.base.log.Entry;
+
+/**
+ * Finds what a lane's segment files hold, reading only those that were never sealed.
+ *
+ * <p>Up to a trusted position the entries are known to have been synced, so whatever is missing
+ * there is damage, and is left as a hole to be repaired. Past it, the log ends at the first flaw.
+ */
+final class SegmentScan {
+  private final Volume volume;
+  private final List<Segment> segments = new ArrayList<>();
+  private final List<Long> holes = new ArrayList<>();
+  private long trustedThrough;
+  private Optional<Entry> lastScanned = Optional.empty();
+
+  /**
+   * Deletes all that lies past the end, so that none of it can rejoin the log later.
+   *
+   * @param names of one generation, oldest first
+   * @param durableThrough what the write-ahead log knows to have been synced
+   */
+  SegmentScan(Volume volume, List<SegmentName> names, long durableThrough) throws IOException {
+    this.volume = volume;
+    var maps = new ArrayList<Optional<OffsetIndex>>();
+    for (SegmentName name : names) maps.add(storedIndex(name));
+    load(names, maps, durableThrough);
+    // The last entry has to be in memory, so the log is cut back until it can be read.
+    while (!segments.isEmpty() && lastPosition() > durableThrough && last().isEmpty()) {
+      Segment last = segments.getLast();
+      int index = names.indexOf(last.name());
+      volume.delete(last.name().mapFile());
+      maps.subList(index, maps.size()).clear();
+      if (last.isSealed()) maps.add(Optional.empty());
+      load(names.subList(0, maps.size()), maps, durableThrough);
+    }
+
+    for (SegmentName name : names.reversed()) {
+      if (segments.stream().noneMatch(kept -> kept.name().equals(name))) {
+        Segment.delete(volume, name);
+      }
+    }
+    if (!segments.isEmpty() && !segments.getLast().isSealed()) {
+      volume.truncate(segments.getLast().name().logFile(), segments.getLast().sizeBytes());
+    }
+  }
+
+  /** The segments of all lanes. Deletes any map whose segment is gone. */
+  static List<SegmentName> list(Volume volume) throws IOException {
+    Set<String> files = Set.copyOf(volume.list());
+    var names = new ArrayList<SegmentName>();
+    for (String file : files.stream().sorted().toList()) {
+      Optional<SegmentName> name = SegmentName.parse(file);
+      if (name.isEmpty()) continue;
+      if (file.equals(name.get().logFile())) names.add(name.get());
+      else if (!files.contains(name.get().logFile())) volume.delete(file);
+    }
+    return names;
+  }
+
+  List<Segment> segments() {
+    return segments;
+  }
+
+  /** Where each stretch of damage starts. Sealed segments may hide more. */
+  List<Long> holes() {
+    return holes;
+  }
+
+  long firstPosition() {
+    return segments.isEmpty() ? 1 : segments.getFirst().firstPosition();
+  }
+
+  long lastPosition() {
+    return segments.isEmpty() ? 0 : segments.getLast().lastPosition();
+  }
+
+  Optional<Entry> last() {
+    if (segments.isEmpty()) return Optional.empty();
+    return segments.getLast().read(lastPosition(), 0).stream().findFirst();
+  }
+
+  private void load(List<SegmentName> names, List<Optional<OffsetIndex>> maps, long durableThrough)
+      throws IOException {
+    segments.clear();
+    holes.clear();
+    lastScanned = Optional.empty();
+    trustedThrough = durableThrough;
+    // Segments are sealed in order, so one offset index shows that all files before it were synced.
+    for (Optional<OffsetIndex> map : maps) {
+      map.ifPresent(it -> trustedThrough = Math.max(trustedThrough, it.lastPosition()));
+    }
+    for (int i = 0; i < names.size(); i++) {
+      SegmentName name = names.get(i);
+      if (!segments.isEmpty() && name.firstPosition() > lastPosition() + 1) {
+        if (name.firstPosition() > trustedThrough + 1) return;
+        holes.add(lastPosition() + 1);
+      }
+      long endPosition = i + 1 < names.size() ? names.get(i + 1).firstPosition() : Long.MAX_VALUE;
+      OffsetIndex map = maps.get(i).isPresent() ? maps.get(i).get() : scan(name, endPosition);
+      if (map.lastPosition() >= name.firstPosition() || name.firstPosition() <= trustedThrough) {
+        segments.add(new Segment(volume, name, map, maps.get(i).isPresent()));
+      }
+    }
+  }
+
+  private Optional<OffsetIndex> storedIndex(SegmentName name) throws IOException {
+    Optional<OffsetIndex> map =
+        Envelope.open(readOrNothing(name.mapFile()))
+            .map(OffsetIndex::decode)
+            .filter(stored -> stored.firstPosition() == name.firstPosition());
+    // If a torn offset index were overwritten, a second tear could make it whole, and out of date.
+    if (map.isEmpty()) volume.delete(name.mapFile());
+    return map;
+  }
+
+  private OffsetIndex scan(SegmentName name, long endPosition) throws IOException {
+    ByteBuffer in = readOrNothing(name.logFile());
+    long position = name.firstPosition();
+    int claimed = in.remaining() < Segment.CONFIGURATION_OFFSET ? 0 : in.getInt();
+    List<Entry> configuration =
+        Entry.read(in.duplicate()).filter(it -> it.position() < name.firstPosition()).stream()
+            .toList();
+    boolean isHeaderWhole = claimed == Envelope.sizeBytes(configuration);
+    boolean isClaimUsable = configuration.isEmpty() && claimed > 0 && claimed <= Entry.MAX_BYTES;
+    int configurationBytes = isClaimUsable ? claimed : Envelope.sizeBytes(configuration);
+    var map =
+        new OffsetIndex(position, Segment.CONFIGURATION_OFFSET + configurationBytes, configuration);
+    if (!isHeaderWhole && position > trustedThrough) return map;
+
+    in.position(Math.min(map.offsetOf(position), in.limit()));
+    // A damaged entry's length is believed only if it leads to a whole entry.
+    var skippedSizes = new ArrayList<Integer>();
+    for (; position < endPosition; position++) {
+      int offset = in.position();
+      Optional<Entry> entry = Segment.take(in, position).filter(this::continuesScan);
+      if (entry.isPresent()) {
+        for (long hole = map.lastPosition() + 1; hole < position; hole++) holes.add(hole);
+        skippedSizes.forEach(map::addUnread);
+        skippedSizes.clear();
+        map.add(entry.get());
+        lastScanned = entry;
+      } else {
+        int left = in.limit() - offset;
+        int size = left < Entry.HEADER_BYTES ? 0 : in.getInt(offset);
+        if (position > trustedThrough || size < Entry.HEADER_BYTES || size > left) break;
+        skippedSizes.add(size);
+        in.position(offset + size);
+      }
+    }
+    return map;
+  }
+
+  private boolean continuesScan(Entry entry) {
+    return lastScanned.stream()
+        .allMatch(last -> last.position() + 1 != entry.position() || entry.follows(last));
+  }
+
+  /** A bad sector is damage like any other, and no reason to refuse the whole folder. */
+  private ByteBuffer readOrNothing(String file) throws IOException {
+    try {
+      return volume.readAll(file);
+    } catch (FileSystemException cannotOpen) {
+      throw cannotOpen; // Such as for its permissions, which says nothing of its contents.
+    } catch (IOException unreadable) {
+      DiskHealth.LOG.log(System.Logger.Level.WARNING, "Cannot read {0}: {1}", file, unreadable);
+      return ByteBuffer.allocate(0);
+    }
+  }
+}

@@ -1,0 +1,308 @@
+package lantern.storage.disk;
+
+import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.log.Room;
+
+/**
+ * All the lanes on one volume, and the four kinds of round that serve them. It has no threads: the
+ * disk gives each kind its own, so that none waits behind another, and tests call them by hand.
+ */
+final class Store {
+  /** No-op entries alone are written on every so many rounds. */
+  private static final int ROUNDS_PER_SWEEP = 10;
+
+  /** A round that writes this much is followed by the next at once. */
+  private static final int BUSY_ROUND_BYTES = 2 << 20;
+
+  private static final String REVERTED = "its clock leapt, as when a machine is reverted";
+
+  /** Ways to say that a thread has work. */
+  record Wakes(Runnable core, Runnable wal, Runnable maintainer, Runnable loader) {}
+
+  private final Volume volume;
+  private final Marker marker;
+  private final DiskHealth health;
+  private final DiskLimits limits;
+  private final Wakes wakes;
+  private final WriteAheadLog wal;
+  private final Loader loader;
+  private final FreeSpace space;
+  private final MemoryBudget homeBudget;
+  private final MemoryBudget remoteBudget;
+  private final Map<LaneId, DiskLog> lanes = new LinkedHashMap<>();
+  private final List<DiskLog> homeLanes = new ArrayList<>();
+  private final List<DiskLog> remoteLanes = new ArrayList<>();
+  private final Queue<SegmentName> retired = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean hasProgressed = new AtomicBoolean();
+  private final AtomicBoolean hasCheckpointed = new AtomicBoolean();
+  private final List<SegmentName> unlisted = new ArrayList<>();
+  private long writerRounds;
+
+  /** Set from time to time, so that a quiet home's events leave the write-ahead log too. */
+  private volatile boolean isCheckpointOwed;
+
+  /** The write-ahead log syncs nothing until the core has acted on this. */
+  private volatile boolean isReverted;
+
+  /**
+   * @param ids with the home's lanes in the order of their numbers
+   */
+  Store(
+      Volume volume,
+      Marker marker,
+      DiskHealth health,
+      DiskLimits limits,
+      Wakes wakes,
+      RandomGenerator random,
+      Region home,
+      List<LaneId> ids)
+      throws IOException {
+    this.volume = volume;
+    this.marker = marker;
+    this.health = health;
+    this.limits = limits;
+    this.wakes = wakes;
+    wal = new WriteAheadLog(volume, marker, random, 2 * limits.checkpointBytes());
+    loader = new Loader(limits.loadedBytes(), wakes.loader);
+    space = new FreeSpace(volume, health, limits.reserveBytes());
+    homeBudget = new MemoryBudget(limits);
+    remoteBudget = new MemoryBudget(limits);
+    health.attempt("measure the free space", space::check);
+    health.attempt("write the write-ahead log", wal::settle);
+    recover(home, ids);
+    if (marker.noticesRevert()) suspect(REVERTED);
+    else if (marker.token() != Marker.NO_TOKEN && !wal.isProven()) {
+      suspect("its write-ahead log lacks what was last synced");
+    }
+    syncWal();
+  }
+
+  DiskLog lane(LaneId id) {
+    return Objects.requireNonNull(lanes.get(id));
+  }
+
+  Room room() {
+    return space.room();
+  }
+
+  DiskReport report() {
+    long usedBytes = lanes.values().stream().mapToLong(lane -> lane.onDisk().usedBytes()).sum();
+    return health.report(usedBytes + wal.usedBytes(), space.freeBytes());
+  }
+
+  /** The home's lanes may lack entries that they acknowledged, so they must join again. */
+  private void suspect(String reason) {
+    if (homeLanes.stream().anyMatch(lane -> lane.last().position() > 0)) {
+      DiskHealth.LOG.log(WARNING, "This replica must catch up before it votes: {0}", reason);
+    }
+    for (DiskLog lane : homeLanes) lane.store(lane.hardState().suspect());
+  }
+
+  /**
+   * The signs of a copy must stay until the write-ahead log has recorded the verdict. They must be
+   * gone before the replica votes, or its next start would take a sound folder for a copy again.
+   */
+  void suspectAsCopy(DiskHealth.Attempt removeSigns) {
+    suspect("its folder is a copy");
+    wal.beforeReporting(removeSigns);
+    syncWal();
+  }
+
+  boolean areHardStatesSynced() {
+    return homeLanes.stream().allMatch(DiskLog::isHardStateSynced);
+  }
+
+  /** The core's round. */
+  void flush() {
+    if (isReverted) {
+      suspect(REVERTED);
+      isReverted = false;
+    }
+    for (DiskLog lane : homeLanes) {
+      if (lane.isChanged()) {
+        wakes.wal.run();
+        break;
+      }
+    }
+    if (!hasProgressed.get() || !hasProgressed.getAndSet(false)) return;
+    boolean wasSpent = isBudgetSpent();
+    homeBudget.settle(homeLanes);
+    remoteBudget.settle(remoteLanes);
+    if (wasSpent && !isBudgetSpent()) wakes.core.run();
+  }
+
+  /**
+   * The write-ahead log's round: one fsync for all that the home's lanes changed. False if it
+   * failed.
+   */
+  boolean syncWal() {
+    if (hasCheckpointed.getAndSet(false)) wal.rotateSoon();
+    return health.attempt(
+        "write the write-ahead log",
+        () -> {
+          if (marker.noticesRevert()) isReverted = true;
+          if (isReverted || wal.sync(homeLanes)) wakes.core.run();
+        });
+  }
+
+  /** The writer's round, which never syncs. Returns whether the next should follow at once. */
+  boolean write() {
+    Room before = room();
+    if (writerRounds % 2 == 0) health.attempt("measure the free space", space::check);
+    boolean isSweep = writerRounds++ % ROUNDS_PER_SWEEP == 0;
+    long bytes = write(isSweep || isBudgetSpent() || health.isFailing());
+    loader.age();
+    if (room() != before) wakes.core.run();
+    return bytes >= BUSY_ROUND_BYTES;
+  }
+
+  /** Writes all that can be written, as before a stop. */
+  void drain() {
+    syncWal();
+    write(true);
+  }
+
+  /** The maintainer's round: the slow work of deleting, repairing and syncing segments. */
+  boolean maintain() {
+    // A sealed segment implies that all older ones are synced, so unsynced ones must be gone first.
+    return health.attempt("delete old segments", this::deleteRetired)
+        && health.attempt("repair segments", this::applyRepair)
+        && health.attempt("sync segments", this::syncSegments);
+  }
+
+  /**
+   * Has the maintainer's next round sync the home's segments, and so rotate the write-ahead log.
+   */
+  void checkpointSoon() {
+    isCheckpointOwed = true;
+  }
+
+  /** Has the maintainer delete the segments of regions that the config file no longer lists. */
+  void retireUnlisted() {
+    if (unlisted.isEmpty()) return;
+    var lanes = unlisted.stream().map(SegmentName::lane).distinct().toList();
+    DiskHealth.LOG.log(
+        INFO, "Deleting the logs of lanes that the config file no longer has: {0}", lanes);
+    retired.addAll(unlisted);
+    unlisted.clear();
+  }
+
+  /** The loader's round. Returns whether the next should follow at once. */
+  boolean load() {
+    boolean hasNews = loader.load();
+    if (hasNews) wakes.core.run();
+    return hasNews;
+  }
+
+  private void recover(Region home, List<LaneId> ids) throws IOException {
+    Map<String, List<SegmentName>> files =
+        SegmentScan.list(volume).stream()
+            .collect(groupingBy(SegmentName::lane, TreeMap::new, toList()));
+    Map<Integer, WalRecord> logged = wal.takeFound();
+    for (LaneId id : ids) {
+      boolean isHome = id.home().equals(home);
+      var context = new Segments.Context(volume, health, limits, SegmentName.of(id), isHome);
+      RecoveredLane found =
+          RecoveredLane.of(
+              context,
+              files.getOrDefault(context.lane(), List.of()),
+              Optional.ofNullable(isHome ? logged.get(id.number()) : null),
+              wal.isProven());
+      var helpers =
+          new DiskLog.Helpers(isHome ? homeBudget : remoteBudget, loader, wakes.maintainer);
+      var lane = new DiskLog(id.number(), isHome, helpers, found);
+      lanes.put(id, lane);
+      (isHome ? homeLanes : remoteLanes).add(lane);
+      files.remove(context.lane());
+    }
+    files.values().forEach(unlisted::addAll);
+  }
+
+  private long write(boolean evenNoOps) {
+    long[] bytes = {0};
+    health.attempt(
+        "write segments", () -> forEachLane(it -> bytes[0] += it.write(evenNoOps, retired)));
+    if (!retired.isEmpty() || needsCheckpoint()) wakes.maintainer.run();
+    noteProgress();
+    return bytes[0];
+  }
+
+  private void deleteRetired() throws IOException {
+    for (DiskLog lane : lanes.values()) lane.retire(retired);
+    for (SegmentName name = retired.peek(); name != null; name = retired.peek()) {
+      Segment.delete(volume, name);
+
+      retired.remove();
+    }
+  }
+
+  private void applyRepair() throws IOException {
+    forEachLane(
+        lane -> {
+          if (lane.applyRepair()) wakes.core.run();
+        });
+  }
+
+  private void syncSegments() throws IOException {
+    if (needsCheckpoint()) {
+      for (DiskLog lane : homeLanes) lane.syncSegments();
+      isCheckpointOwed = false;
+      hasCheckpointed.set(true);
+      noteProgress();
+    }
+    forEachLane(
+        lane -> {
+          if (lane.onDisk().needsSync()) lane.syncSegments();
+        });
+  }
+
+  private boolean needsCheckpoint() {
+    long bytes = 0;
+    for (DiskLog lane : homeLanes) bytes += lane.unsyncedBytes();
+    return isCheckpointOwed || bytes >= limits.checkpointBytes();
+  }
+
+  private void noteProgress() {
+    hasProgressed.set(true);
+    if (isBudgetSpent()) wakes.core.run();
+  }
+
+  private boolean isBudgetSpent() {
+    return homeBudget.isSpent() || remoteBudget.isSpent();
+  }
+
+  private interface LaneWork {
+    void run(DiskLog lane) throws IOException;
+  }
+
+  /** One lane's failure must not keep the others from giving space back. */
+  private void forEachLane(LaneWork work) throws IOException {
+    IOException failure = null;
+    for (DiskLog lane : lanes.values()) {
+      try {
+        work.run(lane);
+      } catch (IOException each) {
+        failure = each;
+      }
+    }
+    if (failure != null) throw failure;
+  }
+}

@@ -1,0 +1,208 @@
+package lantern.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Makes the changes of all home lanes durable with one write and one fsync a round.
+ *
+ * <p>It rotates between two files. A rotation overwrites the older one in place, which spares the
+ * fsync any metadata, and begins with a frame that needs no earlier one. Each frame has a random
+ * token and names the token before it, so stale bytes further on are never taken for frames. They
+ * are erased as the log leaves the file, since they may hold expired events. One thread at a time.
+ */
+final class WriteAheadLog {
+  static final List<String> FILES = List.of("journal-a", "journal-b");
+
+  private static final int FRAME_HEADER_BYTES = 3 * Long.BYTES;
+  private static final int ERASE_BYTES_AT_A_TIME = 256 << 10;
+
+  private final Volume volume;
+  private final Marker marker;
+  private final RandomGenerator random;
+  private final long rotateAtBytes;
+  private final Map<Integer, WalRecord> found = new HashMap<>();
+
+  /** Each file holds only zeros from here on. */
+  private final Map<String, Long> erasedFrom = new HashMap<>();
+
+  private long rotation;
+  private long token = Marker.NO_TOKEN;
+  private long offset;
+  private long firstFrameBytes;
+  private boolean isProven;
+  private boolean mustRotate = true;
+  private boolean isCurrentFileSure = true;
+  private int namedFiles;
+  private volatile long longestFileBytes;
+  private DiskHealth.Attempt beforeReporting = () -> {};
+
+  /**
+   * Reads the newest file whose first frame is whole, up to its first frame that is not.
+   *
+   * @param rotateAtBytes the size at which it rotates, if no checkpoint has made it do so sooner
+   */
+  WriteAheadLog(Volume volume, Marker marker, RandomGenerator random, long rotateAtBytes)
+      throws IOException {
+    this.rotateAtBytes = rotateAtBytes;
+    this.volume = volume;
+    this.marker = marker;
+    this.random = random;
+    boolean aIsNewer = claimedRotation(FILES.getFirst()) > claimedRotation(FILES.getLast());
+    for (String file : aIsNewer ? FILES : FILES.reversed()) {
+      if (offset == 0) replay(volume.readAll(file));
+    }
+    List<String> present = volume.list();
+    for (String file : FILES) erasedFrom.put(file, present.contains(file) ? volume.size(file) : 0);
+    isCurrentFileSure = offset == 0;
+    // The next frame names the marker's token, and so stays proven if the process dies before the
+    // marker is set. A log that was not proven must not become so in that way.
+    token = isProven ? marker.token() : Marker.NO_TOKEN;
+  }
+
+  /** Whether it held, on opening, every frame that was ever reported as synced. */
+  boolean isProven() {
+    return isProven;
+  }
+
+  /** Hands over, once, all that was found on opening, by lane number. */
+  Map<Integer, WalRecord> takeFound() {
+    var taken = Map.copyOf(found);
+    found.clear();
+    return taken;
+  }
+
+  long usedBytes() {
+    return FILES.size() * longestFileBytes;
+  }
+
+  /** Asks for a rotation, because the segments now hold most of the current file. */
+  void rotateSoon() {
+    mustRotate = true;
+  }
+
+  /** Has this done once the next frame is on disk. No sync succeeds until it has. */
+  void beforeReporting(DiskHealth.Attempt work) {
+    beforeReporting = work;
+  }
+
+  /** Syncs what the lanes have changed, and tells them. Returns whether there was anything. */
+  boolean sync(List<DiskLog> lanes) throws IOException {
+    boolean rotates = mustRotate || offset - firstFrameBytes > rotateAtBytes;
+    var changes = new ArrayList<WalRecord>();
+    for (DiskLog lane : lanes) lane.takeRecord(rotates).ifPresent(changes::add);
+    if (changes.isEmpty()) return false;
+
+    mustRotate = true; // After a failure this file cannot be trusted with more.
+    if (rotates) leaveFile();
+    long nextToken = random.nextLong() | 1;
+    ByteBuffer frame = frame(rotates ? rotation + 1 : rotation, nextToken, changes);
+    if (rotates) rotate(frame);
+    else append(frame);
+    beforeReporting.run();
+    beforeReporting = () -> {};
+    marker.set(nextToken);
+    token = nextToken;
+    mustRotate = false;
+    longestFileBytes = Math.max(longestFileBytes, offset);
+    for (WalRecord change : changes) lanes.get(change.lane()).synced(change);
+    return true;
+  }
+
+  /**
+   * Makes what was read on opening durable, before anything is deleted or overwritten on its word.
+   * The last process may have died before its fsync, or just after one that failed.
+   */
+  void settle() throws IOException {
+    if (isCurrentFileSure) return;
+    volume.write(file(rotation), 0, volume.read(file(rotation), 0, (int) offset));
+    volume.sync(file(rotation));
+    volume.syncNames();
+    isCurrentFileSure = true;
+  }
+
+  private void leaveFile() throws IOException {
+    settle();
+    eraseStaleEnd();
+  }
+
+  private void rotate(ByteBuffer frame) throws IOException {
+    writeAndSync(file(rotation + 1), 0, frame);
+    if (namedFiles < FILES.size()) {
+      volume.syncNames();
+      namedFiles++;
+    }
+    rotation++;
+    offset = frame.remaining();
+    firstFrameBytes = offset;
+  }
+
+  private void append(ByteBuffer frame) throws IOException {
+    writeAndSync(file(rotation), offset, frame);
+    offset += frame.remaining();
+  }
+
+  private void writeAndSync(String file, long at, ByteBuffer frame) throws IOException {
+    try {
+      volume.write(file, at, frame);
+    } catch (IOException failure) {
+      erasedFrom.put(file, volume.size(file)); // Part of the frame may be there.
+      throw failure;
+    }
+    erasedFrom.merge(file, at + frame.remaining(), Math::max);
+    volume.sync(file);
+  }
+
+  /** With zeros, because a file that is cut short must grow again, which slows its fsyncs. */
+  private void eraseStaleEnd() throws IOException {
+    String file = file(rotation);
+    long end = erasedFrom.getOrDefault(file, 0L);
+    for (long at = offset; at < end; at += ERASE_BYTES_AT_A_TIME) {
+      volume.write(file, at, ByteBuffer.allocate((int) Math.min(end - at, ERASE_BYTES_AT_A_TIME)));
+    }
+    erasedFrom.put(file, offset);
+  }
+
+  private ByteBuffer frame(long frameRotation, long nextToken, List<WalRecord> changes) {
+    int bytes = FRAME_HEADER_BYTES;
+    for (WalRecord change : changes) bytes += change.sizeBytes();
+    return Envelope.fill(
+        Staging.of(Envelope.HEADER_BYTES + bytes),
+        out -> {
+          out.putLong(frameRotation).putLong(token).putLong(nextToken);
+          changes.forEach(change -> change.encode(out));
+        });
+  }
+
+  private long claimedRotation(String file) throws IOException {
+    ByteBuffer start = volume.read(file, Envelope.HEADER_BYTES, Long.BYTES);
+    return start.remaining() == Long.BYTES ? start.getLong() : 0;
+  }
+
+  private void replay(ByteBuffer file) throws IOException {
+    long marked = marker.token();
+    for (var next = Envelope.open(file); next.isPresent(); next = Envelope.open(file)) {
+      ByteBuffer frame = next.get();
+      long frameRotation = frame.getLong();
+      long previousToken = frame.getLong();
+      if (offset > 0 && (frameRotation != rotation || previousToken != token)) return;
+      rotation = frameRotation;
+      token = frame.getLong();
+      offset = file.position();
+      isProven |= marked != Marker.NO_TOKEN && (marked == token || marked == previousToken);
+      while (frame.hasRemaining()) {
+        var change = WalRecord.decode(frame);
+        found.merge(change.lane(), change, WalRecord::absorb);
+      }
+    }
+  }
+
+  private static String file(long rotation) {
+    return FILES.get((int) (rotation % FILES.size()));
+  }
+}

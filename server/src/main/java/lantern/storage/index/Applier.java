@@ -1,0 +1,153 @@
+package lantern.storage.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import lantern.base.batch.Batch;
+import lantern.base.batch.Dictionary;
+import lantern.base.batch.TopicDigest;
+import lantern.base.batch.Unpacker;
+import lantern.base.log.Entry;
+import lantern.base.log.LaneIndex.Numbered;
+import lantern.base.topic.Topics.Change;
+import lantern.storage.index.Watches.Watch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds one lane's committed entries to the history that it is given, and tells the watchers. It
+ * belongs to the lane's apply thread, except where a method says otherwise.
+ */
+final class Applier implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Applier.class.getName());
+
+  /** A job stops after the entry that passes this, so that other lanes get their turn. */
+  private static final long TOLD_BYTES_AT_A_TIME = 4 << 20;
+
+  private record Packed(byte[] body, List<Numbered> events) {}
+
+  private final LaneFiles laneFiles;
+  private final Watches watches;
+  private final LiveFeed feed;
+  private volatile @Nullable Packed packed;
+
+  /** The history that the feed's dictionary is from. */
+  private @Nullable History fed;
+
+  /** Its log ends before its heads do, so it cannot yet tell how far the lane has expired. */
+  private @Nullable History checksStartOnceWhole;
+
+  /** As found on opening. See {@link FoundIndex#unreadableThrough}. */
+  private long unreadableThrough;
+
+  /** Watchers that have yet to hear of a new history. Each entry tries them again. */
+  private List<Watch> untold = new ArrayList<>();
+
+  Applier(LaneFiles laneFiles, Watches watches, Unpacker unpacker) {
+    this.laneFiles = laneFiles;
+    this.watches = watches;
+    this.feed = new LiveFeed(unpacker);
+  }
+
+  static @Nullable Batch batchIn(Entry entry) {
+    return entry.kind() == Entry.Kind.BATCH ? Batch.ofCommitted(entry) : null;
+  }
+
+  /**
+   * Takes up a history that was just restored, before the apply thread has had a job.
+   *
+   * @param dictionaryPosition of the entry that carries the last batch's dictionary, or 0
+   */
+  void resume(History restored, long dictionaryPosition) {
+    long committed = laneFiles.log().committedThrough();
+    unreadableThrough = FoundIndex.unreadableThrough(laneFiles);
+    if (restored.wholeAtPosition() > committed) checksStartOnceWhole = restored;
+    else FoundIndex.entryAt(laneFiles, committed).ifPresent(last -> checkStart(restored, last));
+    fed = restored;
+    if (dictionaryPosition > 0 && restored.appliedThrough() > 0) {
+      FoundIndex.entryAt(laneFiles, dictionaryPosition).ifPresent(feed::takeDictionary);
+    }
+  }
+
+  /** It may stop short of the last entry. */
+  void apply(History target, List<Entry> entries) {
+    long untilBytes = feed.toldBytes() + TOLD_BYTES_AT_A_TIME;
+    for (var entry : entries) {
+      if (!apply(target, entry) || feed.toldBytes() > untilBytes) return;
+    }
+  }
+
+  /** The newest among the applied entries. For the append thread. */
+  @Nullable Dictionary dictionary() {
+    return feed.dictionary();
+  }
+
+  /** From the append thread, so that the batch need not be decompressed if it commits. */
+  void expect(byte[] body, List<Numbered> events) {
+    packed = new Packed(body, events);
+  }
+
+  @Override
+  public void close() {
+    feed.close();
+  }
+
+  /** False if the history takes no more. */
+  private boolean apply(History target, Entry entry) {
+    if (!target.equals(fed)) feed.close();
+    fed = target;
+    if (target.equals(checksStartOnceWhole) && entry.position() >= target.wholeAtPosition()) {
+      checkStart(target, entry);
+    }
+    var batch = batchIn(entry);
+    boolean flows = target.isServing() && target.last().epoch().equals(entry.epoch());
+    List<LiveFeed.Watched> watched = List.of();
+    synchronized (target) {
+      if (!target.apply(entry, batch)) return false;
+      if (flows && batch != null) watched = watches.in(batch);
+    }
+    if (!flows) untold = target.isServing() ? new ArrayList<>(watches.all()) : new ArrayList<>();
+    untold.removeIf(watch -> tellHead(target, watch));
+    if (batch == null) return true;
+    if (batch.carriesDictionary()) feed.takeDictionary(entry);
+    var events = takePacked(entry);
+    for (var next : watched) feed.tell(entry, batch, next, events);
+    return true;
+  }
+
+  /** The entry's events if they were encoded here, and otherwise none. */
+  private List<Numbered> takePacked(Entry entry) {
+    var last = packed;
+    packed = null;
+    if (last == null) return List.of();
+    boolean isSame =
+        Arrays.equals(
+            entry.bytes(), Entry.HEADER_BYTES, entry.sizeBytes(), last.body, 0, last.body.length);
+    return isSame ? last.events : List.of();
+  }
+
+  /** False if the head cannot be read just now. If that is for damage, the history is replaced. */
+  private static boolean tellHead(History target, Watch watch) {
+    var view = target.view(TopicDigest.of(watch.topic()));
+    view.ifPresent(it -> watch.tap().add(new Change.Jumped(watch.topic(), it.head())));
+    return view.isPresent();
+  }
+
+  /**
+   * If the log's start is lost, readers here and the replicas that copy this one would be told that
+   * it had expired. With no other copy in the home that is still better than losing the rest, and
+   * the epoch with it.
+   */
+  private void checkStart(History target, Entry newest) {
+    checksStartOnceWhole = null;
+    if (unreadableThrough <= newest.expiredThrough()) return;
+    if (!laneFiles.isOnlyCopy()) {
+      target.condemn(History.Flaw.LOST_START);
+      return;
+    }
+    LOG.log(
+        System.Logger.Level.WARNING,
+        "The oldest events of {0} are lost, and count as expired",
+        laneFiles.lane());
+    target.lostThrough = unreadableThrough;
+  }
+}

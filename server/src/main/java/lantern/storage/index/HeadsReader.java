@@ -1,0 +1,62 @@
+package lantern.storage.index;
+
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import lantern.base.log.Entry;
+import lantern.base.log.LogId;
+import lantern.base.topic.Epoch;
+
+/** Builds heads from the pieces of a {@link HeadsWriter}. */
+final class HeadsReader {
+  /** Heads that have every event through {@code fromPosition}, and none after {@code mark}. */
+  record Copy(Heads heads, long fromPosition, LogId mark) {
+    static Copy empty() {
+      return new Copy(new Heads(), 0, Entry.NONE.logId());
+    }
+  }
+
+  final Heads heads = new Heads();
+  private final long maxExpected;
+  private int nextPiece;
+  private Optional<Copy> finished = Optional.empty();
+
+  /** Room is made beforehand for as many topics as the writer has in memory, up to this many. */
+  HeadsReader(long maxExpected) {
+    this.maxExpected = maxExpected;
+  }
+
+  /** False if the piece is malformed or out of turn. */
+  boolean add(byte[] piece) {
+    int headsBytes = piece.length - HeadsWriter.HEADER_BYTES;
+    if (finished.isPresent()
+        || heads.isClosed()
+        || headsBytes < 0
+        || headsBytes % HeadsWriter.HEAD_BYTES != 0) {
+      return false;
+    }
+    var in = ByteBuffer.wrap(piece);
+    if (in.getInt() != HeadsWriter.checksum(piece) || in.get() != HeadsWriter.VERSION) return false;
+    boolean isLast = in.get() != 0;
+    if (in.getInt() != nextPiece) return false;
+    long recentTopics = in.getLong();
+    if (nextPiece == 0) heads.recent.expect(Math.min(recentTopics, maxExpected));
+    long fromPosition = in.getLong();
+    var mark = new LogId(new Epoch(in.getLong()), in.getLong(), in.getLong());
+    while (in.hasRemaining()) {
+      long high = in.getLong();
+      long low = in.getLong();
+      long seq = in.getLong();
+      if (seq <= 0) return false;
+      heads.recent.raise(high, low, seq);
+    }
+    nextPiece++;
+    if (isLast) finished = Optional.of(new Copy(heads, fromPosition, mark));
+    return true;
+  }
+
+  /** Empty, with the memory freed, unless the last piece has come. */
+  Optional<Copy> finish() {
+    if (finished.isEmpty()) heads.close();
+    return finished.filter(_ -> !heads.isClosed());
+  }
+}

@@ -1,0 +1,250 @@
+package lantern.storage.index;
+
+import static lantern.base.cluster.Invariants.check;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import lantern.base.batch.AppliedLane;
+import lantern.base.batch.Batch;
+import lantern.base.batch.TopicDigest;
+import lantern.base.log.Entry;
+import lantern.base.log.LogId;
+import lantern.base.topic.Cursor;
+import lantern.storage.replay.Runs;
+import lantern.storage.replay.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one unbroken series of a lane's entries adds up to. A lane that is cleared or imported gets
+ * a new one.
+ *
+ * <p>Heads may start out ahead of the applied entries. Applying an entry again only raises them, so
+ * they are exact, and the history whole, once the entries have caught up.
+ */
+final class History implements AutoCloseable {
+  /** Why a history has to be replaced. */
+  enum Flaw {
+    OTHER_HISTORY("The index of {0} is of another history"),
+    UNREADABLE_HEADS("Some heads of {0} cannot be read"),
+    LOST_START("The start of {0} is lost");
+
+    /** Its argument is the lane. */
+    final String message;
+
+    Flaw(String message) {
+      this.message = message;
+    }
+  }
+
+  final Heads heads;
+  final Runs runs;
+  final @Nullable Keys keys;
+
+  /** Where the heads and runs came from, in order. The log must pass through the same marks. */
+  private final List<LogId> expected = new ArrayList<>();
+
+  /** Events through here cannot be read, and nobody can supply them. */
+  volatile long lostThrough;
+
+  private final long headsThrough;
+  private volatile @Nullable Flaw flaw;
+
+  // Changed under the lock, which the core thread must not wait for.
+  private volatile long wholeAtPosition;
+  private volatile LogId loadedMark = Entry.NONE.logId();
+  private volatile long appliedThrough;
+  private volatile Entry last = Entry.NONE;
+  private volatile long postingsApplied;
+
+  /** The last applied entry that the taps have heard of. */
+  volatile long shownThrough;
+
+  /** The heads already have every event through {@code headsThrough}. */
+  History(Heads heads, long headsThrough, Runs runs, @Nullable Keys keys, long appliedThrough) {
+    this.headsThrough = headsThrough;
+    this.heads = heads;
+    this.runs = runs;
+    this.keys = keys;
+    this.appliedThrough = appliedThrough;
+    this.shownThrough = appliedThrough;
+  }
+
+  /** Says that the heads may reflect entries up to a mark that is yet to be applied. */
+  synchronized void expect(LogId mark) {
+    if (mark.position() <= appliedThrough) return;
+    expected.add(mark);
+    expected.sort(Comparator.comparingLong(LogId::position));
+    loadedMark = expected.getLast();
+    notWholeBefore(mark.position());
+  }
+
+  LogId loadedMark() {
+    return loadedMark;
+  }
+
+  synchronized void notWholeBefore(long position) {
+    wholeAtPosition = Math.max(wholeAtPosition, position);
+  }
+
+  /** From any thread. It answers and applies nothing more, and the core thread will replace it. */
+  void condemn(Flaw why) {
+    flaw = why;
+  }
+
+  /** Null while it is fit for use. */
+  @Nullable Flaw flaw() {
+    return heads.isDamaged() ? Flaw.UNREADABLE_HEADS : flaw;
+  }
+
+  /** False, with nothing applied, if it is closed or unfit, or if this entry shows it to be. */
+  synchronized boolean apply(Entry entry, @Nullable Batch batch) {
+    if (!isInUse()) return false;
+    check(entry.position() == appliedThrough + 1, "entries are applied in order");
+    if (!expected.isEmpty() && expected.stream().anyMatch(mark -> rulesOut(entry, mark))) {
+      condemn(Flaw.OTHER_HISTORY);
+      return false;
+    }
+    expected.removeIf(mark -> mark.position() == entry.position());
+    if (keys != null) keys.advanceTo(entry.clockMillis());
+    if (batch != null && keys != null) keys.rememberAll(batch.keys());
+    if (batch != null && entry.position() > headsThrough) raiseHeads(batch);
+    runs.add(entry, batch);
+    last = entry;
+    appliedThrough = entry.position();
+    return true;
+  }
+
+  long appliedThrough() {
+    return appliedThrough;
+  }
+
+  /** The newest entry that this process has applied, or {@link Entry#NONE}. */
+  Entry last() {
+    return last;
+  }
+
+  long postingsApplied() {
+    return postingsApplied;
+  }
+
+  long wholeAtPosition() {
+    return wholeAtPosition;
+  }
+
+  boolean isWhole() {
+    return appliedThrough >= wholeAtPosition;
+  }
+
+  /** Whether subscribers can be answered, which takes an epoch as well as exact heads. */
+  boolean isServing() {
+    return isWhole() && last.position() > 0;
+  }
+
+  /** See {@link AppliedLane#tip}. */
+  Optional<AppliedLane.Tip> tip() {
+    // Asked first, since a history that is serving stays so at every later entry.
+    if (!isServing() || !isInUse()) return Optional.empty();
+    var newest = last;
+    long expiredThrough = Math.max(newest.expiredThrough(), lostThrough);
+    return Optional.of(
+        new AppliedLane.Tip(newest.logId(), expiredThrough, runs.timeline().epochBeganByNanos()));
+  }
+
+  /** See {@link AppliedLane#head}. */
+  synchronized Optional<AppliedLane.Head> peek(TopicDigest topic) {
+    var seq = isServing() && isInUse() ? heads.peek(topic) : OptionalLong.empty();
+    if (seq.isEmpty()) return Optional.empty();
+    return Optional.of(new AppliedLane.Head(seq.getAsLong(), last.logId()));
+  }
+
+  /** Whether {@link #view} needs no read. */
+  boolean isFetched(TopicDigest topic) {
+    return !isInUse() || (heads.peek(topic).isPresent() && heads.peek(topic.resets()).isPresent());
+  }
+
+  /** May wait for the disk. False if it cannot be read. */
+  boolean fetch(TopicDigest topic) {
+    try {
+      heads.fetch(topic);
+      heads.fetch(topic.resets());
+      return true;
+    } catch (UncheckedIOException unreadable) {
+      return false;
+    }
+  }
+
+  /** Waits for the disk, with no lock held, if the topic is idle and was not fetched just now. */
+  Optional<View> view(TopicDigest topic) {
+    return view(topic, _ -> {});
+  }
+
+  /** {@code action} runs before any further entry is applied. */
+  Optional<View> view(TopicDigest topic, Consumer<View> action) {
+    do {
+      synchronized (this) {
+        if (!isServing() || !isInUse()) break;
+        var head = heads.peek(topic);
+        var reset = heads.peek(topic.resets());
+        if (head.isEmpty() || reset.isEmpty()) continue;
+        var at = new Cursor(last.epoch(), head.getAsLong());
+        long expiredThrough = Math.max(last.expiredThrough(), lostThrough);
+        var view =
+            new View(at, reset.getAsLong(), expiredThrough, lostThrough, last.clockMillis(), runs);
+        action.accept(view);
+        return Optional.of(view);
+      }
+    } while (fetch(topic));
+    return Optional.empty();
+  }
+
+  HeadsWriter copyAllHeads() {
+    return HeadsWriter.ofAll(heads, appliedThrough, this::newestMark);
+  }
+
+  HeadsWriter copyRecentHeads() {
+    return HeadsWriter.ofRecent(heads, appliedThrough, this::newestMark);
+  }
+
+  /** Frees the tables, and leaves the files. */
+  @Override
+  public synchronized void close() {
+    runs.retire();
+    heads.close();
+    if (keys != null) keys.close();
+  }
+
+  private boolean isInUse() {
+    return !runs.isRetired() && flaw() == null;
+  }
+
+  /** A log never returns to an epoch, so one that leaves the mark's will not come to the mark. */
+  private boolean rulesOut(Entry next, LogId mark) {
+    return mark.position() == next.position()
+        ? !mark.equals(next.logId())
+        : last.epoch().equals(mark.epoch()) && !next.epoch().equals(mark.epoch());
+  }
+
+  private void raiseHeads(Batch batch) {
+    var groups = batch.groups();
+    boolean areExact = isWhole();
+    heads.recent.touch(groups, group -> group.topic().high());
+    for (var group : groups) {
+      long old = heads.recent.raise(group.topic().high(), group.topic().low(), group.lastSeq());
+      boolean follows =
+          old == group.firstSeq() - 1 || (batch.isReset(group) && old < group.firstSeq());
+      boolean mayBeOnDisk = old == 0 && !heads.files().isEmpty();
+      check(!areExact || follows || mayBeOnDisk, "a topic's numbers have no gap or repeat");
+    }
+    postingsApplied = postingsApplied() + groups.size();
+  }
+
+  private synchronized Optional<LogId> newestMark() {
+    if (runs.isRetired()) return Optional.empty();
+    return Optional.of(expected.isEmpty() ? last.logId() : expected.getLast());
+  }
+}

@@ -1,0 +1,32 @@
+package lantern.storage.index;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * How much of the machine the indexes may use.
+ *
+ * @param topicsInMemory well before this many, the heads of idle topics go to disk
+ * @param filterBytes on the heap, to tell without a read that a topic is not on disk
+ * @param tapBytes uncompressed, that a tap has been given and has not yet taken
+ * @param threads that apply entries, and again that number and compress events
+ */
+public record IndexLimits(
+    long keys, long topicsInMemory, long filterBytes, long tapBytes, int threads) {
+  private static final int MAX_THREADS = 8;
+
+  /** By default the heap is 40% of the memory, and keys and heads get an eighth each. */
+  public static IndexLimits ofThisMachine() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long tableBytes = Math.clamp((memoryBytes - heapBytes) / 4, heapBytes / 32, heapBytes * 5 / 16);
+    long entries = tableBytes / DigestTable.MAX_ENTRY_BYTES;
+    return new IndexLimits(
+        entries,
+        entries,
+        heapBytes / 8,
+        Math.min(heapBytes / 64, 16 << 20),
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS));
+  }
+}

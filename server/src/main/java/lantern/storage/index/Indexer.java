@@ -1,0 +1,317 @@
+package lantern.storage.index;
+
+import static lantern.base.cluster.Invariants.check;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import lantern.base.batch.Packer;
+import lantern.base.batch.TopicDigest;
+import lantern.base.batch.Unpacker;
+import lantern.base.cluster.LaneId;
+import lantern.base.log.Entry;
+import lantern.base.log.LaneIndex;
+import lantern.base.log.LaneLog;
+import lantern.base.log.LogId;
+import lantern.base.meter.Usage;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.KeyDigest;
+import lantern.base.topic.TapQueue;
+import lantern.base.topic.Topic;
+import lantern.storage.index.Watches.Watch;
+import lantern.storage.replay.View;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's index. The core thread hands it entries, the lane's apply thread adds them to the
+ * history, and its append thread prepares batches from that.
+ *
+ * <p>Only the core thread replaces the history. Another that finds it unfit {@linkplain
+ * History#condemn condemns} it. So the core can always tell whether a worker's result came from the
+ * history that is still in use.
+ */
+final class Indexer implements LaneIndex, AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Indexer.class.getName());
+  private static final int RESTORE_READ_BYTES = 1 << 20;
+
+  /** What the lanes of a replica have in common. */
+  record Shared(
+      Executor background,
+      Runnable wakeCore,
+      int workers,
+      Supplier<Usage> keys,
+      Supplier<Usage> topics,
+      Predicate<LaneId> isReplayBacklogged) {}
+
+  /**
+   * @param unpacker the apply thread's
+   */
+  record Threads(LaneThread apply, Unpacker unpacker, LaneThread append) {}
+
+  private final LaneFiles laneFiles;
+  private final Shared shared;
+  private final Threads threads;
+  private final Transfers transfers;
+  private final IndexFlusher flusher;
+  private final Watches watches = new Watches();
+  private final Applier applier;
+
+  /** Written by the core thread, or by {@link #restore} before that starts. */
+  private volatile History history;
+
+  private volatile boolean isApplying;
+  private @Nullable Prepared<?> lastPrepared;
+  private ReplayHold replayHold = new ReplayHold();
+
+  /** The append thread's. */
+  private @Nullable Packer packer;
+
+  Indexer(LaneFiles laneFiles, Shared shared, Threads threads, Transfers transfers) {
+    this.laneFiles = laneFiles;
+    this.shared = shared;
+    this.threads = threads;
+    this.transfers = transfers;
+    this.flusher = new IndexFlusher(laneFiles);
+    this.applier = new Applier(laneFiles, watches, threads.unpacker);
+    this.history = laneFiles.newHistory(new Heads(), 0);
+  }
+
+  /** Reads the lane's files and then its log, as far as that is committed and sound. */
+  void restore() throws IOException {
+    var found = FoundIndex.of(laneFiles);
+    if (found.isPresent()) {
+      history = found.get().history();
+      flusher.adopt(found.get());
+    }
+    long dictionaryPosition = 0;
+    while (laneFiles.log().read(history.appliedThrough() + 1, RESTORE_READ_BYTES)
+            instanceof LaneLog.Read.Entries(var entries)
+        && !entries.isEmpty()) {
+      for (var entry : entries) {
+        var batch = Applier.batchIn(entry);
+        if (!history.apply(entry, batch)) {
+          startOverIfUnfit();
+          break;
+        }
+        if (batch != null) dictionaryPosition = batch.dictionaryPosition();
+      }
+      // With no checkpoint to start from, the log may name more topics than fit in memory.
+      if (history.heads.recent.size() > shared.topics.get().max() / 2) flusher.spill(history.heads);
+    }
+    history.shownThrough = history.appliedThrough();
+    if (history.keys != null) history.keys.settle();
+    applier.resume(history, dictionaryPosition);
+    startOverIfUnfit();
+  }
+
+  @Override
+  public void startOverIfUnfit() {
+    if (!(history.flaw() instanceof History.Flaw flaw)) return;
+    LOG.log(System.Logger.Level.WARNING, flaw.message + "; starting over", laneFiles.lane());
+    var fresh = laneFiles.newHistory(new Heads(), 0);
+    // Until it is level again its heads are old ones, and a good cursor would seem to lie ahead.
+    fresh.notWholeBefore(laneFiles.log().committedThrough());
+    replace(fresh);
+  }
+
+  @Override
+  public long appliedThrough() {
+    return history.shownThrough;
+  }
+
+  @Override
+  public void apply(List<Entry> entries) {
+    var target = history;
+    check(entries.getFirst().position() == target.shownThrough + 1, "entries come in order");
+    isApplying = true;
+    threads.apply.add(
+        new LaneThread.Job() {
+          @Override
+          public void run() {
+            applier.apply(target, entries);
+          }
+
+          @Override
+          public void finish() {
+            target.shownThrough = target.appliedThrough();
+            isApplying = false;
+          }
+        });
+  }
+
+  @Override
+  public boolean isApplying() {
+    return isApplying;
+  }
+
+  @Override
+  public <T> Prepared<T> prepare(Supplier<T> work) {
+    var preparation = new Preparation<>(work, this::history);
+    threads.append.add(preparation);
+    lastPrepared = preparation;
+    return preparation;
+  }
+
+  @Override
+  public Optional<Prepared<?>> preparing() {
+    if (lastPrepared != null && lastPrepared.isDone()) lastPrepared = null;
+    return Optional.ofNullable(lastPrepared);
+  }
+
+  @Override
+  public int workers() {
+    return shared.workers;
+  }
+
+  @Override
+  public long wholeAtPosition() {
+    return history.wholeAtPosition();
+  }
+
+  @Override
+  public LogId loadedMark() {
+    return history.loadedMark();
+  }
+
+  @Override
+  public long durableThrough() {
+    var last = history.last();
+    long needed = history.runs.oldestNeededDictionary(last);
+    needed =
+        replayHold.oldestNeeded(last, needed, shared.isReplayBacklogged.test(laneFiles.lane()));
+    needed = Math.min(needed, transfers.oldestNeededPosition());
+    // What is needed may be gone already, or may never have been copied here.
+    long unneededThrough = Math.max(needed, laneFiles.log().firstPosition()) - 1;
+    return Math.min(flusher.checkpointedThrough(history), unneededThrough);
+  }
+
+  @Override
+  public long lastSeq(Topic topic) {
+    return history.heads.get(TopicDigest.of(topic));
+  }
+
+  @Override
+  public OptionalLong seqOfKey(KeyDigest key) {
+    var keys = history.keys;
+    return keys == null ? OptionalLong.empty() : keys.seqOf(key);
+  }
+
+  @Override
+  public void prefetch(List<Topic> topics, List<KeyDigest> keys) {
+    var current = history;
+    current.heads.recent.touch(topics, Topic::digestHigh);
+    if (current.keys != null) current.keys.touch(keys);
+  }
+
+  @Override
+  public Usage keys() {
+    return shared.keys.get();
+  }
+
+  @Override
+  public Usage topics() {
+    return shared.topics.get();
+  }
+
+  @Override
+  public byte[] encode(List<Numbered> events) {
+    if (packer == null) packer = new Packer(shared.background);
+    byte[] body = packer.pack(events, applier.dictionary(), history.last());
+    applier.expect(body, events);
+    return body;
+  }
+
+  @Override
+  public Export export() {
+    return transfers.export(history.copyAllHeads());
+  }
+
+  @Override
+  public Import startImport() {
+    return transfers.startImport(this::install);
+  }
+
+  @Override
+  public void clear() {
+    replace(laneFiles.newHistory(new Heads(), 0));
+  }
+
+  /** The head that a new watcher is given, and the changes that follow, leave no gap. */
+  Optional<Cursor> watch(Topic topic, TapQueue tap) {
+    return history
+        .view(TopicDigest.of(topic), _ -> watches.add(new Watch(topic, tap)))
+        .map(View::head);
+  }
+
+  void unwatch(Topic topic, TapQueue tap) {
+    watches.remove(new Watch(topic, tap));
+  }
+
+  History history() {
+    return history;
+  }
+
+  long topicsInMemory() {
+    return history.heads.recent.size() + transfers.topicsInMemory();
+  }
+
+  /** Looks after the lane's files. Call it on the background thread. */
+  void tend() {
+    var current = history;
+    if (current.flaw() == null) flusher.tend(current);
+    else shared.wakeCore.run();
+    transfers.forgetAbandoned();
+    flusher.sweep(allHeads());
+  }
+
+  /** Moves its largest table of heads to disk, on the background thread. False if it cannot. */
+  boolean spill() {
+    return flusher.spill(
+        Collections.max(allHeads(), Comparator.comparingLong(it -> it.recent.size())));
+  }
+
+  @Override
+  public void close() {
+    history.close();
+    transfers.close();
+    applier.close();
+    if (packer != null) packer.close();
+  }
+
+  private List<Heads> allHeads() {
+    var all = new ArrayList<>(transfers.beingImported());
+    // Read second, so that an import which is installed meanwhile is not missed.
+    all.add(history.heads);
+    return all;
+  }
+
+  private void install(Optional<HeadsReader.Copy> found, long firstPosition, long wholeAtPosition) {
+    // Heads that began before a trimmed entry may lack its events.
+    var copy = found.filter(it -> it.fromPosition() >= firstPosition - 1).orElse(null);
+    if (copy == null) {
+      found.ifPresent(unfit -> unfit.heads().close());
+      clear();
+      return;
+    }
+    var imported = laneFiles.newHistory(copy.heads(), firstPosition - 1);
+    imported.expect(copy.mark());
+    imported.notWholeBefore(wholeAtPosition);
+    replace(imported);
+    shared.background.execute(this::tend);
+  }
+
+  /** A closed history knows no topic, so the next one is published first. */
+  private void replace(History next) {
+    var old = history;
+    history = next;
+    old.close();
+    replayHold = new ReplayHold();
+  }
+}

@@ -1,0 +1,264 @@
+package lantern.storage.index;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import lantern.base.batch.AppliedLane;
+import lantern.base.batch.Unpacker;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
+import lantern.base.log.LaneIndex;
+import lantern.base.meter.Usage;
+import lantern.base.topic.TapQueue;
+import lantern.base.topic.Topics;
+import lantern.base.topic.Topics.Change;
+import lantern.storage.disk.Disk;
+import lantern.storage.disk.LaneReader;
+import lantern.storage.disk.SerialExecutor;
+import lantern.storage.disk.Volume;
+import lantern.storage.disk.Workers;
+import lantern.storage.replay.Replayer;
+
+/** The index of every lane, and the {@link Topics} that they add up to. */
+public final class Indexes implements AutoCloseable {
+  private static final Duration TEND_EVERY = Duration.ofMillis(500);
+
+  /** That read idle topics' heads. They mostly wait for the disk. */
+  private static final int READ_THREADS = 4;
+
+  private final IndexLimits limits;
+  private final Map<LaneId, Indexer> lanes = new LinkedHashMap<>();
+  private final Map<LaneId, AppliedLane> applied = new LinkedHashMap<>();
+  private final List<Runnable> applyListeners = new CopyOnWriteArrayList<>();
+  private final List<TapQueue> taps = new CopyOnWriteArrayList<>();
+  private final List<Indexer.Threads> threads = new ArrayList<>();
+  private final List<SerialExecutor> readers = new ArrayList<>();
+  private final SerialExecutor background;
+  private final Replayer replayer;
+  private final AllTopics topics;
+
+  /** Restores the lanes, but leaves their files alone until {@link #tend} is called. */
+  Indexes(
+      Volume folder,
+      Workers workers,
+      Function<LaneId, LaneReader> logs,
+      Region ownRegion,
+      Topology topology,
+      Duration retention,
+      IndexLimits limits,
+      Runnable wakeCore)
+      throws IOException {
+    this.limits = limits;
+    this.background = workers.executor("index");
+    for (int i = 0; i < READ_THREADS; i++) readers.add(workers.executor("heads-read"));
+    for (int i = 0; i < limits.threads(); i++) {
+      var apply = new LaneThread(workers.executor("apply"), this::flushTaps, wakeCore);
+      var append = new LaneThread(workers.executor("append"), () -> {}, wakeCore);
+      threads.add(new Indexer.Threads(apply, new Unpacker(), append));
+    }
+    this.replayer =
+        new Replayer(
+            workers,
+            topology,
+            topic -> AllTopics.view(lanes.get(topic.lane(topology)), topic),
+            limits.threads());
+    var fetcher = new HeadFetcher(readers);
+    this.topics = new AllTopics(topology, lanes, replayer, fetcher, this::newTap);
+    var shared =
+        new Indexer.Shared(
+            background,
+            wakeCore,
+            limits.threads(),
+            this::keys,
+            this::topicsInMemory,
+            replayer::isBacklogged);
+    var filterBytesLeft = new AtomicLong(limits.filterBytes());
+    for (var lane : topology.lanes()) {
+      var files = folder.folder(lane.home() + "." + lane.number());
+      var store = new HeadsStore(files, filterBytesLeft);
+      boolean isHome = lane.home().equals(ownRegion);
+      boolean isOnlyCopy = isHome && topology.replicas(ownRegion).size() == 1;
+      var laneFiles =
+          new LaneFiles(
+              lane,
+              files,
+              store,
+              logs.apply(lane),
+              isHome,
+              isOnlyCopy,
+              retention,
+              workers::nanoTime);
+      var reader = readers.get(lanes.size() % READ_THREADS);
+      var transfers = new Transfers(reader, wakeCore, this::topicsInMemory);
+      var indexer =
+          new Indexer(laneFiles, shared, threads.get(lanes.size() % threads.size()), transfers);
+      lanes.put(lane, indexer);
+      applied.put(lane, new AppliedLog(indexer::history, laneFiles.log(), fetcher, reader));
+    }
+    try {
+      workers.forEachInParallel(List.copyOf(lanes.values()), Indexes::restore);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /**
+   * Restores each lane up to its log's committed position. Call it before the core starts.
+   *
+   * @param wakeCore called from any thread when the core should have a turn
+   */
+  public static Indexes open(
+      Disk disk,
+      Region ownRegion,
+      Topology topology,
+      Duration retention,
+      IndexLimits limits,
+      Runnable wakeCore)
+      throws IOException {
+    var indexes =
+        new Indexes(
+            disk.folder("index"),
+            disk.workers(),
+            disk::reader,
+            ownRegion,
+            topology,
+            retention,
+            limits,
+            wakeCore);
+    indexes.background.execute(indexes::tendForEver);
+    return indexes;
+  }
+
+  public LaneIndex of(LaneId lane) {
+    return Objects.requireNonNull(lanes.get(lane));
+  }
+
+  public Topics topics() {
+    return topics;
+  }
+
+  public AppliedLane applied(LaneId lane) {
+    return Objects.requireNonNull(applied.get(lane));
+  }
+
+  /** {@code listener} runs on an apply thread after each of its rounds, and must not block. */
+  public void whenApplied(Runnable listener) {
+    applyListeners.add(listener);
+  }
+
+  /** For one gateway, whose reads wait while it has that many bytes of pages unreleased. */
+  public Topics.Reader packedReader(long budgetBytes) {
+    return topics.packedReader(budgetBytes);
+  }
+
+  /** Starts the work that was asked for in this turn. The core calls it at the end of each. */
+  public void flush() {
+    for (var pair : threads) {
+      pair.append().flush();
+      pair.apply().flush();
+    }
+  }
+
+  /** Includes those that have lapsed and are not yet swept out. Safe on any thread. */
+  public Usage keys() {
+    long count = 0;
+    for (var lane : lanes.values())
+      if (lane.history().keys instanceof Keys keys) count += keys.size();
+    return new Usage("keys", count, limits.keys());
+  }
+
+  /** Safe on any thread. */
+  public Usage topicsInMemory() {
+    long count = 0;
+    for (var lane : lanes.values()) count += lane.topicsInMemory();
+    return new Usage("topics_in_memory", count, limits.topicsInMemory());
+  }
+
+  /** Safe on any thread. */
+  public IndexReport report() {
+    long heads = 0;
+    long keys = 0;
+    long bytes = 0;
+    for (var lane : lanes.values()) {
+      var history = lane.history();
+      heads += history.heads.size();
+      bytes += history.heads.recent.sizeBytes();
+      if (history.keys == null) continue;
+      keys += history.keys.size();
+      bytes += history.keys.sizeBytes();
+    }
+    return new IndexReport(heads, keys, bytes, replayer.waitingReads(), replayer.bytesRead());
+  }
+
+  /** Call it once the core has stopped, and before the disk is closed. */
+  @Override
+  public void close() {
+    replayer.close();
+    for (var pair : threads) {
+      pair.append().close();
+      pair.apply().close();
+      pair.unpacker().close();
+    }
+    readers.forEach(SerialExecutor::close);
+    background.close();
+    lanes.values().forEach(Indexer::close);
+  }
+
+  /** Waits for a round of the background work. */
+  void tend() {
+    CompletableFuture.runAsync(this::tendAll, background).join();
+  }
+
+  private void tendAll() {
+    boolean maySpill = true;
+    for (var lane : lanes.values()) {
+      // A round may be long, and the tables fill meanwhile.
+      while (maySpill && topicsInMemory().used() > limits.topicsInMemory() * 2 / 3) {
+        maySpill = spillLargest();
+      }
+      lane.tend();
+    }
+  }
+
+  private boolean spillLargest() {
+    var lane = Collections.max(lanes.values(), Comparator.comparingLong(Indexer::topicsInMemory));
+    return lane.spill();
+  }
+
+  private TapQueue newTap(Consumer<List<Change>> sink) {
+    var tap = new TapQueue(sink, limits.tapBytes());
+    taps.add(tap);
+    return tap;
+  }
+
+  private void flushTaps() {
+    taps.forEach(TapQueue::flush);
+    applyListeners.forEach(Runnable::run);
+  }
+
+  private void tendForEver() {
+    tendAll();
+    background.schedule(this::tendForEver, TEND_EVERY);
+  }
+
+  private static void restore(Indexer lane) {
+    try {
+      lane.restore();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

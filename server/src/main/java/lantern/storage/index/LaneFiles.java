@@ -1,0 +1,32 @@
+package lantern.storage.index;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import lantern.base.cluster.LaneId;
+import lantern.storage.disk.LaneReader;
+import lantern.storage.disk.Volume;
+import lantern.storage.replay.Runs;
+import org.jspecify.annotations.Nullable;
+
+/** Where a lane's log and index files are, and what is kept for it. */
+record LaneFiles(
+    LaneId lane,
+    Volume folder,
+    HeadsStore store,
+    LaneReader log,
+    boolean isHome,
+    boolean isOnlyCopy,
+    Duration retention,
+    LongSupplier nanoTime) {
+  Runs newRuns() {
+    return new Runs(folder, log, retention, nanoTime);
+  }
+
+  @Nullable Keys newKeys() {
+    return isHome ? new Keys(retention) : null;
+  }
+
+  History newHistory(Heads heads, long appliedThrough) {
+    return new History(heads, appliedThrough, newRuns(), newKeys(), appliedThrough);
+  }
+}

@@ -1,0 +1,58 @@
+package lantern.storage.index;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * The C allocator. An arena will not do for tables that grow in thousands of small steps: closing a
+ * shared one stops every thread, and an automatic one frees only when the heap is collected.
+ */
+final class NativeMemory {
+  static final long NULL = 0;
+
+  private static final MethodHandle CALLOC =
+      link("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private NativeMemory() {}
+
+  /** Returns the address. */
+  static long zeroed(long bytes) {
+    long address;
+    try {
+      address = (long) CALLOC.invokeExact(1L, bytes);
+    } catch (Throwable e) {
+      throw new AssertionError("calloc throws nothing", e);
+    }
+    if (address == NULL) throw new OutOfMemoryError("no native memory for the index");
+    return address;
+  }
+
+  /** Does nothing to {@link #NULL}. */
+  static void free(long address) {
+    try {
+      FREE.invokeExact(address);
+    } catch (Throwable e) {
+      throw new AssertionError("free throws nothing", e);
+    }
+  }
+
+  static long load(long address) {
+    return ALL.get(JAVA_LONG_UNALIGNED, address);
+  }
+
+  static void store(long address, long value) {
+    ALL.set(JAVA_LONG_UNALIGNED, address, value);
+  }
+
+  private static MethodHandle link(String name, FunctionDescriptor signature) {
+    var linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+  }
+}

@@ -1,0 +1,44 @@
+package lantern.storage.index;
+
+import java.util.ArrayList;
+import java.util.List;
+import lantern.base.log.Entry;
+
+/**
+ * Keeps a lane's expired entries for a crowd of replays that came in time and still wait. It goes
+ * by the lane's clock, and belongs to the core thread.
+ */
+final class ReplayHold {
+  /** With the other delays in deleting an entry, this must stay under five minutes. */
+  private static final long MAX_MILLIS = 135_000;
+
+  /** The hold outlasts the wait, since the last to be served must then read what they lack. */
+  private static final long AFTER_BACKLOG_MILLIS = 30_000;
+
+  private static final long SAMPLE_EVERY_MILLIS = 5_000;
+
+  /** A cursor that arrived then needs nothing before this position. */
+  private record Sample(long clockMillis, long position) {}
+
+  private final List<Sample> samples = new ArrayList<>();
+  private long untilMillis;
+
+  /**
+   * The oldest position that must not be trimmed, expired or not.
+   *
+   * @param oldestDictionary the oldest that an unexpired batch needs
+   */
+  long oldestNeeded(Entry applied, long oldestDictionary, boolean isBacklogged) {
+    long nowMillis = applied.clockMillis();
+    // The first is the last that was taken before the longest hold began.
+    while (samples.size() > 1 && nowMillis - samples.get(1).clockMillis >= MAX_MILLIS) {
+      samples.removeFirst();
+    }
+    if (samples.isEmpty() || nowMillis - samples.getLast().clockMillis >= SAMPLE_EVERY_MILLIS) {
+      samples.add(new Sample(nowMillis, Math.min(oldestDictionary, applied.expiredThrough() + 1)));
+    }
+    if (isBacklogged) untilMillis = nowMillis + AFTER_BACKLOG_MILLIS;
+    if (nowMillis >= untilMillis) return oldestDictionary;
+    return Math.min(oldestDictionary, samples.getFirst().position);
+  }
+}

@@ -1,0 +1,162 @@
+package lantern.storage.replay;
+
+import static lantern.base.cluster.Invariants.check;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.LongAdder;
+import lantern.base.batch.Batch;
+import lantern.base.batch.Dictionary;
+import lantern.base.batch.Unpacker;
+import lantern.base.log.Checksum;
+import lantern.base.log.Entry;
+import lantern.base.log.LaneLog;
+import lantern.base.topic.Event;
+import lantern.base.topic.Topics.Page;
+import org.jspecify.annotations.Nullable;
+
+/** Fills pages with events from its cache or from the log. It belongs to one thread. */
+final class Fetcher implements AutoCloseable {
+  /** A guess, by which a packed page is about as large as was asked for once it is unpacked. */
+  private static final int TIMES_COMPRESSED = 2;
+
+  private final Unpacker unpacker = new Unpacker();
+  private final Dictionaries dictionaries = new Dictionaries();
+  private final ByteBuffer part = ByteBuffer.allocate(Batch.MAX_GROUP_BYTES);
+  private final EventCache cache;
+  private final Mappings mappings;
+  private final LongAdder bytesRead;
+
+  Fetcher(Mappings mappings, EventCache cache, LongAdder bytesRead) {
+    this.cache = cache;
+    cache.addUser();
+    this.mappings = mappings;
+    this.bytesRead = bytesRead;
+  }
+
+  /** The page may be answered already, from the cache. */
+  OpenPage open(WaitingRead request, View view) {
+    var page = new OpenPage(request, view);
+    fillFromCache(page);
+    return page;
+  }
+
+  /** Answers a page whose steps have been found. */
+  void fill(OpenPage page) {
+    if (page.request.account().isPacked) pack(page);
+    else unpack(page);
+    if (!page.isAnswered()) page.stop(new Page.Unavailable());
+  }
+
+  @Override
+  public void close() {
+    cache.removeUser();
+    dictionaries.close();
+    unpacker.close();
+  }
+
+  private void fillFromCache(OpenPage page) {
+    while (!page.isAnswered() && cache.next(page) instanceof EventCache.Cached cached) {
+      if (cached.position() > page.expiredThrough) page.offer(cached.event());
+      else page.stop(new Page.Expired(page.view.head()));
+    }
+  }
+
+  private void unpack(OpenPage page) {
+    for (var step : page.steps.reversed()) {
+      var posting = step.posting();
+      fillFromCache(page);
+      if (page.isAnswered()) return;
+      if (page.nextSeq() > posting.group().lastSeq()) continue;
+      var dictionary = dictionaryOf(page, posting);
+      if (page.isAnswered() || !read(page, step, part.clear())) return;
+      unpacker.unpack(
+          part.flip(),
+          posting.group(),
+          dictionary,
+          page.request.read().topic(),
+          page.nextSeq(),
+          event -> take(page, event, posting));
+    }
+  }
+
+  private boolean take(OpenPage page, Event event, Posting posting) {
+    cache.put(page, event, posting.position());
+    page.offer(event);
+    return !page.isAnswered();
+  }
+
+  /** Copies the stored bytes, in a part for each stretch that shares a dictionary. */
+  private void pack(OpenPage page) {
+    var steps = page.steps.reversed();
+    var parts = new ArrayList<Page.Part>(1);
+    int bytesLeft = page.maxBytes / TIMES_COMPRESSED;
+    long nextSeq = steps.getFirst().posting().group().firstSeq();
+    for (int from = 0, to = 0; to < steps.size() && (to == 0 || bytesLeft > 0); from = to) {
+      var first = steps.get(from).posting();
+      var dictionary = dictionaryOf(page, first);
+      if (page.isAnswered()) return;
+      int length = 0;
+      int count = 0;
+      do {
+        var group = steps.get(to++).posting().group();
+        check(group.firstSeq() == nextSeq + count, "a topic's postings have no gap");
+        length += group.length();
+        count += group.count();
+      } while (to < steps.size()
+          && length < bytesLeft
+          && steps.get(to).posting().dictionaryPosition() == first.dictionaryPosition());
+      var blobs = ByteBuffer.allocate(length);
+      for (int i = from; i < to; i++) if (!read(page, steps.get(i), blobs)) return;
+      parts.add(
+          new Page.Part(dictionary == null ? null : dictionary.bytes(), count, blobs.array()));
+      bytesLeft -= length;
+      nextSeq += count;
+    }
+    long firstSeq = steps.getFirst().posting().group().firstSeq();
+    page.answer(new Page.Packed(firstSeq, parts, page.view.head()));
+  }
+
+  /** Appends a posting's bytes. False, with the page answered, if the log cannot give them. */
+  private boolean read(OpenPage page, OpenPage.Step step, ByteBuffer into) {
+    var posting = step.posting();
+    int start = into.position();
+    int length = posting.group().length();
+    var log = page.view.runs().log();
+    into.limit(start + length);
+    bytesRead.add(length);
+    if (mappings.readPart(log, step.run(), posting.position(), posting.group().offset(), into)
+        && Checksum.of(into.array(), into.arrayOffset() + start, length) == posting.checksum()) {
+      return true;
+    }
+    // Reading the whole entry tells trimming from damage, and has damage repaired.
+    if (entryAt(page, posting, posting.position()) != null) page.stop(new Page.Unavailable());
+    return false;
+  }
+
+  /** Null if the posting needs none or, with the page answered, if the log cannot give it. */
+  private @Nullable Dictionary dictionaryOf(OpenPage page, Posting posting) {
+    if (posting.dictionaryPosition() == 0) return null;
+    var known = dictionaries.at(page.view.runs().identity(), posting.dictionaryPosition());
+    if (known != null) return known;
+    return entryAt(page, posting, posting.dictionaryPosition()) instanceof Entry carrier
+        ? dictionaries.add(page.view.runs().identity(), unpacker.dictionaryIn(carrier))
+        : null;
+  }
+
+  /** Null, with the page answered, if the log cannot give an entry that the posting needs. */
+  private @Nullable Entry entryAt(OpenPage page, Posting posting, long position) {
+    var runs = page.view.runs();
+    var read = runs.log().read(position, 0);
+    // A replaced lane retires its runs before the log takes a second entry of another history.
+    if (runs.isRetired()) read = new LaneLog.Read.Pending();
+    if (read instanceof LaneLog.Read.Entries(var entries) && !entries.isEmpty()) {
+      bytesRead.add(entries.getFirst().sizeBytes());
+      return entries.getFirst();
+    }
+    boolean hasExpired =
+        read instanceof LaneLog.Read.Trimmed && posting.position() <= page.view.expiredThrough();
+    page.stop(hasExpired ? new Page.Expired(page.view.head()) : new Page.Unavailable());
+    return null;
+  }
+}

@@ -1,0 +1,248 @@
+package lantern.storage.replay;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import lantern.base.batch.Batch;
+import lantern.base.batch.Dictionary;
+import lantern.base.log.Entry;
+import lantern.base.log.LaneLog;
+import lantern.base.log.LogId;
+import lantern.storage.disk.LaneReader;
+import lantern.storage.disk.Volume;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lane's runs, oldest first and without gaps. One thread adds entries, one other looks after
+ * the files, and any may read.
+ */
+public final class Runs {
+  private static final System.Logger LOG = System.getLogger(Runs.class.getName());
+
+  /** A run that does not fill ends after about this long, within a range of runs a retention. */
+  private static final long QUIET_RUN_MILLIS = 60_000;
+
+  private static final int MIN_QUIET_RUNS = 4;
+  private static final int MAX_QUIET_RUNS = 16;
+
+  /** Each takes up to 4 MiB. While the disk takes no more, the log must stand in for the rest. */
+  private static final int MAX_UNSTORED_RUNS = 4;
+
+  private static final int REBUILD_READ_BYTES = 1 << 20;
+
+  private final Volume folder;
+  private final LaneReader log;
+  private final long maxRunMillis;
+  private final LongSupplier nanoTime;
+  private final Timeline timeline = new Timeline();
+  private final Object identity = new Object();
+  private volatile List<Run> runs = List.of();
+  private volatile @Nullable OpenRun growing;
+  private volatile boolean isRetired;
+  private long restoredThrough;
+
+  public Runs(Volume folder, LaneReader log, Duration retention, LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+    this.folder = folder;
+    this.log = log;
+    long millis = retention.toMillis();
+    this.maxRunMillis =
+        Math.clamp(QUIET_RUN_MILLIS, millis / MAX_QUIET_RUNS, millis / MIN_QUIET_RUNS);
+  }
+
+  /**
+   * Takes up the stored runs that cover the log from {@code neededFrom} on, as far as they are
+   * unbroken, and deletes the others.
+   *
+   * @param action is given every group in the kept runs after {@code knownThrough}, and perhaps
+   *     earlier ones
+   * @return where the kept runs end. The caller must check that the log has the same mark there.
+   */
+  public Optional<LogId> restore(long neededFrom, long knownThrough, Consumer<Batch.Group> action)
+      throws IOException {
+    var kept = new ArrayList<Run>();
+    var files = new RunFiles();
+    for (var run : openAll(files)) {
+      var span = run.span();
+      boolean fits =
+          kept.isEmpty() ? span.firstPosition() <= neededFrom : span.follows(kept.getLast().span());
+      long end = span.last().position();
+      boolean isHeld = end >= log.firstPosition() && end <= log.committedThrough();
+      if (fits && isHeld && (end <= knownThrough || replay(run, files, action))) kept.add(run);
+      else delete(run);
+    }
+    runs = List.copyOf(kept);
+    if (kept.isEmpty()) return Optional.empty();
+    restoredThrough = kept.getLast().span().last().position();
+    return Optional.of(kept.getLast().span().last());
+  }
+
+  /** Takes the lane's next entry, unless a restored run has it. */
+  public void add(Entry entry, @Nullable Batch batch) {
+    timeline.add(entry, nanoTime.getAsLong());
+    if (entry.position() <= restoredThrough) return;
+    var run = growing;
+    if (run == null || !run.hasRoomFor(entry, maxRunMillis)) {
+      var next = new OpenRun(entry, run == null ? 0 : run.count());
+      growing = next;
+      edit(list -> list.add(next));
+      forgetOldestUnstored();
+      run = next;
+    }
+    run.add(entry, batch);
+  }
+
+  /** The newest runs: where they start, how much they hold, and what else they need. */
+  public record Stretch(long firstPosition, long postings, long oldestDictionary) {}
+
+  /** Every entry before this stretch is older than the lane time given. */
+  public Stretch since(long clockMillis) {
+    var recent = runs.stream().filter(run -> run.span().clockMillis() >= clockMillis).toList();
+    long first = recent.isEmpty() ? restoredThrough + 1 : recent.getFirst().span().firstPosition();
+    var dictionaries = recent.stream().mapToLong(run -> run.span().oldestDictionary());
+    return new Stretch(
+        first,
+        recent.stream().mapToLong(Run::count).sum(),
+        dictionaries.min().orElse(Run.NO_DICTIONARY));
+  }
+
+  /** The oldest position whose dictionary an unexpired batch, or one yet to come, may name. */
+  public long oldestNeededDictionary(Entry applied) {
+    return runs.stream()
+        .map(Run::span)
+        .filter(
+            span ->
+                span.last().position() > applied.expiredThrough()
+                    || span.clockMillis() > applied.clockMillis() - Dictionary.LIFE_MILLIS)
+        .mapToLong(Run.Span::oldestDictionary)
+        .min()
+        .orElse(Run.NO_DICTIONARY);
+  }
+
+  /** Drops the runs that the log has trimmed, stores the full ones and rebuilds the damaged. */
+  public void tend() throws IOException {
+    for (var run : runs) {
+      if (run.equals(growing)) return;
+      if (run.span().last().position() < log.firstPosition()) {
+        edit(list -> list.removeIf(it -> isSame(it, run)));
+        if (run instanceof StoredRun stored) delete(stored);
+      } else if (run instanceof OpenRun full) {
+        store(full, full);
+      } else if (run instanceof StoredRun stored && stored.isDamaged()) {
+        var rebuilt = rebuild(stored.span());
+        if (rebuilt.isEmpty()) continue;
+        delete(stored);
+        store(rebuilt.get(), stored);
+        // One that was only put off, as in a catch-up, is no news.
+        if (stored.count() > 0) {
+          LOG.log(System.Logger.Level.WARNING, "Rebuilt {0} from the log", stored);
+        }
+      }
+    }
+  }
+
+  /** Says that the log no longer holds the entries that these runs point to. */
+  public void retire() {
+    isRetired = true;
+  }
+
+  public boolean isRetired() {
+    return isRetired;
+  }
+
+  /** Tells this history from others in a cache, and keeps none of it in memory. */
+  public Object identity() {
+    return identity;
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  List<Run> all() {
+    return runs;
+  }
+
+  LaneReader log() {
+    return log;
+  }
+
+  /** The run serves reads from memory if the disk will not take it. */
+  private void store(OpenRun full, Run inPlaceOf) throws IOException {
+    replace(inPlaceOf, full);
+    forgetOldestUnstored();
+    replace(full, StoredRun.write(full, folder));
+  }
+
+  private void forgetOldestUnstored() {
+    var unstored = runs.stream().filter(OpenRun.class::isInstance).toList();
+    if (unstored.size() <= MAX_UNSTORED_RUNS + 1) return;
+    replace(unstored.getFirst(), StoredRun.unwritten(unstored.getFirst(), folder));
+  }
+
+  private void replace(Run old, Run next) {
+    edit(list -> list.replaceAll(it -> isSame(it, old) ? next : it));
+  }
+
+  /** A run that is rebuilt may start later, but ends where it did. */
+  private static boolean isSame(Run one, Run other) {
+    return one.span().last().position() == other.span().last().position();
+  }
+
+  /** Empty if the log cannot give those entries now. */
+  private Optional<OpenRun> rebuild(Run.Span span) {
+    OpenRun run = null;
+    long next = Math.max(span.firstPosition(), log.firstPosition());
+    while (log.read(next, REBUILD_READ_BYTES) instanceof LaneLog.Read.Entries(var entries)
+        && !entries.isEmpty()) {
+      for (var entry : entries) {
+        if (run == null) run = new OpenRun(entry, 0);
+        run.add(entry, Batch.parse(entry).orElse(null));
+        if (entry.logId().equals(span.last())) return Optional.of(run);
+        if (++next > span.last().position()) return Optional.empty();
+      }
+    }
+    return Optional.empty();
+  }
+
+  private synchronized void edit(Consumer<List<Run>> change) {
+    var copy = new ArrayList<>(runs);
+    change.accept(copy);
+    runs = List.copyOf(copy);
+  }
+
+  private List<StoredRun> openAll(RunFiles reader) throws IOException {
+    var found = new ArrayList<StoredRun>();
+    for (var file : folder.list()) {
+      if (!file.endsWith(StoredRun.SUFFIX)) continue;
+      try {
+        found.add(StoredRun.open(folder, file, reader));
+      } catch (IOException unreadable) {
+        folder.delete(file);
+      }
+    }
+    found.sort(Comparator.comparingLong(run -> run.span().firstPosition()));
+    return found;
+  }
+
+  /** Gives all of a run's postings or, if it is damaged, none. */
+  private static boolean replay(StoredRun run, RunFiles files, Consumer<Batch.Group> action) {
+    var groups = new ArrayList<Batch.Group>();
+    try {
+      run.forEach(files, posting -> groups.add(posting.group()));
+    } catch (IOException damaged) {
+      return false;
+    }
+    groups.forEach(action);
+    return true;
+  }
+
+  private static void delete(StoredRun run) throws IOException {
+    run.folder().delete(run.file());
+  }
+}

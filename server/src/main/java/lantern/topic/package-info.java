@@ -1,2 +1,0 @@
-/** Topics, cursors and events, and the narrow view of them that a gateway gets. */
-package lantern.topic;

@@ -1,0 +1,261 @@
+package lantern.base.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A door in front of a home that stores so many events a millisecond, in the order they come. */
+final class DoorTest {
+  private static final Draft FLOOD = draft("lisbon/flood/a");
+  private static final Draft QUIET = draft("lisbon/quiet/a");
+  private static final Outcome STORED = new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
+
+  private record Inside(int events, long atMillis, Consumer<List<Outcome>> answer) {}
+
+  /** How long each answer took, in milliseconds. */
+  private record Answers(List<Long> stored, List<Long> refused) {
+    Answers() {
+      this(new ArrayList<>(), new ArrayList<>());
+    }
+  }
+
+  private final ArrayDeque<Inside> queue = new ArrayDeque<>();
+  private final ArrayDeque<Inside> onTheWayBack = new ArrayDeque<>();
+  private long nowMillis;
+  private int capacity = 20;
+  private int roundTripMillis = 5;
+  private InFlight memory = new InFlight(32 << 20);
+  private Door door = newDoor();
+
+  private Door newDoor() {
+    return new Door(
+        (drafts, _, answer) -> queue.add(new Inside(drafts.size(), nowMillis, answer)),
+        memory,
+        new Region("lisbon"),
+        this::nowNanos);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"lisbon, 20, 5", "lisbon, 5, 30", "lisbon, 100, 50", "sydney, 20, 400"})
+  void pastItsCapacityAHomeStaysBusyAndItsQueueShort(String home, int perMilli, int roundTrip) {
+    capacity = perMilli;
+    roundTripMillis = roundTrip;
+    var drafts = new ArrayList<Draft>();
+    for (int i = 0; i < 3 * capacity; i++) drafts.add(draft(home + "/p" + i + "/a"));
+    run(6000, () -> drafts.forEach(it -> offer(it, new Answers())));
+    var answers = new Answers();
+    run(2000, () -> drafts.forEach(it -> offer(it, answers)));
+    run(2000, () -> {});
+
+    assertTrue(answers.stored.size() > 0.95 * 2000 * capacity, answers.stored.size() + " stored");
+    assertTrue(Collections.max(answers.refused) <= 100);
+    long slowest = Collections.max(answers.stored);
+    assertTrue(slowest < (home.equals("lisbon") ? 250 : 750), slowest + " ms");
+    assertEquals(0, memory.usage().used());
+  }
+
+  @Test
+  void aQuietProjectHardlyNoticesAFlood() {
+    capacity = 100;
+    var quiet = new Answers();
+    run(100, () -> offer(QUIET, quiet));
+    run(
+        3000,
+        () -> {
+          for (int i = 0; i < 10 * capacity; i++) offer(FLOOD, new Answers());
+          if (nowMillis % 10 == 0) offer(QUIET, quiet);
+        });
+    assertEquals(List.of(), quiet.refused);
+    assertTrue(Collections.max(quiet.stored) < 50, Collections.max(quiet.stored) + " ms");
+  }
+
+  @Test
+  void aBurstThatTakesHalfASecondIsOnlyDelayed() {
+    var answers = new Answers();
+    for (int i = 0; i < 500 * capacity; i++) offer(FLOOD, answers);
+    run(1000, () -> {});
+    assertEquals(500 * capacity, answers.stored.size());
+  }
+
+  @Test
+  void anElectionRefusesNothing() {
+    var answers = new Answers();
+    Runnable load = () -> List.of(FLOOD, FLOOD, FLOOD, QUIET).forEach(it -> offer(it, answers));
+    run(1000, load);
+    capacity = 0;
+    run(1500, load);
+    capacity = 20;
+    run(2000, load);
+    assertEquals(List.of(), answers.refused);
+  }
+
+  @Test
+  void aLongerWayToAFarHomeRefusesNothingForLong() {
+    var far = Collections.nCopies(capacity / 2, draft("sydney/a/b"));
+    roundTripMillis = 60;
+    run(3000, () -> far.forEach(it -> offer(it, new Answers())));
+    roundTripMillis = 600;
+    run(12_000, () -> far.forEach(it -> offer(it, new Answers())));
+    var answers = new Answers();
+    run(2000, () -> far.forEach(it -> offer(it, answers)));
+    assertEquals(List.of(), answers.refused);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 10000"})
+  void hostsThatAreSlowButKeepUpRefuseNothing(boolean afterAnOverload, int settleMillis) {
+    if (afterAnOverload) flood();
+    var random = new SplittableRandom(1);
+    var answers = new Answers();
+    Runnable load =
+        () -> {
+          if (nowMillis % 300 == 0) roundTripMillis = random.nextInt(200, 1000);
+          offer(FLOOD, answers);
+        };
+    run(settleMillis, load);
+    answers.refused.clear();
+    run(30_000, load);
+    assertEquals(0, answers.refused.size());
+  }
+
+  @Test
+  void aBusyProjectIsNotHeldBackForAQuietOnesSake() {
+    capacity = 100;
+    var busy = new Answers();
+    Runnable load =
+        () -> {
+          if (nowMillis % 100 == 0) roundTripMillis = roundTripMillis == 5 ? 40 : 5;
+          for (int i = 0; i < 0.7 * capacity; i++) offer(FLOOD, busy);
+          if (nowMillis % 10 == 0) offer(QUIET, new Answers());
+        };
+    run(3000, load); // So sudden a start looks like a flood's.
+    busy.refused.clear();
+    run(3000, load);
+    assertEquals(0, busy.refused.size());
+  }
+
+  @Test
+  void anOverloadEndsWithItsCause() {
+    flood();
+    run(200, () -> {});
+    var answers = new Answers();
+    run(1000, () -> Collections.nCopies(capacity / 2, FLOOD).forEach(it -> offer(it, answers)));
+    for (int i = 0; i < 400 * capacity; i++) offer(FLOOD, answers);
+    run(1000, () -> {});
+    assertEquals(List.of(), answers.refused);
+  }
+
+  @Test
+  void onlyTheFloodsPartOfARequestIsRefused() {
+    flood();
+    for (int i = 0; i < 100 * capacity; i++) offer(FLOOD, new Answers());
+    var outcomes = new ArrayList<Outcome>();
+    door.publish(List.of(FLOOD, QUIET, FLOOD), nowNanos(), outcomes::addAll);
+    run(1000, () -> {});
+    assertEquals(List.of(Outcome.Refused.OVERLOADED, STORED, Outcome.Refused.OVERLOADED), outcomes);
+    assertEquals(0, memory.usage().used());
+  }
+
+  @Test
+  void aRetryGivesWayUnlessItsProjectIsLight() {
+    flood();
+    run(100, () -> {});
+    while (!door.hasWaiting()) offer(FLOOD, new Answers());
+    assertFalse(door.turnsAway(Party.of(List.of(FLOOD)), 1000, false, nowNanos()));
+    assertTrue(door.turnsAway(Party.of(List.of(FLOOD)), 1000, true, nowNanos()));
+    assertFalse(door.turnsAway(Party.of(List.of(QUIET)), 1000, true, nowNanos()));
+  }
+
+  @Test
+  void aFloodThatPosesAsAnotherProjectWaitsUnderItsOwnName() {
+    flood();
+    for (int i = 0; i < 100 * capacity; i++) offer(FLOOD, new Answers());
+    var outcomes = new ArrayList<Outcome>();
+    var caller =
+        new Door.Caller() {
+          @Override
+          public List<Draft> drafts() {
+            return List.of(FLOOD);
+          }
+
+          @Override
+          public void answer(List<Outcome> answer) {
+            outcomes.addAll(answer);
+          }
+
+          @Override
+          public void refuse() {}
+        };
+    door.knock(Party.of(List.of(QUIET)), 1000, nowNanos(), caller);
+    run(1000, () -> {});
+    assertEquals(List.of(Outcome.Refused.OVERLOADED), outcomes);
+  }
+
+  @Test
+  void largeRequestsLeaveRoomInASmallProcess() {
+    memory = new InFlight(8 << 20);
+    door = newDoor();
+    for (int i = 0; i < 10; i++) door.publish(Collections.nCopies(2500, FLOOD), 0, _ -> {});
+    var quiet = new Answers();
+    offer(QUIET, quiet);
+    offer(QUIET, quiet);
+    run(100, () -> {});
+    assertEquals(2, quiet.stored.size());
+  }
+
+  private void flood() {
+    run(
+        2000,
+        () -> Collections.nCopies(3 * capacity, FLOOD).forEach(it -> offer(it, new Answers())));
+  }
+
+  private void offer(Draft draft, Answers answers) {
+    long askedMillis = nowMillis;
+    door.publish(
+        List.of(draft),
+        nowNanos(),
+        outcomes ->
+            (outcomes.contains(STORED) ? answers.stored : answers.refused)
+                .add(nowMillis - askedMillis));
+  }
+
+  private void run(int millis, Runnable eachMilli) {
+    for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis++) {
+      eachMilli.run();
+      for (int left = capacity; left > 0 && !queue.isEmpty(); ) {
+        var next = queue.remove();
+        left -= next.events;
+        onTheWayBack.add(new Inside(next.events, nowMillis + roundTripMillis, next.answer));
+      }
+      while (!onTheWayBack.isEmpty() && onTheWayBack.element().atMillis <= nowMillis) {
+        var done = onTheWayBack.remove();
+        done.answer.accept(Collections.nCopies(done.events, STORED));
+      }
+      door.turn(nowNanos());
+    }
+  }
+
+  private long nowNanos() {
+    return MILLISECONDS.toNanos(nowMillis);
+  }
+
+  private static Draft draft(String topic) {
+    return new Draft(Topic.parse(topic).orElseThrow(), new byte[1000], null, OptionalLong.empty());
+  }
+}

@@ -1,0 +1,155 @@
+package lantern.edge.delivery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Freshness.Standing;
+import lantern.base.topic.Topic;
+
+/** A delivery core in simulated time, with readers that note what they are sent. */
+final class Scene {
+  private static final int FRAMES_PER_WRITE = 10;
+
+  final StoredTopics topics = new StoredTopics(() -> this.nowNanos);
+  final Delivery delivery;
+
+  /** How far the replica is behind every home. Null for never heard. */
+  Long lagMillis = 50L;
+
+  boolean cutOff;
+
+  /** Near the point where nanoseconds wrap round, as they may. */
+  private long nowNanos = Long.MAX_VALUE - MILLISECONDS.toNanos(1500);
+
+  private boolean woken;
+
+  Scene() {
+    this(1 << 20);
+  }
+
+  Scene(long tailsBytes) {
+    delivery = new Delivery(topics, _ -> standing(), tailsBytes, () -> woken = true, nowNanos);
+  }
+
+  static Topic topic(String name) {
+    return Topic.parse("lisbon/" + name).orElseThrow();
+  }
+
+  static List<String> numbers(int first, int last) {
+    return IntStream.rangeClosed(first, last).mapToObj(Integer::toString).toList();
+  }
+
+  Start after(Topic topic, long seq) {
+    return new Start.After(new Cursor(topics.headOf(topic).epoch(), seq));
+  }
+
+  Reader reader() {
+    return new Reader();
+  }
+
+  /** A reader from the latest event on, whose opening frames have been taken. */
+  Reader following(Topic topic) {
+    var reader = new Reader();
+    reader.session.subscribe(topic, new Start.Latest());
+    reader.take();
+    return reader;
+  }
+
+  /** Works only when asked to, so a missing wake-up shows. */
+  void settle() {
+    while (woken) step();
+  }
+
+  void step() {
+    woken = false;
+    if (delivery.work(nowNanos)) woken = true;
+  }
+
+  /** As on a thread that is far behind. */
+  void stepAfterATick() {
+    nowNanos += Delivery.TICK.toNanos();
+    step();
+  }
+
+  void pass(long millis) {
+    for (long passed = 0; passed < millis; passed += Delivery.TICK.toMillis()) {
+      settle();
+      nowNanos += Delivery.TICK.toNanos();
+      woken = true;
+    }
+    settle();
+  }
+
+  void leap(long millis) {
+    settle();
+    nowNanos += MILLISECONDS.toNanos(millis);
+  }
+
+  private Standing standing() {
+    if (lagMillis == null) return new Standing(OptionalLong.empty(), cutOff);
+    return new Standing(OptionalLong.of(nowNanos - MILLISECONDS.toNanos(lagMillis)), cutOff);
+  }
+
+  final class Reader implements Outlet {
+    final Session session = delivery.open(this, nowNanos);
+    final List<Frame> frames = new ArrayList<>();
+    int writes;
+    private int unflushed;
+    private boolean stalled;
+
+    /** Its next write blocks. */
+    void stall() {
+      stalled = true;
+    }
+
+    void resume() {
+      stalled = false;
+      session.resume();
+    }
+
+    /** What it has been sent since the last call, in short. */
+    List<String> take() {
+      settle();
+      var taken = frames.stream().map(Scene::describe).toList();
+      frames.clear();
+      return taken;
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return unflushed < FRAMES_PER_WRITE;
+    }
+
+    @Override
+    public void send(Frame frame) {
+      frames.add(frame);
+      unflushed++;
+    }
+
+    @Override
+    public boolean flush() {
+      if (unflushed == 0) return true;
+      writes++;
+      unflushed = 0;
+      return !stalled;
+    }
+  }
+
+  private static String describe(Frame frame) {
+    return switch (frame) {
+      case Frame.Published published -> Long.toString(published.seq());
+      case Frame.Subscribed subscribed ->
+          "subscribed " + subscribed.at().seq() + " of " + subscribed.head();
+      case Frame.Reset reset -> reset.reason() + " " + reset.at().seq();
+      case Frame.Unsubscribed _ -> "unsubscribed";
+      case Frame.Status status -> status.state().toString();
+      case Frame.Failure failure -> failure.code().toString();
+      case Frame.Authed _ -> "authed";
+      case Frame.Ping _ -> "ping";
+    };
+  }
+}

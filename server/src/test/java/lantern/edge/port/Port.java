@@ -1,0 +1,193 @@
+package lantern.edge.port;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import javax.net.SocketFactory;
+import lantern.base.access.Access;
+import lantern.base.access.Authority;
+import lantern.base.access.Grant;
+import lantern.base.access.Origins;
+import lantern.base.access.Verdict;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.Publisher;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.config.Config.KeyFile;
+import lantern.base.meter.Meters;
+import lantern.base.topic.Freshness.Standing;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.StoredTopics;
+import lantern.edge.port.wire.Transport;
+
+/** A gateway on loopback, in front of topics in memory. */
+final class Port implements AutoCloseable {
+  static final Topic BOARD = Topic.parse("lisbon/board").orElseThrow();
+  static final PortLimits ROOMY = PortLimits.of(2, 256 << 20, 20_000, false);
+  static final String FAULTY_TOKEN = "faulty";
+  static final Topology TOPOLOGY = topology();
+
+  final StoredTopics topics = new StoredTopics();
+
+  /** The valid tokens. Auth is on while there are any. */
+  final Map<String, Grant> grants = new ConcurrentHashMap<>();
+
+  final AtomicInteger tokensChecked = new AtomicInteger();
+  final Meters meters = new Meters();
+  final ClientPort.Parts parts;
+  final ClientPort gateway;
+  volatile boolean ready = true;
+
+  /** Asked before each write to the spill file. */
+  volatile BooleanSupplier diskHasRoom = () -> true;
+
+  volatile Duration clockJump = Duration.ZERO;
+  final Path folder = Files.createTempDirectory("lantern-port");
+  volatile Publisher publisher = (drafts, _, answer) -> answer.accept(store(drafts));
+
+  private SocketFactory sockets = SocketFactory.getDefault();
+  private final List<Caller> callers = new ArrayList<>();
+
+  Port(PortLimits limits, Transport transport) throws IOException {
+    this(limits, transport, false);
+  }
+
+  Port(PortLimits limits, Transport transport, boolean withTls) throws IOException {
+    Optional<SslContext> tls = withTls ? Optional.of(certify()) : Optional.empty();
+    var access =
+        new Access() {
+          @Override
+          public boolean isOn() {
+            return !grants.isEmpty();
+          }
+
+          @Override
+          public Verdict verify(String token) {
+            tokensChecked.incrementAndGet();
+            if (token.equals(FAULTY_TOKEN)) throw new IllegalStateException("a fault, on purpose");
+            if (!isOn()) return Verdict.ANYONE;
+            return grants.get(token) instanceof Grant grant
+                ? new Verdict.Accepted(grant, token)
+                : new Verdict.Refused("the token is a stranger's");
+          }
+        };
+    parts =
+        new ClientPort.Parts(
+            TOPOLOGY,
+            new Region("lisbon"),
+            topics,
+            _ -> new Standing(OptionalLong.of(System.nanoTime()), false),
+            (drafts, askedAtNanos, answer) -> publisher.publish(drafts, askedAtNanos, answer),
+            () -> ready,
+            access,
+            tls.map(context -> () -> context),
+            new Origins(List.of("https://boards.example"), List.of("lantern")),
+            () -> Instant.now().plus(clockJump),
+            folder.resolve("spill"),
+            () -> diskHasRoom.getAsBoolean(),
+            meters);
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    gateway = ClientPort.start(anyPort, parts, limits, transport);
+  }
+
+  Port() throws IOException {
+    this(ROOMY, Transport.best());
+  }
+
+  List<Outcome> store(List<Draft> drafts) {
+    return drafts.stream()
+        .<Outcome>map(
+            draft -> new Outcome.Stored(topics.publish(draft.topic(), draft.data()), false))
+        .toList();
+  }
+
+  Caller connect() throws IOException {
+    callers.add(new Caller(sockets.createSocket(), gateway.address()));
+    return callers.getLast();
+  }
+
+  /** Even if the port has TLS. */
+  Caller connectPlain() throws IOException {
+    callers.add(new Caller(new Socket(), gateway.address()));
+    return callers.getLast();
+  }
+
+  Caller webSocket(String... headers) throws IOException {
+    return connect().upgrade(headers);
+  }
+
+  /** A WebSocket on {@link #BOARD}, past its opening frames. */
+  Caller viewer(String... headers) throws IOException {
+    Caller viewer = webSocket(headers).say("{'type':'subscribe','topic':'lisbon/board'}");
+    viewer.expectFrame("'type':'subscribed'").expectFrame("'state':'live'");
+    return viewer;
+  }
+
+  /** Each has then finished with the bytes that it was reading. */
+  void waitForEveryShard() throws IOException {
+    for (int i = 0; i < ROOMY.shards(); i++) connect().request("GET /").expect(404, "");
+  }
+
+  static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) Thread.sleep(5);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Caller caller : callers) caller.close();
+    gateway.close();
+    Files.deleteIfExists(folder);
+  }
+
+  /** Also makes callers trust the certificate. */
+  private SslContext certify() throws IOException {
+    var cert = new KeyFile(folder.resolve("cert"), "cert");
+    var key = new KeyFile(folder.resolve("key"), "key");
+    try {
+      var root = Authority.create();
+      Files.writeString(cert.path(), root.cert());
+      Files.writeString(key.path(), root.key());
+      sockets = Authority.trusting(cert).getSocketFactory();
+      var own = new Authority(cert, key).issue(List.of("127.0.0.1"));
+      return SslContextBuilder.forServer(
+              new ByteArrayInputStream(own.cert().getBytes(UTF_8)),
+              new ByteArrayInputStream(own.key().getBytes(UTF_8)))
+          .sslProvider(SslProvider.OPENSSL)
+          .build();
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e);
+    } finally {
+      Files.delete(cert.path());
+      Files.delete(key.path());
+    }
+  }
+
+  private static Topology topology() {
+    var regions = new TreeMap<Region, List<ReplicaId>>((a, b) -> a.name().compareTo(b.name()));
+    regions.put(new Region("lisbon"), List.of(new ReplicaId("lisbon-1")));
+    return new Topology(regions, Topology.LANES_PER_HOME);
+  }
+}

@@ -1,0 +1,189 @@
+package lantern.edge.port;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import lantern.base.topic.Event;
+import lantern.base.topic.Topic;
+import lantern.edge.port.wire.Transport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** More readers stall in the middle of large events than memory is allowed to hold events for. */
+@Timeout(60)
+class StalledReadersTest {
+  private static final int READERS = 12;
+  private static final int EVENTS = 20;
+  private static final int SPILL_BYTES = 600_000;
+  private static final PortLimits TIGHT =
+      new PortLimits(
+          1, 1000, 1000, 1 << 20, 1 << 20, 1 << 20, 50_000, SPILL_BYTES, Port.ROOMY.tailsBytes());
+
+  static Stream<Arguments> ports() {
+    return Stream.of(Transport.best(), Transport.NIO)
+        .distinct()
+        .flatMap(transport -> Stream.of(false, true).map(tls -> Arguments.of(transport, tls)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("ports")
+  void noneIsDroppedAndEachGetsEveryByte(Transport transport, boolean tls) throws Exception {
+    try (var port = new Port(TIGHT, transport, tls)) {
+      List<Caller> readers = stall(port);
+      for (int i = 0; i < READERS; i++) {
+        for (int seq = 1; seq <= EVENTS; seq++) assertEquals(frame(i, seq), readers.get(i).event());
+      }
+      assertEquals(READERS, port.gateway.report().connections());
+    }
+  }
+
+  /** TLS's own answers must take their turn among records that were sealed past the pipeline. */
+  @Test
+  void aReaderMayChangeItsKeysWhileRecordsWaitForIt() throws Exception {
+    try (var port = new Port(TIGHT, Transport.best(), true)) {
+      List<Caller> readers = stall(port);
+      for (int i = 0; i < READERS; i++) {
+        for (int seq = 1; seq <= EVENTS; seq++) {
+          if (seq % 4 == 1) readers.get(i).updateKeys();
+          assertEquals(frame(i, seq), readers.get(i).event());
+        }
+      }
+    }
+  }
+
+  @Test
+  void aFrameIsFinishedAfterItsEventHasExpiredAndThenComesAReset() throws Exception {
+    try (var port = new Port(TIGHT, Transport.best())) {
+      List<Caller> readers = stall(port);
+      for (int i = 0; i < READERS; i++) {
+        port.topics.jump(topic(i), 1);
+        port.topics.expireAll(topic(i));
+      }
+      for (int i = 0; i < READERS; i++) {
+        int seq = 1;
+        String frame = readers.get(i).event();
+        for (; frame.startsWith("{'type':'event'"); frame = readers.get(i).event()) {
+          assertEquals(frame(i, seq++), frame);
+        }
+        assertTrue(seq > 1);
+        assertTrue(frame.contains("'reason':'expired'"), frame);
+      }
+    }
+  }
+
+  /** With no disk to fall back on, they all survive only if they share. */
+  @Test
+  void readersStalledInTheSameEventsShareThem() throws Exception {
+    var limits =
+        new PortLimits(
+            1, 1000, 1000, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 700_000, Port.ROOMY.tailsBytes());
+    try (var port = new Port(limits, Transport.best())) {
+      port.diskHasRoom = () -> false;
+      var readers = new ArrayList<Caller>();
+      for (int i = 0; i < 20; i++) readers.add(port.viewer());
+      for (int i = 0; i < EVENTS; i++) port.topics.publish(Port.BOARD, new byte[256 * 1024]);
+      Port.await(() -> port.gateway.report().laggards() == 20);
+      for (Caller reader : readers) {
+        for (int i = 0; i < EVENTS; i++) assertTrue(reader.event().length() > 256 * 1024);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifTheDiskFailsTooAReaderIsClosedRatherThanSentWrongBytes(boolean isFull) throws Exception {
+    try (var port = new Port(TIGHT, Transport.best())) {
+      if (isFull) port.diskHasRoom = () -> false;
+      else Files.delete(port.folder);
+      Caller first = stall(port).getFirst();
+      assertThrows(
+          EOFException.class,
+          () -> {
+            for (int seq = 1; seq <= EVENTS; seq++) {
+              String frame = first.event();
+              assertTrue(frame(0, seq).startsWith(frame));
+            }
+          });
+    }
+  }
+
+  @Test
+  void whileTheDiskIsBehindLargeFramesWaitAndSmallOnesDoNot() throws Exception {
+    int count = 100;
+    try (var port = new Port(TIGHT, Transport.best())) {
+      var writes = new AtomicInteger();
+      var isSlow = new AtomicBoolean(true);
+      port.diskHasRoom =
+          () -> {
+            if (isSlow.get()) LockSupport.parkNanos(MILLISECONDS.toNanos(100));
+            return writes.incrementAndGet() > 0;
+          };
+      Caller viewer = port.viewer();
+      var readers = new ArrayList<Caller>();
+      for (int i = 0; i < count; i++) {
+        readers.add(port.webSocket().say("{'type':'subscribe','topic':'" + topic(i) + "'}"));
+        readers.getLast().expectFrame("subscribed");
+      }
+      var events = IntStream.range(0, count).mapToObj(i -> data(i, 1).getBytes(UTF_8)).toList();
+      for (int i = 0; i < count; i++) {
+        for (int seq = 1; seq <= 3; seq++) port.topics.publish(topic(i), events.get(i));
+      }
+      Port.await(() -> port.gateway.report().laggards() == count);
+      port.topics.publish(Port.BOARD, "1".getBytes(UTF_8));
+      viewer.expectFrame("'data':1");
+      assertTrue(writes.get() < 25, "the loop waited for " + writes + " writes");
+
+      isSlow.set(false);
+      for (int i = 0; i < count; i++) assertEquals(frame(i, 1), readers.get(i).event());
+    }
+  }
+
+  /** One after another, each on a topic of its own. */
+  private static List<Caller> stall(Port port) throws IOException, InterruptedException {
+    var readers = new ArrayList<Caller>();
+    for (int i = 0; i < READERS; i++) {
+      readers.add(port.webSocket().say("{'type':'subscribe','topic':'" + topic(i) + "'}"));
+      readers.getLast().expectFrame("subscribed");
+      for (int seq = 1; seq <= EVENTS; seq++) {
+        port.topics.publish(topic(i), data(i, seq).getBytes(UTF_8));
+      }
+      Port.await(() -> port.gateway.report().laggards() == readers.size());
+    }
+    return readers;
+  }
+
+  private static Topic topic(int reader) {
+    return Topic.parse("lisbon/" + reader).orElseThrow();
+  }
+
+  private static String data(int reader, int seq) {
+    var digits = new StringBuilder("1");
+    new Random(reader * 1000L + seq)
+        .ints(Event.MAX_DATA_BYTES - seq, 0, 10)
+        .forEach(digits::append);
+    return digits.toString();
+  }
+
+  private static String frame(int reader, int seq) {
+    return "{'type':'event','topic':'%s','seq':%d,'data':%s}"
+        .formatted(topic(reader), seq, data(reader, seq));
+  }
+}

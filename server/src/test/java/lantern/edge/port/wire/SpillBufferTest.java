@@ -1,0 +1,28 @@
+package lantern.edge.port.wire;
+
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import lantern.base.topic.Event;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpillBufferTest {
+  @Test
+  void readersShareAnEventAndMemoryLetsGoOfTheOldest(@TempDir Path folder) {
+    try (var file = new SpillFile(folder.resolve("spill"), () -> true)) {
+      var spillBuffer = new SpillBuffer(600_000, file, Runnable::run);
+      byte[] shared = new byte[Event.MAX_DATA_BYTES];
+      List<SpillBuffer.Item> items =
+          Stream.generate(() -> spillBuffer.hold(shared)).limit(100).toList();
+      spillBuffer.hold(new byte[Event.MAX_DATA_BYTES]);
+      items.forEach(item -> assertSame(shared, item.array()));
+      spillBuffer.hold(new byte[Event.MAX_DATA_BYTES]);
+      assertNull(items.getFirst().array());
+      assertSame(items.getFirst(), spillBuffer.hold(shared));
+    }
+  }
+}

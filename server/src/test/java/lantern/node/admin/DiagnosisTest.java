@@ -1,0 +1,65 @@
+package lantern.node.admin;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import lantern.node.admin.ClusterView.Problem;
+import lantern.node.admin.ReplicaState.Feed;
+import lantern.node.admin.ReplicaState.Home;
+import lantern.node.admin.ReplicaState.Peers;
+import org.junit.jupiter.api.Test;
+
+/** The advice names the cause that the replicas have seen, and no other. */
+class DiagnosisTest {
+  private final States lisbon = new States("lisbon", 3);
+  private final States sydney = new States("sydney", 3);
+
+  @Test
+  void aDetourIsAProblemOnlyIfTheLinkIsDead() {
+    sydney.feeds = List.of(new Feed("lisbon", 0, "oregon"));
+    sydney.peers = peers(List.of(), List.of("lisbon", "oregon"));
+    assertProblems();
+
+    sydney.peers = peers(List.of(), List.of("oregon"));
+    assertProblems(
+        "has no link to lisbon, whose events come by a detour; check the network to its peer ports, and peer_tls");
+  }
+
+  @Test
+  void aNewRegionThatReachesAHomeIsToldToWait() {
+    sydney.peers = peers(List.of(), List.of("lisbon"));
+    for (String state : List.of("cut_off", "lagging")) {
+      sydney.homes = List.of(new Home("lisbon", state, null, 0, 0, 0, 0));
+      assertProblems("reaches lisbon, and is still copying its events; wait");
+    }
+  }
+
+  @Test
+  void aCutThatDnsCausesIsBlamedOnDns() {
+    sydney.homes = List.of(new Home("lisbon", "cut_off", 9000L, 0, 0, 0, 0));
+    sydney.peers = peers(List.of("lisbon-1", "lisbon-2", "lisbon-3"), List.of());
+    assertProblems(
+        "finds no address for lisbon-1 and 2 more; check DNS, and the peer names in the config",
+        "cut off from lisbon; check DNS");
+  }
+
+  @Test
+  void aDiskThatRefusesWritesIsCalledNeitherFullNorHung() {
+    sydney.disk = new ReplicaState.Disk("full", 0, 50_000_000_000L, true);
+    sydney.secondIsSick = "its disk hangs; check the device";
+    sydney.homes = List.of(new Home("sydney", "cut_off", 9000L, 0, 0, 0, 0));
+    assertProblems(
+        "the disk refuses writes; its log says why. Check its space, inodes (df -i), quota and mount options");
+  }
+
+  private static Peers peers(List<String> unresolved, List<String> heardRegions) {
+    return new Peers(List.of(), Map.of(), Map.of(), List.of(), unresolved, heardRegions);
+  }
+
+  private void assertProblems(String... expected) {
+    var view = ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0), sydney.view(0)));
+    assertEquals(List.of(expected), view.problems().stream().map(Problem::what).toList());
+  }
+}

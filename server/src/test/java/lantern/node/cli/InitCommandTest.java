@@ -1,0 +1,112 @@
+package lantern.node.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
+import lantern.base.access.Security;
+import lantern.base.config.Config;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InitCommandTest {
+  @TempDir Path dir;
+  private final StringWriter errors = new StringWriter();
+
+  @Test
+  void eachReplicasFolderIsCompleteAndLacksTheAuthoritysKey() throws IOException {
+    assertEquals(0, init("--region", "lisbon=a.example,a.example", "--region", "sydney=[::1]"));
+
+    for (String id : new String[] {"lisbon-1", "lisbon-2", "sydney-1"}) {
+      try (var security = Security.open(Config.load(dir.resolve(id + "/lantern.yaml")))) {
+        assertTrue(security.access().isOn());
+        assertTrue(security.clientTls().isPresent() && security.peerTls().isPresent());
+      }
+      assertFalse(Files.exists(dir.resolve(id + "/ca.key")));
+      var mode = Files.getPosixFilePermissions(dir.resolve(id + "/jwt.key"));
+      assertEquals("rw-------", PosixFilePermissions.toString(mode));
+    }
+  }
+
+  @Test
+  void aSecondRunAddsNewReplicasAndKeepsEveryKey() throws IOException {
+    init();
+    String keys = read("local-1/jwt.key") + read("local-1/ca.pem") + read("local-1/peer-key.pem");
+    Files.writeString(
+        dir.resolve("lantern.yaml"),
+        "    - {id: local-4, client: \"d:1\", peer: \"d:2\", admin: \"d:3\"}\n",
+        StandardOpenOption.APPEND);
+
+    assertEquals(0, init());
+
+    assertEquals(
+        keys, read("local-4/jwt.key") + read("local-4/ca.pem") + read("local-1/peer-key.pem"));
+    assertTrue(read("local-1/lantern.yaml").contains("local-4"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jwt.key", "ca.pem"})
+  void aMissingFileThatReplicasHoldIsNotMadeAnew(String name) throws IOException {
+    init();
+    String keys = read("ca.key") + read("local-1/" + name);
+    Files.delete(dir.resolve(name));
+
+    assertEquals(1, init());
+
+    assertEquals(keys, read("ca.key") + read("local-1/" + name));
+    assertTrue(errors.toString().contains("local-1/" + name), errors.toString());
+  }
+
+  @Test
+  void renewingReplacesOnlyThePeerCertificates() throws IOException {
+    init();
+    String peer = read("local-1/peer-cert.pem");
+    String client = read("local-1/client-cert.pem");
+
+    assertEquals(0, init("--renew"));
+
+    assertNotEquals(peer, read("local-1/peer-cert.pem"));
+    assertEquals(client, read("local-1/client-cert.pem"));
+  }
+
+  @Test
+  void neverWritesOverAConfig() throws IOException {
+    init();
+    String before = read("lantern.yaml");
+
+    assertEquals(1, init("--region", "other=b.example"));
+
+    assertEquals(before, read("lantern.yaml"));
+  }
+
+  @Test
+  void aBadRegionLeavesNothingBehind() throws IOException {
+    assertEquals(1, init("--region", "lisbon=a\", peer: \"b"));
+    assertEquals(1, init("--region", "lisbon=a", "--region", "lisbon=b"));
+
+    assertTrue(errors.toString().startsWith("lantern: --region lisbon="), errors.toString());
+    try (var files = Files.list(dir)) {
+      assertEquals(0, files.count());
+    }
+  }
+
+  private int init(String... options) {
+    var words = Stream.concat(Stream.of("init", dir.toString()), Stream.of(options));
+    return Main.commandLine().setErr(new PrintWriter(errors)).execute(words.toArray(String[]::new));
+  }
+
+  private String read(String name) throws IOException {
+    return Files.readString(dir.resolve(name));
+  }
+}

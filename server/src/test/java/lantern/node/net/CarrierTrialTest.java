@@ -1,0 +1,123 @@
+package lantern.node.net;
+
+import static lantern.node.net.SessionsTest.assertInOrder;
+import static lantern.node.net.SessionsTest.assertWholeWithin;
+import static lantern.node.net.SessionsTest.settled;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.HashSet;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class CarrierTrialTest {
+  /** The feed is 142 bytes a millisecond. */
+  private static Path policed() {
+    var path = settled(100);
+    path.a.udpRate = 50;
+    path.a.isBehind = true;
+    return path;
+  }
+
+  @Test
+  void policedUdpMovesToTcpUntilTheLimitIsLiftedAndNothingCrossesTwice() {
+    var path = policed();
+    int droppedAtOpening = path.a.datagramsSent - path.a.datagramsOnWire;
+    int policedMs = path.nowMs;
+    path.run(8000);
+    path.a.isBehind = false;
+    for (int i = 0; i < 120; i++) {
+      assertEquals(Optional.of(TcpCause.POLICED), path.a.tcpCause());
+      path.run(1000);
+    }
+    assertFalse(path.b.isOnTcp());
+
+    path.a.udpRate = Integer.MAX_VALUE;
+    path.run(130_000);
+    assertFalse(path.a.isOnTcp());
+    assertWholeWithin(4000, path.b, policedMs);
+    assertEquals(new HashSet<>(path.b.received).size(), path.b.received.size());
+    assertEquals(path.a.datagramsSent - droppedAtOpening, path.a.datagramsOnWire);
+  }
+
+  /** The relay would ask again for what was overtaken. */
+  @Test
+  void noChangeOfCarrierLetsADatagramOvertakeAnother() {
+    var path = policed();
+    path.b.received.clear();
+    path.a.udpQueueMs = 80;
+    path.run(8000);
+    assertTrue(path.a.isOnTcp());
+
+    path.a.isBehind = false;
+    path.a.udpRate = Integer.MAX_VALUE;
+    path.a.udpQueueMs = 0;
+    long packets = path.a.packetsSent.size();
+    while (path.a.packetsSent.size() < packets + 100) path.run(100); // Until UDP is being tried.
+    path.a.tcpQueueMs = 60;
+    path.run(5000);
+    assertFalse(path.a.isOnTcp());
+    assertInOrder(path.b);
+  }
+
+  @Test
+  void aLinkThatDropsTcpTooGetsOnlyAMomentOfPadding() {
+    var path = settled(100);
+    path.a.linkRate = 100;
+    path.a.isBehind = true;
+    long before = path.a.tcpBytes;
+    for (int i = 0; i < 300; i++) {
+      path.run(100);
+      assertFalse(path.a.isOnTcp());
+    }
+    long paddingMs = (path.a.tcpBytes - before) / (2 * 142);
+    assertTrue(paddingMs > 50 && paddingMs < 300, paddingMs + " ms");
+  }
+
+  @Test
+  void aLinkThatQueuesForTcpTooIsLeftAlone() {
+    var path = policed();
+    path.a.tcpQueueMs = 30;
+    long before = path.a.tcpBytes;
+    path.run(60_000);
+    assertTrue(path.a.tcpBytes - before < 20_000, "it carried only reports");
+    assertFalse(path.a.isOnTcp());
+  }
+
+  @Test
+  void soIsASenderWhoseRateIsStillRising() {
+    var path = settled(100);
+    path.a.udpRate = 20;
+    path.run(2000);
+    path.a.isBehind = true;
+    long before = path.a.tcpBytes;
+    for (; path.a.udpRate < 140; path.a.udpRate = path.a.udpRate * 3 / 2) path.run(1000);
+    assertTrue(path.a.tcpBytes - before < 20_000, "it carried only reports");
+  }
+
+  @Test
+  void udpThatRecoversInATrialIsKept() {
+    var path = policed();
+    long before = path.a.tcpBytes;
+    while (path.a.tcpBytes - before < 10_000) path.run(10);
+    path.a.udpRate = Integer.MAX_VALUE;
+    for (int i = 0; i < 20; i++) {
+      path.run(1000);
+      assertFalse(path.a.isOnTcp());
+    }
+  }
+
+  @Test
+  void tcpThatIsOnlyALittleBetterIsNotTakenAndIsTriedEverLessOften() {
+    var path = settled(100);
+    path.a.packetLoss = 0.1;
+    path.a.isBehind = true;
+    for (int i = 0; i < 600; i++) {
+      path.run(1000);
+      assertFalse(path.a.isOnTcp());
+    }
+    double paddingSeconds = path.a.tcpBytes / (2 * 142_000.0);
+    assertTrue(paddingSeconds > 1 && paddingSeconds < 6, paddingSeconds + " s");
+  }
+}

@@ -1,0 +1,35 @@
+package lantern.replication.publish;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.OptionalLong;
+import lantern.base.admission.Draft;
+import lantern.base.admission.PublishCodec;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+import lantern.base.topic.Topic;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+  private final Draft reset =
+      Draft.reset(Topic.parse("lisbon/a").orElseThrow(), null, OptionalLong.of(7));
+
+  @Test
+  void theResetGrantCrossesALink() {
+    assertFalse(acrossALink(reset).maySkip());
+    assertTrue(acrossALink(reset.allowedToSkip()).maySkip());
+  }
+
+  @Test
+  void aResetFromAPeerThatPredatesTheGrantStillSkips() {
+    var old = new WireWriter().text("lisbon/a").bytes(new byte[0]).flag(false).flag(true).number(7);
+    assertTrue(PublishCodec.readDraft(new WireReader(old.toBytes())).maySkip());
+  }
+
+  private static Draft acrossALink(Draft draft) {
+    var out = new WireWriter();
+    PublishCodec.write(draft, out);
+    return PublishCodec.readDraft(new WireReader(out.toBytes()));
+  }
+}

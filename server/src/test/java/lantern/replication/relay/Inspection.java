@@ -1,0 +1,79 @@
+package lantern.replication.relay;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.ReplicaId;
+import lantern.replication.wan.Datagram;
+import lantern.replication.wan.Wan;
+import org.jspecify.annotations.Nullable;
+
+/** What the simulator needs to see of a relay, and of its messages. */
+public final class Inspection {
+  private Inspection() {}
+
+  public static @Nullable ReplicaId parent(Relay relay, LaneId lane) {
+    return relay.lane(lane).parent();
+  }
+
+  public static List<ReplicaId> children(Relay relay, LaneId lane) {
+    return relay.lane(lane).children().accepted();
+  }
+
+  public static boolean isPlanner(Relay relay) {
+    return relay.routing().isPlanner();
+  }
+
+  public static boolean isPuller(Relay relay, LaneId lane, long nowNanos) {
+    return relay.lane(lane).status(nowNanos).claim() == LaneStatus.Claim.PULLER;
+  }
+
+  public static int keyOf(LaneId lane) {
+    return WanCodec.keyOf(lane);
+  }
+
+  /** Some bytes of an entry, on their way between regions. */
+  public record Slice(int laneKey, long position, int entryBytes, int from, byte[] bytes) {
+    /** Two histories may have entries of one size at one position, so the bytes are compared. */
+    public boolean repeats(Slice other) {
+      int start = Math.max(from, other.from);
+      int end = Math.min(from + bytes.length, other.from + other.bytes.length);
+      return start < end
+          && Arrays.equals(
+              bytes, start - from, end - from, other.bytes, start - other.from, end - other.from);
+    }
+  }
+
+  /** Whether a replica has these bytes of a lane, in its log or among its pieces. */
+  public static boolean holds(Relay relay, LaneId lane, Slice slice) {
+    long from = Offsets.startOf(slice.position) + slice.from;
+    var reassembly = relay.lane(lane).intake().reassembly();
+    return relay.lane(lane).localLane().position() >= slice.position
+        || reassembly.missing(from, from + slice.bytes.length).isEmpty();
+  }
+
+  /**
+   * Gives the lane's key for each message from a puller or from a source, and then the replicas
+   * that it reports gone, or its piece.
+   */
+  public static void read(
+      byte[] datagram,
+      IntConsumer fromPuller,
+      IntConsumer fromSource,
+      Consumer<ReplicaId> gone,
+      Consumer<Slice> slices) {
+    for (var in : Datagram.messages(datagram, Wan.User.RELAY)) {
+      int laneKey = in.int32();
+      var message = WanCodec.read(in);
+      (message instanceof WanMessage.Upstream ? fromPuller : fromSource).accept(laneKey);
+      if (message instanceof WanMessage.Advert advert) advert.lost().forEach(gone);
+      if (message instanceof WanMessage.Piece piece) {
+        long position = Offsets.position(piece.offset());
+        int from = Offsets.inEntry(piece.offset());
+        slices.accept(new Slice(laneKey, position, piece.entryBytes(), from, piece.source()));
+      }
+    }
+  }
+}

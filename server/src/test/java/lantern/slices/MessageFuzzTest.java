@@ -1,0 +1,91 @@
+package lantern.slices;
+
+import static lantern.base.cluster.Invariants.check;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.batch.TopicDigest;
+import lantern.base.cluster.LaneId;
+import lantern.base.log.LogId;
+import lantern.base.meter.Refusals;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
+import lantern.base.topic.Topics;
+import lantern.base.topic.Topics.Page;
+import lantern.base.topic.Topics.Page.Part;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MessageFuzzTest {
+  static Stream<byte[]> samples() {
+    var topic = Topic.parse("lisbon/a").orElseThrow();
+    var cursor = new Cursor(new Epoch(-5), 7);
+    var digest = TopicDigest.of(topic);
+    var lane = new LaneId(topic.home(), 3);
+    var position = new LogId(cursor.epoch(), 9, -2);
+    var part = new Part(new byte[5], 1, new byte[9]);
+    return Stream.<Message>of(
+            new Request.Attach(
+                new Census(
+                    "1.0",
+                    "c0ffee",
+                    1,
+                    2,
+                    3,
+                    4,
+                    5,
+                    6,
+                    7,
+                    true,
+                    List.of(new Refusals.Refused("lisbon/é", "keys", 8))),
+                new Taker(true, 4)),
+            new Request.Filter(Request.Verb.WATCH, lane, List.of(digest)),
+            new Request.Follow(lane, position, 4),
+            new Request.Read(1, new Topics.Read(topic, cursor, 10, 100, true).arrivedAt(-4), true),
+            new Request.Publish(1, -4, List.of(Draft.reset(topic, null, OptionalLong.of(7)))),
+            new Reply.Status(
+                Fitness.SICK, 3, Map.of(topic.home(), new Reply.Home(4, true, true, 0x11))),
+            new Reply.Position(lane, position, OptionalLong.of(-4), true, 5),
+            new Reply.Head(digest, 7),
+            new Reply.Slice(digest, 8, part),
+            new Reply.Paged(1, new Page.Packed(8, List.of(part, part), cursor)),
+            new Reply.Outcomes(1, List.of(new Outcome.Stored(cursor, true))))
+        .map(MessageFuzzTest::encode);
+  }
+
+  @MethodSource("samples")
+  @FuzzTest(maxDuration = "30s")
+  void anyBytesAreMalformedOrSurviveARoundTrip(byte[] bytes) {
+    check(bytes, Request::readFrom);
+    check(bytes, in -> Reply.readFrom(in, new PartCodec()));
+  }
+
+  private static void check(byte[] bytes, Function<WireReader, Message> decode) {
+    Message message;
+    try {
+      message = decode.apply(new WireReader(bytes == null ? new byte[0] : bytes));
+    } catch (WireReader.Malformed refused) {
+      return;
+    }
+    byte[] again = encode(message);
+    assertArrayEquals(again, encode(decode.apply(new WireReader(again))));
+  }
+
+  private static byte[] encode(Message message) {
+    var out = new WireWriter();
+    switch (message) {
+      case Request request -> request.writeTo(out);
+      case Reply reply -> reply.writeTo(out, new PartCodec());
+    }
+    return out.toBytes();
+  }
+}

@@ -1,0 +1,161 @@
+package lantern.storage.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.log.Entry;
+import lantern.base.log.HardState;
+import lantern.base.log.Lane;
+import lantern.base.log.LaneIndex.Numbered;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.KeyDigest;
+import lantern.base.topic.Topic;
+import lantern.storage.index.IndexLimits;
+import lantern.storage.index.Indexes;
+
+/**
+ * What the sample folders hold. When the format changes, run this with a new folder's path, and
+ * keep the result beside the older samples, which must never be written again.
+ */
+public final class SampleFolder implements AutoCloseable {
+  static final ReplicaId SELF = new ReplicaId("lisbon-1");
+  static final Region HOME = new Region("lisbon");
+  static final Topology TOPOLOGY = topology();
+  static final Epoch EPOCH = new Epoch(0x5A3F1E);
+  static final HardState HARD_STATE = new HardState(4, 77, 1);
+
+  /** Their events have expired and been deleted, so only the index remembers their numbers. */
+  static final List<Topic> EXPIRED = topics("lisbon/acme/old", "sydney/acme/old");
+
+  static final List<Topic> RETAINED = topics("lisbon/acme/roadmap", "sydney/acme/roadmap");
+  static final int EXPIRED_EVENTS = 3;
+
+  /** From format 2 on, a publisher has reset it to this number. */
+  static final Topic RESET = topics("lisbon/acme/reloaded").getFirst();
+
+  static final long RESET_SEQ = 100;
+
+  /** Enough for the later ones to be compressed with a dictionary. */
+  static final int RETAINED_EVENTS = 5_000;
+
+  /** So small that heads go to files of their own. */
+  private static final IndexLimits LIMITS = new IndexLimits(1 << 20, 1, 1 << 20, 1 << 20, 1);
+
+  final Disk disk;
+  final Indexes indexes;
+  private final Path folder;
+  private final Map<LaneId, Lane> lanes = new HashMap<>();
+
+  SampleFolder(Path folder) throws IOException {
+    this.folder = folder;
+    disk = Disk.open(folder, "sample", SELF, TOPOLOGY, () -> {});
+    indexes = Indexes.open(disk, HOME, TOPOLOGY, Duration.ofMinutes(10), LIMITS, () -> {});
+    for (LaneId id : TOPOLOGY.lanes()) lanes.put(id, new Lane(id, disk.log(id), indexes.of(id)));
+  }
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Path folder = Path.of(args[0]);
+    try (var sample = new SampleFolder(folder)) {
+      sample.write();
+    }
+    Files.delete(folder.resolve("lanes").resolve(FreeSpace.RESERVE_FILE));
+    Files.delete(folder.resolve("lock"));
+  }
+
+  static byte[] data(Topic topic, long seq) {
+    String text = "{\"board\":\"%s\",\"card\":%d,\"column\":\"done\",\"by\":\"user-%d\"}";
+    return text.formatted(topic, seq, seq % 13).getBytes(UTF_8);
+  }
+
+  static KeyDigest key(Topic topic, long seq) {
+    return KeyDigest.of(topic, ("edit-" + seq).getBytes(UTF_8));
+  }
+
+  Lane laneOf(Topic topic) {
+    return lanes.get(topic.lane(TOPOLOGY));
+  }
+
+  @Override
+  public void close() throws IOException {
+    indexes.close();
+    disk.close();
+    Files.deleteIfExists(Marker.path(Disk.MEMORY, folder, SELF));
+  }
+
+  private void write() throws InterruptedException {
+    for (Topic topic : EXPIRED) {
+      Lane lane = laneOf(topic);
+      publish(topic, EXPIRED_EVENTS);
+      long expiredThrough = lane.committed().position();
+      while (lane.log().firstPosition() <= expiredThrough + 1) {
+        commit(lane, List.of(), 20_000, lane.committed().position());
+        Thread.sleep(600);
+      }
+    }
+    commit(laneOf(RESET), List.of(new Numbered(RESET, RESET_SEQ, null, new byte[0])), 200, 0);
+    for (Topic topic : RETAINED) {
+      for (int sent = 0; sent < RETAINED_EVENTS; sent += 50) {
+        publish(topic, 50);
+        Thread.sleep(20);
+      }
+    }
+    Lane home = laneOf(RETAINED.getFirst());
+    home.log().store(HARD_STATE);
+    home.put(next(home, List.of(), 1, 0));
+  }
+
+  private void publish(Topic topic, int count) {
+    long head = laneOf(topic).index().lastSeq(topic);
+    List<Numbered> events =
+        LongStream.rangeClosed(head + 1, head + count)
+            .mapToObj(
+                seq ->
+                    new Numbered(
+                        topic, seq, seq % 100 == 0 ? key(topic, seq) : null, data(topic, seq)))
+            .toList();
+    commit(laneOf(topic), events, 200, 0);
+  }
+
+  private void commit(Lane lane, List<Numbered> events, long laterMillis, long expiredThrough) {
+    lane.adopt(next(lane, events, laterMillis, expiredThrough));
+    for (lane.apply(); lane.index().isApplying(); lane.apply()) {
+      indexes.flush();
+      LockSupport.parkNanos(100_000);
+    }
+    disk.flush();
+  }
+
+  private static Entry next(
+      Lane lane, List<Numbered> events, long laterMillis, long expiredThrough) {
+    Entry last = lane.committed();
+    long expired = Math.max(expiredThrough, last.expiredThrough());
+    long clockMillis = last.clockMillis() + laterMillis;
+    var stamp = new Entry.Stamp(EPOCH, 4, clockMillis, last.position(), last.position(), expired);
+    if (events.isEmpty()) return last.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]);
+    return last.next(Entry.Kind.BATCH, stamp, events.size(), lane.index().encode(events));
+  }
+
+  private static List<Topic> topics(String... names) {
+    return List.of(names).stream().map(name -> Topic.parse(name).orElseThrow()).toList();
+  }
+
+  private static Topology topology() {
+    var replicas = new LinkedHashMap<Region, List<ReplicaId>>();
+    replicas.put(HOME, List.of(SELF));
+    replicas.put(new Region("sydney"), List.of(new ReplicaId("sydney-1")));
+    return new Topology(replicas, Topology.LANES_PER_HOME);
+  }
+}

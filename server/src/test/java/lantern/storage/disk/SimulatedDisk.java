@@ -1,0 +1,45 @@
+package lantern.storage.disk;
+
+import java.io.IOException;
+import java.util.random.RandomGenerator;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+
+/** A machine's data folder and its marker, on which the simulator opens a real {@link Disk}. */
+public final class SimulatedDisk {
+  private static final int KIB = 1 << 10;
+
+  /** A few entries fill a segment, and a few dozen the backlog. */
+  private static final DiskLimits TINY = new DiskLimits(2_000, 6_000, 30_000, 4_000, 4_000, KIB);
+
+  private static final DiskLimits ROOMY =
+      new DiskLimits(64 * KIB, 128 * KIB, 8_192 * KIB, 8_192 * KIB, 4_096 * KIB, KIB);
+
+  public final FaultyVolume volume;
+  public final MemoryMarker marker = new MemoryMarker();
+
+  private final RandomGenerator random;
+  private DiskLimits limits;
+
+  public SimulatedDisk(RandomGenerator random, boolean isTiny) {
+    this.random = random;
+    this.volume = new FaultyVolume(random);
+    this.limits = isTiny ? TINY : ROOMY;
+  }
+
+  public Disk open(Workers workers, ReplicaId self, Topology topology, Runnable wakeCore)
+      throws IOException {
+    var host = new Disk.Host(volume, marker, workers, new DiskHealth(), limits, random);
+    return new Disk(host, volume::closeFiles, "", self, topology, wakeCore);
+  }
+
+  /** From its next opening, its files grow as large as a real replica's. */
+  public void useRealSizes() {
+    limits = DiskLimits.forHeap(1L << 30);
+  }
+
+  public void losePower() {
+    volume.losePower();
+    marker.token = Marker.NO_TOKEN;
+  }
+}

@@ -1,0 +1,28 @@
+package lantern.storage.index;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import lantern.base.log.Entry;
+import lantern.base.topic.Epoch;
+import org.junit.jupiter.api.Test;
+
+class ReplayHoldTest {
+  private static final long NO_DICTIONARY = Long.MAX_VALUE;
+
+  private final ReplayHold hold = new ReplayHold();
+
+  @Test
+  void aBacklogKeepsWhatWasUnexpiredWhenItBeganButNotForEver() {
+    for (int second = 0; second <= 135; second += 15) assertEquals(1, neededAt(second, true));
+    assertEquals(16, neededAt(150, true));
+    assertEquals(31, neededAt(165, false));
+    assertEquals(NO_DICTIONARY, neededAt(180, false));
+  }
+
+  /** One entry expires each second. */
+  private long neededAt(int second, boolean isBacklogged) {
+    var stamp = new Entry.Stamp(new Epoch(1), 1, second * 1_000L, second, second, second);
+    var applied = Entry.NONE.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]);
+    return hold.oldestNeeded(applied, NO_DICTIONARY, isBacklogged);
+  }
+}
