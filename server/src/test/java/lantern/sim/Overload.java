@@ -218,7 +218,7 @@ final class Overload {
     began.offered += topics.size();
     if (door.turnsAway(
         new Party(home, topics.getFirst().project()),
-        topics.size() * EVENT_BYTES,
+        (long) topics.size() * EVENT_BYTES,
         number > 1,
         atNanos)) {
       outcomes.addAll(Collections.nCopies(topics.size(), Outcome.Refused.OVERLOADED));

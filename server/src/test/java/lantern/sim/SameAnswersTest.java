@@ -133,37 +133,37 @@ class SameAnswersTest {
 
     private Runnable trouble() {
       var port = taker.running().topics();
-      switch (world.random.nextInt(6)) {
+      return switch (world.random.nextInt(6)) {
         case 0 -> {
           var tap = port.tap(_ -> {});
           tap.setBusy(true);
-          return () -> tap.setBusy(false);
+          yield () -> tap.setBusy(false);
         }
         case 1 -> {
           port.backlog(1 << 30);
-          return () -> port.backlog(-1 << 30);
+          yield () -> port.backlog(-1 << 30);
         }
         case 2 -> {
           var used = taker.running().upstream().report(taker.nowNanos()).replica();
-          return world.cut(List.of(taker), used.map(world::machine).stream().toList());
+          yield world.cut(List.of(taker), used.map(world::machine).stream().toList());
         }
         case 3 -> {
           var paths = world.in(1).stream().map(one -> world.wires.path(one, taker)).toList();
           paths.forEach(path -> path.extraNanos = ofMillis(150).toNanos());
-          return () -> paths.forEach(path -> path.extraNanos = 0);
+          yield () -> paths.forEach(path -> path.extraNanos = 0);
         }
         case 4 -> {
           taker.running().pause();
-          return taker.running()::resume;
+          yield taker.running()::resume;
         }
         default -> {
           var backup = home.snapshot();
-          return () -> {
+          yield () -> {
             world.judge.excuseLoss(home.region);
             home.restore(backup).start();
           };
         }
-      }
+      };
     }
 
     private void publish(Topic topic) {
