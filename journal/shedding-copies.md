@@ -48,6 +48,9 @@ still had three lanes after 10 s. One each half second gave 679 to 700 ms.
 
 At 19609c8 the same eight seeds of `egress` gave 669 to 699, so the two slow ones were not traced.
 
+On real processes, in turns on a quiet machine of 32 cores, a full egress cost 1,520 to 1,596 ms at 2733247, and 709 to
+753 at 9877f3c. With other clusters running beside it the figures were 2,270 to 3,033, and 1,689 to 3,045 at 19609c8.
+
 ## The way back
 
 Only traffic could refute a finding, and the traffic had left. A finding was trusted for 60 s and then grew by itself,
