@@ -5,12 +5,15 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Consensus and recovery
 
 - [One entry in flight](one-entry-in-flight.md)
+- [The gap between batches](the-gap-between-batches.md)
+- [Passing entries on](passing-entries-on.md)
 - [Electing among forty busy replicas](electing-among-forty.md)
 - [Rejoining with a bad disk](rejoining-with-a-bad-disk.md)
 - [Telling a copy from the original](telling-a-copy.md)
 - [A snapshot is not a lost disk](a-snapshot-is-not-a-lost-disk.md)
 - [Hiding dead epochs](hiding-dead-epochs.md)
-- [Sick is not dead, and busy is not silent](sick-is-not-dead.md)
+- [Sick is not dead, and busy is not silent](sick-is-not-dead.md). **Partly gone:** slow hosts are now [judged by their waits](judging-a-slow-host.md).
+- [Judging a slow host](judging-a-slow-host.md)
 - [Time without wall clocks](time-without-wall-clocks.md)
 
 ## Storage and replay
@@ -21,6 +24,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Heads and keys: tables outside the heap, with idle heads in sorted files](heads-and-keys.md)
 - [One thread replaces a lane's history](one-owner-for-a-history.md)
 - [Bulk work runs on threads that own lanes](lane-workers.md)
+- [Ending a hold](ending-a-hold.md)
+- [Erasing expired events](erasing-expired-events.md)
 - [Replay from runs sorted by topic](replay-layout.md). **Partly gone:** runs are now [mapped](storms.md).
 - [Storms on two cores and 8 GiB](storms.md). **Partly gone:** its low-priority threads gave way to [shared passes](sharing-a-pass.md).
 - [A resume does not wait behind a flood](fair-replay.md). **Gone.** See [shared passes](sharing-a-pass.md).
@@ -31,43 +36,58 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Choosing a parent](choosing-a-parent.md). **Gone.** See [planning the trees](planning-the-trees.md).
 - [Catching up, and moving less](catching-up.md). **Gone** with the TCP relay. See [its successor](a-relay-that-the-receiver-drives.md).
 - [A relay that the receiver drives](a-relay-that-the-receiver-drives.md). **Partly gone:** routes are now [planned](planning-the-trees.md).
-- [Planning the trees](planning-the-trees.md)
+- [Planning the trees](planning-the-trees.md). **Partly gone:** a full egress is now [shed, and the way back probed](shedding-copies.md).
+- [Shedding copies, and probing the way back](shedding-copies.md)
+- [Slow hosts are not full links](slow-hosts-are-not-links.md)
+- [Pieces belong to the lane](pieces-belong-to-the-lane.md)
 - [Healing at the link's rate](healing.md)
 - [A pause is not a cut](a-pause-is-not-a-cut.md)
-- [Spreading within a region](spreading-in-a-region.md). Its "porter" is now called the puller.
+- [Spreading within a region](spreading-in-a-region.md). Its "porter" is now called the puller, and in a large region spreads only to its [column](columns.md).
 - [Carrying datagrams](carrying-datagrams.md)
 - [Paths that half work](paths-that-half-work.md)
 - [Growing the peer format](growing-the-peer-format.md)
 - [Routing a publish](routing-a-publish.md)
 - [Publish through a neighbour](publishing-through-a-neighbour.md)
 
+## Large regions
+
+- [Columns](columns.md)
+- [A source for each column](a-source-for-each-column.md)
+- [One way to serve a client, not taken](one-way-to-serve.md)
+
 ## The client port and gateways
 
 - [Delivery: turns, tails and threads](delivery.md)
-- [Writing to clients' sockets](socket-writes.md)
+- [Writing to clients' sockets](socket-writes.md). **Partly gone:** TLS now [writes straight to the socket](port-costs.md) too.
 - [Sharing writes, and the goal of twice the best peer](sharing-writes.md)
+- [What a delivery and a returning viewer cost](port-costs.md)
 - [Readers who stall in the middle of a frame](stalled-in-a-frame.md)
 - [Checking tokens](tokens.md)
-- [Shed a flood at the door, and let projects take turns](shedding-by-project.md)
+- [Shed a flood at the door, and let projects take turns](shedding-by-project.md). **Partly gone:** its rules for floods gave way to [a door with a window](past-the-capacity.md).
+- [Past the capacity: one door, and a budget for refusing](past-the-capacity.md)
 - [Who loses a socket](sharing-sockets.md)
 - [Find every place where the first to come was served first](the-quiet-and-the-greedy.md)
 - [Gateways that keep nothing](gateways.md). **Mostly gone.** See [slices](slices.md).
-- [A gateway is a filter and a position](slices.md)
+- [A gateway is a filter and a position](slices.md). **Partly gone:** its margin for expiry gave way to [one view of a cursor](one-view-of-a-cursor.md).
+- [One view of a cursor](one-view-of-a-cursor.md)
 
 ## Clients and the outbox
 
-- [The shape of the client](client-design.md)
+- [The shape of the client](client-design.md). **Partly gone:** a user is [no longer a token's `sub`](earning-live.md).
+- [Earning `live`, and knowing the user](earning-live.md)
 - [How the publishers keep order through retries](publisher-retries.md)
-- [An outbox that survives restores](outbox.md)
+- [An outbox that survives restores](outbox.md). **Partly gone:** the scrub, as its section on earning `live` tells.
 
 ## Operating
 
 - [Changing and watching a running cluster](operating.md)
 - [Rolling without a majority to spare](rolling-without-a-majority-to-spare.md)
 - [Rollouts behind a proxy](rollouts-behind-a-proxy.md)
+- [When names fail](when-names-fail.md)
 - [The console](console.md)
 - [JVM settings](jvm-settings.md)
 - [What an idle replica costs](an-idle-replica.md)
+- [A replica and its floor](a-replica-and-its-floor.md)
 
 ## Testing and measuring
 
@@ -78,7 +98,12 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A load generator that checks two million viewers](load-generator.md)
 - [The baseline](baseline.md)
 - [Climbing to full scale](climbing-to-full-scale.md). Measured on a relay that is **gone**.
-- [Earlier measurements](earlier-measurements.md). Releases up to 0.2.0.
+- [Forty machines](forty-machines.md)
+- [Earlier measurements](earlier-measurements.md). Releases up to 0.3.0.
+
+## The code
+
+- [The house](the-house.md)
 
 ## Sources
 

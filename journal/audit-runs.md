@@ -68,3 +68,24 @@ Three reports may be put down to the audit:
 - `on-arrival` first judged slow readers too. They may be reset once their cursors have expired.
 
 The commits c9cd5df, 76d7687a, e5108052 and 1dac4211 were drafts that were rebased before they landed, so the history lacks them.
+
+## The result of 0.3.0
+
+**The audit did not pass** at commit `ce80ce55`. No event was lost, repeated or reordered, and no second copy entered a region without a failure to explain it.
+
+Each part ran once for each seed, alone on a virtual AMD EPYC machine of 8 cores. `crowd` had 16 cores of a 32-core one, which other tests shared for its first minutes.
+
+| Seed | Held, of 55 | Events acknowledged | Delivered | Subscribers | Faults, clock jumps aside |
+|---|---|---|---|---|---|
+| 1 | 51 | 1,268,927 | 6,997,385 | 9,278 | 543 |
+| 7 | 53 | 1,278,757 | 6,994,452 | 9,278 | 545 |
+
+| Check | Seed 1 | Seed 7 | What happened |
+|---|---|---|---|
+| `requested` | `BROKEN` | held | Twice a gateway gave events from before a requested reset, with a `head` that included the reset. One subscriber came as the reset was published, and got 27. One history page had 6, read from a replica that had been restored |
+| `not-held-back` | `BROKEN` | held | A region caught up while the home's egress was full. 21 deliveries to other regions took over 1.25 s |
+| `available` | `BROKEN` | `BROKEN` | Seed 1: two publishes got 429 and 503, 30 s after UDP was policed. Seed 7: 18 failed over 3 s after a replica in each region began to starve. One more, as the MTU fell, is `UNSURE` |
+| `reached` | held | `BROKEN` | Beside those starved replicas, 7 deliveries took over 3 s |
+| `status-beat` | `UNSURE` | held | In `crowd`, three statuses came late while the machine stalled |
+
+`no-second-copy`, `backlog-ends` and `small-packets` held here, but each broke on a commit shortly before, and not in every run. Those runs are above.

@@ -1,6 +1,6 @@
 # Earlier measurements
 
-A record of the benchmarks of releases up to 0.2.0, with every run and every missed goal. "Now" in a
+A record of the benchmarks of releases up to 0.3.0, with every run and every missed goal. "Now" in a
 table means the commit named beside it. [Performance](../docs/performance.md) has the current figures.
 
 Misses are in **bold**. Latency runs from the scheduled publish to the subscriber's read, and
@@ -14,7 +14,138 @@ run was made, no spread is known.
 | *Pinned* | One replica on 2 cores of an 8-core AMD EPYC virtual machine, in a memory group of 8 GiB, with its disk capped at 600 MiB/s. Its viewers are on the other cores, over loopback and with no TLS. Five more machines feed it, over a network whose lost packets cause blips of 0.5 to 1 s |
 | *Shared* | The size of *quiet*, but busy with other work (load average 25 to 225). Its tails are largely that work |
 
+## From 0.3.0 to the version after it
+
+0.3.0 is 2733247. The new figures are on [the performance page](../docs/performance.md), which names no commits, so they are given here. Each entry has both versions' runs side by side.
+
+| Subject | New build | 0.3.0 | Entry |
+|---|---|---|---|
+| A region of 40 on 40 machines | In the entry | In the entry | [Forty machines](forty-machines.md) |
+| One replica of 40, at the full feed | bff1c56 | 0.80, 0.61, 0.56 core; p99 60, 52, 48 ms | [A replica and its floor](a-replica-and-its-floor.md) |
+| Three replicas at 1,500 publishes a second | 78d3aa2 | 1.56, 1.79, 1.94 cores | The same |
+| A TLS delivery; a returning TLS viewer, warm | b40b339 | 24.4 µs; 807, 1,075, 1,070 µs | [The client port](port-costs.md) |
+| Those who stay through a warm storm, p99 | b40b339 | 87 to 252 ms, which is **better than the new build** | The same |
+| Beside NATS and Nchan | b40b339, 8ec03d8 | Not run again | The same |
+| A leader of 40 sends | e1b3e0a | 43 to 48 MB/s, with passing on switched off | [Passing entries on](passing-entries-on.md) |
+| The hop, and keepers' failures | 282893a, ab40c72 | No columns | [Columns](columns.md), [a source for each](a-source-for-each-column.md) |
+| A resume beside a flood, p50 | 128087c; beside slow replays, e00f228 | 16.6 s on a gateway, 9.9 s on a replica | [One view of a cursor](one-view-of-a-cursor.md) |
+| Goodput from twice the capacity on | 50e9c3d | 0 to 13,000 events a second | [Past the capacity](past-the-capacity.md) |
+| One slow host of three: the others' p99 | 7f84365 | 312, 643, 324 ms | [Judging a slow host](judging-a-slow-host.md) |
+| A second slow host is found after | 7f84365 | 5,151, 5,141, 5,159 ms | |
+| `bench/trouble slow`, with 3 and 12 busy loops a core: p99 | c114ab0 | 1,417 and 22,020 ms | |
+| The outbox | 0d7e9f2; backlogs at 4386254 | From a commit to the page, p50 15 to 17 ms and p99 28 to 31. Backlogs drained about a tenth faster, and the application made 17,200 to 18,700 edits a second. All are **better than the new build** | [The outbox](outbox.md) |
+
+The round trips that keep a page `live` were first timed against a server of 0.3.0: [0.2 core for 10,000 idle pages](earning-live.md).
+
+### Link faults, old and new
+
+The p99 of the worst 5 s, in ms, on real processes. No clean pair of runs was made. The 8-core machines were 97% busy in the cases with five regions. The 32-core one ran four cases at once, and its measuring processes stalled for up to 3 s.
+
+| Fault | Machine, new build | 0.3.0 | New |
+|---|---|---|---|
+| A capped egress | 32 cores, 19609c8 | 3,033, 2,270, 2,529 | 1,689, 3,045, 1,809 |
+| | 8 cores | 16,000, on a shared machine | 1,768. Two runs of dd6448f failed with 429s |
+| A burst past the egress | 32 cores, 19609c8 | 2,188, 2,091, 1,807 | 1,457, 1,358, 822 |
+| | 8 cores | 6,300, on a shared machine | 1,010, 4,995 |
+| Two capped paths | 32 cores, 19609c8 | 10,867, 1,438, 2,308 | 2,724, 1,752, 912 |
+| | 8 cores, a6aaa7c | 1,397, 1,479, 1,643 | 1,045, 3,153, 886 |
+| | Other 8-core runs | 2,422 | 797, 2,639, 1,063 |
+| Half the feed's rate | 8 cores, in turns | 677, 788, 738 | 1,254, 1,078, 798 |
+| | Three of 8 cores, 9877f3c | | 687, 807, 760 |
+| A cut | 8 cores | 4,431 | 859, 938, 816 |
+| A deep cap | 8 cores | 1,270 | 1,286, 1,297, 900, 1,073 |
+| 15 s after a cap ends | 32 cores, 19609c8 | 283, 266, 267 | 119, 118, 119 |
+
+[Shedding copies](shedding-copies.md#figures) has the simulator's figures for both.
+
+## Release 0.3.0
+
+All machines were AMD EPYC virtual ones.
+
+### Link faults in 0.3.0
+
+Real processes in network namespaces on 8-core machines, with a rig that delays and drops real packets. Each figure is one run's p99, in milliseconds, over the worst 5 s from the fault, and runs alternated with 0.2.0's. `bench/links` runs cases like these on the dev cluster.
+
+| Fault | Goal | 0.2.0 | 0.3.0 |
+|---|---|---|---|
+| A 200 ms link that carries 48 Mbit/s is cut | 900 | 638, 649, 651 | 682, 719, 726 |
+| It is capped at half the feed | 900 | 678, 680, 682 | 686, 688, 697 |
+| Two paths have room only together | 1,500 | 1,351, **1,900, 2,051** | **1,520, 1,633, 1,951** |
+| A home's egress is capped below what sending to each region needs | 1,500 | 1,270, **1,778, 1,846** | **1,785, 1,830, 2,028** |
+| A home bursts past its egress | 1,200 | **1,447, 1,533, 1,739** | **1,430, 2,364, 2,478** |
+| A home with a full egress is cut off for 3 s; from 15 s later | 500 | **47,321, 47,872, 49,087** | 259, 267, 280 |
+
+- Other runs were worse. Eleven more of the half cap took 331 to 887 ms, but for **1,138** and **2,083**. The capped egress once took **9,996**, on a host that kept pausing its processes.
+- With random caps around a tree that has room, and then an outage, all of 100 runs recovered. From 15 s on, the worst run's p99 was 1,353 ms.
+- In one run each, the link's delay jumping to 1.5 s cost 695 ms, and an only link that lost 0.5% gave 248.
+
+### Paths that half work
+
+Two regions of one replica, in network namespaces on a busy 32-core machine, with events of 8,000 bytes and `nftables` rules between them. Three runs of each.
+
+| Fault | One way | Feed | Latest event |
+|---|---|---|---|
+| The MTU falls from 9,000 to 1,380 | 50 ms | 6 Mbit/s | 0.5 to 1.4 s, and stays on UDP |
+| UDP is policed to a third of the feed | 50 ms | 6 Mbit/s | 3.0 to 3.9 s |
+| The same | 200 ms | 16 Mbit/s | 6.6 to 8.8 s |
+| A 10 s cut, into a region behind a NAT that only calls out | 50 ms | 6 Mbit/s | 3.3 to 4.2 s, of those sent after it healed |
+
+### Gateways and storms
+
+One virtual machine of 32 cores, with a home that publishes 150,000 events a second and peer TLS on. Each gateway has 15,000 viewers. In `freeze` and `death` four are real, with every delivery checked, and the rest are [light](../design/load-generator.md#light-gateways). In `sixty` and `crowd` all are light, and in `gateway` and `long` the one is real. Each range is of three runs of `bench/storms CASE`, alternating with 0.2.0.
+
+| | Case | 0.2.0 | 0.3.0 |
+|---|---|---|---|
+| An 8-core replica with 20 gateways, calm | `freeze` | 2.0 to 2.4 cores, 1.4 to 1.9 GiB | 0.85 to 0.93 core, 0.7 to 0.8 GiB |
+| It freezes for 2 s: p99 is under 500 ms again | `freeze` | Not in the 14 s watched, and by then 15 s late | 2 s after it wakes, with no move |
+| One of three 4-core replicas with 30 gateways is killed: the worst second's p99 | `death` | 3.4 to 5.4 s | 0.15 to 0.33 s |
+| An 8-core replica with 60 gateways, calm | `sixty` | 3.5 to 4.4 cores, and never all live | 1.1 to 1.4 cores |
+| Half the viewers of 20 gateways, 150,000, return after 20 s: all are live after | `crowd` | 33 s to over 40 s | 3.2 to 3.3 s |
+| p99 of those who stayed, against calm | `crowd` | 183 to 1,253 ms, against 64 to 73 | 93 to 109 ms, against 35 to 42 |
+| 15,000 return to one 2-core gateway after 20 s, in its first storm | `gateway` | 3.8 to 4.4 s | 4.4 and 5.2 s |
+| p99 of those who stayed, against calm | `gateway` | 87 to 117 ms, against 27 to 36 | 101 and 185 ms, against 30 and 35 |
+| The same 15,000 on a 2-core replica, with no gateway | `replica` | 8.4 to 8.8 s | 5.6 and 6.9 s |
+| p99 of those who stayed, against calm | `replica` | 79 to 311 ms, against 34 to 47 | 88 and 354 ms, against 35 and 109 |
+| 15,000 return to one gateway with as much to read as after 9 minutes, from the replica's memory | `long` | 9.6 to 18.6 s | 11.3 to 12.2 s |
+
+- `gateway` and `replica` ran side by side, on half of the machine each. 0.3.0's third run did not end within its 2 minutes, for a reason that is not known.
+- `long` ran on a machine of 8 cores, at 50,000 events a second on fewer topics.
+- 0.2.0's `crowd` alternated with an earlier build. The host was short of processors in one `sixty` run of each version; they gave the 3.5 and the 1.4.
+
+Beside 600 clients that each replay at 60 KB/s, another client's resume took 7 ms, and 16 to 49 ms at worst in three runs of 87 tries, on a machine of 8 cores. On 0.2.0 it was not answered in 10 s.
+
+Hence the advice of up to 20 gateways for each 8-core replica, counting those of one that fails, and of keeping gateways under half of their processor when calm. One that is near its limit takes 10 s or more to work off a pause of 2 s. A storm is bound by the gateways' own cores, at 3,000 to 3,500 returning viewers a second on two, so add gateways to shorten it. A region of gateways was not measured on many machines once they took [slices](slices.md).
+
+### Beside a flood
+
+On three 2-core replicas, one project offered 3 million events a second on 3,000 connections, and stored 177,000 to 195,000. Another published 100 a second. Over the flood's first 15 s it was refused nothing, and its p99 was **75 to 92 ms**, against a goal of 50. That is four runs, on an 8-core machine that also ran the clients.
+
+### The client libraries and the outbox
+
+The libraries are those of 0.2.0, on 8 cores of a busy machine: `npm run bench`, with one replica and Node 20. Thousands of events a second,
+as the median (range) of 3 rounds.
+
+| | 64 B | 400 B | 64 KiB |
+|---|---|---|---|
+| The floor: a bare WebSocket and `JSON.parse` | 258 (240 to 452) | 129 (122 to 149) | 1.75 (1.60 to 2.19) |
+| Subscribing, and reading `event.json` | 201 (179 to 290) | 96 (96 to 188) | 1.33 (1.09 to 2.14) |
+| Publishing from TypeScript | 58 (58 to 62) | 40 (39 to 43) | 1.00 (0.99 to 1.02) |
+| Publishing from Java | 88 (78 to 97) | 82 (75 to 85) | 1.74 (1.67 to 1.88) |
+
+`npx tsx clients/bench/outbox.ts` times one outbox relay on PostgreSQL 15 without fsync. On a quiet
+32-core AMD EPYC, as the median (range) of 3 runs:
+
+| | |
+|---|---|
+| A backlog of 200,000 rows of 400 B, on one board | 35,000 rows/s (32,600 to 38,700) |
+| On 1,000 boards, with the relay's start | 24,100 rows/s (21,300 to 25,400) |
+| On 20,000 boards | 26,900 rows/s (26,100 to 28,800) |
+| From a commit to the page | p50 17 ms (16 to 17), p99 32 ms (30 to 34) |
+| The same, while another home is frozen with 20,000 boards waiting | p50 17 ms (15 to 17), p99 33 ms (31 to 34) |
+
 ## Full scale
+
+From here on, the figures are of 0.2.0 and before. This section is of 0.1, whose relay has since been replaced.
 
 *Hired:* 200 replicas in five regions of 40, and 2 million connections with 6 topics each, 300,000
 of them on one board, from 168 generator processes on 56 machines. One run of each.
@@ -298,7 +429,7 @@ Nothing was lost, and no client was reset.
 *Quiet,* with `bench/one-replica` at 2ca1220, four runs took **3.1, 3.7, 3.4 and 3.3 s**. Those who stayed
 had a p99 of 96, 146, 134 and 90 ms, against 45, 63, 54 and 61 when calm.
 
-These runs predate the shared passes; [the gateways' page](../docs/performance.md#gateways-and-storms) times those on a
+These runs predate the shared passes; [0.3.0's runs](#gateways-and-storms) time those on a
 slower rig. The storm is bound by the two cores. [The journal](storms.md) has its profile.
 
 ### The same after 9 minutes

@@ -90,7 +90,7 @@ after the first queue, but the fourth takes another second to raise its rate fou
 how much room the plan has made for it should help; we have not built that.
 
 On real processes it is worse than in the simulator, and a burst is slower than before the planner
-([figures](../docs/performance.md#link-faults)). We suspected the rate that a live flow keeps, and ran
+([figures](earlier-measurements.md#link-faults-in-030)). We suspected the rate that a live flow keeps, and ran
 four builds side by side on 8-core machines. None stands out, so the cause lies elsewhere.
 
 | Build | A capped egress, ms | A burst, ms |

@@ -76,7 +76,7 @@ and 21. A cold disk was not timed again.
 
 ## What it gave
 
-[The gateways' page](../docs/performance.md#gateways-and-storms) has the figures. The first build (59dd6d7) cleared
+[Earlier measurements](earlier-measurements.md#gateways-and-storms) has the figures. The first build (59dd6d7) cleared
 the storm of 150,000 in 4.0 to 6.2 s, but left those who stayed 1 to 2.3 s late. That went once slices
 were sent ahead of a storm's requests.
 

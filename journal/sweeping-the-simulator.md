@@ -43,6 +43,17 @@ One more seed showed a whole home restored from a backup that held a publish whi
 Nothing that survives can know that, so the promises now say it. Another showed that the judge ranked an
 epoch which it had never seen commit as the earliest.
 
+## The sweep of 0.3.0
+
+On the server of ce80ce55, on 8-core machines. A seed takes 1 to 3 s of a core.
+
+| Command | Result |
+|---|---|
+| `scripts/simulate 1 2000` | All pass |
+| `scripts/simulate mutants` | All 64 are caught |
+| `scripts/simulate 9000000 7500` | **19 fail.** In 18 a piece reached a region twice, with no failure to explain it. In seed 9000382 an event expired 0.6 s early, of 3 s. No subscriber lost or repeated an event |
+| `scripts/simulate N 32 recovery`, for N of 4000, 4100, … 4900 | **9 of 320 fail.** In 6 a piece reached a region twice. Three were live 0.4 to 4.5 s too late |
+
 ## What made the simulator see more
 
 - **A check nearer the cause.** An epoch changed needlessly only when two faults met. Failing as soon as
