@@ -30,6 +30,7 @@ run was made, no spread is known.
 | The hop, and keepers' failures | 282893a, ab40c72 | No columns | [Columns](columns.md), [a source for each](a-source-for-each-column.md) |
 | A resume beside a flood, p50 | 128087c; beside slow replays, e00f228 | 16.6 s on a gateway, 9.9 s on a replica | [One view of a cursor](one-view-of-a-cursor.md) |
 | Goodput from twice the capacity on | 50e9c3d | 0 to 13,000 events a second | [Past the capacity](past-the-capacity.md) |
+| A spike of 2.5 times the capacity | 14cf1ca | 0 to 38% of the capacity in time; refusals after 5 to 10 s or never; no recovery | The same |
 | One slow host of three: the others' p99 | 7f84365 | 312, 643, 324 ms | [Judging a slow host](judging-a-slow-host.md) |
 | A second slow host is found after | 7f84365 | 5,151, 5,141, 5,159 ms | |
 | `bench/trouble slow`, with 3 and 12 busy loops a core: p99 | c114ab0 | 1,417 and 22,020 ms | |
