@@ -98,12 +98,12 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A load generator that checks two million viewers](load-generator.md)
 - [The baseline](baseline.md)
 - [Climbing to full scale](climbing-to-full-scale.md). Measured on a relay that is **gone**.
-- [Forty machines](forty-machines.md)
+- [Forty machines, on hosts with nothing to spare](forty-machines.md)
 - [Earlier measurements](earlier-measurements.md). Releases up to 0.3.0.
 
 ## The code
 
-- [The house](the-house.md)
+- [Three modules, and layers that show](the-house.md)
 
 ## Sources
 

@@ -16,11 +16,11 @@ run was made, no spread is known.
 
 ## From 0.3.0 to the version after it
 
-0.3.0 is 2733247. The new figures are on [the performance page](../docs/performance.md), which names no commits, so they are given here. Each entry has both versions' runs side by side.
+0.3.0 is 2733247. The new figures are on [the performance page](../docs/performance.md), which names no commits, so they are given here. The entries have the methods.
 
 | Subject | New build | 0.3.0 | Entry |
 |---|---|---|---|
-| A region of 40 on 40 machines | In the entry | In the entry | [Forty machines](forty-machines.md) |
+| A region of 40 on 40 machines | 50e9c3d; at half the load, 8ec03d8 | 1.35 cores and 1.78 GiB. The goals were 0.65 and 0.42 of those | [Forty machines](forty-machines.md) |
 | One replica of 40, at the full feed | bff1c56 | 0.80, 0.61, 0.56 core; p99 60, 52, 48 ms | [A replica and its floor](a-replica-and-its-floor.md) |
 | Three replicas at 1,500 publishes a second | 78d3aa2 | 1.56, 1.79, 1.94 cores | The same |
 | A TLS delivery; a returning TLS viewer, warm | b40b339 | 24.4 µs; 807, 1,075, 1,070 µs | [The client port](port-costs.md) |
@@ -33,18 +33,21 @@ run was made, no spread is known.
 | A spike of 2.5 times the capacity | 14cf1ca | 0 to 38% of the capacity in time; refusals after 5 to 10 s or never; no recovery | The same |
 | One slow host of three: the others' p99 | 7f84365 | 312, 643, 324 ms | [Judging a slow host](judging-a-slow-host.md) |
 | A second slow host is found after | 7f84365 | 5,151, 5,141, 5,159 ms | |
-| `bench/trouble slow`, with 3 and 12 busy loops a core: p99 | c114ab0 | 1,417 and 22,020 ms | |
+| `bench/trouble slow`, with 3 and 12 busy loops a core: p99 | 3dfea3b; the 381 ms was c114ab0 | 1,417 and 22,020 ms | |
+| Every host stalls | 7f84365, 3dfea3b | Stored every event in three runs, which is **better than the new build** | |
+| An idle `./lantern dev` | 3dfea3b | 4.06, 3.85, 4.92 cores | [An idle replica](an-idle-replica.md) |
 | The outbox | 0d7e9f2; backlogs at 4386254 | From a commit to the page, p50 15 to 17 ms and p99 28 to 31. Backlogs drained about a tenth faster, and the application made 17,200 to 18,700 edits a second. All are **better than the new build** | [The outbox](outbox.md) |
 
 The round trips that keep a page `live` were first timed against a server of 0.3.0: [0.2 core for 10,000 idle pages](earning-live.md).
 
 ### Link faults, old and new
 
-The p99 of the worst 5 s, in ms, on real processes. No clean pair of runs was made. The 8-core machines were 97% busy in the cases with five regions. The 32-core one ran four cases at once, and its measuring processes stalled for up to 3 s.
+The p99 of the worst 5 s, in ms, on real processes. Only the first row is a clean pair. The 8-core machines were 97% busy in the cases with five regions. Otherwise the 32-core one ran four cases at once, and its measuring processes stalled for up to 3 s.
 
 | Fault | Machine, new build | 0.3.0 | New |
 |---|---|---|---|
-| A capped egress | 32 cores, 19609c8 | 3,033, 2,270, 2,529 | 1,689, 3,045, 1,809 |
+| A capped egress | 32 cores, alone and in turns, 9877f3c | 1,543, 1,520, 1,596 | 717, 753, 709 |
+| | 32 cores, 19609c8 | 3,033, 2,270, 2,529 | 1,689, 3,045, 1,809 |
 | | 8 cores | 16,000, on a shared machine | 1,768. Two runs of dd6448f failed with 429s |
 | A burst past the egress | 32 cores, 19609c8 | 2,188, 2,091, 1,807 | 1,457, 1,358, 822 |
 | | 8 cores | 6,300, on a shared machine | 1,010, 4,995 |
