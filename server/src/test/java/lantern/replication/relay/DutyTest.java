@@ -24,8 +24,9 @@ class DutyTest {
     assertEquals(Claim.NONE, review(Fitness.SICK, Claim.READY));
 
     assertEquals(Claim.NONE, review(Fitness.FIT, Claim.READY));
-
     nowNanos += Beats.POLL_NANOS;
+    assertEquals(Claim.NONE, review(Fitness.FIT, Claim.READY), "even once its health is known");
+
     assertEquals(Claim.PULLER, review(Fitness.FIT, Claim.NONE), "unless that one stands down");
   }
 
