@@ -162,13 +162,13 @@ public final class Door {
       refuseForMemory(new Parsed(drafts, caller::answer), line, nowNanos);
       return;
     }
-    line.noteIn(waiter, bytes, nowNanos);
+    boolean isLight = line.noteIn(waiter, bytes, nowNanos);
     inside.publish(
         drafts,
         waiter.askedAtNanos(),
         outcomes -> {
           memory.giveBack(party, bytes);
-          line.noteOut(party, bytes);
+          line.noteOut(party, bytes, isLight);
           measure(line.window, drafts, outcomes, nowNanos - waiter.cameAtNanos(), nowNanos);
           caller.answer(outcomes);
         });

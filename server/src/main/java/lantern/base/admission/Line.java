@@ -28,6 +28,12 @@ final class Line {
   /** A project that has had the line to itself for this long delays nobody. */
   private static final long ALONE_NANOS = MILLISECONDS.toNanos(1000);
 
+  /**
+   * Light parties may have this much inside however full the window is. A flood's bytes can fill it
+   * for seconds, behind a thin link that the light ones would cross at once.
+   */
+  private static final long LIGHT_RESERVE_BYTES = 64 << 10;
+
   private static final long SWEEP_EVERY_NANOS = MILLISECONDS.toNanos(10);
 
   /**
@@ -41,6 +47,7 @@ final class Line {
   private final FairQueue<Party, Waiter> waiters = new FairQueue<>();
   private final Demand demand;
   private long insideBytes;
+  private long insideLightBytes;
   private long sweepAtNanos;
   private long retriesFromNanos;
   private long sharedUntilNanos;
@@ -123,19 +130,24 @@ final class Line {
 
   /**
    * @param bytes as parsed, which is more than the waiter's text
+   * @return whether its party is light, for {@link #noteOut}
    */
-  void noteIn(Waiter waiter, long bytes, long nowNanos) {
+  boolean noteIn(Waiter waiter, long bytes, long nowNanos) {
     if (lastIn != null && !lastIn.equals(waiter.party)) sharedUntilNanos = nowNanos + ALONE_NANOS;
     lastIn = waiter.party;
     var own = demand.of(waiter.party);
+    boolean isLight = demand.isLight(own);
     demand.noteAdmitted(own, waiter.bytes);
     own.inside += bytes;
     insideBytes += bytes;
+    if (isLight) insideLightBytes += bytes;
+    return isLight;
   }
 
-  void noteOut(Party party, long bytes) {
+  void noteOut(Party party, long bytes, boolean wasLight) {
     demand.of(party).inside -= bytes;
     insideBytes -= bytes;
+    if (wasLight) insideLightBytes -= bytes;
   }
 
   private boolean isOverdue(Waiter waiter, long nowNanos) {
@@ -153,6 +165,7 @@ final class Line {
   private boolean hasRoomFor(Party party, long nowNanos) {
     boolean mayDelayOthers = insideBytes > 0 && !party.isMixed() && nowNanos - sharedUntilNanos < 0;
     double share = mayDelayOthers ? (double) demand.of(party).inside / insideBytes : 0;
-    return insideBytes < window.bytes(share, nowNanos);
+    return insideBytes < window.bytes(share, nowNanos)
+        || (insideLightBytes < LIGHT_RESERVE_BYTES && demand.isLight(demand.of(party)));
   }
 }

@@ -85,6 +85,19 @@ final class DoorTest {
     assertTrue(Collections.max(quiet.stored) < 50, Collections.max(quiet.stored) + " ms");
   }
 
+  /** The queues behind the door serve projects in turn, so only the flood's answers are late. */
+  @Test
+  void aQuietProjectDoesNotWaitForAFloodsAnswers() {
+    flood();
+    for (int i = 0; i < 100 * capacity; i++) offer(FLOOD, new Answers());
+    int inside = queue.size();
+
+    for (int i = 0; i < 10; i++) offer(QUIET, new Answers());
+
+    assertTrue(door.hasWaiting());
+    assertEquals(inside + 10, queue.size());
+  }
+
   @Test
   void aBurstThatTakesHalfASecondIsOnlyDelayed() {
     var answers = new Answers();
