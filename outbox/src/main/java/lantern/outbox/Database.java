@@ -27,7 +27,7 @@ public final class Database {
       set local lock_timeout = '500ms'; set local idle_in_transaction_session_timeout = '5s';
       set local statement_timeout = '20s'; set local jit = off;
       set local enable_seqscan = off; set local enable_bitmapscan = off;
-      set local row_security = off; set local lantern.replication.relay = 'on';
+      set local row_security = off; set local lantern.relay = 'on';
       select set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), '""'),
         quote_ident(current_schema() || '_lantern'), 'pg_temp'), true)""";
 
