@@ -6,7 +6,7 @@ Sydney has 40 replicas, each pinned to 2 cores of a 3-core virtual machine, and 
 
 There is no load balancer, so viewers and publishers go on dialling replicas that are dead or unready. The generator says that its 200 publishing connections ran short in the cold start, the storms and the deaths, so those phases' figures are upper bounds.
 
-**The hosts were the limit.** The network is a tunnel that took 0.9 of each machine's 3 cores, and other tenants stole 0.15 to 0.4 from the median machine and up to 1.6 from the worst. No goal for latency was met on them, by either version.
+**The hosts were the limit.** The network is a tunnel that took 0.9 of each machine's 3 cores, and other tenants stole 0.15 to 0.4 from the median machine and up to 1.6 from the worst. Only the flap's goal for latency was met on them.
 
 ## Results
 

@@ -76,6 +76,14 @@ Three 2-core replicas; one project offers 3 million events a second, and another
 
 The goal of 50 ms is not met. Before the flood the slowest of each second's hundred took 27 to 71 ms, and during it 20 to 75. The flood's first second, at 60 to 210, sets the p99: 3,000 new connections bring their requests, and until the line has filled `publish_bytes` they cannot be told from a burst.
 
+## A flood behind a thin link
+
+One project published to a far home at three times what an 8 Mbit/s link takes, and another sent ten small events a second the same way. With the door, 9 and 12 of the quiet project's 170 publishes got a 429, in two runs. Without it, in 0.3.0, none had.
+
+The quiet project had the next turn, but still needed room in the window. The flood's bytes filled that, and their answers came in bunches over 700 ms apart. The link itself would have carried the small events at once, since it serves projects in turn. The tests had missed it because their home answers in the order of arrival.
+
+Light projects may now have 64 KiB inside together, whatever the window holds. By itself that took the refusals to none in two runs, with a median of 440 and 456 ms where an empty link gives 412. The reserve is shared so that many small projects cannot each go round the window.
+
 ## What is left
 
 - The spike's share varies with how high the capacity was found to be. Three runs of a late build gave 70, 80 and 74% with clients that reconnect, and 76, 92 and **31%** with pipelining. The last had found a capacity of 36,600, so 92,000 a second were offered before retries. All three recovered fully.

@@ -31,7 +31,7 @@ Four things stood in the way.
 | The client port and `slices` used the publish API, which sat in `publish` | The API and the door moved to `base/admission` | Letting `edge` use `replication`, which gateways do not run |
 | The outbox used the admin port's plumbing | It depends on the server, and a few of those classes are public | A fourth module for five small classes |
 
-The script's one mistake was to rewrite `lantern.publish` inside a test's string, where it names a token's claim and not a package.
+The script rewrote two strings that only looked like packages. One was `lantern.publish` in a test, where it names a token's claim. The other was `lantern.relay` in the outbox's SQL, where it names a session setting: the relay then took its own deletes for a stranger's, and reloaded every page after each. The Java tests passed, and the move landed before the tests on real PostgreSQL had run, which caught it. Every other changed line that holds a package's name was then read. A rename by text should leave string literals alone.
 
 ## Left
 
