@@ -89,3 +89,24 @@ Each part ran once for each seed, alone on a virtual AMD EPYC machine of 8 cores
 | `status-beat` | `UNSURE` | held | In `crowd`, three statuses came late while the machine stalled |
 
 `no-second-copy`, `backlog-ends` and `small-packets` held here, but each broke on a commit shortly before, and not in every run. Those runs are above.
+
+## On the way to 0.4.0
+
+Seeds 4101 and 5202 ran on `062dba7`, and 6303 on `ed46e88`. They held 46, 43 and 43 of 55 checks, where `ce80ce55` had held 51 and 53. `requested`, which broke then, held in all three. To tell new faults from old ones, three parts were also played on `2733247`, on machines of the same kind.
+
+| Part and check | `2733247` | Now | Reading |
+|---|---|---|---|
+| `pressure`, `undisturbed` | Held in 4 of 4 | Broke in 6 of 7. With TLS, 2 of 3 | A regression. Four pairs shared a machine and a seed |
+| `trees`, `backlog-ends` with UDP policed | Broke in 1 of 2: 2,192 deliveries, about 5 s late | Broke in 3 of 3: 4,179 to 13,110, 11 to 30 s late | An old fault, probably worse. The new runs' machines stalled more |
+| `trees`, `not-held-back` | Held once, `UNSURE` once | Broke in 2 of 3 | Seen before, at `ce80ce55` too |
+| `links`, `only-in-flight` | Held in 1 of 1 | Broke in 1 of 3 | Too few runs to say |
+
+**`undisturbed`.** The scratch file for stalled readers is now encrypted with AES-GCM. The audit runs the first compiler only, which lacks the processor's AES instructions. In one profile of the pressed replica, the cipher took about 70% of the Java samples while readers stalled and woke. The replica made 62 full collections where `2733247` made 23, with up to 83 MB live against 60. The half-sent requests come 5 s after those readers wake, so the two overlap.
+
+With both compilers and the same heap this check held in 4 of 4 runs, and with a heap of 256 MiB in 1 of 1. So the cipher is the likely cause of the delays. No build without the cipher was tried, and the audit's settings were left as they are.
+
+**`not-dropped`.** Twice, both on seed 6303, that replica went on to fail `/readyz` and send over 400 readers away. A replica that cannot keep up is allowed to, and the check does not know that rule. But other clients' sockets caused it, and the promise is that they go first. One of the four runs with both compilers closed 100 readers' connections too, with `undisturbed` held. That was not traced, so the usual settings are not shown to be safe.
+
+**Policed UDP.** In one run lanes changed parent at least 764 times in a minute, and senders reported 3 to 117 kB/s where they needed up to 411. Links should have moved to TCP. Whether they did is not logged. One guess is that lanes leave a link before its trial of TCP can finish.
+
+**`only-in-flight`.** 0.3 s after a cut healed, one replica took a working link for silent and moved six lanes, while their backlog was on its way. No stall was recorded then. It was not traced further.

@@ -54,6 +54,20 @@ On the server of ce80ce55, on 8-core machines. A seed takes 1 to 3 s of a core.
 | `scripts/simulate 9000000 7500` | **19 fail.** In 18 a piece reached a region twice, with no failure to explain it. In seed 9000382 an event expired 0.6 s early, of 3 s. No subscriber lost or repeated an event |
 | `scripts/simulate N 32 recovery`, for N of 4000, 4100, … 4900 | **9 of 320 fail.** In 6 a piece reached a region twice. Three were live 0.4 to 4.5 s too late |
 
+## The sweep on the way to 0.4.0
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 062dba7 | 3,000 from 12000000, and 175 from each of 12100000, 12101000, … 12139000 | 12129028 |
+| 062dba7 | `columns`: 1,200 from 13000000, and 120 from 39 of 13100000, 13101000, … 13139000 | 13129093 |
+| ed46e88 | `large`: 16 from 16000000 | None |
+| ed46e88 | `overload`: 64 from 14000000 | 14000020 |
+| ed46e88 | `recovery`: 48 from each of 15114000, 15115000 and 15118000, and some from 15117000 | Late: 15114002, 15114027, 15114028, 15114043, 15115009, 15115010, 15117026, 15118038, 15118043. Never level: 15115023. Overloads: 15115027, 15117036 |
+
+Second copies fell from 18 in 7,500 seeds to 1 in 10,000. In 12129028, oregon-1 and oregon-3 sent the same entry to virginia-3 within 1 ms, a second after oregon-1 had been paused and then split from its region. So two parents may each believe that they hold the order; that is a guess. On earlier commits 8800231, and `columns` seeds 600535 and 600907, failed the same check, and were not mended.
+
+Recovery has probably got worse. About 3% of its seeds failed when only the relay had changed, and 7% do now, though in samples this small the two could be the same. The door and the rule for slow hosts came in between.
+
 ## What made the simulator see more
 
 - **A check nearer the cause.** An epoch changed needlessly only when two faults met. Failing as soon as
