@@ -45,6 +45,7 @@ public final class Lane {
   private Entry nextTrim = Entry.NONE;
   private List<Entry> applying = List.of();
   private long eventsApplied;
+  private long drops;
   private boolean isInstalling;
   private Keeping keeping = Keeping.OWN;
 
@@ -242,6 +243,11 @@ public final class Lane {
     return eventsApplied;
   }
 
+  /** How often this process has emptied the log. A position from before means nothing after. */
+  public long drops() {
+    return drops;
+  }
+
   /** Has the index apply some committed entries. Returns whether more can be applied at once. */
   public boolean apply() {
     if (!isKept()) return false;
@@ -323,6 +329,7 @@ public final class Lane {
 
   private void dropLog() {
     log.clear();
+    drops++;
     applying = List.of();
     nextTrim = Entry.NONE;
     asOfPosition = 0;

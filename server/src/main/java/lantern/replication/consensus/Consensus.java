@@ -59,7 +59,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       LongSupplier wallMillis,
       long nowNanos) {
     this.home = topology.regionOf(self);
-    var retention = new Retention(policy, topology, home, nowNanos);
+    var retention = new Retention(policy, topology, home, homeLanes, nowNanos);
     var host = new Host(self, topology, health, retention, witnesses, room, random, wallMillis);
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();

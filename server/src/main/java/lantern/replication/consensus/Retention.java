@@ -11,6 +11,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
 import lantern.base.log.RegionRoom;
+import lantern.base.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,34 +34,41 @@ public final class Retention {
   private static final long REACHED_AGE_MILLIS =
       NANOSECONDS.toMillis(Receipts.CONFIRM_NANOS) * 3 / 4;
 
+  /** Which of a lane's histories a position is in. A dropped lane may return in the same epoch. */
+  private record History(long drops, Epoch epoch) {}
+
+  private record Kept(History history, Map<Region, Receipts> byRegion) {}
+
   private final Policy policy;
   private final Topology topology;
   private final Region home;
 
-  /** By the lane's number. */
-  private final List<Map<Region, Receipts>> lanes = new ArrayList<>();
+  // Both by the lane's number.
+  private final List<Lane> lanes;
+  private final List<Kept> kept = new ArrayList<>();
 
-  Retention(Policy policy, Topology topology, Region home, long nowNanos) {
+  Retention(Policy policy, Topology topology, Region home, List<Lane> lanes, long nowNanos) {
     this.policy = policy;
     this.topology = topology;
     this.home = home;
-    while (lanes.size() < topology.lanesPerHome()) {
-      var byRegion = new LinkedHashMap<Region, Receipts>();
-      topology.regions().forEach(it -> byRegion.put(it, new Receipts(policy.retention, nowNanos)));
-      lanes.add(byRegion);
-    }
+    this.lanes = lanes;
+    for (var lane : lanes) kept.add(noReceipts(historyOf(lane), nowNanos));
   }
 
-  /** A region, or the home itself, has a lane through this position. */
+  /**
+   * A region, or the home itself, has a lane through this position. What it has past the end of
+   * this log may be a branch that the home has lost, so that does not count.
+   */
   void heard(Region region, int lane, long position, RegionRoom room, long nowNanos) {
-    var receipts = lanes.get(lane).get(region);
-    if (receipts != null) receipts.heard(position, room, nowNanos);
+    var receipts = receiptsOf(lane, nowNanos).get(region);
+    long held = Math.min(position, lanes.get(lane).log().last().position());
+    if (receipts != null) receipts.heard(held, room, nowNanos);
   }
 
   /** The lane's absences as they should now stand. Only news of a region ends its absence. */
   List<Absence> absences(int lane, List<Absence> recorded, long clockMillis, long nowNanos) {
     var absences = new ArrayList<Absence>();
-    for (var each : lanes.get(lane).entrySet()) {
+    for (var each : receiptsOf(lane, nowNanos).entrySet()) {
       var region = each.getKey();
       var receipts = each.getValue();
       if (region.equals(home) || receipts.isPresent(nowNanos)) continue;
@@ -83,7 +91,7 @@ public final class Retention {
    * which never goes back, so the hold goes on afterwards for all that is left.
    */
   Limits limits(Lane lane, List<Absence> absences, long clockMillis, long nowNanos) {
-    var byRegion = lanes.get(lane.id().number());
+    var byRegion = receiptsOf(lane.id().number(), nowNanos);
     boolean holds = !isShortOfDisk(byRegion, nowNanos);
     var log = lane.log();
     long reached = log.committedThrough();
@@ -108,6 +116,23 @@ public final class Retention {
     return new Limits(
         Math.max(reached, last.reachedThrough()),
         Math.max(Math.max(expired, log.reachedAsOf(readBackMillis)), last.expiredThrough()));
+  }
+
+  /** Receipts are bare positions, so they end with the history that they were given for. */
+  private Map<Region, Receipts> receiptsOf(int lane, long nowNanos) {
+    var history = historyOf(lanes.get(lane));
+    if (!kept.get(lane).history.equals(history)) kept.set(lane, noReceipts(history, nowNanos));
+    return kept.get(lane).byRegion;
+  }
+
+  private Kept noReceipts(History history, long nowNanos) {
+    var byRegion = new LinkedHashMap<Region, Receipts>();
+    topology.regions().forEach(it -> byRegion.put(it, new Receipts(policy.retention, nowNanos)));
+    return new Kept(history, byRegion);
+  }
+
+  private static History historyOf(Lane lane) {
+    return new History(lane.drops(), lane.log().last().epoch());
   }
 
   /** One disk never ends another home's hold, even if it is all that its region has. */

@@ -124,9 +124,13 @@ class ElectionTest {
     var health = new Health(self, topology, List.of(), null, 0);
     health.control().receive(b.link, new WireReader(new byte[1]), 0);
     health.control().receive(c.link, new WireReader(new byte[1]), 0);
-    var retention =
-        new Retention(
-            new Retention.Policy(Duration.ofMinutes(1), Duration.ofMinutes(1)), topology, home, 0);
+    var emptyIndex =
+        (LaneIndex)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {LaneIndex.class}, (_, _, _) -> 0L);
+    var lane = new Lane(topology.lanes().getFirst(), log, emptyIndex);
+    var policy = new Retention.Policy(Duration.ofMinutes(1), Duration.ofMinutes(1));
+    var retention = new Retention(policy, topology, home, List.of(lane), 0);
     var witnesses = new Witnesses(home, topology, List.of(), null, null, new SplittableRandom(1));
     var host =
         new Host(
@@ -138,10 +142,6 @@ class ElectionTest {
             () -> Room.PLENTY,
             new SplittableRandom(1),
             () -> 0);
-    var emptyIndex =
-        (LaneIndex)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {LaneIndex.class}, (_, _, _) -> 0L);
-    return new Group(host, new Lane(topology.lanes().getFirst(), log, emptyIndex), 0);
+    return new Group(host, lane, 0);
   }
 }
