@@ -100,6 +100,12 @@ public final class Authority {
     return issue(names, KeyPurposeId.id_kp_serverAuth);
   }
 
+  /** Whether the first certificate in the file came from {@link #issueForBrowsers}. */
+  public static boolean isIssuedForBrowsers(KeyFile cert) throws GeneralSecurityException {
+    var names = KeyBytes.read(cert).certificates().getFirst().getSubjectAlternativeNames();
+    return names != null && names.stream().anyMatch(name -> name.contains(PeerTls.CLIENT_NAME));
+  }
+
   Issued issue(List<String> names, KeyPurposeId... purposes)
       throws GeneralSecurityException, IOException {
     KeyPair pair = newKeyPair();

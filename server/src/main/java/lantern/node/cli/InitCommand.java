@@ -78,7 +78,8 @@ final class InitCommand implements Callable<Void> {
     gatewayHosts.replaceAll(InitCommand::checkedHost);
     Config config = Files.exists(dir.resolve(CONFIG)) ? existingConfig() : newConfig();
     if (isYetToBeMade("jwt.key", config)) write(dir.resolve("jwt.key"), Authority.newSecret());
-    if (isYetToBeMade("ca.pem", config)) {
+    if (isYetToBeMade("ca.pem", config)
+        && lacksPair(dir.resolve("ca.pem"), dir.resolve("ca.key"))) {
       write(Authority.create(), dir.resolve("ca.pem"), dir.resolve("ca.key"));
     }
     var authority =
@@ -202,14 +203,32 @@ final class InitCommand implements Callable<Void> {
     for (String shared : List.of(CONFIG, "jwt.key", "ca.pem")) {
       write(folder.resolve(shared), Files.readAllBytes(dir.resolve(shared)));
     }
-    if (renew || Files.notExists(folder.resolve("peer-cert.pem"))) {
-      var issued = authority.issue(List.of(peerName));
-      write(issued, folder.resolve("peer-cert.pem"), folder.resolve("peer-key.pem"));
+    Path peerCert = folder.resolve("peer-cert.pem");
+    Path peerKey = folder.resolve("peer-key.pem");
+    if (renew || lacksPair(peerCert, peerKey)) {
+      write(authority.issue(List.of(peerName)), peerCert, peerKey);
     }
-    if (hasNewHosts || Files.notExists(folder.resolve("client-cert.pem"))) {
-      var issued = authority.issueForBrowsers(clientHosts);
-      write(issued, folder.resolve("client-cert.pem"), folder.resolve("client-key.pem"));
+    Path cert = folder.resolve("client-cert.pem");
+    Path key = folder.resolve("client-key.pem");
+    if (lacksPair(cert, key) || (hasNewHosts && mayReplace(cert))) {
+      write(authority.issueForBrowsers(clientHosts), cert, key);
     }
+  }
+
+  /** A key with no certificate may be the operator's own, whose certificate is yet to come. */
+  private static boolean lacksPair(Path cert, Path key) {
+    if (Files.exists(cert)) return false;
+    if (Files.notExists(key)) return true;
+    throw new ConfigException(
+        "%s is missing; put it back, or move %s away to have a new pair made".formatted(cert, key));
+  }
+
+  private static boolean mayReplace(Path cert) throws GeneralSecurityException {
+    if (Authority.isIssuedForBrowsers(new KeyFile(cert, "the gateways' certificate"))) return true;
+    System.out.printf(
+        "Kept %s and its key, which may be your own. To have a pair issued, move both away.%n",
+        cert);
+    return false;
   }
 
   /** The key goes first, so that an interrupted run leaves no certificate without one. */

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
+import lantern.base.access.Authority;
 import lantern.base.access.Security;
 import lantern.base.config.Config;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,35 @@ class InitCommandTest {
 
     assertNotEquals(peer, read("local-1/peer-cert.pem"));
     assertEquals(client, read("local-1/client-cert.pem"));
+  }
+
+  @Test
+  void newGatewayHostsReplaceAnIssuedPairButNeverTheOperatorsOwn() throws Exception {
+    init();
+    String issued = read("gateway/client-cert.pem");
+    assertEquals(0, init("--gateway-host", "gw.example"));
+    assertNotEquals(issued, read("gateway/client-cert.pem"));
+    var own = Authority.create();
+    Files.writeString(dir.resolve("gateway/client-cert.pem"), own.cert());
+    Files.writeString(dir.resolve("gateway/client-key.pem"), own.key());
+
+    assertEquals(0, init("--gateway-host", "gw.example"));
+
+    assertEquals(own.cert(), read("gateway/client-cert.pem"));
+    assertEquals(own.key(), read("gateway/client-key.pem"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway/client", "local-1/client", "local-1/peer"})
+  void aKeyThatAwaitsItsCertificateIsKept(String pair) throws IOException {
+    init();
+    String key = read(pair + "-key.pem");
+    Files.delete(dir.resolve(pair + "-cert.pem"));
+
+    assertEquals(1, init());
+
+    assertEquals(key, read(pair + "-key.pem"));
+    assertTrue(errors.toString().contains(pair + "-cert.pem is missing"), errors.toString());
   }
 
   @Test
