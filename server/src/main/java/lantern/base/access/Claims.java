@@ -11,6 +11,7 @@ import lantern.base.access.Verdict.Accepted;
 import lantern.base.access.Verdict.Refused;
 import lantern.base.config.Config.Parties;
 import lantern.base.topic.Sha256;
+import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
 /** A grant as the claims of a JWT (RFC 7519). A claim of the wrong shape voids the token. */
@@ -20,6 +21,9 @@ final class Claims {
 
   /** Any time since 1978, given in milliseconds by mistake, reads as later than this. */
   private static final long YEAR_10000_SECONDS = 253_402_300_800L;
+
+  /** Each connection keeps its user's name, so a longer one is replaced by its digest. */
+  private static final int MAX_USER_LENGTH = 128;
 
   private Claims() {}
 
@@ -38,8 +42,12 @@ final class Claims {
     return claims;
   }
 
-  /** Leaves it to the caller to see whether the grant has expired. */
-  static Verdict judge(String token, Map<String, Object> claims, Parties parties, long nowMillis) {
+  /**
+   * Leaves it to the caller to see whether the grant has expired.
+   *
+   * @param signed the token's header and payload. Its signature can be spelt in many ways
+   */
+  static Verdict judge(byte[] signed, Map<String, Object> claims, Parties parties, long nowMillis) {
     if (!parties.issuer().map(name -> name.equals(claims.get("iss"))).orElse(true)) {
       return new Refused("the token's iss is not exactly this cluster's auth.issuer");
     }
@@ -71,13 +79,18 @@ final class Claims {
     boolean admin = Boolean.TRUE.equals(rights.get("admin"));
     return new Accepted(
         new Grant(subscribe.get(), publish.get(), reset.get(), admin, millis(expiry)),
-        user(claims.get("sub"), token));
+        user(claims.get("sub"), signed));
   }
 
   /** Some issuers make {@code sub} a number. */
-  private static String user(@Nullable Object subject, String token) {
-    if (subject != null) return subject.toString();
-    return "token " + HexFormat.of().toHexDigits(Sha256.of(token.getBytes(UTF_8)).getLong());
+  private static String user(@Nullable Object subject, byte[] signed) {
+    if (subject == null) return "token " + digest(signed);
+    String name = subject.toString();
+    return name.length() <= MAX_USER_LENGTH ? name : "sub " + digest(name.getBytes(UTF_8));
+  }
+
+  private static String digest(byte[] bytes) {
+    return HexFormat.of().toHexDigits(Sha256.of(bytes).getLong());
   }
 
   private static boolean hasBegun(@Nullable Object notBefore, long nowMillis) {
@@ -89,10 +102,15 @@ final class Claims {
     return aud instanceof List<?> several ? several.contains(audience) : audience.equals(aud);
   }
 
+  /** One that is longer than any topic matches none, and is not kept. */
   private static Optional<List<String>> patterns(@Nullable Object claim) {
     if (claim == null) return Optional.of(List.of());
     return claim instanceof List<?> list && list.stream().allMatch(String.class::isInstance)
-        ? Optional.of(list.stream().map(String.class::cast).toList())
+        ? Optional.of(
+            list.stream()
+                .map(String.class::cast)
+                .filter(it -> it.length() <= Topic.MAX_BYTES)
+                .toList())
         : Optional.empty();
   }
 

@@ -306,6 +306,21 @@ class TokensTest {
         accepted(hs256(SECRET, HS256, CLAIMS.replace("060", "061"))).user());
   }
 
+  @Test
+  void aTokenIsOneUserHoweverItsSignatureIsSpelt() throws Exception {
+    String token = hs256(SECRET, HS256, CLAIMS);
+    assertEquals(accepted(token).user(), accepted(token + "=").user());
+    assertEquals(accepted(token).user(), accepted(token + "~=").user());
+  }
+
+  @Test
+  void longSubjectsStayApartAndAreNotKept() throws Exception {
+    String named = CLAIMS.replace("{\"exp", "{\"sub\":\"" + "x".repeat(9000) + "%d\",\"exp");
+    String user = accepted(hs256(SECRET, HS256, named.formatted(1))).user();
+    assertTrue(user.length() <= 128, user);
+    assertNotEquals(user, accepted(hs256(SECRET, HS256, named.formatted(2))).user());
+  }
+
   private Verdict.Accepted accepted(String token) {
     return (Verdict.Accepted) access.verify(token);
   }
