@@ -62,15 +62,10 @@ export class Cluster {
   /** A token, if the cluster was started with `--auth`. */
   token(lifeSeconds: number, topics = ['*'], sub?: string, reset = topics): string {
     const secret = readFileSync(join(this.folder, 'dev', 'jwt.key'), 'utf8').replace(/\n$/, '');
-    const claims = {
-      exp: Math.ceil(Date.now() / 1000) + lifeSeconds,
+    return signToken(secret, lifeSeconds, {
       sub,
       lantern: { subscribe: topics, publish: topics, reset },
-    };
-    const body = [{ alg: 'HS256' }, claims]
-      .map((part) => Buffer.from(JSON.stringify(part)).toString('base64url'))
-      .join('.');
-    return `${body}.${createHmac('sha256', secret).update(body).digest('base64url')}`;
+    });
   }
 
   /** A code block of the docs, named after its language, with this cluster's addresses put in. */
@@ -88,6 +83,13 @@ export class Cluster {
     await end(this.dev);
     rmSync(this.folder, { recursive: true });
   }
+}
+
+export function signToken(secret: string, lifeSeconds: number, claims: object): string {
+  const body = [{ alg: 'HS256' }, { exp: Math.ceil(Date.now() / 1000) + lifeSeconds, ...claims }]
+    .map((part) => Buffer.from(JSON.stringify(part)).toString('base64url'))
+    .join('.');
+  return `${body}.${createHmac('sha256', secret).update(body).digest('base64url')}`;
 }
 
 export async function end(child: ChildProcess, signal?: NodeJS.Signals): Promise<void> {

@@ -20,6 +20,14 @@ public record Grant(
   public static final Grant EVERYTHING =
       new Grant(List.of("*"), List.of("*"), List.of("*"), true, Long.MAX_VALUE);
 
+  public static final Grant NOTHING = new Grant(List.of(), List.of(), false, 0);
+
+  /** A string's object, its array's header and its place in a list. */
+  private static final int PATTERN_OVERHEAD_BYTES = 48;
+
+  /** Patterns that take this much are part of a socket's or a request's own cost. */
+  private static final int USUAL_BYTES = 1024;
+
   public Grant {
     subscribe = List.copyOf(subscribe);
     publish = List.copyOf(publish);
@@ -51,6 +59,24 @@ public record Grant(
       }
     }
     return Optional.ofNullable(common);
+  }
+
+  /** All that a subscriber has to keep. */
+  public Grant toSubscribeOnly() {
+    return new Grant(subscribe, List.of(), false, expiresAtEpochMillis);
+  }
+
+  /** The most heap that it takes beyond a usual one. Whoever keeps it must count this. */
+  public int extraBytes() {
+    return Math.max(0, heapBytes(subscribe) + heapBytes(publish) + heapBytes(reset) - USUAL_BYTES);
+  }
+
+  private static int heapBytes(List<String> patterns) {
+    int bytes = 0;
+    for (String pattern : patterns) {
+      bytes += PATTERN_OVERHEAD_BYTES + pattern.length() * Character.BYTES;
+    }
+    return bytes;
   }
 
   public boolean maySubscribe(Topic topic) {

@@ -101,6 +101,7 @@ public final class Door {
    */
   public void publish(
       List<Draft> drafts, long askedAtNanos, long cameAtNanos, Consumer<List<Outcome>> answer) {
+    var remains = new Remains(memory);
     SplitRequest.split(
         drafts,
         Topic::home,
@@ -108,10 +109,13 @@ public final class Door {
         (part, partAnswer) -> {
           var party = Party.of(part);
           long bytes = Draft.sizeBytes(part);
-          var caller = new Parsed(part, partAnswer);
+          boolean isWhole = part.size() == drafts.size();
+          var caller =
+              new Parsed(part, isWhole ? partAnswer : remains.watch(party, part, partAnswer));
           if (turnsAway(party, bytes, false, cameAtNanos)) caller.refuse();
           else knock(new Waiter(party, bytes, askedAtNanos, cameAtNanos, caller));
         });
+    remains.count();
   }
 
   /** Its own thread cannot keep up, whichever home the requests are for. */

@@ -47,6 +47,10 @@ public final class InFlight {
     return shares.tryTake(party, bytes);
   }
 
+  void take(Party party, long bytes) {
+    shares.take(party, bytes);
+  }
+
   void giveBack(Party party, long bytes) {
     shares.giveBack(party, bytes);
   }

@@ -51,6 +51,11 @@ public final class Shares<P> {
     return true;
   }
 
+  /** For what is in use already, and so cannot be refused. */
+  public synchronized void take(P party, long amount) {
+    add(party, amount);
+  }
+
   public synchronized void giveBack(P party, long amount) {
     check(amount <= heldBy(party), "a party gives back only what it took");
     add(party, -amount);

@@ -4,6 +4,23 @@ import lantern.base.topic.Topic;
 
 /** Where one session's frames go. A turn is any number of sends and then one flush. */
 public interface Outlet {
+  /** Stands in for a connection that has ended. */
+  Outlet CLOSED =
+      new Outlet() {
+        @Override
+        public boolean hasRoom() {
+          return false;
+        }
+
+        @Override
+        public void send(Frame frame) {}
+
+        @Override
+        public boolean flush() {
+          return true;
+        }
+      };
+
   /** Whether this turn's write should take another frame. True at the start of every turn. */
   boolean hasRoom();
 

@@ -37,6 +37,10 @@ final class Requests {
     if (queue().isEmpty()) queue = null;
   }
 
+  void clear() {
+    queue = null;
+  }
+
   int size() {
     return queue == null ? 0 : queue.size();
   }

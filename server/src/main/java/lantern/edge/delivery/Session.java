@@ -54,7 +54,7 @@ public final class Session extends Bag.Member {
 
   private final Delivery delivery;
   private final Bag<Session> round;
-  private final Outlet outlet;
+  private Outlet outlet;
   private final Requests requests = new Requests();
   private final Statuses statuses = new Statuses();
   private final Subscriptions subscriptions;
@@ -85,7 +85,7 @@ public final class Session extends Bag.Member {
     this.round = round;
     this.delivery = delivery;
     this.outlet = outlet;
-    this.subscriptions = new Subscriptions(this, requests, delivery, outlet);
+    this.subscriptions = new Subscriptions(this, requests, delivery);
     this.paging = new Paging(this, delivery);
     this.lastSentNanos = nowNanos;
   }
@@ -141,13 +141,15 @@ public final class Session extends Bag.Member {
     paging.unpark();
   }
 
-  /** Nothing more is sent. */
+  /** Nothing more is sent. A read that is waiting keeps the session, but not its connection. */
   public void close() {
     if (flow == Flow.CLOSED) return;
     setFlow(Flow.CLOSED);
     subscriptions.endAll();
     while (hasDue()) takeDue();
     round.remove(this);
+    requests.clear();
+    outlet = Outlet.CLOSED;
   }
 
   /** Looks, twice a second, for a reason to send a status or a ping. */
@@ -216,6 +218,10 @@ public final class Session extends Bag.Member {
   }
 
   // What its subscriptions ask of it.
+
+  Outlet outlet() {
+    return outlet;
+  }
 
   boolean canSend() {
     return flow == Flow.OPEN;

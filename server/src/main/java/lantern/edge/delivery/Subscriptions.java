@@ -14,15 +14,13 @@ final class Subscriptions {
   private final Session session;
   private final Requests requests;
   private final Delivery delivery;
-  private final Outlet outlet;
   private final Map<Topic, Subscription> byTopic = new Object2ObjectOpenHashMap<>(2);
   private Predicate<Topic> permitted = _ -> true;
 
-  Subscriptions(Session session, Requests requests, Delivery delivery, Outlet outlet) {
+  Subscriptions(Session session, Requests requests, Delivery delivery) {
     this.session = session;
     this.requests = requests;
     this.delivery = delivery;
-    this.outlet = outlet;
   }
 
   Collection<Subscription> all() {
@@ -43,6 +41,7 @@ final class Subscriptions {
 
   void endAll() {
     List.copyOf(all()).forEach(this::remove);
+    permitted = _ -> false;
   }
 
   void giveUp(Subscription subscription) {
@@ -60,7 +59,7 @@ final class Subscriptions {
   }
 
   void answerRequests(long nowNanos) {
-    while (outlet.hasRoom() && nextRequest() instanceof Requests.Request request) {
+    while (session.hasRoom() && nextRequest() instanceof Requests.Request request) {
       requests.removeFirst();
       switch (request) {
         case Requests.Subscribe subscribe -> open(subscribe, nowNanos);
@@ -106,7 +105,7 @@ final class Subscriptions {
       refuse(topic, ErrorCode.BAD_CURSOR, Start.RULE);
     } else if (byTopic.size() >= Session.MAX_TOPICS) {
       refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
-    } else if (!outlet.tryTakeSubscription(topic)) {
+    } else if (!session.outlet().tryTakeSubscription(topic)) {
       refuse(
           topic,
           ErrorCode.OVERLOADED,
@@ -115,7 +114,7 @@ final class Subscriptions {
         instanceof Feeds.Joined(var feed, var head)) {
       add(feed, request, head, nowNanos);
     } else {
-      outlet.giveBackSubscription(topic);
+      session.outlet().giveBackSubscription(topic);
       refuse(
           topic,
           ErrorCode.NOT_READY,
@@ -139,7 +138,7 @@ final class Subscriptions {
     byTopic.remove(subscription.feed.topic);
     delivery.feeds.leave(subscription.feed, subscription);
     delivery.counts.addSubscriptions(-1);
-    outlet.giveBackSubscription(subscription.feed.topic);
+    session.outlet().giveBackSubscription(subscription.feed.topic);
     if (subscription.isAnswered()) session.closed(subscription);
     subscription.end();
   }

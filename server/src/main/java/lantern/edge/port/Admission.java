@@ -40,6 +40,10 @@ final class Admission {
   final Allowance connections;
 
   final Allowance subscriptions;
+
+  /** The heap that WebSockets' large tokens take. */
+  final Allowance grantBytes;
+
   final Meters meters;
   final AtomicLong subscribers = new AtomicLong();
 
@@ -62,6 +66,7 @@ final class Admission {
     this.turnstile = new Turnstile(limits.shards(), System.nanoTime());
     this.connections = new Allowance(limits.sockets());
     this.subscriptions = new Allowance(limits.subscriptions());
+    this.grantBytes = new Allowance(limits.grantBytes());
     this.meters = meters;
     this.publishBytes = new InFlight(limits.publishBytes());
     this.historyPages = new HeldPages(limits.historyBytes());
@@ -69,6 +74,7 @@ final class Admission {
     meters.watch(sockets::usage);
     meters.watch(() -> new Usage("sockets_without_token", strangers.sum(), limits.sockets()));
     meters.watch(() -> subscriptions.usage("subscriptions"));
+    meters.watch(() -> grantBytes.usage("token_bytes"));
     meters.watch(publishBytes::usage);
     meters.watch(historyPages::usage);
   }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
 import lantern.edge.port.wire.Wire;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   private boolean hasShare;
   private @Nullable String user;
   private @Nullable String project;
+
+  private int grantBytes;
 
   Client(Shard shard, Wire wire) {
     this.shard = shard;
@@ -60,9 +63,28 @@ abstract class Client extends ChannelInboundHandlerAdapter {
     }
     hasShare = shard.admission.connections.tryTake(user, project, 1);
     if (hasShare) shard.evictions.remove(this);
-    else if (project != null)
-      shard.admission.meters.refusals.add(project, "sockets", 1, System.nanoTime());
+    else countRefusal("sockets");
     return hasShare;
+  }
+
+  /**
+   * Counts a grant that it keeps, in place of any earlier one. False if its user or project has had
+   * its share of the room for those.
+   */
+  final boolean tryKeep(Grant grant) {
+    int moreBytes = grant.extraBytes() - grantBytes;
+    if (moreBytes < 0) {
+      shard.admission.grantBytes.giveBack(user, project, -moreBytes);
+    } else if (moreBytes > 0 && !shard.admission.grantBytes.tryTake(user, project, moreBytes)) {
+      countRefusal("token_bytes");
+      return false;
+    }
+    grantBytes += moreBytes;
+    return true;
+  }
+
+  private void countRefusal(String limit) {
+    if (project != null) shard.admission.meters.refusals.add(project, limit, 1, System.nanoTime());
   }
 
   final boolean hasShare() {
@@ -112,6 +134,7 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   public final void handlerRemoved(ChannelHandlerContext context) {
     if (hasShare) shard.admission.connections.giveBack(user, project, 1);
     hasShare = false;
+    tryKeep(Grant.NOTHING);
     shard.evictions.remove(this);
     shard.heldInput.forget(this);
   }

@@ -32,6 +32,9 @@ import lantern.edge.port.wire.Wire;
 final class EventStream extends Subscriber {
   private static final int MAX_TOPICS = 32;
 
+  /** Twice the longest id that Lantern gives. A stream keeps its id, so a longer one is refused. */
+  private static final int MAX_ID_BYTES = 2048;
+
   /** In the id, for a topic that has no cursor yet. A client that returns with it is reset. */
   private static final String NO_CURSOR = new Cursor(Epoch.NONE, 0).toString();
 
@@ -100,7 +103,9 @@ final class EventStream extends Subscriber {
     wire.put((RESPONSE + last + framing + "\r\n").getBytes(ISO_8859_1));
     // By the standard, an event with no id makes the client forget the one that it had.
     String lastId = request.headers().get("last-event-id", "");
-    if (!lastId.isEmpty()) cursors = new byte[][] {lastId.getBytes(ISO_8859_1)};
+    if (!lastId.isEmpty() && lastId.length() <= MAX_ID_BYTES) {
+      cursors = new byte[][] {lastId.getBytes(ISO_8859_1)};
+    }
   }
 
   @Override
@@ -264,7 +269,8 @@ final class EventStream extends Subscriber {
 
   private static List<String> cursors(String joined, List<Topic> named) throws Refusal {
     List<String> given = List.of(joined.split(",", -1));
-    if (given.size() != named.size()
+    if (joined.length() > MAX_ID_BYTES
+        || given.size() != named.size()
         || given.stream().anyMatch(cursor -> Start.parse(cursor) instanceof Start.Malformed)) {
       throw new Refusal(ErrorCode.BAD_CURSOR, "give one cursor for each topic; " + Start.RULE);
     }

@@ -51,6 +51,11 @@ final class HeldInput {
     }
   }
 
+  /** Call it once a client's requests have been answered, or it would stay counted for them. */
+  void forgetIfFree(Client client) {
+    if (client.heldBytes() <= FREE_BYTES) forget(client);
+  }
+
   void forget(Client client) {
     strangers.remove(client);
     known.remove(client);

@@ -75,7 +75,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     super(shard, wire);
     this.decoder = new RequestDecoder(wire.valve, this::skim);
     this.isStale = Screen.isStale(wire.channel());
-    this.replies = new ReplyQueue(wire, this::hangUp);
+    this.replies = new ReplyQueue(wire, this::hangUp, () -> shard.heldInput.forgetIfFree(this));
   }
 
   static void install(Shard shard, Wire wire) {

@@ -16,6 +16,7 @@ import lantern.base.cluster.Topology;
  * @param unsentBytes for each shard, of writes to full sockets. Past this, writes are small.
  * @param spillBytes for each shard, of large frames that are half sent. The rest go to disk.
  * @param tailsBytes for each shard, of recent events that await their subscribers' turns
+ * @param grantBytes of the patterns that WebSockets keep from large tokens
  */
 record PortLimits(
     int shards,
@@ -26,7 +27,8 @@ record PortLimits(
     long inputBytes,
     long unsentBytes,
     long spillBytes,
-    long tailsBytes) {
+    long tailsBytes,
+    long grantBytes) {
   private static final int FILES_RESERVED = 1000;
   private static final int FILES_PER_PEER = 4;
   private static final int HEAP_BYTES_PER_SOCKET = 8 * 1024;
@@ -64,6 +66,7 @@ record PortLimits(
         Math.clamp(heapBytes / 12 / shards, 2L * PublishBody.MAX_BYTES, 256L << 20),
         heapBytes / 8 / shards,
         Math.min(heapBytes / 32, 32L << 20) / shards,
-        Math.min(heapBytes / 16, 64L << 20) / shards);
+        Math.min(heapBytes / 16, 64L << 20) / shards,
+        heapBytes / 4);
   }
 }

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.Party;
 import lantern.base.meter.Refusals;
@@ -67,19 +66,19 @@ final class PublishReplies {
     turnedAway.clear();
   }
 
-  Reply of(PublishBody body, List<Outcome> outcomes) {
+  Reply of(List<Topic> topics, boolean isArray, List<Outcome> outcomes) {
     var json = new JsonWriter(RESULT_BYTES * outcomes.size());
-    if (body.isArray()) json.open('[');
+    if (isArray) json.open('[');
     int status = 200;
     int stored = 0;
     for (int i = 0; i < outcomes.size(); i++) {
       Outcome outcome = outcomes.get(i);
-      int own = write(json, body.drafts().get(i), outcome);
-      if (own != 200) status = body.isArray() ? FAILED_DEPENDENCY : own;
+      int own = write(json, topics.get(i), outcome);
+      if (own != 200) status = isArray ? FAILED_DEPENDENCY : own;
       if (outcome instanceof Outcome.Stored done && !done.duplicate()) stored++;
     }
     results.add("stored", stored);
-    return Reply.json(status, body.isArray() ? json.close(']') : json);
+    return Reply.json(status, isArray ? json.close(']') : json);
   }
 
   /** One concatenation, since this is done for every event. */
@@ -96,49 +95,49 @@ final class PublishReplies {
   }
 
   /** Returns the status that this outcome has when it stands alone. */
-  private int write(JsonWriter json, Draft draft, Outcome outcome) {
+  private int write(JsonWriter json, Topic topic, Outcome outcome) {
     return switch (outcome) {
       case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
-        json.rawElement(stored(draft.topic(), cursor, duplicate));
+        json.rawElement(stored(topic, cursor, duplicate));
         if (duplicate) results.add("duplicate", 1);
         yield 200;
       }
       case Outcome.WrongSeq(long head) ->
           failed(
-              about(draft, json).member("head", head),
+              about(topic, json).member("head", head),
               ErrorCode.WRONG_SEQ,
               "a seq given for this topic was not the next number, so nothing was stored on it");
-      case Outcome.Refused.OVERLOADED -> shed(json, draft, Refusals.CAPACITY, PAST_CAPACITY);
-      case Outcome.Refused.NO_DISK_SPACE -> shed(json, draft, "disk", "disks are full");
+      case Outcome.Refused.OVERLOADED -> shed(json, topic, Refusals.CAPACITY, PAST_CAPACITY);
+      case Outcome.Refused.NO_DISK_SPACE -> shed(json, topic, "disk", "disks are full");
       case Outcome.Refused.TOO_MANY_TOPICS ->
-          shed(json, draft, "topics_in_memory", "new topics come faster than disks take them");
+          shed(json, topic, "topics_in_memory", "new topics come faster than disks take them");
       case Outcome.Refused.TOO_MANY_KEYS ->
-          shed(json, draft, "keys", "this project has used its share of the memory for keys");
+          shed(json, topic, "keys", "this project has used its share of the memory for keys");
       case Outcome.Refused.MAY_NOT_SKIP ->
           failed(
-              about(draft, json),
+              about(topic, json),
               ErrorCode.FORBIDDEN,
               "not stored: a reset that skips numbers needs this topic in the token's reset grant");
       case Outcome.Refused.HOME_UNREACHABLE ->
           failed(
-              about(draft, json),
+              about(topic, json),
               ErrorCode.HOME_UNREACHABLE,
               "not stored: the home cannot be reached, or has no majority; retry later");
       case Outcome.Unknown() ->
           failed(
-              about(draft, json),
+              about(topic, json),
               ErrorCode.OUTCOME_UNKNOWN,
               "perhaps stored: retry with the same key or seq before this topic's next event");
     };
   }
 
-  private static JsonWriter about(Draft draft, JsonWriter json) {
-    return json.open('{').member("topic", draft.topic().name());
+  private static JsonWriter about(Topic topic, JsonWriter json) {
+    return json.open('{').member("topic", topic.name());
   }
 
-  private int shed(JsonWriter json, Draft draft, String limit, String why) {
-    refusals.add(draft.topic().project(), limit, 1, System.nanoTime());
-    return failed(about(draft, json), ErrorCode.OVERLOADED, "not stored: " + why + "; retry later");
+  private int shed(JsonWriter json, Topic topic, String limit, String why) {
+    refusals.add(topic.project(), limit, 1, System.nanoTime());
+    return failed(about(topic, json), ErrorCode.OVERLOADED, "not stored: " + why + "; retry later");
   }
 
   private int failed(JsonWriter json, ErrorCode code, String advice) {

@@ -4,14 +4,18 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
+import lantern.base.access.Grant;
+import lantern.base.access.Verdict;
 import lantern.base.admission.Door;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Region;
+import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,7 @@ final class Publishes {
   private final List<Region> homes;
   private final Admission admission;
   private final ScheduledExecutorService loop;
+  private final InstantSource wallClock;
   private final Door door;
   private final Brake brake = new Brake(System.nanoTime());
   private final RefusedLately refusedLately = new RefusedLately();
@@ -62,6 +67,7 @@ final class Publishes {
     this.homes = parts.topology().regions();
     this.admission = admission;
     this.loop = loop;
+    this.wallClock = parts.wallClock();
     this.replies = new PublishReplies(results, admission.meters.refusals);
     this.beat = new Beat(parts.publisher(), loop, isForPublishers, this::turn);
     this.door = new Door(beat, admission.publishBytes, parts.region(), System::nanoTime);
@@ -92,13 +98,18 @@ final class Publishes {
   /** Takes a request whose text is whole. */
   void publish(Upload upload, Exchange exchange, Asker asker) throws Refusal {
     if (!admission.takesPublishes()) throw admission.refuse(Admission.Reason.STOPPING);
+    // A body may take any time to come.
+    if (wallClock.millis() >= upload.grant().expiresAtEpochMillis()) {
+      throw Refusal.unauthorized(Verdict.EXPIRED);
+    }
     upload.finish();
     beat.noteRequest();
     var call = new Call(upload, exchange, asker);
     if (upload.isTurnedAway()) {
       call.refuse();
     } else if (!door.isOpen() && upload.opening(homes) instanceof Opening opening) {
-      door.knock(opening.party(), upload.length(), call.askedAtNanos, call);
+      long bytes = upload.length() + upload.grant().extraBytes();
+      door.knock(opening.party(), bytes, call.askedAtNanos, call);
     } else {
       door.publish(call.parse(), call.askedAtNanos, call::answer);
     }
@@ -143,7 +154,10 @@ final class Publishes {
     private final Upload upload;
     private final Exchange exchange;
     private final Asker asker;
-    private @Nullable PublishBody body;
+
+    // All that the reply needs. The drafts' data must be free to go as each part is answered.
+    private List<Topic> topics = List.of();
+    private boolean isArray;
 
     Call(Upload upload, Exchange exchange, Asker asker) {
       this.upload = upload;
@@ -153,16 +167,21 @@ final class Publishes {
     }
 
     List<Draft> parse() throws Refusal {
-      body = upload.parse(names);
+      Grant grant = upload.grant();
+      PublishBody body = upload.parse(names);
+      var named = new ArrayList<Topic>(body.drafts().size());
       var drafts = new ArrayList<Draft>(body.drafts().size());
       for (Draft draft : body.drafts()) {
-        if (!upload.grant.mayPublish(draft.topic())) {
+        if (!grant.mayPublish(draft.topic())) {
           String advice = "the token's publish patterns do not cover " + draft.topic();
           throw new Refusal(ErrorCode.FORBIDDEN, advice);
         }
-        boolean maySkip = draft.isReset() && upload.grant.maySkipNumbers(draft.topic());
+        boolean maySkip = draft.isReset() && grant.maySkipNumbers(draft.topic());
         drafts.add(maySkip ? draft.allowedToSkip() : draft);
+        named.add(draft.topic());
       }
+      topics = named;
+      isArray = body.isArray();
       return drafts;
     }
 
@@ -181,13 +200,13 @@ final class Publishes {
     @Override
     public void answer(List<Outcome> outcomes) {
       admission.meters.acknowledgement.add(System.nanoTime() - askedAtNanos, outcomes.size());
-      send(replies.of(requireNonNull(body), outcomes));
+      send(replies.of(topics, isArray, outcomes));
     }
 
     @Override
     public void refuse() {
       var opening = requireNonNull(upload.opening(homes));
-      upload.discardText();
+      upload.discard();
       send(refusalOf(opening));
     }
 

@@ -14,6 +14,7 @@ final class ReplyQueue {
 
   private final Wire wire;
   private final Runnable afterLast;
+  private final Runnable whenEmpty;
   private final Runnable onAnswer = this::sendAnswered;
   private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(1);
 
@@ -27,9 +28,10 @@ final class ReplyQueue {
 
   private int countedBytes;
 
-  ReplyQueue(Wire wire, Runnable afterLast) {
+  ReplyQueue(Wire wire, Runnable afterLast, Runnable whenEmpty) {
     this.wire = wire;
     this.afterLast = afterLast;
+    this.whenEmpty = whenEmpty;
     wire.onDrained(onAnswer);
   }
 
@@ -87,6 +89,7 @@ final class ReplyQueue {
       written = Math.max(0, written - 1);
       Exchange first = exchanges.removeFirst();
       first.end();
+      if (exchanges.isEmpty()) whenEmpty.run();
       if (first.last) afterLast.run();
       if (exchanges.size() <= resumeAt) {
         resumeAt = MAX_PIPELINED / 2;

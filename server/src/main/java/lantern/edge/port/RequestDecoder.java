@@ -2,6 +2,7 @@ package lantern.edge.port;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -34,7 +35,11 @@ final class RequestDecoder extends HttpRequestDecoder {
   /** Of the line and headers of the request that is being read. */
   private int headBytes;
 
-  private int largestHeadBytes;
+  /** Of the chunk sizes, extensions and trailers read since a part of a body was last passed on. */
+  private int framingBytes;
+
+  /** The most that either of those has been. */
+  private int largestTextBytes;
 
   /**
    * @param skim is offered each request first, and says whether it has taken it off the buffer
@@ -45,10 +50,10 @@ final class RequestDecoder extends HttpRequestDecoder {
     this.skim = skim;
   }
 
-  /** Netty parses in a buffer that never shrinks, and copies each header out of it. */
+  /** Netty parses in a buffer that never shrinks, and copies each header and trailer out of it. */
   int heldBytes() {
-    int parsed = headBytes == 0 ? 0 : headBytes + headers * HEADER_OVERHEAD_BYTES;
-    return internalBuffer().capacity() + 2 * largestHeadBytes + parsed;
+    int parsed = headBytes == 0 ? 0 : headBytes + framingBytes + headers * HEADER_OVERHEAD_BYTES;
+    return internalBuffer().capacity() + 2 * largestTextBytes + parsed;
   }
 
   /** Whether bytes wait behind the request that was last passed on. */
@@ -60,12 +65,18 @@ final class RequestDecoder extends HttpRequestDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
     if (valve.isShut() || (!inBody && headBytes == 0 && skim.test(in))) return;
-    if (largestHeadBytes == 0) ProxyProtocol.warnIfHeader(in);
+    if (largestTextBytes == 0) ProxyProtocol.warnIfHeader(in);
     int before = in.readerIndex();
     super.decode(context, in, out);
-    if (!inBody) headBytes += in.readerIndex() - before;
-    largestHeadBytes = Math.max(largestHeadBytes, headBytes);
+    int textBytes = in.readerIndex() - before;
+    for (int i = 0; i < out.size(); i++) {
+      if (out.get(i) instanceof HttpContent part) textBytes -= part.content().readableBytes();
+    }
+    if (inBody) framingBytes += textBytes;
+    else headBytes += textBytes;
+    largestTextBytes = Math.max(largestTextBytes, Math.max(headBytes, framingBytes));
     if (out.isEmpty()) return;
+    framingBytes = 0;
     inBody = !(out.getLast() instanceof LastHttpContent);
     if (!inBody) headBytes = 0;
   }

@@ -22,10 +22,9 @@ final class Upload {
 
   private static final byte[] EMPTY = {};
 
-  final Grant grant;
-
   private final Admission admission;
   private final int declaredBytes;
+  private Grant grant;
   private byte[] text = EMPTY;
   private int length;
   private @Nullable String project;
@@ -72,7 +71,11 @@ final class Upload {
   }
 
   int heldBytes() {
-    return text.length;
+    return text.length + grant.extraBytes();
+  }
+
+  Grant grant() {
+    return grant;
   }
 
   /** Null if it is not plain, or names a topic that is not the token's or has no home. */
@@ -104,21 +107,22 @@ final class Upload {
     admission.publishes.incrementAndGet();
   }
 
-  /** The drafts take the text's place in memory. */
+  /** The drafts take the place in memory of the text and the grant. */
   PublishBody parse(TopicNames names) throws Refusal {
     byte[] whole = text;
-    discardText();
+    discard();
     return PublishBody.parse(whole, length, names);
   }
 
-  void discardText() {
+  void discard() {
     text = EMPTY;
+    grant = Grant.NOTHING;
   }
 
   void release() {
     if (isFinished) admission.publishes.decrementAndGet();
     isFinished = false;
-    discardText();
+    discard();
   }
 
   private String textUpTo(int bytes) {

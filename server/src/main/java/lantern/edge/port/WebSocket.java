@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
+import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
@@ -152,6 +153,10 @@ final class WebSocket extends Subscriber {
   @Override
   public boolean flush() {
     boolean flushed = super.flush();
+    if (waitingBytes > 0 && waitingRequests() == 0) {
+      waitingBytes = 0;
+      shard.heldInput.forgetIfFree(this);
+    }
     if (wire.valve.isShut()) holdBackIfFlooded();
     return flushed;
   }
@@ -230,9 +235,14 @@ final class WebSocket extends Subscriber {
       return false;
     }
     if (!admit(accepted, session)) return false;
+    Grant kept = accepted.grant().toSubscribeOnly();
+    if (!tryKeep(kept)) {
+      dismiss(shard.admission.count(Admission.Reason.MEMORY));
+      return false;
+    }
     authenticated = true;
     cancelAlarm();
-    session.permit(accepted.grant()::maySubscribe);
+    session.permit(kept::maySubscribe);
     return true;
   }
 

@@ -131,7 +131,7 @@ class AdmissionTest {
     }
   }
 
-  private static long usage(Port port, String limit) {
+  static long usage(Port port, String limit) {
     return port.meters.snapshot(System.nanoTime()).limits().stream()
         .filter(it -> it.limit().equals(limit))
         .findAny()
@@ -308,11 +308,20 @@ class AdmissionTest {
 
   private static PortLimits limits(int sockets, int publishBytes) {
     return new PortLimits(
-        2, sockets, 160, publishBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 20, Port.ROOMY.tailsBytes());
+        2,
+        sockets,
+        160,
+        publishBytes,
+        1 << 20,
+        1 << 20,
+        1 << 20,
+        1 << 20,
+        Port.ROOMY.tailsBytes(),
+        1 << 20);
   }
 
   private static PortLimits withInputBytes(int bytes) {
     return new PortLimits(
-        1, 1000, 1000, 1 << 20, 1 << 20, bytes, 1 << 20, 1 << 20, Port.ROOMY.tailsBytes());
+        1, 1000, 1000, 1 << 20, 1 << 20, bytes, 1 << 20, 1 << 20, Port.ROOMY.tailsBytes(), 1 << 20);
   }
 }

@@ -25,7 +25,16 @@ class GreedyClientsTest {
   private static Port port(int inputBytes, String... users) throws IOException {
     var limits =
         new PortLimits(
-            1, 1000, 1000, 1 << 20, 4 << 20, inputBytes, 1 << 20, 1 << 20, Port.ROOMY.tailsBytes());
+            1,
+            1000,
+            1000,
+            1 << 20,
+            4 << 20,
+            inputBytes,
+            1 << 20,
+            1 << 20,
+            Port.ROOMY.tailsBytes(),
+            1 << 20);
     var port = new Port(limits, Transport.best());
     for (String user : users) port.grants.put(user, Grant.EVERYTHING);
     return port;

@@ -183,7 +183,8 @@ class PastCapacityTest {
   /** A port whose publishes are stored and answered only when the test says so. */
   private Port holding(int publishBytes) throws Exception {
     var limits =
-        new PortLimits(1, 100, 100, publishBytes, 1 << 20, 8 << 20, 1 << 20, 1 << 20, 1 << 20);
+        new PortLimits(
+            1, 100, 100, publishBytes, 1 << 20, 8 << 20, 1 << 20, 1 << 20, 1 << 20, 1 << 20);
     var port = new Port(limits, Transport.best());
     port.publisher = (drafts, _, answer) -> answers.add(() -> answer.accept(port.store(drafts)));
     return port;

@@ -35,7 +35,16 @@ class StalledReadersTest {
   private static final int SPILL_BYTES = 600_000;
   private static final PortLimits TIGHT =
       new PortLimits(
-          1, 1000, 1000, 1 << 20, 1 << 20, 1 << 20, 50_000, SPILL_BYTES, Port.ROOMY.tailsBytes());
+          1,
+          1000,
+          1000,
+          1 << 20,
+          1 << 20,
+          1 << 20,
+          50_000,
+          SPILL_BYTES,
+          Port.ROOMY.tailsBytes(),
+          1 << 20);
 
   static Stream<Arguments> ports() {
     return Stream.of(Transport.best(), Transport.NIO)
@@ -94,7 +103,16 @@ class StalledReadersTest {
   void readersStalledInTheSameEventsShareThem() throws Exception {
     var limits =
         new PortLimits(
-            1, 1000, 1000, 1 << 20, 1 << 20, 1 << 20, 1 << 20, 700_000, Port.ROOMY.tailsBytes());
+            1,
+            1000,
+            1000,
+            1 << 20,
+            1 << 20,
+            1 << 20,
+            1 << 20,
+            700_000,
+            Port.ROOMY.tailsBytes(),
+            1 << 20);
     try (var port = new Port(limits, Transport.best())) {
       port.diskHasRoom = () -> false;
       var readers = new ArrayList<Caller>();
