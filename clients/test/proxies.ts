@@ -28,7 +28,8 @@ export async function startProxy(
     .replace(/\b(808|940)(\d)\b/g, (_, kind, index) => {
       return new URL(replicas[index]?.[kind === '808' ? 'client' : 'admin'] ?? '').port;
     })
-    .replace(/:?8443/, `127.0.0.1:${port}`);
+    .replace(/:?8443/, `127.0.0.1:${port}`)
+    .replaceAll('abns@', `abns@${port}-`);
   if (!pems) {
     config = config
       .replace(/^ *(ssl_|proxy_ssl_|default-server ssl).*$| ssl (http2|crt.*)/gm, '')

@@ -6,11 +6,13 @@ import { once } from 'node:events';
 import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
 import { createServer } from 'node:http';
 import { connect } from 'node:http2';
+import { createServer as createSecureServer } from 'node:https';
 import type { AddressInfo } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { text } from 'node:stream/consumers';
 import { after, type TestContext, test } from 'node:test';
+import { output } from './programs.ts';
 import { PROXIES, startProxy } from './proxies.ts';
 
 const folder = mkdtempSync(join(tmpdir(), 'lantern-proxy-faults-'));
@@ -34,6 +36,14 @@ async function publish(url: string, body: string): Promise<number> {
   return (await fetch(`${url}/v1/publish`, { method: 'POST', body, signal })).status;
 }
 
+function certificates() {
+  const request = 'req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out ca.pem -subj /CN=test';
+  const names = ['-addext', 'subjectAltName=IP:127.0.0.1,DNS:client.lantern.invalid'];
+  execFileSync('openssl', [...request.split(' '), ...names], { cwd: folder, stdio: 'ignore' });
+  const read = (name: string) => readFileSync(join(folder, name), 'utf8');
+  return { 'ca.pem': read('ca.pem'), 'site.pem': read('ca.pem') + read('key.pem') };
+}
+
 for (const program of PROXIES) {
   test(`${program} takes a publish that got 503 to another server`, async (t) => {
     const stored: string[] = [];
@@ -51,12 +61,38 @@ for (const program of PROXIES) {
     deepEqual(seen, ['event']);
   });
 
+  for (const protocol of ['--http1.1', '--http2']) {
+    test(`${program} answers 502 when a server dies with a publish, for curl ${protocol}`, async (t) => {
+      const pems = certificates();
+      const seen: string[] = [];
+      const tls = { cert: pems['site.pem'], key: pems['site.pem'] };
+      const server = createSecureServer(tls, async (request, response) => {
+        const body = await text(request);
+        if (body) seen.push(body);
+        if (body === 'fatal') request.socket.destroy();
+        else response.end();
+      });
+      await once(server.listen(0, '127.0.0.1'), 'listening');
+      t.after(() => server.close().closeAllConnections());
+      const client = `https://127.0.0.1:${(server.address() as AddressInfo).port}`;
+      const admin = (await standIn(t, 200)).admin;
+      const url = await startProxy(t, program, folder, [{ client, admin }], pems);
+
+      // Clients resend by themselves on a connection that has been used, so these share one.
+      const bodies = ['first', 'second', 'fatal'];
+      const options = [protocol, '-s', '--noproxy', '*', '--cacert', 'ca.pem', '-o', '/dev/null'];
+      const calls = bodies.flatMap((body) => [
+        '--next',
+        ...options,
+        ...['-w', '%{http_code} ', '-d', body, `${url}/v1/publish`],
+      ]);
+      equal(await output(folder, 'curl', calls.slice(1)), '200 200 502');
+      deepEqual(seen, bodies);
+    });
+  }
+
   test(`${program} offers no WebSockets over HTTP/2`, async (t) => {
-    const request = 'req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out ca.pem -subj /CN=test';
-    const names = ['-addext', 'subjectAltName=IP:127.0.0.1'];
-    execFileSync('openssl', [...request.split(' '), ...names], { cwd: folder, stdio: 'ignore' });
-    const read = (name: string) => readFileSync(join(folder, name), 'utf8');
-    const pems = { 'ca.pem': read('ca.pem'), 'site.pem': read('ca.pem') + read('key.pem') };
+    const pems = certificates();
     const url = await startProxy(t, program, folder, [await standIn(t, 200)], pems);
 
     const session = connect(url, { ca: pems['ca.pem'] });
