@@ -8,6 +8,8 @@ export class LanternError extends Error {
     message: string,
     /** With `wrong_seq`: the topic's last number. */
     readonly head?: number,
+    /** With `outcome_unknown`: the last obstacle. */
+    override readonly cause?: LanternError,
   ) {
     super(message);
   }

@@ -11,6 +11,7 @@ export interface Call {
   url: string;
   atMs: number;
   token: string | undefined;
+  window: string | undefined;
   body: string;
   signal: AbortSignal;
   drafts: Draft[];
@@ -19,10 +20,11 @@ export interface Call {
 export const failure = (status: number, error: string, headers = {}) =>
   Response.json({ error, message: error }, { status, headers });
 
-/** Stands in for `fetch`, with the server's rules for keys, `seq` and arrays. */
+/** Stands in for `fetch`, with the server's rules for keys, `seq`, arrays and windows. */
 export class FakeHome {
   readonly calls: Call[] = [];
   readonly #logs = new Map<string, Draft[]>();
+  clockAheadMs = 0;
   /** Replace it to fail a request, before or after `store`. */
   answer: (call: Call) => Response | Promise<Response> = (call) => this.store(call);
 
@@ -30,8 +32,9 @@ export class FakeHome {
     t.mock.method(globalThis, 'fetch', async (url: string, init: RequestInit) => {
       const body = new TextDecoder().decode(init.body as Uint8Array);
       const signal = init.signal as AbortSignal;
-      const token = (init.headers as Record<string, string>).authorization;
-      const call = { url, atMs: Date.now(), token, body, signal, drafts: JSON.parse(body) };
+      const headers = init.headers as Record<string, string>;
+      const { authorization: token, 'lantern-window': window } = headers;
+      const call = { url, atMs: Date.now(), token, window, body, signal, drafts: JSON.parse(body) };
       this.calls.push(call);
       return this.answer(call);
     });
@@ -42,7 +45,12 @@ export class FakeHome {
   }
 
   /** `veto` refuses a topic's events with the code that it returns. */
-  store({ drafts }: Call, veto?: (topic: string) => string | undefined): Response {
+  store({ drafts, window }: Call, veto?: (topic: string) => string | undefined): Response {
+    const clock_ms = Date.now() + this.clockAheadMs;
+    const [fromMs = 0, untilMs = Infinity] = window?.split('-').map(Number) ?? [];
+    if (clock_ms < fromMs || clock_ms > untilMs) {
+      return Response.json({ error: 'not_ready', message: '', clock_ms }, { status: 503 });
+    }
     if (drafts.some(({ data }) => data === 'malformed')) return failure(400, 'bad_request');
     const results = new Map<Draft, object>();
     for (const topic of new Set(drafts.map((draft) => draft.topic))) {

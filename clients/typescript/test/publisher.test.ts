@@ -175,7 +175,7 @@ test('does not retry after a sleep in which the home may have forgotten the key'
   await pass();
   const laterMs = Date.now() + 600_000;
   t.mock.method(Date, 'now', () => laterMs);
-  await pass(100);
+  await pass(15_000);
   deepEqual([await result, home.calls.length], [['outcome_unknown'], 1]);
 });
 

@@ -15,6 +15,8 @@ export interface Failure {
   readonly error: string;
   readonly message: string;
   readonly head?: number;
+  /** The replica's time, if the request came outside its window. */
+  readonly clock_ms?: number;
 }
 
 /** One result for each event of a request, or one failure for them all. */
@@ -25,9 +27,12 @@ export interface Reply {
 
 /** It is encoded with its key, so that every attempt is the same. */
 export interface Pending extends Encoded {
+  readonly seq: number | undefined;
   readonly deadline: Moment;
   /** An attempt may have been stored, so no later refusal can show that it was not. */
   inDoubt: boolean;
+  /** Until when such an attempt may still be stored, on the steady clock. */
+  landsByMs: number;
   settle(outcome: Receipt | LanternError): void;
 }
 
@@ -51,11 +56,19 @@ export interface Hold {
   readonly waitMs: number;
 }
 
+/** A topic whose events were given up, while an attempt at them may still be on its way. */
+export interface GivenUp {
+  readonly queue: Queue;
+  readonly failure: Failure;
+  readonly untilMs: number;
+}
+
 const BATCH_MAX_EVENTS = 1_000;
 /** A quarter of what a replica takes, and just inside what a stock nginx does. */
 export const BATCH_MAX_BYTES = 1_000_000;
 const OVERLOADED_WAIT_MS = 1_000;
 const BUDGET_WAIT_MS = 250;
+const TIMEOUT: Failure = { error: 'timeout', message: 'its turn did not come in time' };
 /** These may come from too much load, which a retry adds to. */
 const STRAIN_ERRORS = new Set(['overloaded', 'outcome_unknown']);
 /** These say nothing against the event, so it is tried again, on another replica. */
@@ -70,12 +83,14 @@ export const PASSING_ERRORS = new Set([
 
 /**
  * The unacknowledged events of one home, with no I/O or clock. Order rests on one rule: a topic is
- * in at most one request at a time, and that request holds its oldest events.
+ * in at most one request at a time, and that request holds its oldest events. One that went
+ * unanswered is harmless once its events are stored, and is waited out if they are given up.
  */
 export class Backlog {
   readonly #queues = new Map<string, Queue>();
   /** Neither in a request nor waiting to retry one, in the order of their turns. */
   readonly #ready = new Set<Queue>();
+  readonly #givenUp: GivenUp[] = [];
   readonly #budget: RetryBudget;
 
   constructor(budget: RetryBudget) {
@@ -103,10 +118,7 @@ export class Backlog {
     let count = 0;
     let bytes = 0;
     for (const queue of this.#ready) {
-      if (this.#expire(queue, now)) {
-        this.#forget(queue);
-        continue;
-      }
+      if (this.#expire(queue, now, 0)) continue;
       maxEvents = Math.min(maxEvents, queue.maxEvents);
       let taken = 0;
       for (const event of queue.waiting) {
@@ -139,7 +151,6 @@ export class Backlog {
           this.#budget.stored(queue.failures > 0);
         } else if (result) {
           unsettled.push(event);
-          event.inDoubt ||= result.error === 'outcome_unknown';
           if (!failure || PASSING_ERRORS.has(result.error)) failure = result;
         }
       }
@@ -153,8 +164,9 @@ export class Backlog {
       const suspects = whole ? total : unsettled.length;
       queue.failures = 0;
       queue.maxEvents = failure ? Math.ceil(suspects / 2) : BATCH_MAX_EVENTS;
-      if (failure && (suspects === 1 || failure.error === 'unauthorized')) fail(queue, failure);
-      this.#release([queue]);
+      if (failure && (suspects === 1 || failure.error === 'unauthorized')) {
+        this.#giveUp(queue, failure, now);
+      } else this.#release([queue]);
     }
     const failures = Math.max(0, ...held.map((queue) => queue.failures++));
     // A crowd that was refused together must not return together when `Retry-After` has passed.
@@ -173,10 +185,40 @@ export class Backlog {
     return { queues: [], cost: 0, waitMs: 0 };
   }
 
+  /** The topics given up since the last call. Each stays out until it is passed to `fail`. */
+  takeGivenUp(): GivenUp[] {
+    return this.#givenUp.splice(0);
+  }
+
+  /** The events behind a failed one fail too, or they would be stored after a hole. */
+  fail({ queue, failure: { error, message, head } }: GivenUp): void {
+    const text = `${queue.topic}: ${message}`;
+    const refusal = new LanternError(error, text, head);
+    const doubt = `it may or may not be stored; ${text}`;
+    const unknown = new LanternError('outcome_unknown', doubt, undefined, refusal);
+    const aborted = new LanternError('aborted', `an earlier event failed with ${error}; ${text}`);
+    this.#forget(queue);
+    queue.waiting.forEach((event, index) => {
+      // Keys are looked up first, so a used number is another event's, and no attempt can get it.
+      const isTaken = index === 0 && error === 'wrong_seq' && (head ?? 0) >= (event.seq ?? 0);
+      if (event.inDoubt && !isTaken) event.settle(unknown);
+      else event.settle(index === 0 ? refusal : aborted);
+    });
+  }
+
+  /** An event with a `seq` can land only in its own place, so nothing need wait for it. */
+  #giveUp(queue: Queue, failure: Failure, now: Moment): void {
+    const untilMs = queue.waiting.reduce(
+      (latest, { seq, landsByMs }) => (seq === undefined ? Math.max(latest, landsByMs) : latest),
+      now.steadyMs,
+    );
+    this.#ready.delete(queue);
+    if (untilMs > now.steadyMs) this.#givenUp.push({ queue, failure, untilMs });
+    else this.fail({ queue, failure, untilMs });
+  }
+
   #hold(queues: readonly Queue[], cost: number, waitMs: number, now: Moment): Hold {
-    const expired = new Set(queues.filter((queue) => this.#expire(queue, plus(now, waitMs))));
-    this.#release([...expired]);
-    return { queues: queues.filter((queue) => !expired.has(queue)), cost, waitMs };
+    return { queues: queues.filter((queue) => !this.#expire(queue, now, waitMs)), cost, waitMs };
   }
 
   #release(queues: readonly Queue[]): void {
@@ -192,12 +234,9 @@ export class Backlog {
   }
 
   /** No attempt starts after the deadline, when the home might have forgotten the key. */
-  #expire(queue: Queue, at: Moment): boolean {
-    if (!queue.waiting[0] || !isLate(queue.waiting[0], at)) return false;
-    fail(
-      queue,
-      queue.lastFailure ?? { error: 'timeout', message: 'its turn did not come in time' },
-    );
+  #expire(queue: Queue, now: Moment, waitMs: number): boolean {
+    if (!queue.waiting[0] || !isLate(queue.waiting[0], plus(now, waitMs))) return false;
+    this.#giveUp(queue, queue.lastFailure ?? TIMEOUT, now);
     return true;
   }
 }
@@ -205,16 +244,4 @@ export class Backlog {
 /** Keys expire while this machine sleeps. Only a repeat depends on one, and heeds the wall clock. */
 function isLate({ deadline, inDoubt }: Pending, at: Moment): boolean {
   return at.steadyMs >= deadline.steadyMs || (inDoubt && at.wallMs >= deadline.wallMs);
-}
-
-/** The events behind a failed one fail too, or they would be stored after a hole. */
-function fail(queue: Queue, { error, message, head }: Failure): void {
-  const cause = `${queue.topic}: ${message}`;
-  const unknown = new LanternError('outcome_unknown', `it may or may not be stored; ${cause}`);
-  const aborted = new LanternError('aborted', `an earlier event failed with ${error}; ${cause}`);
-  queue.waiting.splice(0).forEach((event, index) => {
-    // Keys are looked up first, so `wrong_seq` also shows that no earlier attempt was stored.
-    if (event.inDoubt && (index > 0 || error !== 'wrong_seq')) event.settle(unknown);
-    else event.settle(index === 0 ? new LanternError(error, cause, head) : aborted);
-  });
 }

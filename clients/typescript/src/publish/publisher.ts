@@ -1,5 +1,5 @@
 import { bind } from '../bind.ts';
-import { now, plus } from '../clock.ts';
+import { now, plus, steadyMs } from '../clock.ts';
 import { LanternError } from '../error.ts';
 import type { Token } from '../tokens.ts';
 import { BATCH_MAX_BYTES, Backlog, type Batch, type Receipt } from './backlog.ts';
@@ -48,8 +48,6 @@ export class Publisher {
   readonly #timeoutMs: number;
   readonly #maxPendingBytes: number;
   readonly #homes = new Map<string, Home>();
-  readonly #keyPrefix = btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(12))));
-  #keys = 0;
   #pendingBytes = 0;
   #flushes: (() => void)[] = [];
 
@@ -100,7 +98,7 @@ export class Publisher {
   #enqueue(topic: string, member: string, { key, seq }: PublishOptions = {}): Promise<Receipt> {
     if (seq !== undefined && !Number.isSafeInteger(seq)) throw new TypeError(`${seq} is not a seq`);
     const homeName = topic.slice(0, topic.indexOf('/') + 1);
-    const name = JSON.stringify(key ?? this.#keyPrefix + (this.#keys++).toString(36));
+    const name = JSON.stringify(key ?? drawKey());
     const number = seq === undefined ? '' : `"seq":${seq},`;
     const text = `{"topic":${JSON.stringify(topic)},"key":${name},${number}${member}},`;
     // The length alone may show that it is too large, which spares encoding it.
@@ -122,8 +120,10 @@ export class Publisher {
       home.backlog.add(topic, {
         content,
         bytes,
+        seq,
         deadline: plus(now(), this.#timeoutMs),
         inDoubt: false,
+        landsByMs: 0,
         settle: (outcome) => {
           if (outcome instanceof LanternError) reject(outcome);
           else resolve(outcome);
@@ -156,6 +156,12 @@ export class Publisher {
         if (batch.length === 0) break;
         void this.#send(home, batch);
       }
+      for (const givenUp of home.backlog.takeGivenUp()) {
+        setTimeout(() => {
+          home.backlog.fail(givenUp);
+          this.#schedule(home);
+        }, givenUp.untilMs - steadyMs());
+      }
       if (home.backlog.empty && home.requests === 0) this.#homes.delete(home.name);
     });
   }
@@ -174,10 +180,21 @@ export class Publisher {
     while (hold.queues.length > 0) {
       await new Promise((resolve) => setTimeout(resolve, hold.waitMs));
       hold = home.backlog.resume(hold, now());
+      if (hold.queues.length > 0) this.#schedule(home);
     }
     if (keepsSlot) home.requests--;
     this.#schedule(home);
   }
+}
+
+/**
+ * A process may be copied with its memory at any moment, so no part of a key is drawn ahead. The
+ * times tell apart copies of a machine whose random source has not yet noticed the copying.
+ */
+function drawKey(): string {
+  const random = btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(9))));
+  const micros = Math.floor(steadyMs() * 1000) % 1000;
+  return random + (Date.now() * 1000 + micros).toString(36);
 }
 
 /** UTF-8 has no form for half of a surrogate pair, and `fetch` would send U+FFFD in its place. */

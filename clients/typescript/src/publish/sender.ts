@@ -4,17 +4,22 @@ import type { LanternError } from '../error.ts';
 import { type Token, Tokens } from '../tokens.ts';
 import { type Failure, PASSING_ERRORS, type Pending, type Reply } from './backlog.ts';
 import { requestBody } from './body.ts';
+import { leavesDoubt } from './doubt.ts';
 import { Route } from './route.ts';
+import { ArrivalWindows, landsWithinMs } from './window.ts';
 
 /** Far more than a cluster has. Misspelt topics could name any number. */
 const MAX_HOMES = 1_000;
 const NEVER_CONNECTED = new Set(['ECONNREFUSED', 'ENOTFOUND', 'EAI_AGAIN']);
+/** A replica refuses with no others. A proxy's 408, say, may come after it passed the request on. */
+const REFUSALS = new Set([400, 401, 403, 404, 405, 413, 429]);
 const PROXY_ERRORS: Record<number, string> = { 413: 'too_large', 429: 'overloaded' };
 
 /** Makes one attempt at a request, and puts whatever happens in the replica's own terms. */
 export class Sender {
   readonly #addresses: Addresses;
   readonly #tokens: Tokens;
+  readonly #windows = new ArrivalWindows();
   readonly #routes = new Map<string, Route>();
 
   constructor(addresses: readonly string[], token: Token | undefined) {
@@ -36,6 +41,10 @@ export class Sender {
     if (standing) return standing;
     const url = route.addresses.current;
     let reply = await this.#post(route, url, events);
+    if ('error' in reply.results && Number.isSafeInteger(reply.results.clock_ms)) {
+      this.#windows.correct(reply.results.clock_ms as number);
+      reply = await this.#post(route, url, events);
+    }
     if (
       'error' in reply.results &&
       reply.results.error === 'unauthorized' &&
@@ -63,10 +72,32 @@ export class Sender {
       return { results: { error: 'no_token', message: (error as LanternError).message } };
     }
     const body = requestBody(events);
+    const timeoutMs = route.timeoutMs(body.length);
+    headers['lantern-window'] = this.#windows.header(timeoutMs);
+    const landsByMs = steadyMs() + landsWithinMs(timeoutMs);
+    const reply = await this.#exchange(route, url, { headers, body }, events.length, timeoutMs);
+    const { results } = reply;
+    events.forEach((event, index) => {
+      const result = 'error' in results ? results : results[index];
+      if (result && 'error' in result && leavesDoubt(result, result === results)) {
+        event.inDoubt = true;
+        event.landsByMs = Math.max(event.landsByMs, landsByMs);
+      }
+    });
+    return reply;
+  }
+
+  async #exchange(
+    route: Route,
+    url: string,
+    { headers, body }: { headers: Record<string, string>; body: Uint8Array<ArrayBuffer> },
+    count: number,
+    timeoutMs: number,
+  ): Promise<Reply> {
     const bytes = body.length;
     const startMs = steadyMs();
     const request = new AbortController();
-    const timer = setTimeout(() => request.abort('it took too long'), route.timeoutMs(bytes));
+    const timer = setTimeout(() => request.abort('it took too long'), timeoutMs);
     try {
       const response = await fetch(url, {
         method: 'POST',
@@ -76,7 +107,7 @@ export class Sender {
       });
       route.answered(bytes, steadyMs() - startMs);
       const retryAfterMs = waitMsOf(response.headers.get('retry-after') ?? '');
-      return { results: read(response.status, await response.text(), events.length), retryAfterMs };
+      return { results: read(response.status, await response.text(), count), retryAfterMs };
     } catch (error) {
       if (request.signal.aborted) route.timedOut(bytes);
       const code = (error as { cause?: { code?: string } }).cause?.code ?? '';
@@ -104,7 +135,8 @@ function read(status: number, text: string, count: number): Reply['results'] {
     const body = JSON.parse(text);
     if (status === 200 || status === 424) {
       if (Array.isArray(body) && body.length === count && body.every(isResult)) return body;
-    } else if (isFailure(body) && (status < 500 || PASSING_ERRORS.has(body.error))) return body;
+    } else if (isFailure(body) && (REFUSALS.has(status) || PASSING_ERRORS.has(body.error)))
+      return body;
   } catch {
     // Not JSON, so not from a replica.
   }

@@ -13,12 +13,18 @@ const PUBLISH_TIMEOUT_MS = 3000;
 export const REFUSAL_SHOWN_MS = 6000;
 
 /** @type {Record<string, string>} */
-const REFUSALS = {
-  outcome_unknown: 'May not be saved',
-  home_unreachable: 'Not saved: no home',
-  unreachable: 'Not saved: no replica',
-  forbidden: 'Not saved: no right to',
+const REASONS = {
+  home_unreachable: ': no home',
+  unreachable: ': no replica',
+  forbidden: ': no right to',
 };
+
+/** @param {unknown} error */
+function refusalOf(error) {
+  if (!(error instanceof LanternError)) return 'Not saved';
+  const outcome = error.code === 'outcome_unknown' ? 'May not be saved' : 'Not saved';
+  return outcome + (REASONS[(error.cause ?? error).code] ?? '');
+}
 
 /** A browser in one region. Its board changes only by a snapshot, and the events after it. */
 export class Viewer {
@@ -77,7 +83,7 @@ export class Viewer {
       await this.#publisher.publish(this.#topic, { card, ...move, sent_ms: Date.now() });
       forget();
     } catch (error) {
-      move.refusal = (error instanceof LanternError && REFUSALS[error.code]) || 'Not saved';
+      move.refusal = refusalOf(error);
       this.#changed();
       setTimeout(forget, REFUSAL_SHOWN_MS);
     }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The unacknowledged events of one home. Order rests on one rule: a topic is in at most one request
- * at a time, and that request holds its oldest events.
+ * at a time, and that request holds its oldest events. One that went unanswered is harmless once
+ * its events are stored, and is waited out if they are given up.
  */
 final class Backlog {
   static final int BATCH_MAX_EVENTS = 1_000;
@@ -29,6 +30,9 @@ final class Backlog {
 
   /** Topics that must wait, and how many events their retry takes from the budget. */
   record Hold(List<Queue> queues, int cost, long waitMillis) {}
+
+  /** A topic whose events were given up, while an attempt at them may still be on its way. */
+  record GivenUp(Queue queue, Failure failure, long untilMillis) {}
 
   static final class Queue {
     private final String topic;
@@ -50,6 +54,7 @@ final class Backlog {
   /** Neither in a request nor waiting to retry one, in the order of their turns. */
   private final ArrayDeque<Queue> ready = new ArrayDeque<>();
 
+  private final List<GivenUp> givenUp = new ArrayList<>();
   private final RetryBudget budget;
   private final RandomGenerator random;
   private final BiConsumer<Pending, Result> settled;
@@ -86,8 +91,8 @@ final class Backlog {
     int roomBytes = maxBytes;
     while (!ready.isEmpty()) {
       var queue = ready.getFirst();
-      if (expire(queue, now)) {
-        release(ready.removeFirst());
+      if (expire(queue, now, 0)) {
+        ready.removeFirst();
         continue;
       }
       maxEvents = Math.min(maxEvents, queue.maxEvents);
@@ -132,7 +137,7 @@ final class Backlog {
         held.add(queue);
         if (worst.mayBeFromLoad()) cost += unsettled.size();
       } else {
-        conclude(queue, worst, reply instanceof Reply.Whole ? batch.events() : unsettled);
+        conclude(queue, worst, reply instanceof Reply.Whole ? batch.events() : unsettled, now);
       }
     }
     return hold(held, cost, waitMillis(held, reply), now);
@@ -153,14 +158,16 @@ final class Backlog {
     else ready.add(queue);
   }
 
-  private void conclude(Queue queue, @Nullable Failure refusal, List<Pending> suspects) {
+  private void conclude(
+      Queue queue, @Nullable Failure refusal, List<Pending> suspects, Moment now) {
     queue.retryingAfter = null;
     queue.failures = 0;
     queue.maxEvents = refusal == null ? BATCH_MAX_EVENTS : Math.ceilDiv(suspects.size(), 2);
     if (refusal != null && (suspects.size() == 1 || refusal.is("unauthorized"))) {
-      fail(queue, refusal);
+      giveUp(queue, refusal, now);
+    } else {
+      release(queue);
     }
-    release(queue);
   }
 
   /** A crowd that was refused together must not return together when Retry-After has passed. */
@@ -185,32 +192,51 @@ final class Backlog {
   private Hold hold(List<Queue> retrying, int cost, long waitMillis, Moment now) {
     var held = new ArrayList<Queue>();
     for (var queue : retrying) {
-      if (expire(queue, now.plus(waitMillis))) release(queue);
-      else held.add(queue);
+      if (!expire(queue, now, waitMillis)) held.add(queue);
     }
     return new Hold(held, cost, waitMillis);
   }
 
   /** No attempt starts after the deadline, when the home might have forgotten the key. */
-  private boolean expire(Queue queue, Moment at) {
-    if (!queue.waiting.getFirst().isLate(at)) return false;
-    var failure = queue.retryingAfter;
-    fail(
-        queue, failure != null ? failure : new Failure("timeout", "its turn did not come in time"));
+  private boolean expire(Queue queue, Moment now, long waitMillis) {
+    if (!queue.waiting.getFirst().isLate(now.plus(waitMillis))) return false;
+    var timeout = new Failure("timeout", "its turn did not come in time");
+    giveUp(queue, queue.retryingAfter != null ? queue.retryingAfter : timeout, now);
     return true;
   }
 
+  /** An event with a seq can land only in its own place, so nothing need wait for it. */
+  private void giveUp(Queue queue, Failure failure, Moment now) {
+    long untilMillis = now.steadyMillis();
+    for (var event : queue.waiting) {
+      if (event.seq == null) untilMillis = Math.max(untilMillis, event.landsByMillis);
+    }
+    var topic = new GivenUp(queue, failure, untilMillis);
+    if (untilMillis > now.steadyMillis()) givenUp.add(topic);
+    else fail(topic);
+  }
+
+  /**
+   * The topics given up since the last call. Each stays out until it is passed to {@link #fail}.
+   */
+  List<GivenUp> takeGivenUp() {
+    var taken = List.copyOf(givenUp);
+    givenUp.clear();
+    return taken;
+  }
+
   /** The events behind a failed one fail too, or they would be stored after a hole. */
-  private void fail(Queue queue, Failure failure) {
+  void fail(GivenUp topic) {
+    var queue = topic.queue();
+    var failure = topic.failure();
     var cause = queue.topic + ": " + failure.message();
     var unknown = new Failure(Failure.OUTCOME_UNKNOWN, "it may or may not be stored; " + cause);
     var aborted =
         new Failure("aborted", "an earlier event failed with " + failure.code() + "; " + cause);
+    queues.remove(queue.topic);
     var first = queue.waiting.removeFirst();
-    // Keys are looked up first, so wrong_seq also shows that no earlier attempt was stored.
-    boolean certain = !first.inDoubt || failure.is("wrong_seq");
+    boolean certain = !first.inDoubt || first.isRuledOutBy(failure);
     settled.accept(first, certain ? new Failure(failure.code(), cause, failure.head()) : unknown);
     queue.waiting.forEach(event -> settled.accept(event, event.inDoubt ? unknown : aborted));
-    queue.waiting.clear();
   }
 }

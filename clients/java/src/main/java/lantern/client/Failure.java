@@ -3,8 +3,13 @@ package lantern.client;
 import java.util.OptionalLong;
 import java.util.Set;
 
-/** Why an attempt was not acknowledged, in the replica's own terms. */
-record Failure(String code, String message, OptionalLong head) implements Result {
+/**
+ * Why an attempt was not acknowledged, in the replica's own terms.
+ *
+ * @param clockMillis the replica's time, if the request came outside its window
+ */
+record Failure(String code, String message, OptionalLong head, OptionalLong clockMillis)
+    implements Result {
   static final String OUTCOME_UNKNOWN = "outcome_unknown";
   private static final Set<String> PASSING =
       Set.of(
@@ -17,6 +22,10 @@ record Failure(String code, String message, OptionalLong head) implements Result
 
   Failure(String code, String message) {
     this(code, message, OptionalLong.empty());
+  }
+
+  Failure(String code, String message, OptionalLong head) {
+    this(code, message, head, OptionalLong.empty());
   }
 
   boolean is(String code) {

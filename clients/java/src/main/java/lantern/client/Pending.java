@@ -1,6 +1,7 @@
 package lantern.client;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An event between {@code publish} and its outcome. */
 final class Pending {
@@ -10,15 +11,25 @@ final class Pending {
   /** The event as it goes on the wire, key included, so that every attempt is the same. */
   final byte[] json;
 
+  final @Nullable Long seq;
   final Moment deadline;
   final CompletableFuture<Receipt> future = new CompletableFuture<>();
 
   /** An attempt may have been stored, so no later refusal can show that it was not. */
   boolean inDoubt;
 
-  Pending(byte[] json, Moment deadline) {
+  /** Until when such an attempt may still be stored, on the steady clock. */
+  long landsByMillis = Long.MIN_VALUE;
+
+  Pending(byte[] json, @Nullable Long seq, Moment deadline) {
     this.json = json;
+    this.seq = seq;
     this.deadline = deadline;
+  }
+
+  /** Keys are looked up first, so a used number is another event's, and no attempt can get it. */
+  boolean isRuledOutBy(Failure failure) {
+    return failure.is("wrong_seq") && seq != null && failure.head().orElse(0) >= seq;
   }
 
   /** Only a repeat depends on the key, so only a repeat heeds the wall clock. */

@@ -3,17 +3,17 @@ package lantern.client;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +33,10 @@ public final class Publisher implements AutoCloseable {
 
   private final Sender sender;
   private final @Nullable HttpClient ownHttp;
+  private final Duration patience;
   private final long timeoutMillis;
   private final long maxPendingBytes;
-  private final String keyPrefix = UUID.randomUUID().toString().substring(9).replace("-", "") + ".";
-  private final AtomicLong keys = new AtomicLong();
+  private final SecureRandom random = new SecureRandom();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   /** A callback that closes the publisher must not wait for its own thread to end. */
@@ -47,7 +47,6 @@ public final class Publisher implements AutoCloseable {
   private final Object lock = new Object();
 
   private final Map<String, Home> homes = new HashMap<>();
-  private final List<Runnable> completions = new ArrayList<>();
   private long pendingBytes;
   private boolean closed;
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -55,7 +54,9 @@ public final class Publisher implements AutoCloseable {
   private Publisher(Builder builder) {
     var http = builder.http != null ? builder.http : Builder.defaultHttp();
     this.ownHttp = builder.http == null ? http : null;
-    this.sender = new Sender(http, builder.replicas, builder.token);
+    var token = builder.token == null ? null : new TokenSource(builder.token, builder.patience);
+    this.patience = builder.patience;
+    this.sender = new Sender(http, builder.replicas, token);
     this.timeoutMillis = builder.timeout.toMillis();
     this.maxPendingBytes = builder.maxPendingBytes;
   }
@@ -100,8 +101,9 @@ public final class Publisher implements AutoCloseable {
 
   private CompletableFuture<Receipt> enqueue(
       String topic, @Nullable String json, @Nullable String key, @Nullable Long seq) {
-    if (key == null) key = keyPrefix + Long.toString(keys.getAndIncrement(), 36);
-    var pending = new Pending(Wire.encode(topic, json, key, seq), Moment.now().plus(timeoutMillis));
+    if (key == null) key = drawKey();
+    var pending =
+        new Pending(Wire.encode(topic, json, key, seq), seq, Moment.now().plus(timeoutMillis));
     if (pending.json.length > Backlog.BATCH_MAX_BYTES) {
       throw refusal("too_large", topic + ": data is over 256 KiB");
     }
@@ -119,7 +121,21 @@ public final class Publisher implements AutoCloseable {
     return pending.future;
   }
 
-  /** Refuses new events, and waits until each earlier one has been acknowledged or has failed. */
+  /**
+   * A process may be copied with its memory at any moment, so no part of a key is drawn ahead. The
+   * time tells apart copies of a machine whose random source has not yet noticed the copying.
+   */
+  private String drawKey() {
+    var bytes = new byte[9];
+    random.nextBytes(bytes);
+    long time = System.currentTimeMillis() * 1_000 + Math.floorMod(System.nanoTime(), 1_000);
+    return Base64.getEncoder().encodeToString(bytes) + Long.toString(time, 36);
+  }
+
+  /**
+   * Refuses new events, and waits until each earlier one has been acknowledged or has failed. Their
+   * callbacks then get up to 10 s.
+   */
   @Override
   public void close() {
     synchronized (lock) {
@@ -127,8 +143,12 @@ public final class Publisher implements AutoCloseable {
       if (homes.isEmpty()) drained.complete(null);
     }
     drained.join();
-    if (inCallback.get()) threads.shutdown();
-    else threads.close();
+    threads.shutdown();
+    try {
+      if (!inCallback.get()) threads.awaitTermination(patience.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     if (ownHttp != null) ownHttp.close();
   }
 
@@ -191,6 +211,15 @@ public final class Publisher implements AutoCloseable {
       return null;
     }
 
+    private Backlog.GivenUp failInTime(Backlog.GivenUp topic) throws InterruptedException {
+      Thread.sleep(Math.max(0, topic.untilMillis() - Moment.now().steadyMillis()));
+      return step(
+          () -> {
+            backlog.fail(topic);
+            return topic;
+          });
+    }
+
     private Backlog.Hold resume(Backlog.Hold hold, boolean keepsSlot) {
       return step(
           () -> {
@@ -200,34 +229,27 @@ public final class Publisher implements AutoCloseable {
           });
     }
 
-    /**
-     * Changes the backlog under the lock. The futures that this settles complete on a thread of
-     * their own, so that a callback which blocks holds up no request.
-     */
+    /** Changes the backlog under the lock. */
     private <T> T step(Supplier<T> change) {
       synchronized (lock) {
         T result = change.get();
-        if (!completions.isEmpty()) {
-          var due = List.copyOf(completions);
-          completions.clear();
-          threads.execute(
-              () -> {
-                inCallback.set(true);
-                due.forEach(Runnable::run);
-              });
-        }
+        for (var topic : backlog.takeGivenUp()) threads.submit(() -> failInTime(topic));
         wake();
         return result;
       }
     }
 
+    /** Each future has a thread of its own, so that a callback which blocks holds up no other. */
     private void settled(Pending event, Result result) {
       pendingBytes -= event.costBytes();
-      completions.add(
-          switch (result) {
-            case Receipt receipt -> () -> event.future.complete(receipt);
-            case Failure failure ->
-                () -> event.future.completeExceptionally(new PublishException(failure));
+      threads.execute(
+          () -> {
+            inCallback.set(true);
+            switch (result) {
+              case Receipt receipt -> event.future.complete(receipt);
+              case Failure failure ->
+                  event.future.completeExceptionally(new PublishException(failure));
+            }
           });
     }
   }
@@ -243,12 +265,18 @@ public final class Publisher implements AutoCloseable {
     private Duration timeout = Duration.ofSeconds(60);
     private long maxPendingBytes = 32 << 20;
 
+    /** With the application's code: a call of the token supplier, or the last callbacks. */
+    Duration patience = Duration.ofSeconds(10);
+
     private Builder(List<String> addresses) {
       if (addresses.isEmpty()) throw new IllegalArgumentException("list at least one replica");
       this.replicas = addresses.stream().map(Builder::publishUri).toList();
     }
 
-    /** Called for every request: have it cache its JWT, and renew it ahead of its expiry. */
+    /**
+     * Called for every request, and given 10 s: have it cache its JWT, and renew it ahead of its
+     * expiry.
+     */
     public Builder token(Supplier<String> token) {
       this.token = token;
       return this;

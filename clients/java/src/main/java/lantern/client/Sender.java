@@ -18,8 +18,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one attempt at a request, and moves to the next replica when one fails. */
@@ -29,10 +27,11 @@ final class Sender {
 
   private final HttpClient http;
   private final List<URI> replicas;
-  private final @Nullable Supplier<String> token;
+  private final @Nullable TokenSource token;
+  private final ArrivalWindows windows = new ArrivalWindows();
   private final Map<String, Route> routes = new HashMap<>();
 
-  Sender(HttpClient http, List<URI> replicas, @Nullable Supplier<String> token) {
+  Sender(HttpClient http, List<URI> replicas, @Nullable TokenSource token) {
     this.http = http;
     this.replicas = replicas;
     this.token = token;
@@ -49,43 +48,68 @@ final class Sender {
     if (standing.isPresent()) return standing.get();
     int index = route.replica();
     var reply = post(route, replicas.get(index), events);
+    if (reply.result(0) instanceof Failure refusal && refusal.clockMillis().isPresent()) {
+      windows.correct(refusal.clockMillis().getAsLong());
+      reply = post(route, replicas.get(index), events);
+    }
     if (reply instanceof Reply.Whole(var refusal, var retryAfter) && refusal.is("overloaded")) {
       retryAfter.ifPresent(millis -> route.pause(refusal, millis, Moment.now().steadyMillis()));
     }
-    if (IntStream.range(0, events.size())
-        .anyMatch(i -> reply.result(i) instanceof Failure failure && failure.passing())) {
-      route.failed(index);
+    for (int i = 0; i < events.size(); i++) {
+      if (reply.result(i) instanceof Failure failure && failure.passing()) {
+        route.failed(index);
+        break;
+      }
     }
     return reply;
   }
 
   private Reply post(Route route, URI replica, List<Pending> events) throws InterruptedException {
-    byte[] body = Wire.request(events);
+    var body = new CountedBody(Wire.request(events));
     var request =
-        HttpRequest.newBuilder(replica)
-            .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        HttpRequest.newBuilder(replica).header("Content-Type", "application/json").POST(body);
     try {
-      authorize(request);
+      if (token != null) token.authorize(request);
     } catch (IOException e) {
       return new Reply.Whole("no_token", String.valueOf(e.getMessage()));
     }
+    long timeoutMillis = route.timeoutMillis(body.bytes());
+    request.header("Lantern-Window", windows.header(timeoutMillis));
+    long landsByMillis =
+        Moment.now().steadyMillis() + ArrivalWindows.landsWithinMillis(timeoutMillis);
+    var reply = exchange(route, request.build(), body, events.size(), timeoutMillis);
+    for (int i = 0; i < events.size(); i++) {
+      if (reply.result(i) instanceof Failure failure
+          && (failure.is(Failure.OUTCOME_UNKNOWN) || body.timesSent() > 1)) {
+        var event = events.get(i);
+        event.inDoubt = true;
+        event.landsByMillis = Math.max(event.landsByMillis, landsByMillis);
+      }
+    }
+    return reply;
+  }
+
+  private Reply exchange(
+      Route route, HttpRequest request, CountedBody body, int count, long timeoutMillis)
+      throws InterruptedException {
     // A request's own timeout ends with the headers, and a replica can stall after those.
     long startMillis = Moment.now().steadyMillis();
-    var exchange = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    var exchange = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
-      var response = exchange.get(route.timeoutMillis(body.length), TimeUnit.MILLISECONDS);
-      route.answered(body.length, Moment.now().steadyMillis() - startMillis);
-      return Wire.reply(
-          response.statusCode(), response.body(), events.size(), retryAfterMillis(response));
+      var response = exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
+      route.answered(body.bytes(), Moment.now().steadyMillis() - startMillis);
+      return Wire.reply(response.statusCode(), response.body(), count, retryAfterMillis(response));
     } catch (ExecutionException | TimeoutException e) {
       exchange.cancel(true);
-      if (e instanceof TimeoutException) route.timedOut(body.length);
+      if (e instanceof TimeoutException) route.timedOut(body.bytes());
       var cause = e instanceof ExecutionException ? e.getCause() : e;
       boolean unsent =
-          cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
+          body.timesSent() == 0
+              && (cause instanceof ConnectException
+                  || cause instanceof HttpConnectTimeoutException);
       return new Reply.Whole(
-          unsent ? "unreachable" : Failure.OUTCOME_UNKNOWN, replica + " did not answer: " + cause);
+          unsent ? "unreachable" : Failure.OUTCOME_UNKNOWN,
+          request.uri() + " did not answer: " + cause);
     }
   }
 
@@ -105,7 +129,7 @@ final class Sender {
   private List<String> homesOf(URI uri, long timeoutMillis)
       throws IOException, InterruptedException {
     var request = HttpRequest.newBuilder(uri);
-    authorize(request);
+    if (token != null) token.authorize(request);
     var exchange = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     try {
       var response = exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
@@ -114,15 +138,6 @@ final class Sender {
       exchange.cancel(true);
       throw new IOException(
           uri + " did not answer: " + (e.getCause() == null ? e : e.getCause()), e);
-    }
-  }
-
-  private void authorize(HttpRequest.Builder request) throws IOException {
-    try {
-      if (token != null) request.header("Authorization", "Bearer " + token.get().strip());
-    } catch (Exception e) {
-      // The exception's text is left out, since that of a bad header would hold the token.
-      throw new IOException("the token supplier failed with " + e.getClass().getName());
     }
   }
 

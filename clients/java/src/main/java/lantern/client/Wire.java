@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON of {@code POST /v1/publish}, both ways. */
@@ -28,6 +29,11 @@ final class Wire {
                   .maxNameLength(Integer.MAX_VALUE)
                   .build())
           .build();
+
+  /**
+   * A replica refuses with no others. A proxy's 408, say, may come after it passed the request on.
+   */
+  private static final Set<Integer> REFUSALS = Set.of(400, 401, 403, 404, 405, 413, 429);
 
   private Wire() {}
 
@@ -67,7 +73,8 @@ final class Wire {
           results.add(result(parser));
         }
         if (results.size() == count) return new Reply.PerEvent(results, retryAfterMillis);
-      } else if (result(parser) instanceof Failure failure && (status < 500 || failure.passing())) {
+      } else if (result(parser) instanceof Failure failure
+          && (REFUSALS.contains(status) || failure.passing())) {
         return new Reply.Whole(failure, retryAfterMillis);
       }
     } catch (IOException e) {
@@ -109,6 +116,7 @@ final class Wire {
     String message = "";
     long seq = 0;
     var head = OptionalLong.empty();
+    var clockMillis = OptionalLong.empty();
     boolean duplicate = false;
     for (var name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
@@ -119,11 +127,12 @@ final class Wire {
         case "message" -> message = parser.getText();
         case "seq" -> seq = parser.getLongValue();
         case "head" -> head = OptionalLong.of(parser.getLongValue());
+        case "clock_ms" -> clockMillis = OptionalLong.of(parser.getLongValue());
         case "duplicate" -> duplicate = parser.getBooleanValue();
         default -> parser.skipChildren();
       }
     }
-    if (!error.isEmpty()) return new Failure(error, message, head);
+    if (!error.isEmpty()) return new Failure(error, message, head, clockMillis);
     if (seq > 0) return new Receipt(topic, seq, cursor, duplicate);
     throw new JsonParseException(parser, "neither a receipt nor an error");
   }

@@ -77,6 +77,33 @@ class BacklogTest {
     assertEquals(List.of(head, next), describe(events));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, outcome_unknown", "1, outcome_unknown", "2, wrong_seq", "3, wrong_seq"})
+  void aWrongSeqEndsTheDoubtOnlyIfTheNumberIsUsed(long head, String code) {
+    var event = new Pending(new byte[10], 2L, at(DEADLINE));
+    backlog.add("a/x", event);
+    backlog.resume(backlog.settle(take(0), new Reply.Whole("outcome_unknown", ""), at(0)), at(0));
+    var refusal = new Failure("wrong_seq", "", OptionalLong.of(head));
+    backlog.settle(take(0), new Reply.PerEvent(List.of(refusal), OptionalLong.empty()), at(0));
+    assertEquals(List.of(code), describe(List.of(event)));
+  }
+
+  @Test
+  void aTopicThatIsGivenUpStaysOutUntilNoAttemptCanLand() {
+    var first = add("a/x", 10);
+    var batch = take(DEADLINE - 1);
+    first.landsByMillis = DEADLINE + 14_000;
+    backlog.settle(batch, new Reply.Whole("outcome_unknown", ""), at(DEADLINE));
+    var second = add("a/x", 10);
+    assertEquals(List.of(), take(0).events());
+    assertEquals(Map.of(), outcomes);
+    var topic = backlog.takeGivenUp().getFirst();
+    assertEquals(first.landsByMillis, topic.untilMillis());
+    backlog.fail(topic);
+    assertEquals(List.of("outcome_unknown", "aborted"), describe(List.of(first, second)));
+    assertTrue(backlog.isEmpty());
+  }
+
   @Test
   void doesNotRetryAfterASleepInWhichTheKeyMayHaveExpired() {
     var event = add("a/x", 10);
@@ -123,7 +150,7 @@ class BacklogTest {
     var waits = List.of(new ArrayList<Long>(), new ArrayList<Long>());
     for (int publisher = 0; publisher < 100; publisher++) {
       var own = new Backlog(new RetryBudget(), random, (event, result) -> {});
-      own.add("a/x", new Pending(new byte[10], at(DEADLINE)));
+      own.add("a/x", new Pending(new byte[10], null, at(DEADLINE)));
       for (int attempt = 0; attempt < 5; attempt++) {
         var hold = own.settle(own.take(at(0), 1_000), reply, at(0));
         if (attempt % 4 == 0) waits.get(attempt / 4).add(hold.waitMillis());
@@ -205,7 +232,7 @@ class BacklogTest {
   }
 
   private Pending add(String topic, int bytes) {
-    var event = new Pending(new byte[bytes], at(DEADLINE));
+    var event = new Pending(new byte[bytes], null, at(DEADLINE));
     topics.put(event, topic);
     backlog.add(topic, event);
     return event;

@@ -12,7 +12,9 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +79,7 @@ class PublisherTest {
         "504|{\"error\":\"outcome_unknown\"}",
         "424|[{\"error\":\"home_unreachable\"}]",
         "502|<html>",
+        "408|{\"error\":\"Request Timeout\"}",
         "200|[]",
         "200|[{}]"
       })
@@ -90,6 +93,47 @@ class PublisherTest {
       assertNotEquals(first.getRequestURI(), second.getRequestURI());
       assertEquals(RECEIPT, receipt.join());
     }
+  }
+
+  @Test
+  void aRefusalProvesNothingIfTheHttpClientSentTheRequestTwice() throws Exception {
+    try (var http = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.ALWAYS).build();
+        var publisher = builder.httpClient(http).build()) {
+      var receipt = publisher.publish(Event.of("a/x", "1").withSeq(1));
+      var first = requests.take();
+      first.getResponseHeaders().add("Location", "/elsewhere");
+      answer(first, 307, "");
+      answer(requests.take(), 401, "{\"error\":\"unauthorized\"}");
+      assertTrue(failure(receipt).mayBeStored());
+    }
+  }
+
+  @Test
+  void setsItsWindowsByTheClockOfAReplicaThatRefusedOne() throws Exception {
+    try (var publisher = builder.build()) {
+      var receipt = publisher.publish("a/x", "1");
+      var first = requests.take();
+      answer(first, 503, "{\"error\":\"not_ready\",\"clock_ms\":5000000}");
+      var second = requests.take();
+      answer(second, 200, STORED);
+      assertEquals(RECEIPT, receipt.join());
+      assertEquals(first.getRequestURI(), second.getRequestURI());
+      var window = second.getRequestHeaders().getFirst("Lantern-Window");
+      assertTrue(window.matches("(49|50)\\d{5}-50\\d{5}"), window);
+    }
+  }
+
+  @Test
+  void keysShareNoPartThatACopyOfTheProcessWouldHaveToo() throws Exception {
+    var starts = new HashSet<String>();
+    try (var publisher = builder.build()) {
+      for (int i = 0; i < 5; i++) {
+        publisher.publish("a/x", "1");
+        var sent = answer(requests.take(), 200, STORED);
+        starts.add(sent.replaceFirst(".*\"key\":\"(.{12}).*", "$1"));
+      }
+    }
+    assertEquals(5, starts.size());
   }
 
   @Test
@@ -157,6 +201,39 @@ class PublisherTest {
     closed.join();
     assertEquals(
         "closed", assertThrows(PublishException.class, () -> publisher.publish("a/x", "1")).code());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void outlivesATokenSupplierThatHangsOrThrowsAnError(boolean hangs) throws Exception {
+    var calls = new AtomicInteger();
+    var never = new CompletableFuture<String>();
+    builder.patience = Duration.ofMillis(500);
+    builder.token(
+        () -> {
+          if (calls.getAndIncrement() > 0) return "jwt";
+          if (hangs) return never.join();
+          throw new NoClassDefFoundError();
+        });
+    try (var publisher = builder.build()) {
+      var receipt = publisher.publish("a/x", "1");
+      answer(requests.take(), 200, STORED);
+      assertEquals(RECEIPT, receipt.join());
+    }
+  }
+
+  @Test
+  void aCallbackThatBlocksHoldsUpNeitherALaterFutureNorClose() throws Exception {
+    builder.patience = Duration.ofMillis(100);
+    try (var publisher = builder.build()) {
+      publisher.publish("a/x", "0");
+      var earlier = requests.take();
+      var unused = publisher.publish("a/x", "1").thenRun(new CompletableFuture<>()::join);
+      var later = publisher.publish("a/x", "2");
+      answer(earlier, 200, STORED);
+      answer(requests.take(), 200, (STORED + STORED).replace("][", ","));
+      assertEquals(RECEIPT, later.join());
+    }
   }
 
   @Test

@@ -50,7 +50,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private sealed interface Reading {
     record Head() implements Reading {}
 
-    record Publish(Exchange exchange, Upload upload) implements Reading {}
+    record Publish(Exchange exchange, Upload upload, ArrivalWindow window) implements Reading {}
 
     /** The end of a request to subscribe, after which the connection changes hands. */
     record Upgrade(HttpRequest request, Subscriber subscriber) implements Reading {}
@@ -259,11 +259,12 @@ final class HttpConnection extends Client implements Publishes.Asker {
     if (!request.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
       throw Refusal.badRequest("Content-Encoding is not supported; send the body uncompressed");
     }
+    var window = ArrivalWindow.of(request);
     long declaredBytes = HttpUtil.getContentLength(request, 0L);
     Upload.checkLength(declaredBytes);
     var upload = new Upload(shard.admission, token.grant(), (int) declaredBytes);
     exchange.whenOver(upload::release);
-    reading = new Reading.Publish(exchange, upload);
+    reading = new Reading.Publish(exchange, upload, window);
     if (replies.size() == 1 && HttpUtil.is100ContinueExpected(request)) {
       wire.put(CONTINUE);
       wire.flush();
@@ -277,7 +278,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
       publish.upload.append(
           part.content(), whole, upload -> shard.publishes.turnsAway(upload, this));
       isStale &= !whole;
-      if (whole) shard.publishes.publish(publish.upload, publish.exchange, this);
+      if (whole) shard.publishes.publish(publish.upload, publish.window, publish.exchange, this);
     } catch (Refusal refusal) {
       shard.publishes.replies.countRefused(refusal);
       refuse(publish.exchange, refusal, !whole);

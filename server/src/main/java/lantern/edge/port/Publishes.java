@@ -96,7 +96,7 @@ final class Publishes {
   }
 
   /** Takes a request whose text is whole. */
-  void publish(Upload upload, Exchange exchange, Asker asker) throws Refusal {
+  void publish(Upload upload, ArrivalWindow window, Exchange exchange, Asker asker) throws Refusal {
     if (!admission.takesPublishes()) throw admission.refuse(Admission.Reason.STOPPING);
     // A body may take any time to come.
     if (wallClock.millis() >= upload.grant().expiresAtEpochMillis()) {
@@ -105,8 +105,13 @@ final class Publishes {
     upload.finish();
     beat.noteRequest();
     var call = new Call(upload, exchange, asker);
+    // Read after the call's own time, so that a pause between the two cannot extend the window.
+    long nowMillis = wallClock.millis();
     if (upload.isTurnedAway()) {
       call.refuse();
+    } else if (!window.contains(nowMillis)) {
+      upload.discard();
+      asker.answer(exchange, ArrivalWindow.missedAt(nowMillis));
     } else if (!door.isOpen() && upload.opening(homes) instanceof Opening opening) {
       long bytes = upload.length() + upload.grant().extraBytes();
       door.knock(opening.party(), bytes, call.askedAtNanos, call);

@@ -1,0 +1,31 @@
+package lantern.client;
+
+/**
+ * Says when each request may arrive, on the replicas' clock. A network or a proxy can hold a
+ * request long after its sender has left, and only the replica can then keep it from being stored.
+ */
+final class ArrivalWindows {
+  /** How far a replica's clock may be behind the one that a window was set by. */
+  private static final long SKEW_MILLIS = 2_000;
+
+  /** A home writes a publish within 3 s of its arrival, or never. The rest is slack. */
+  private static final long WRITE_MILLIS = 4_000;
+
+  private volatile long clockAheadMillis;
+
+  /** The Lantern-Window of a request that leaves now. Its start catches a clock that is fast. */
+  String header(long forMillis) {
+    long nowMillis = Math.max(SKEW_MILLIS, Moment.now().wallMillis() + clockAheadMillis);
+    return (nowMillis - SKEW_MILLIS) + "-" + (nowMillis + forMillis);
+  }
+
+  /** A replica that refuses a window says what time it is. */
+  void correct(long replicaClockMillis) {
+    clockAheadMillis = replicaClockMillis - Moment.now().wallMillis();
+  }
+
+  /** How long after it left a request with such a window may still take a place in its topic. */
+  static long landsWithinMillis(long forMillis) {
+    return forMillis + SKEW_MILLIS + WRITE_MILLIS;
+  }
+}

@@ -1,0 +1,146 @@
+// What a publisher may claim, and do next, when it cannot know the fate of a request.
+
+import { deepEqual, equal, notEqual } from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { mkdtempSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { type TestContext, test } from 'node:test';
+import { fileURLToPath } from 'node:url';
+import { buildSync } from 'esbuild';
+import { type LanternError, Publisher } from '../src/index.ts';
+import { type Call, FakeHome, failure } from './fake-home.ts';
+import { fakeTime, outcomes, range } from './fakes.ts';
+
+function scene(t: TestContext, timeoutMs = 5_000) {
+  const pass = fakeTime(t);
+  const publisher = new Publisher({ addresses: ['http://a', 'http://b'], timeoutMs });
+  return { pass, publisher, home: new FakeHome(t) };
+}
+
+function asInABrowser(t: TestContext) {
+  Object.assign(globalThis, { location: {} });
+  t.after(() => Reflect.deleteProperty(globalThis, 'location'));
+}
+
+const unanswered = ({ signal }: Call) =>
+  new Promise<Response>((_, reject) => signal.addEventListener('abort', reject));
+
+test('two copies of one process draw different keys', (t) => {
+  const cwd = mkdtempSync(join(tmpdir(), 'lantern-copies-'));
+  t.after(() => rmSync(cwd, { recursive: true }));
+  const contents = `
+    import { Publisher } from '../src/index.ts';
+    const publisher = new Publisher({ addresses: ['http://a'] });
+    require('node:v8').startupSnapshot.setDeserializeMainFunction(() => {
+      globalThis.fetch = (_, { body }) => {
+        console.log(JSON.parse(new TextDecoder().decode(body))[0].key);
+        process.exit();
+      };
+      publisher.publish('lisbon/a', 1);
+    });`;
+  const stdin = { contents, resolveDir: fileURLToPath(new URL('.', import.meta.url)) };
+  buildSync({ stdin, bundle: true, platform: 'node', outfile: join(cwd, 'app.cjs') });
+  const node = (...args: string[]) =>
+    execFileSync(process.execPath, ['--snapshot-blob', 'app.blob', ...args], {
+      cwd,
+      encoding: 'utf8',
+      stdio: 'pipe',
+    });
+  node('--build-snapshot', 'app.cjs');
+  notEqual(node(), node());
+});
+
+for (const [head, expected] of [
+  [0, 'outcome_unknown'],
+  [2, 'wrong_seq'],
+] as const) {
+  test(`number 2, unanswered and then refused at head ${head}, ends in ${expected}`, async (t) => {
+    const { publisher, home, pass } = scene(t, 60_000);
+    await Promise.all(range(head).map((i) => publisher.publish('lisbon/a', i)));
+    const calls = home.calls.length;
+    home.answer = (call) => (call === home.calls[calls] ? unanswered(call) : home.store(call));
+    const result = outcomes([publisher.publish('lisbon/a', 'mine', { seq: 2 })]);
+    await pass(9_000);
+    deepEqual(await result, [expected]);
+  });
+}
+
+for (const clockAheadMs of [-3_600_000, -2_000, 0, 7_000, 3_600_000]) {
+  test(`an event that was given up lands before the next or never, with the home's clock ${clockAheadMs} ms ahead`, async (t) => {
+    const { publisher, home, pass } = scene(t);
+    home.clockAheadMs = clockAheadMs;
+    await publisher.publish('lisbon/warm', 0);
+    for (const heldSeconds of range(20)) {
+      const topic = `lisbon/${heldSeconds}`;
+      home.answer = (call) => {
+        if (call.drafts[0]?.data === 2) return home.store(call);
+        setTimeout(() => home.store(call), heldSeconds * 1000 - 1);
+        return unanswered(call);
+      };
+      const next = publisher.publish(topic, 1).catch(() => publisher.publish(topic, 2));
+      await pass(21_000);
+      await next;
+      // The first publish has put right a clock that was an hour off.
+      deepEqual(
+        home.stored(topic),
+        heldSeconds * 1000 + (clockAheadMs % 3_600_000) <= 8_000 ? [1, 2] : [2],
+      );
+    }
+  });
+}
+
+test('a failure waits for the 3 s in which a home may write what it has taken', async (t) => {
+  const { publisher, home, pass } = scene(t);
+  home.clockAheadMs = -2_000;
+  home.answer = unanswered;
+  let isSettled = false;
+  const first = publisher.publish('lisbon/a', 1).finally(() => {
+    isSettled = true;
+  });
+  const result = outcomes([first]);
+  await pass(8_000 + 2_000 + 3_000);
+  const behind = outcomes([publisher.publish('lisbon/a', 2)]);
+  equal(isSettled, false);
+  await pass(1_000);
+  deepEqual([await result, await behind, home.calls.length], [['outcome_unknown'], ['aborted'], 1]);
+});
+
+test('replicas whose clocks are far apart each take a publish', async (t) => {
+  const { publisher, home, pass } = scene(t);
+  for (const i of range(4)) {
+    home.clockAheadMs = (i % 2) * 60_000;
+    equal((await publisher.publish('lisbon/a', i)).seq, i);
+    await pass();
+  }
+  equal(new Set(home.calls.map(({ url }) => url)).size, 1);
+});
+
+for (const [status, code, expected] of [
+  [503, 'home_unreachable', 'outcome_unknown'],
+  [429, 'overloaded', 'outcome_unknown'],
+  [401, 'unauthorized', 'outcome_unknown'],
+  [403, 'forbidden', 'forbidden'],
+  [400, 'bad_topic', 'bad_topic'],
+] as const) {
+  test(`in a browser, which may have sent it twice, ${code} ends in ${expected}`, async (t) => {
+    const { publisher, home, pass } = scene(t);
+    asInABrowser(t);
+    home.answer = () => failure(status, code);
+    const failed = publisher.publish('lisbon/a', 1).catch((error) => error);
+    await pass(20_000);
+    const error: LanternError = await failed;
+    deepEqual([error.code, (error.cause ?? error).code], [expected, code]);
+  });
+}
+
+test("a proxy's timeout is no refusal, even in JSON", async (t) => {
+  const { publisher, home, pass } = scene(t);
+  home.answer = (call) => {
+    const response = home.store(call);
+    return home.calls.length === 1 ? failure(408, 'Request Timeout') : response;
+  };
+  const result = outcomes([publisher.publish('lisbon/a', 1)]);
+  await pass(100);
+  deepEqual(await result, [1]);
+});

@@ -1,0 +1,47 @@
+package lantern.edge.port;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ArrivalWindowTest {
+  private static final String EVENT = "{'topic':'lisbon/board','data':1}";
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  @AutoClose private final Port port = new Port();
+  private final Caller caller = port.connect();
+  private final long nowMillis = System.currentTimeMillis();
+
+  ArrivalWindowTest() throws IOException {}
+
+  @Test
+  void aPublishIsStoredOnlyIfItComesWithinItsWindow() throws IOException {
+    caller.post(EVENT, window(-HOUR_MILLIS, -1)).expect(503, "'clock_ms':");
+    caller.post(EVENT, window(HOUR_MILLIS, 2 * HOUR_MILLIS)).expect(503, "'error':'not_ready'");
+    caller.post(EVENT, window(-HOUR_MILLIS, HOUR_MILLIS)).expect(200, "'seq':1,");
+  }
+
+  @Test
+  void itsLastByteCounts() throws IOException {
+    caller.request(
+        "POST /v1/publish",
+        "Content-Length: " + EVENT.length(),
+        "Expect: 100-continue",
+        window(-HOUR_MILLIS, HOUR_MILLIS));
+    caller.expect(100, "");
+    port.clockJump = Duration.ofHours(2);
+    caller.write(EVENT).expect(503, "'clock_ms':");
+  }
+
+  @Test
+  void aWindowThatCannotBeReadIsRefused() throws IOException {
+    caller.post(EVENT, "Lantern-Window: soon").expect(400, "Lantern-Window must be");
+  }
+
+  private String window(long fromMillis, long throughMillis) {
+    return "Lantern-Window: " + (nowMillis + fromMillis) + "-" + (nowMillis + throughMillis);
+  }
+}
