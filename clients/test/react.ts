@@ -6,7 +6,7 @@ import { launchChromium, serveSite } from './web.ts';
 /** Renders the `App` in this JSX. The routes answer its own requests, with JSON. */
 export async function render(
   t: TestContext,
-  cluster: Cluster,
+  cluster: Pick<Cluster, 'addresses'>,
   jsx: string,
   routes: Record<string, () => unknown>,
 ) {

@@ -1,12 +1,12 @@
 // Everything here starts in an effect and ends in its clean-up, so StrictMode may run it twice.
 
-import { useEffect, useRef, useState } from 'react';
+import { useEffect, useInsertionEffect, useRef, useState } from 'react';
 import type { LanternError } from './error.ts';
 import { followInGroup } from './groups.ts';
 import { Lantern, type LanternOptions } from './lantern.ts';
 import { check, type Snapshot } from './snapshot.ts';
 import type { LanternEvent, Position, Reset, TopicState } from './subscription.ts';
-import { holderOf } from './tokens.ts';
+import { TokenOwners } from './token-owners.ts';
 
 export interface ClientOptions extends LanternOptions {
   /** The id of whoever is signed in, or `null` for nobody. A `token` needs it. */
@@ -42,6 +42,9 @@ const NEEDS_USER =
   "useLantern needs `user` with a token: the signed-in user's id, or null for nobody";
 const LAST_USERS_TOKEN = "`user` has changed, but this token is still the last user's";
 
+/** Kept for the page, since signing out often unmounts the component. */
+const owners = new TokenOwners();
+
 /** A client for one `user`. It is undefined until it is that user's, and while nobody is signed in. */
 export function useLantern(options: ClientOptions): Lantern | undefined {
   const { addresses, token, user } = options;
@@ -49,22 +52,24 @@ export function useLantern(options: ClientOptions): Lantern | undefined {
     throw new TypeError(NEEDS_USER);
   }
   const isSignedOut = 'user' in options && user == null;
+  const text = typeof token === 'string' && token;
   const latest = useLatest(options);
-  const owner = useRef<{ user: unknown; holder: string }>(undefined);
+  // No client may ever ask for this text. This kind of effect runs even in a hidden `Activity`.
+  useInsertionEffect(() => {
+    const mayUse = owners.guardFor(user);
+    if (text) mayUse(text);
+  }, [user, text]);
   const identity = [JSON.stringify(addresses), user, isSignedOut, Boolean(token)];
   const lantern = useOwned<Lantern | undefined>(identity, undefined, (show) => {
     if (isSignedOut) return;
-    // An application's token often changes a moment after its user, and until then is the last one's.
-    const last = owner.current;
+    const mayUse = owners.guardFor(user);
     const ownToken = async () => {
       const source = latest.current.token ?? '';
-      const text = typeof source === 'function' ? await source() : source;
-      const holder = holderOf(text);
-      if (holder === last?.holder && user !== last.user) throw new Error(LAST_USERS_TOKEN);
-      if (owner.current === last && client.state !== 'closed') owner.current = { user, holder };
-      return text;
+      const fresh = typeof source === 'function' ? await source() : source;
+      if (fresh && !mayUse(fresh)) throw new Error(LAST_USERS_TOKEN);
+      return fresh;
     };
-    const client: Lantern = new Lantern({
+    const client = new Lantern({
       ...latest.current,
       token: token ? ownToken : undefined,
       onState: (state) => latest.current.onState?.(state),
@@ -77,7 +82,7 @@ export function useLantern(options: ClientOptions): Lantern | undefined {
   // biome-ignore lint/correctness/useExhaustiveDependencies: only new text needs sending at once.
   useEffect(() => {
     lantern?.renewToken().catch(latest.current.onError ?? console.warn);
-  }, [typeof token === 'string' && token]);
+  }, [text]);
   return lantern;
 }
 

@@ -99,8 +99,14 @@ export class Tokens {
   }
 }
 
-/** Whom the server takes a token for: its `sub`, or the token itself if it has none. */
-export const holderOf = (token: string): string => claimsOf(token).sub ?? token;
+/** Undefined also for text that is no JWT, which is reported when it is used. */
+export function subOf(token: string): string | undefined {
+  try {
+    return claimsOf(token).sub?.toString() || undefined;
+  } catch {
+    return undefined;
+  }
+}
 
 function claimsOf(token: string): { sub?: string; exp: number; iat: number } {
   const payload = token.split('.')[1];
