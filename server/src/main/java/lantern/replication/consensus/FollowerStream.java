@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class FollowerStream {
   static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(120);
   private static final long SILENT_NANOS = MILLISECONDS.toNanos(800);
+
+  /** A follower that takes longer than this over an entry is not one that commits can count on. */
+  private static final long STALLED_NANOS = MILLISECONDS.toNanos(2000);
+
   private static final int APPEND_BYTES = 512 << 10;
 
   /** Past this a slow follower is left behind, and costs the leader nothing. */
@@ -48,6 +52,11 @@ final class FollowerStream {
   private long fitSinceNanos;
   private int others;
 
+  /** The leader's newest entry when the follower last synced the one awaited before it. */
+  private long awaitedThrough;
+
+  private long awaitedSinceNanos;
+
   /** The latest append went through a forwarder. */
   private boolean isForwarded;
 
@@ -59,6 +68,8 @@ final class FollowerStream {
     this.sendAtNanos = nowNanos;
     this.heardAtNanos = nowNanos;
     this.fitSinceNanos = nowNanos;
+    this.awaitedThrough = log.committedThrough();
+    this.awaitedSinceNanos = nowNanos;
     this.pace = new Pace(nowNanos);
   }
 
@@ -73,6 +84,10 @@ final class FollowerStream {
     flowing = ack.inStep();
     this.ack = ack;
     heardAtNanos = nowNanos;
+    if (ack.syncedThrough() >= awaitedThrough) {
+      awaitedThrough = log.last().position();
+      awaitedSinceNanos = nowNanos;
+    }
     pace.note(nextPosition - 1, ack.syncedThrough(), nowNanos);
   }
 
@@ -90,7 +105,18 @@ final class FollowerStream {
     return nowNanos - heardAtNanos < SILENT_NANOS + group.host.health.graceNanos(nowNanos);
   }
 
-  /** It answers, and keeps up. */
+  /** It is heard, and its disk follows the log. A new leader assumes so until it can know. */
+  boolean isSyncing(long nowNanos) {
+    return isHeard(nowNanos)
+        && nowNanos - awaitedSinceNanos < STALLED_NANOS + group.host.health.graceNanos(nowNanos);
+  }
+
+  /** It would store an event that was written now. A hung or full disk still answers. */
+  boolean isStoring(long nowNanos) {
+    return isFit(nowNanos) && isSyncing(nowNanos) && ack.room() != Room.FULL;
+  }
+
+  /** It answers, and takes entries, if only into memory. */
   boolean isFit(long nowNanos) {
     return ack.inStep()
         && link != null

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
@@ -186,12 +187,7 @@ final class Leader implements Role, Appender {
       group.stepDown(nowNanos);
       return;
     }
-    long roomy = configuration.ids().stream().filter(id -> roomOf(id) == Room.PLENTY).count();
-    long notFull = configuration.ids().stream().filter(id -> roomOf(id) != Room.FULL).count();
-    room =
-        notFull < configuration.majority()
-            ? Room.FULL
-            : roomy < configuration.majority() ? Room.SHORT : Room.PLENTY;
+    room = membership.room(nowNanos);
     reviewSpares(nowNanos);
     fanout.review(nowNanos);
     handover.review(nowNanos);
@@ -199,20 +195,12 @@ final class Leader implements Role, Appender {
 
   private void reviewSpares(long nowNanos) {
     var configuration = group.configuration();
-    int working = (int) configuration.ids().stream().filter(id -> isWorking(id, nowNanos)).count();
-    isSpare = working > configuration.majority();
-    group.meet(working - 1);
-    streams.forEach((id, stream) -> stream.setOthers(working - (isWorking(id, nowNanos) ? 1 : 0)));
-  }
-
-  private boolean isWorking(ReplicaId id, long nowNanos) {
-    var stream = streams.get(id);
-    return membership.isPresent(id, nowNanos) && (stream == null || stream.isFit(nowNanos));
-  }
-
-  private Room roomOf(ReplicaId id) {
-    var stream = streams.get(id);
-    return stream != null ? stream.ack().room() : host.room.get();
+    var storing =
+        configuration.ids().stream().filter(id -> membership.isStoring(id, nowNanos)).toList();
+    ToIntFunction<ReplicaId> besides = id -> storing.size() - (storing.contains(id) ? 1 : 0);
+    isSpare = besides.applyAsInt(host.self) >= configuration.majority();
+    group.meet(besides.applyAsInt(host.self));
+    streams.forEach((id, stream) -> stream.setOthers(besides.applyAsInt(id)));
   }
 
   @Override

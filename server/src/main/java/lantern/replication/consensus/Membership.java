@@ -1,9 +1,14 @@
 package lantern.replication.consensus;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Room;
 import lantern.replication.consensus.Configuration.Voter;
+import lantern.replication.health.Stall;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +53,38 @@ final class Membership {
     return group.configuration().counts(id, incarnation(id, nowNanos));
   }
 
+  /** It is confirmed, and would help to commit an event that was written now. */
+  boolean isStoring(ReplicaId id, long nowNanos) {
+    var stream = streams.get(id);
+    return isPresent(id, nowNanos)
+        && (stream != null
+            ? stream.isStoring(nowNanos)
+            : host.room.get() != Room.FULL && host.health.unreadiness() != Stall.HUNG_DISK);
+  }
+
+  /**
+   * The room of the best majority that could commit now, or of all that are left if they are fewer.
+   * Room on a disk that is dead or hung is of no use, but a full one may be why commits have ended.
+   */
+  Room room(long nowNanos) {
+    var configuration = group.configuration();
+    var rooms = new ArrayList<Room>();
+    for (var id : configuration.ids()) {
+      var stream = streams.get(id);
+      if (stream == null) {
+        rooms.add(host.room.get());
+      } else if (stream.isSyncing(nowNanos)
+          || (stream.isHeard(nowNanos) && stream.ack().room() == Room.FULL)) {
+        rooms.add(stream.ack().room());
+      }
+    }
+    return rooms.stream()
+        .sorted()
+        .limit(configuration.majority())
+        .max(Comparator.naturalOrder())
+        .orElse(Room.PLENTY);
+  }
+
   /** It answers, and will be confirmed as soon as it has caught up. */
   boolean isCatchingUp(ReplicaId id, long nowNanos) {
     var voter = group.configuration().voter(id).orElse(Voter.VACANT);
@@ -58,12 +95,15 @@ final class Membership {
   Optional<String> add(ReplicaId id, long nowNanos) {
     if (group.configuration().has(id)) return Optional.empty();
     var stream = streams.get(id);
-    if (stream == null || !stream.isFit(nowNanos)) {
+    if (stream == null || !stream.isStoring(nowNanos)) {
       return Optional.of(
-          id + " is not running, or has not caught up; start it and wait until it is ready");
+          id
+              + " is not running, has not caught up, or has a full disk; start it and wait until it"
+              + " is ready");
     }
     var voter = new Voter(stream.ack().incarnation().id(), host.drawName(), true);
-    return want(group.configuration().with(id, voter), nowNanos);
+    // One more that stores makes nothing worse, so a region that is full may still grow.
+    return want(group.configuration().with(id, voter), it -> isPresent(it, nowNanos), nowNanos);
   }
 
   /** Gives the reason if the change is unsafe. A leader hands over before it is removed. */
@@ -71,21 +111,23 @@ final class Membership {
     var configuration = group.configuration();
     if (!configuration.has(id)) return Optional.empty();
     if (configuration.voters().size() == 1) return Optional.of(id + " is the region's only voter");
-    var refusal = want(configuration.without(id), nowNanos);
+    var refusal = want(configuration.without(id), it -> isStoring(it, nowNanos), nowNanos);
     if (id.equals(host.self)) wanted = null;
     return refusal;
   }
 
-  private Optional<String> want(Configuration next, long nowNanos) {
+  private Optional<String> want(Configuration next, Predicate<ReplicaId> counts, long nowNanos) {
     var absent =
         next.ids().stream()
-            .filter(id -> group.configuration().has(id) && !isPresent(id, nowNanos))
+            .filter(id -> group.configuration().has(id) && !counts.test(id))
             .toList();
     if (next.voters().size() - absent.size() < next.majority()) {
       // A new leader has yet to hear from its followers, and the operator's command asks again.
       if (absent.stream().anyMatch(id -> isAwaited(id, nowNanos))) return Optional.empty();
       return Optional.of(
-          "that would leave no majority, with " + absent + " away; bring them back first");
+          "that would leave no majority, with "
+              + absent
+              + " away or unable to store; bring them back first");
     }
     wanted = new Wanted(group.configuration(), next);
     return Optional.empty();
