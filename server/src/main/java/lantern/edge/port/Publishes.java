@@ -113,7 +113,7 @@ final class Publishes {
       upload.discard();
       asker.answer(exchange, ArrivalWindow.missedAt(nowMillis));
     } else if (!door.isOpen() && upload.opening(homes) instanceof Opening opening) {
-      long bytes = upload.length() + upload.grant().extraBytes();
+      long bytes = (long) upload.length() + upload.grant().extraBytes();
       door.knock(opening.party(), bytes, call.askedAtNanos, call);
     } else {
       door.publish(call.parse(), call.askedAtNanos, call::answer);
