@@ -234,10 +234,14 @@ class BadDiskTest {
     assertEquals(Outcome.Refused.HOME_UNREACHABLE, world.publish(home.getFirst(), topic));
 
     assertTrue(
-        home.getFirst().process.change(new Change.Vouch(List.of(home.get(1).id))).isPresent());
+        home.getFirst()
+            .process
+            .change(new Change.Vouch(List.of(home.get(1).id), false))
+            .isPresent());
     for (var survivor : survivors) {
       assertEquals(
-          Optional.empty(), survivor.process.change(new Change.Vouch(List.of(home.getLast().id))));
+          Optional.empty(),
+          survivor.process.change(new Change.Vouch(List.of(home.getLast().id), false)));
     }
     world.runFor(ofSeconds(1));
     assertEquals(before + 1, stored(home.getFirst()));

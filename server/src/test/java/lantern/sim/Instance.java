@@ -9,6 +9,7 @@ import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
@@ -29,6 +30,7 @@ import lantern.storage.index.Indexes;
 /** One run of the production cores on a machine, driven as the server drives them. */
 final class Instance extends Program {
   final Machine machine;
+  final Topology topology;
   final Replica replica;
   final DatagramSocket socket;
   final Disk disk;
@@ -50,31 +52,31 @@ final class Instance extends Program {
   Instance(Machine machine) throws IOException {
     super(machine);
     this.machine = machine;
+    this.topology = machine.file();
     this.socket = new DatagramSocket(world, this);
     world.acting = machine;
     var workers = new SteppedWorkers(this);
     machine.disk.volume.device = workers;
     machine.logs.clear();
     try {
-      this.disk = machine.disk.open(workers, machine.id, world.topology, this::noteDisk);
+      this.disk = machine.disk.open(workers, machine.id, topology, this::noteDisk);
       var retention = world.settings.retention().retention();
       this.indexes =
-          Indexes.open(
-              disk, machine.region, world.topology, retention, world.indexLimits, this::wake);
+          Indexes.open(disk, machine.region, topology, retention, world.indexLimits, this::wake);
     } catch (IOException refusal) {
       ended = true;
       machine.disk.volume.closeFiles();
       throw refusal;
     }
     this.topics = indexes.topics();
-    for (var id : world.topology.lanes()) {
+    for (var id : topology.lanes()) {
       machine.logs.put(id, new WatchedLog(machine, id, disk.log(id)));
       lanes.add(new Lane(id, machine.logs.get(id), indexes.of(id)));
     }
     this.replica =
         new Replica(
             machine.id,
-            world.topology,
+            topology,
             disk.column(),
             world.settings.retention(),
             lanes,
@@ -167,7 +169,7 @@ final class Instance extends Program {
     if (gateways == null) {
       var source =
           new GatewayService.Source(
-              world.topology,
+              topology,
               indexes::applied,
               () -> indexes.packedReader(2000),
               new WatchLimit(3000),

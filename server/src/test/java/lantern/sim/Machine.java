@@ -9,7 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.log.Room;
 import lantern.storage.disk.SimulatedDisk;
 
@@ -28,6 +30,9 @@ final class Machine extends Host {
 
   /** Null while down. */
   Instance process;
+
+  /** The config file for its next start, if that is not the world's. */
+  Topology ownFile;
 
   long syncNanos = USUAL_SYNC_NANOS;
 
@@ -67,6 +72,19 @@ final class Machine extends Host {
   @Override
   Program running() {
     return process;
+  }
+
+  Topology file() {
+    return ownFile == null ? world.topology : ownFile;
+  }
+
+  /** From its next start, its config file lists only these replicas in its own region. */
+  Machine listing(List<Machine> replicas) {
+    var regions = new LinkedHashMap<Region, List<ReplicaId>>();
+    world.topology.regions().forEach(it -> regions.put(it, world.topology.replicas(it)));
+    regions.put(region, replicas.stream().map(it -> it.id).toList());
+    ownFile = new Topology(regions, world.topology.lanesPerHome(), world.topology.layout());
+    return this;
   }
 
   boolean isUp() {

@@ -143,7 +143,7 @@ class RestoreTest {
     home.get(1).wipe().start();
     world.runFor(ofSeconds(5));
     assertTrue(home.get(1).process.report().notReady().contains("lisbon-3"));
-    var vouch = new Change.Vouch(List.of(home.getLast().id));
+    var vouch = new Change.Vouch(List.of(home.getLast().id), true);
     home.subList(0, 2).forEach(it -> assertEquals(Optional.empty(), it.process.change(vouch)));
     world.runFor(ofSeconds(1));
     assertNotEquals(before.epoch(), store().epoch());

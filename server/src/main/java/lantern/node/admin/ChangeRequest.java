@@ -8,14 +8,18 @@ import lantern.base.config.Notation;
 import lantern.node.replica.Controls.Change;
 import org.jspecify.annotations.Nullable;
 
-/** The body of {@code POST /v1/members}, which sets exactly one field. */
-record ChangeRequest(@Nullable String add, @Nullable String remove, @Nullable List<String> gone) {
+/** The body of {@code POST /v1/members}, which sets exactly one of the first three fields. */
+record ChangeRequest(
+    @Nullable String add,
+    @Nullable String remove,
+    @Nullable List<String> gone,
+    boolean acceptLoss) {
   static ChangeRequest of(Change change) {
     return switch (change) {
-      case Change.Add(var id) -> new ChangeRequest(id.name(), null, null);
-      case Change.Remove(var id) -> new ChangeRequest(null, id.name(), null);
-      case Change.Vouch(var gone) ->
-          new ChangeRequest(null, null, gone.stream().map(ReplicaId::name).toList());
+      case Change.Add(var id) -> new ChangeRequest(id.name(), null, null, false);
+      case Change.Remove(var id) -> new ChangeRequest(null, id.name(), null, false);
+      case Change.Vouch(var gone, var acceptsLoss) ->
+          new ChangeRequest(null, null, gone.stream().map(ReplicaId::name).toList(), acceptsLoss);
     };
   }
 
@@ -26,7 +30,10 @@ record ChangeRequest(@Nullable String add, @Nullable String remove, @Nullable Li
                 Optional.ofNullable(add).map(name -> new Change.Add(id(name))),
                 Optional.ofNullable(remove).map(name -> new Change.Remove(id(name))),
                 Optional.ofNullable(gone)
-                    .map(names -> new Change.Vouch(names.stream().map(ChangeRequest::id).toList())))
+                    .map(
+                        names ->
+                            new Change.Vouch(
+                                names.stream().map(ChangeRequest::id).toList(), acceptLoss)))
             .<Change>flatMap(Optional::stream)
             .toList();
     if (asked.size() != 1) throw new IllegalArgumentException("set one of add, remove and gone");

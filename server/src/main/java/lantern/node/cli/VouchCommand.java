@@ -35,6 +35,13 @@ final class VouchCommand implements Callable<Integer> {
       description = "The replicas to go on without, all of one region.")
   private List<ReplicaId> gone = new ArrayList<>();
 
+  @Option(
+      names = "--accept-loss",
+      description =
+          "Go on even if most disks are gone, empty or copies. Events that only the named"
+              + " machines hold are then lost for good, and every viewer reloads.")
+  private boolean acceptsLoss;
+
   @Override
   public Integer call() throws InterruptedException {
     Config config = options.config();
@@ -48,6 +55,7 @@ final class VouchCommand implements Callable<Integer> {
         }
       }
     }
-    return options.carryOut(config, region, new Change.Vouch(gone), region + " can publish.");
+    return options.carryOut(
+        config, region, new Change.Vouch(gone, acceptsLoss), region + " can publish.");
   }
 }

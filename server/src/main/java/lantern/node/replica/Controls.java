@@ -25,7 +25,11 @@ public interface Controls {
 
     record Remove(ReplicaId id) implements Change {}
 
-    /** These machines are gone for good, and the others' disks hold all that was acknowledged. */
-    record Vouch(List<ReplicaId> gone) implements Change {}
+    /**
+     * These machines are gone for good, and the others' disks hold all that was acknowledged.
+     *
+     * @param acceptsLoss go on even where the others are known to be too few to hold it all
+     */
+    record Vouch(List<ReplicaId> gone, boolean acceptsLoss) implements Change {}
   }
 }

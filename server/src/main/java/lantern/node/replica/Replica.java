@@ -170,7 +170,7 @@ public final class Replica {
     return switch (phase) {
       case Phase.Starting _ -> notCaughtUp(nowNanos).or(() -> Optional.of("starting"));
       case Phase.Draining _ -> Optional.of("stopping");
-      case Phase.Serving _ -> trouble(nowNanos);
+      case Phase.Serving _ -> consensus.historyInDoubt(nowNanos).or(() -> trouble(nowNanos));
     };
   }
 
@@ -257,7 +257,8 @@ public final class Replica {
           keepers
               .objectToRemoving(id, consensus.voters())
               .or(() -> consensus.removeVoter(id, nowNanos));
-      case Controls.Change.Vouch(var gone) -> consensus.vouch(gone, nowNanos);
+      case Controls.Change.Vouch(var gone, var acceptsLoss) ->
+          consensus.vouch(gone, acceptsLoss, nowNanos);
     };
   }
 

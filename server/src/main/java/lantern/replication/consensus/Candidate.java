@@ -81,8 +81,7 @@ final class Candidate implements Role {
   /** Even a non-voter stands, since it may hold the newest log. It then hands over. */
   static boolean mayStand(Group group) {
     var configuration = group.configuration();
-    return configuration.ids().stream().filter(group.host::reaches).count()
-        >= configuration.majority();
+    return !group.rivals.isStray() && configuration.holdsForMajority(group.host::reaches);
   }
 
   @Override
@@ -144,6 +143,8 @@ final class Candidate implements Role {
       if (hopeless || awaited.isEmpty()) group.stepDown(nowNanos);
     } else if (!majority && !areMostSuspect() && !group.host.witnesses.ask(nowNanos)) {
       group.stepDown(nowNanos);
+    } else if (!majority && mayLoseWhatIsGone()) {
+      group.stepDown(nowNanos);
     } else if (stage instanceof Stage.PreVote) {
       // Lost disks take their terms with them. Were those used again, a disk that came back from
       // the lost history could look newer than all that has been committed since.
@@ -155,8 +156,21 @@ final class Candidate implements Role {
     } else {
       if (stage instanceof Stage.Vote) group.countElection();
       if (majority) Leader.start(group, nowNanos);
-      else Leader.recover(group, recovered(configuration), recoveredEpoch(), nowNanos);
+      else recover(nowNanos);
     }
+  }
+
+  private void recover(long nowNanos) {
+    var epoch = recoveredEpoch();
+    var configuration = recovered(group.configuration()).branching(last, group.term(), epoch);
+    Leader.recover(group, configuration, epoch, nowNanos);
+  }
+
+  /** A replica that is vouched gone may hold the only sound copy of an acknowledged entry. */
+  private boolean mayLoseWhatIsGone() {
+    return !group.host.acceptsLoss
+        && !granted.keySet().containsAll(group.host.gone)
+        && areMostSuspect();
   }
 
   /** Numbers may be given twice from here on, unless this log is sure to hold every one. */
@@ -185,7 +199,7 @@ final class Candidate implements Role {
     var configuration = group.configuration();
     long suspects =
         configuration.ids().stream()
-            .map(granted::get)
+            .map(id -> group.rivals.has(id) ? null : granted.get(id))
             .filter(it -> it == null || it.isSuspect())
             .count();
     return suspects >= configuration.majority();

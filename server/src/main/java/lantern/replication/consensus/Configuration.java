@@ -10,6 +10,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.base.topic.Epoch;
 
 /**
  * A lane's voters. The newest configuration in a replica's log is in force there.
@@ -22,8 +23,9 @@ import lantern.base.peer.WireWriter;
  *
  * @param absences the regions that are cut off. They are kept here because every replica can read
  *     the newest configuration back, however old it is.
+ * @param lineage kept here for the same reason
  */
-record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences) {
+record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences, Lineage lineage) {
   /**
    * @param trusted the incarnation may take the join token before the configuration commits,
    *     because no earlier incarnation needs ruling out: every replica took part in the election,
@@ -37,19 +39,22 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences)
   static Configuration seed(Collection<ReplicaId> ids) {
     var voters = new TreeMap<ReplicaId, Voter>();
     ids.forEach(id -> voters.put(id, Voter.VACANT));
-    return new Configuration(voters, List.of());
+    return new Configuration(voters, List.of(), Lineage.NONE);
   }
 
-  /** The voters run to the end, or to an empty name that the absences follow. */
+  /** The voters run to the end, or to an empty name that the absences and the lineage follow. */
   static Configuration decode(Entry entry) {
     var in = new WireReader(entry.body());
     var voters = new TreeMap<ReplicaId, Voter>();
     while (in.hasMore()) {
       String name = in.text();
-      if (name.isEmpty()) return new Configuration(voters, in.packed(() -> Absence.read(in)));
+      if (name.isEmpty()) {
+        var absences = in.packed(() -> Absence.read(in));
+        return new Configuration(voters, absences, in.hasMore() ? Lineage.read(in) : Lineage.NONE);
+      }
       voters.put(new ReplicaId(name), new Voter(in.int64(), in.int64(), in.flag()));
     }
-    return new Configuration(voters, List.of());
+    return new Configuration(voters, List.of(), Lineage.NONE);
   }
 
   byte[] encode() {
@@ -60,7 +65,7 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences)
                 .int64(voter.incarnation)
                 .int64(voter.joinToken)
                 .flag(voter.trusted));
-    if (!absences.isEmpty()) out.text("").packed(absences, absence -> absence.write(out));
+    lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
     return out.toBytes();
   }
 
@@ -96,16 +101,21 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences)
   Configuration with(ReplicaId id, Voter voter) {
     var changed = new TreeMap<>(voters);
     changed.put(id, voter);
-    return new Configuration(changed, absences);
+    return new Configuration(changed, absences, lineage);
   }
 
   Configuration without(ReplicaId id) {
     var changed = new TreeMap<>(voters);
     changed.remove(id);
-    return new Configuration(changed, absences);
+    return new Configuration(changed, absences, lineage);
   }
 
   Configuration with(List<Absence> absences) {
-    return new Configuration(voters, absences);
+    return new Configuration(voters, absences, lineage);
+  }
+
+  /** For the first entry of a recovery or of a new epoch, which follows {@code last}. */
+  Configuration branching(Entry last, long term, Epoch epoch) {
+    return new Configuration(voters, absences, lineage.branching(last, term, epoch));
   }
 }

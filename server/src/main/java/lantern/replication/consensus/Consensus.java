@@ -13,6 +13,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.log.RegionRoom;
@@ -97,6 +98,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         host.witnesses.ask(nowNanos);
       }
       for (var group : groups) {
+        group.rivals.tick(nowNanos);
         long applied = group.lane.index().appliedThrough();
         host.retention.heard(home, group.lane.id().number(), applied, homeRoom, nowNanos);
       }
@@ -135,6 +137,16 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   @Override
+  public boolean isRival(LaneId lane, ReplicaId neighbour) {
+    return groups.get(lane.number()).rivals.has(neighbour);
+  }
+
+  @Override
+  public boolean mayInstall(LaneId lane, ReplicaId from, Entry first, Entry configuration) {
+    return groups.get(lane.number()).rivals.mayInstall(from, first, configuration);
+  }
+
+  @Override
   public void dispute(LaneId lane, LogId theirs, long nowNanos) {
     var group = groups.get(lane.number());
     group.asLeader().ifPresent(leader -> leader.dispute(theirs));
@@ -169,6 +181,16 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
           group.incarnation().isSuspect() && group.configuration().has(host.self);
       if (!led && (!waitedEnough || group.log.committedThrough() == 0 || mayBeRolledBack)) {
         return Optional.of(trouble(group, hearsay, nowNanos));
+      }
+    }
+    return historyInDoubt(nowNanos);
+  }
+
+  /** Why clients should go to a neighbour, if this replica may hold the wrong history. */
+  public Optional<String> historyInDoubt(long nowNanos) {
+    for (var group : groups) {
+      if (group.rivals.isInDoubt() && group.role().leader(nowNanos) == null) {
+        return group.rivals.trouble();
       }
     }
     return Optional.empty();
@@ -218,7 +240,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   /** Lets a recovery go ahead without these replicas. Gives the reason if that is refused. */
-  public Optional<String> vouch(List<ReplicaId> gone, long nowNanos) {
+  public Optional<String> vouch(List<ReplicaId> gone, boolean acceptsLoss, long nowNanos) {
     for (var id : gone) {
       if (host.reaches(id)) return Optional.of(id + " is running, so it is not gone");
     }
@@ -229,8 +251,17 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         return Optional.of(
             "the rest are not a majority; start the lost replicas on empty folders instead");
       }
+      boolean mayLose =
+          group.role().leader(nowNanos) == null
+              && configuration.holdsForMajority(id -> gone.contains(id) || group.isSuspect(id));
+      if (mayLose && !acceptsLoss) {
+        return Optional.of(
+            "with %s gone, most disks are gone, empty or copies, so acknowledged events may be on no other. Start %<s, or add --accept-loss to give those events up for good"
+                .formatted(gone));
+      }
     }
     host.gone = List.copyOf(gone);
+    host.acceptsLoss = acceptsLoss;
     vouchedUntilNanos = nowNanos + ORDER_NANOS;
     return Optional.empty();
   }
@@ -257,6 +288,10 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   private String trouble(Group group, Hearsay hearsay, long nowNanos) {
+    return group.rivals.trouble().orElseGet(() -> whoIsMissing(group, hearsay, nowNanos));
+  }
+
+  private String whoIsMissing(Group group, Hearsay hearsay, long nowNanos) {
     var leader = hearsay.leaderOutOfReach(group.lane.id(), nowNanos);
     if (leader.isPresent() && !host.reaches(leader.get())) {
       return "cannot reach %s, which leads and has a majority; check the firewall between their peer ports"

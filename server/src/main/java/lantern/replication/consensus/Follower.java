@@ -11,7 +11,6 @@ import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.replication.consensus.Message.Ack;
 import lantern.replication.consensus.Message.Append;
-import lantern.replication.consensus.Message.Dispute;
 import lantern.replication.consensus.Message.RequestVote;
 import lantern.replication.consensus.Message.RequestVoteReply;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +93,7 @@ final class Follower implements Role {
     others = append.others();
     group.meet(others);
     if (hasOtherHistory(append)) {
-      startOver(link, nowNanos);
+      group.leaveRivalLeader(nowNanos);
       return;
     }
     inStep = log.canAppend() && copy(append);
@@ -106,8 +105,9 @@ final class Follower implements Role {
   }
 
   /** Takes the leader's word on a committed entry that its appends do not name. */
-  void compare(Link link, LogId committed, long nowNanos) {
-    if (hasCommittedOther(committed.position(), committed.chain())) startOver(link, nowNanos);
+  void compare(LogId committed, long nowNanos) {
+    if (hasCommittedOther(committed.position(), committed.chain()))
+      group.leaveRivalLeader(nowNanos);
   }
 
   private boolean hasCommittedOther(long position, long chain) {
@@ -117,11 +117,6 @@ final class Follower implements Role {
         && position < ours.position()
         && log.read(position, 1) instanceof LaneLog.Read.Entries(var held)
         && held.getFirst().chain() != chain;
-  }
-
-  private void startOver(Link leader, long nowNanos) {
-    group.send(leader.peer(), new Dispute(group.lane.committed().logId()), nowNanos);
-    group.lane.yieldToOtherHistory();
   }
 
   /** Returns whether the entries fit our log. */
@@ -151,7 +146,7 @@ final class Follower implements Role {
         && log.recent(position).filter(entry -> entry.chain() == chain).isPresent();
   }
 
-  /** Two committed histories differ only after most disks were lost, or wrongly vouched for. */
+  /** Two committed histories differ only after most disks were lost, or one ran apart. */
   private boolean hasOtherHistory(Append append) {
     Entry ours = group.lane.committed();
     // A shorter leader that needs this replica for its majority never gets as far as committing.

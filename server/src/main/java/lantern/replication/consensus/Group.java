@@ -18,6 +18,7 @@ import lantern.replication.consensus.Message.Committed;
 import lantern.replication.consensus.Message.Dispute;
 import lantern.replication.consensus.Message.Forward;
 import lantern.replication.consensus.Message.Forwarded;
+import lantern.replication.consensus.Message.History;
 import lantern.replication.consensus.Message.RequestVote;
 import lantern.replication.consensus.Message.RequestVoteReply;
 import lantern.replication.consensus.Message.TimeoutNow;
@@ -29,6 +30,7 @@ final class Group {
   final Host host;
   final Lane lane;
   final LaneLog log;
+  final Rivals rivals;
 
   private final Encoder<Message> encoder;
   private Role role;
@@ -50,6 +52,7 @@ final class Group {
     this.log = lane.log();
     this.encoder = new Encoder<>(message -> message.encode(lane.id().number()));
     this.configuration = seed();
+    this.rivals = new Rivals(this, nowNanos);
     this.grewAtNanos = nowNanos;
     this.role = new Follower(this, nowNanos);
     refresh(nowNanos);
@@ -58,12 +61,15 @@ final class Group {
   void receive(Link link, Message message, long nowNanos) {
     refresh(nowNanos);
     switch (message) {
+      case History history -> rivals.hear(link, history);
+      case Append append when isFromRival(link.peer(), append) ->
+          meetRivalLeader(link.peer(), append, nowNanos);
       case Append append when append.term() < term() -> send(link.peer(), refusal(), nowNanos);
       case Append append ->
           follow(append.term(), nowNanos)
               .receive(link, append.translated(link::toLocalNanos), nowNanos);
       case Forward forward -> {
-        passOn(link, forward, nowNanos);
+        if (!isFromRival(link.peer(), forward.append())) passOn(link, forward, nowNanos);
         receive(link, forward.append(), nowNanos);
       }
       case Forwarded forwarded -> take(link, forwarded, nowNanos);
@@ -78,17 +84,45 @@ final class Group {
         if (role instanceof Candidate candidate) candidate.receive(link.peer(), reply, nowNanos);
       }
       case TimeoutNow timeoutNow -> {
-        if (timeoutNow.term() == term() && role instanceof Follower)
+        if (timeoutNow.term() == term() && role instanceof Follower && !rivals.has(link.peer()))
           role = Candidate.transferTarget(this, nowNanos);
       }
       case Committed committed -> {
         if (committed.term() == term() && role instanceof Follower follower)
-          follower.compare(link, committed.logId(), nowNanos);
+          follower.compare(committed.logId(), nowNanos);
       }
       case Dispute dispute -> {
         if (role instanceof Leader leader) leader.dispute(dispute.theirs());
       }
     }
+  }
+
+  private boolean isFromRival(ReplicaId sender, Append append) {
+    return rivals.has(sender) || rivals.isRivalTerm(append.term());
+  }
+
+  /** The only place where a voter drops committed entries for another history. */
+  private void meetRivalLeader(ReplicaId leader, Append append, long nowNanos) {
+    boolean wasDeposed = append.term() < term() && append.asOfNanos().isEmpty();
+    if (wasDeposed) {
+      send(leader, refusal(), nowNanos);
+    } else if (rivals.givesWayTo(leader, true)) {
+      send(leader, new Dispute(lane.committed().logId()), nowNanos);
+      lane.yieldToOtherHistory();
+      refresh(nowNanos);
+    }
+  }
+
+  /** The leader that it follows has shown that it lacks an entry which has committed here. */
+  void leaveRivalLeader(long nowNanos) {
+    rivals.noteRivalTerm(term());
+    role = new Follower(this, nowNanos);
+  }
+
+  /** Whether a candidate's log may take the place of this one. */
+  boolean accepts(ReplicaId candidate, RequestVote request) {
+    boolean isAsNew = request.isAsNewAs(log.last());
+    return rivals.hasNow(candidate) ? rivals.givesWayTo(candidate, isAsNew) : isAsNew;
   }
 
   /** What is dropped here is sent again by the leader, which misses its acknowledgement. */
@@ -111,6 +145,7 @@ final class Group {
     var append = forwarded.append();
     var leader = host.mesh.link(forwarded.leader());
     if (leader == null || append.term() < term()) return;
+    if (isFromRival(forwarder.peer(), append) || rivals.has(leader.peer())) return;
     var follower = follow(append.term(), nowNanos);
     if (!follower.hasGonePast(append)) {
       follower.receive(leader, append.translated(forwarder::toLocalNanos), nowNanos);
@@ -124,6 +159,7 @@ final class Group {
 
   void advance(long nowNanos) {
     refresh(nowNanos);
+    if (rivals.isStray()) stepDown(nowNanos);
     role.advance(nowNanos);
   }
 
@@ -138,7 +174,7 @@ final class Group {
       stepDown(nowNanos);
     if (request.preVote() && role instanceof Follower follower) {
       follower.preVoteAskedBy(candidate, request, nowNanos);
-    } else if (!request.preVote() && request.isAsNewAs(last) && request.term() > term()) {
+    } else if (!request.preVote() && accepts(candidate, request) && request.term() > term()) {
       var vote = new RequestVoteReply(request.term(), request.round(), incarnation(), true);
       follow(request.term(), nowNanos).voteOnceSynced(candidate, vote);
     } else {
@@ -164,6 +200,7 @@ final class Group {
       if (last.term() > term()) follow(last.term(), nowNanos);
     }
     takeJoinToken();
+    rivals.refresh(configurationEntry.chain());
   }
 
   private void readConfiguration() {
@@ -214,6 +251,7 @@ final class Group {
   }
 
   void send(ReplicaId to, Message message, long nowNanos) {
+    rivals.introduce(to, nowNanos);
     host.mesh.send(to, encoder.encode(message), nowNanos);
   }
 
@@ -242,6 +280,11 @@ final class Group {
 
   Configuration configuration() {
     return configuration;
+  }
+
+  /** Whether a replica's log is known to be a copy, empty or cut short. */
+  boolean isSuspect(ReplicaId id) {
+    return id.equals(host.self) ? incarnation().isSuspect() : rivals.isSuspect(id);
   }
 
   boolean isConfirmed() {

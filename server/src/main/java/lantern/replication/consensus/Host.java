@@ -36,6 +36,9 @@ final class Host {
   /** The replicas that an operator has declared gone for good. */
   List<ReplicaId> gone = List.of();
 
+  /** The operator wants to go on without them, even if they hold the only copy of some events. */
+  boolean acceptsLoss;
+
   Host(
       ReplicaId self,
       Topology topology,

@@ -128,6 +128,15 @@ sealed interface Message {
   /** From the leader, to a follower that does not catch up: what committed where its log ends. */
   record Committed(long term, LogId logId) implements Message {}
 
+  /**
+   * To each neighbour, before any other message and whenever it changes: which history the sender
+   * holds.
+   *
+   * @param lineage that of its newest configuration, with its newest committed entry
+   * @param isSuspect its log is a copy, empty or cut short
+   */
+  record History(Lineage lineage, List<ReplicaId> voters, boolean isSuspect) implements Message {}
+
   default byte[] encode(int lane) {
     var out = new WireWriter().number(lane);
     switch (this) {
@@ -151,13 +160,17 @@ sealed interface Message {
       case Committed m -> out.number(6).number(m.term).logId(m.logId);
       case Forward m -> m.append.write(out.number(7).packed(m.to, id -> out.text(id.name())));
       case Forwarded m -> m.append.write(out.number(8).text(m.leader.name()));
+      case History m -> {
+        m.lineage.write(out.number(9));
+        out.packed(m.voters, id -> out.text(id.name())).flag(m.isSuspect);
+      }
     }
     return out.toBytes();
   }
 
   /** Reads what follows the lane's number. */
   static Message decode(WireReader in) {
-    return switch (in.kind(9)) {
+    return switch (in.kind(10)) {
       case 0 -> Append.read(in);
       case 1 ->
           new Ack(
@@ -176,7 +189,9 @@ sealed interface Message {
       case 5 -> new Dispute(in.logId());
       case 6 -> new Committed(in.count(), in.logId());
       case 7 -> new Forward(in.packed(() -> new ReplicaId(in.text())), Append.read(in));
-      default -> new Forwarded(new ReplicaId(in.text()), Append.read(in));
+      case 8 -> new Forwarded(new ReplicaId(in.text()), Append.read(in));
+      default ->
+          new History(Lineage.read(in), in.packed(() -> new ReplicaId(in.text())), in.flag());
     };
   }
 }

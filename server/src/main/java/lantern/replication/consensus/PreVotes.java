@@ -27,8 +27,7 @@ final class PreVotes {
   void add(ReplicaId candidate, RequestVote request, long nowNanos) {
     var rival = waiting != null && nowNanos <= waiting.untilNanos ? waiting : null;
     if (rival != null && rival.candidate.equals(candidate)) rival = null;
-    if (!request.isAsNewAs(group.log.last())
-        || (rival != null && rival.request.outranks(request))) {
+    if (!group.accepts(candidate, request) || (rival != null && rival.request.outranks(request))) {
       group.refuse(candidate, request, nowNanos);
       return;
     }
@@ -43,7 +42,7 @@ final class PreVotes {
     var preVote = waiting;
     waiting = null;
     if (preVote == null || nowNanos > preVote.untilNanos) return false;
-    if (!preVote.request.isAsNewAs(group.log.last())) {
+    if (!group.accepts(preVote.candidate, preVote.request)) {
       group.refuse(preVote.candidate, preVote.request, nowNanos);
       return false;
     }

@@ -2,6 +2,8 @@ package lantern.replication.relay;
 
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
 import lantern.base.log.LogId;
 import lantern.base.log.RegionRoom;
 
@@ -12,6 +14,12 @@ public interface HomeLanes {
 
   /** This replica is the lane's leader. */
   boolean leads(LaneId lane);
+
+  /** The neighbour holds another history of this home lane, so nothing is copied from it. */
+  boolean isRival(LaneId lane, ReplicaId neighbour);
+
+  /** Whether a neighbour's snapshot, which starts with these entries, may replace the lane. */
+  boolean mayInstall(LaneId lane, ReplicaId from, Entry first, Entry configuration);
 
   /** Another region holds a mark that is not in this lane. If that is so, the epoch changes. */
   void dispute(LaneId lane, LogId theirs, long nowNanos);

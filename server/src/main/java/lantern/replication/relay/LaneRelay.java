@@ -17,6 +17,7 @@ import lantern.replication.relay.Message.Fetch;
 import lantern.replication.relay.Message.Fetched;
 import lantern.replication.relay.Message.Flow;
 import lantern.replication.relay.Message.Held;
+import lantern.replication.relay.Message.Install;
 import lantern.replication.relay.Message.Pull;
 import lantern.replication.relay.Message.Stop;
 import lantern.replication.relay.WanMessage.Advert;
@@ -158,8 +159,7 @@ final class LaneRelay implements Children.Host {
   void receive(Link link, Message.OfLane message, long nowNanos) {
     switch (message) {
       case Flow flow -> {
-        if (localLane.isHome() && !context.home().wantsCatchUp(localLane.id()))
-          copier.stop(nowNanos);
+        if (localLane.isHome() && !mayCopy(link.peer(), flow)) copier.stop(nowNanos);
         copier.receive(link, flow, nowNanos);
         if (intake.puller() instanceof Puller puller) puller.receive(link, flow, nowNanos);
       }
@@ -172,6 +172,13 @@ final class LaneRelay implements Children.Host {
         if (isTakenIn()) intake.inherit(held, nowNanos);
       }
     }
+  }
+
+  private boolean mayCopy(ReplicaId from, Flow flow) {
+    var home = context.home();
+    return home.wantsCatchUp(localLane.id())
+        && (!(flow instanceof Install it)
+            || home.mayInstall(localLane.id(), from, it.first(), it.roster()));
   }
 
   void receive(WanLink link, WanMessage message, boolean late, long nowNanos) {
@@ -219,6 +226,7 @@ final class LaneRelay implements Children.Host {
   void tend(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     peers = Peers.of(context.self(), localLane.id(), neighbourhood.heard());
+    if (localLane.isHome()) peers = peers.without(id -> context.home().isRival(localLane.id(), id));
     copier.heed(homeEpoch(nowNanos));
     var formerPuller = succession.puller();
     if (!isKept()) succession.observe(peers);

@@ -19,6 +19,10 @@ record Peers(ReplicaId self, List<Peer> all) {
     return new Peers(self, all);
   }
 
+  Peers without(Predicate<ReplicaId> isLeftOut) {
+    return new Peers(self, all.stream().filter(peer -> !isLeftOut.test(peer.id())).toList());
+  }
+
   @Nullable Peer best(Predicate<Peer> among) {
     Peer best = null;
     for (var peer : all) {

@@ -211,7 +211,7 @@ class AdminTest {
 
   @Test
   void theClientCarriesAChangeThereAndARefusalBack() throws Exception {
-    var change = new Change.Vouch(List.of(new ReplicaId("lisbon-2")));
+    var change = new Change.Vouch(List.of(new ReplicaId("lisbon-2")), true);
     replica.refusal = "lisbon-2 is running";
 
     try (var client = new AdminClient(config(replica.admin.address().getPort()))) {

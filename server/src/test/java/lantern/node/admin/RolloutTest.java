@@ -34,6 +34,7 @@ class RolloutTest {
     three.leader = null;
 
     assertEquals(0, Rollout.lanesDone(List.of(), new Change.Remove(FOURTH)));
-    assertEquals(0, Rollout.lanesDone(three.view(0).states(), new Change.Vouch(List.of(FOURTH))));
+    assertEquals(
+        0, Rollout.lanesDone(three.view(0).states(), new Change.Vouch(List.of(FOURTH), false)));
   }
 }

@@ -30,6 +30,8 @@ class MessageFuzzTest {
             new Message.RequestVote(2, true, -9, 1, 300, 2),
             new Message.RequestVoteReply(2, -9, new Incarnation(2, 0), true),
             new Message.TimeoutNow(2),
+            new Message.History(
+                Lineage.NONE.branching(entry, 9, new Epoch(6)), List.of(new ReplicaId("a")), true),
             new Message.Dispute(entry.logId()))
         .map(message -> message.encode(0));
   }

@@ -156,6 +156,16 @@ final class Pair {
 
   private static final class Leaderless implements HomeLanes {
     @Override
+    public boolean isRival(LaneId lane, ReplicaId neighbour) {
+      return false;
+    }
+
+    @Override
+    public boolean mayInstall(LaneId lane, ReplicaId from, Entry first, Entry configuration) {
+      return true;
+    }
+
+    @Override
     public boolean wantsCatchUp(LaneId lane) {
       return true;
     }

@@ -1,0 +1,253 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import lantern.base.admission.Outcome;
+import lantern.base.log.Entry;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.node.replica.Controls.Change;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A folder that ran apart has a later term than its region, and must still cost it nothing. */
+class StrayTest {
+  private World world;
+  private List<Machine> home;
+  private Machine stray;
+  private List<Machine> rest;
+  private Topic topic;
+
+  @AfterEach
+  void close() {
+    world.close();
+  }
+
+  /** The judge knows of one history at a time, so these tests check the outcome themselves. */
+  private void create(Settings settings) {
+    world = new World(settings.withLanes(1), 1);
+    world.judge.historyIsLost = true;
+    home = world.in(0);
+    stray = home.getFirst();
+    rest = home.subList(1, home.size());
+    topic = world.topics.getLast();
+  }
+
+  private Cursor store(Machine via) {
+    var stored = new Outcome[1];
+    world.runUntil(
+        "a publish is stored",
+        () -> (stored[0] = world.publish(via, topic)) instanceof Outcome.Stored);
+    return assertInstanceOf(Outcome.Stored.class, stored[0]).cursor();
+  }
+
+  private Entry last(Machine machine) {
+    return machine.logs.get(topic.lane(world.topology)).last();
+  }
+
+  /** Leaves it stopped, with today's config file. */
+  private void runAlone(Duration duration) {
+    Runnable mend = world.isolate(List.of(stray));
+    stray.listing(List.of(stray)).start();
+    world.runFor(duration);
+    assertTrue(world.isWell(stray));
+    stray.kill().ownFile = null;
+    mend.run();
+  }
+
+  /** Runs the region on snapshots for a while, goes back to its own disks, and gives one's copy. */
+  private Machine.Snapshot drill(BiConsumer<Machine, Machine.Snapshot> restore, Duration length) {
+    var backups = home.stream().map(Machine::snapshot).toList();
+    store(stray);
+    world.runFor(ofSeconds(1));
+    home.forEach(Machine::kill);
+    var own = home.stream().map(Machine::snapshot).toList();
+    for (int i = 0; i < home.size(); i++) restore.accept(home.get(i).cutPower(), backups.get(i));
+    world.settle().runFor(length);
+    var drilled = stray.kill().snapshot();
+    for (int i = 0; i < home.size(); i++) {
+      home.get(i).restoreBlocks(own.get(i)).disk.marker.token = own.get(i).markedToken();
+    }
+    world.settle();
+    return drilled;
+  }
+
+  private void assertGoesOnFrom(Cursor acknowledged) {
+    assertEquals(new Cursor(acknowledged.epoch(), acknowledged.seq() + 1), store(rest.getLast()));
+  }
+
+  private void assertIsRefused() {
+    var report = stray.process.report();
+    assertNotNull(report.notReady());
+    assertTrue(report.groups().getFirst().trouble().contains("start it on an empty one"));
+    assertEquals(
+        List.of(),
+        world.leaders(topic.lane(world.topology)).stream().filter(stray::equals).toList());
+    assertFalse(stray.logs.get(topic.lane(world.topology)).wasDropped);
+  }
+
+  @Test
+  void aVoterThatFormedARegionAloneIsRefusedAndKeepsItsData() {
+    create(Settings.of(3));
+    var acknowledged = store(world.settle().machines.getLast());
+    stray.wipe();
+    runAlone(ofSeconds(10));
+
+    stray.start();
+    world.runFor(ofSeconds(10));
+
+    assertGoesOnFrom(acknowledged);
+    assertIsRefused();
+    stray.wipe();
+    world.settle();
+  }
+
+  @Test
+  void itStaysStoppedOnceItIsCutOffAgain() {
+    create(Settings.of(3));
+    world.settle();
+    stray.wipe();
+    runAlone(ofSeconds(5));
+    stray.start();
+    world.runFor(ofSeconds(3)).isolate(List.of(stray));
+
+    world.runFor(ofSeconds(10));
+
+    assertIsRefused();
+    assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
+  }
+
+  @Test
+  void aNewcomerThatWasTriedOutAloneIsRefused() {
+    create(Settings.of(4));
+    rest.forEach(it -> it.listing(rest).start());
+    var acknowledged = store(rest.getFirst());
+    runAlone(ofSeconds(10));
+    for (var machine : rest) machine.kill().ownFile = null;
+
+    home.forEach(Machine::start);
+    world.runFor(ofSeconds(10));
+
+    assertGoesOnFrom(acknowledged);
+    assertIsRefused();
+  }
+
+  @Test
+  void aSnapshotFromBeforeTheRegionGrewCatchesUpThoughItRanAlone() {
+    create(Settings.of(3));
+    stray.listing(List.of(stray)).start();
+    store(stray);
+    var ofOne = stray.kill().snapshot();
+    stray.ownFile = null;
+    world.settle();
+    for (var newcomer : rest) {
+      world.runUntil(
+          "it is a voter",
+          () -> {
+            home.forEach(it -> it.process.change(new Change.Add(newcomer.id)));
+            return world.group(newcomer, topic.lane(world.topology)).confirmed();
+          });
+    }
+    var acknowledged = store(rest.getFirst());
+    stray.restore(ofOne);
+    runAlone(ofSeconds(10));
+
+    stray.restore(stray.snapshot());
+    world.settle();
+
+    assertGoesOnFrom(acknowledged);
+  }
+
+  @Test
+  void aCopyFromADrillCatchesUp() {
+    create(Settings.of(3));
+    world.settle();
+    var drilled = drill(Machine::restore, ofSeconds(10));
+    var acknowledged = store(rest.getFirst());
+
+    stray.restore(drilled);
+    world.settle();
+
+    assertGoesOnFrom(acknowledged);
+  }
+
+  @Test
+  void andDoesNotWinTheRecoveryAfterAPowerCut() {
+    create(Settings.of(3));
+    world.settle();
+    var drilled = drill(Machine::restore, ofSeconds(10));
+    var acknowledged = store(rest.getFirst());
+    world.runFor(ofSeconds(1));
+
+    home.forEach(Machine::cutPower);
+    stray.restore(drilled);
+    world.settle();
+
+    assertGoesOnFrom(acknowledged);
+  }
+
+  /** Only the lineage tells it from a neighbour that went on while the others were away. */
+  @Test
+  void norDoesOneThatLooksRebootedInTheSameEpochAndIsTrimmedPastTheOthers() {
+    create(Settings.of(3).withRetention(ofSeconds(2), ofMinutes(30)));
+    world.settle();
+    var drilled = drill(Machine::restoreBlocks, ofSeconds(90));
+    var acknowledged = store(rest.getFirst());
+    world.runFor(ofSeconds(1));
+
+    home.forEach(Machine::cutPower);
+    stray.restoreBlocks(drilled);
+    home.forEach(Machine::start);
+    world.runFor(ofSeconds(15));
+
+    assertEquals(acknowledged.epoch(), last(stray).epoch());
+    assertIsRefused();
+    stray.wipe().start();
+    assertGoesOnFrom(acknowledged);
+  }
+
+  /** It may have given out the same cursors for other events. */
+  @Test
+  void aStrayOfTheSameEpochCostsTheEpochAndNoEvent() {
+    create(Settings.of(3));
+    world.settle();
+    var drilled = drill(Machine::restoreBlocks, ofSeconds(10));
+    var acknowledged = store(rest.getFirst());
+
+    stray.cutPower().restoreBlocks(drilled);
+    world.settle();
+
+    var next = store(rest.getLast());
+    assertNotEquals(acknowledged.epoch(), next.epoch());
+    assertEquals(acknowledged.seq() + 1, next.seq());
+  }
+
+  @Test
+  void oneSoundDiskIsNotOutvotedByAStrayAndAnEmptyOne() {
+    create(Settings.of(3));
+    world.settle();
+    var drilled = drill(Machine::restore, ofSeconds(10));
+    var acknowledged = store(rest.getFirst());
+    world.runFor(ofSeconds(1));
+
+    stray.restore(drilled);
+    rest.getFirst().wipe();
+    home.forEach(Machine::start);
+    world.runFor(ofSeconds(15));
+
+    assertEquals(acknowledged.epoch(), last(rest.getLast()).epoch());
+    home.subList(0, 2).forEach(Machine::wipe);
+    home.forEach(Machine::start);
+    assertEquals(acknowledged.seq() + 1, store(rest.getLast()).seq());
+  }
+}
