@@ -372,9 +372,11 @@ final class Nemesis implements Watcher {
     later(() -> start(machine));
   }
 
-  /** A replica that refuses its damaged folder gets an empty one, as its message advises. */
+  /** As its message advises, a replica that refuses to start loses the bad file, or its folder. */
   private void start(Machine machine) {
-    if (machine.start().isUp()) return;
+    do {
+      if (machine.start().isUp()) return;
+    } while (machine.disk.volume.unlinkLastWithBadSector());
     if (machine.wasDamaged) machine.wipe().start();
     if (!machine.isUp() && active) restartLater(machine);
   }

@@ -152,4 +152,14 @@ final class WatchedLog implements LaneLog {
   public OptionalLong damagedPosition() {
     return log.damagedPosition();
   }
+
+  @Override
+  public boolean isUnread(long position) {
+    return log.isUnread(position);
+  }
+
+  @Override
+  public boolean isBeyondRepair() {
+    return log.isBeyondRepair();
+  }
 }

@@ -19,6 +19,9 @@ public final class Lane {
   /** Expired entries stay at least this long, so that a replay under way can finish. */
   private static final long GRACE_MILLIS = 15_000;
 
+  /** By the lane's clock. Time for a trouble to pass, or to show on the other replicas too. */
+  private static final long STUCK_MILLIS = 5_000;
+
   /** Whether this replica holds the lane at all. It can only come to hold less while it runs. */
   public enum Keeping {
     /** A lane of its home, or of its column. */
@@ -47,6 +50,11 @@ public final class Lane {
   private long eventsApplied;
   private long drops;
   private boolean isInstalling;
+
+  /** An entry that could not be read here, and that another replica had trimmed, or 0. */
+  private long unreadPosition;
+
+  private OptionalLong stuckAtClockMillis = OptionalLong.empty();
   private Keeping keeping = Keeping.OWN;
 
   public Lane(LaneId id, LaneLog log, LaneIndex index) {
@@ -200,7 +208,9 @@ public final class Lane {
   public boolean doWithout(long trimmedThrough) {
     long damaged = log.damagedPosition().orElse(Long.MAX_VALUE);
     if (damaged > trimmedThrough) return false;
-    if (index.appliedThrough() < damaged) {
+    if (index.appliedThrough() < damaged && log.isUnread(damaged)) {
+      unreadPosition = damaged;
+    } else if (index.appliedThrough() < damaged) {
       drop("entries that it has yet to apply are damaged here, and trimmed elsewhere");
       return true;
     }
@@ -208,6 +218,21 @@ public final class Lane {
     long unneededThrough = Math.min(index.appliedThrough(), committed().expiredThrough());
     if (damaged <= unneededThrough) log.trimBefore(Math.min(trimmedThrough, unneededThrough) + 1);
     return false;
+  }
+
+  /**
+   * Whether part of the lane cannot be served, and no repair will change that. Nothing proves that
+   * what is here is worthless, so it is kept until {@link #giveUpIfStuck}.
+   */
+  public boolean isStuck() {
+    return stuckAtClockMillis.isPresent();
+  }
+
+  /** Takes word that the home does well without this copy, so that another can be fetched. */
+  public void giveUpIfStuck() {
+    if (isStuck() && committed().clockMillis() - stuckAtClockMillis.getAsLong() >= STUCK_MILLIS) {
+      drop("it cannot be read or applied here, and others hold it");
+    }
   }
 
   /** Notes that all the home had committed by {@code asOfNanos} lies at or before a position. */
@@ -254,6 +279,10 @@ public final class Lane {
     index.startOverIfUnfit();
     clearIfHeadsAreLost();
     noteApplied();
+    noteIfStuck();
+    // Another home's clock moves only while that home is heard.
+    if (!isVoter()) giveUpIfStuck();
+    if (index.hasStopped()) return false;
     long from = index.appliedThrough() + 1;
     boolean applied = false;
     if (applying.isEmpty()
@@ -267,6 +296,17 @@ public final class Lane {
     if (awaitedVouch != null && redeem(awaitedVouch)) awaitedVouch = null;
     if (latestVouch != null && redeem(latestVouch)) latestVouch = null;
     return applied && index.appliedThrough() < log.committedThrough();
+  }
+
+  private void noteIfStuck() {
+    boolean isStuck =
+        index.hasStopped()
+            || index.isUnreadable()
+            || log.isBeyondRepair()
+            || index.appliedThrough() < unreadPosition;
+    if (isStuck == isStuck()) return;
+    stuckAtClockMillis =
+        isStuck ? OptionalLong.of(committed().clockMillis()) : OptionalLong.empty();
   }
 
   /** Moves {@link #asOfNanos} up if all that was vouched for is applied. Returns whether it is. */
@@ -330,6 +370,8 @@ public final class Lane {
   private void dropLog() {
     log.clear();
     drops++;
+    unreadPosition = 0;
+    stuckAtClockMillis = OptionalLong.empty();
     applying = List.of();
     nextTrim = Entry.NONE;
     asOfPosition = 0;

@@ -127,6 +127,15 @@ public interface LaneIndex {
    */
   void startOverIfUnfit();
 
+  /**
+   * It met an entry that does not follow the last, or whose numbers do not, and neither applies nor
+   * answers until it is cleared. {@link #startOverIfUnfit} brings this up to date.
+   */
+  boolean hasStopped();
+
+  /** Reading some heads has been failing for seconds, though nothing shows them to be damaged. */
+  boolean isUnreadable();
+
   /** Forgets everything. The next entry applied is position 1. */
   void clear();
 }

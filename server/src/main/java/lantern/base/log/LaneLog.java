@@ -83,8 +83,18 @@ public interface LaneLog {
 
   boolean isHardStateSynced();
 
-  /** The first position of a committed stretch that a read found damaged. */
+  /** The first position of a committed stretch that a read found damaged, or could not read. */
   OptionalLong damagedPosition();
+
+  /** Whether all that is known against a damaged position is an error, which may pass. */
+  default boolean isUnread(long position) {
+    return false;
+  }
+
+  /** Whether another replica's entry did not fit between the sound ones around some damage. */
+  default boolean isBeyondRepair() {
+    return false;
+  }
 
   /**
    * Rewrites damaged entries from another replica's copy; ignores any that do not belong.

@@ -100,7 +100,8 @@ public final class Disk implements AutoCloseable {
             new Store.Wakes(wakeCore, wal::wake, maintainer::wake, loader::wake),
             host.random,
             topology.regionOf(self),
-            topology.lanes());
+            topology.lanes(),
+            origin.isCopy());
     if (origin.isCopy()) store.suspectAsCopy(() -> origin.renewIfDue(host.workers.nanoTime()));
     renewOrigin();
     wal.start(() -> store.syncWal() ? WHEN_WOKEN : AFTER_A_PAUSE);

@@ -216,6 +216,16 @@ final class DiskLog implements LaneLog {
   }
 
   @Override
+  public boolean isUnread(long position) {
+    return onDisk().isUnread(position);
+  }
+
+  @Override
+  public boolean isBeyondRepair() {
+    return onDisk().isBeyondRepair();
+  }
+
+  @Override
   public synchronized void repair(Epoch history, List<Entry> entries) {
     if (tail.at(committedThrough).filter(it -> it.epoch().equals(history)).isEmpty()) return;
     repairs = List.copyOf(entries);

@@ -27,9 +27,14 @@ record RecoveredLane(
    *
    * @param logged empty for another home's lane, and if the write-ahead log is new or lost
    * @param isProven whether the write-ahead log holds all that it ever reported as synced
+   * @param isCopy see {@link Origin#isCopy}
    */
   static RecoveredLane of(
-      Context context, List<SegmentName> files, Optional<WalRecord> logged, boolean isProven)
+      Context context,
+      List<SegmentName> files,
+      Optional<WalRecord> logged,
+      boolean isProven,
+      boolean isCopy)
       throws IOException {
     long generation = logged.map(WalRecord::generation).orElse(0L);
     for (SegmentName name : files) generation = Math.max(generation, name.generation());
@@ -37,8 +42,7 @@ record RecoveredLane(
     Optional<WalRecord> current = logged.filter(change -> change.generation() == newest);
 
     List<SegmentName> names = keepWanted(context.volume(), files, newest, current);
-    long durableThrough = current.map(change -> change.fromPosition() - 1).orElse(0L);
-    var scan = new SegmentScan(context.volume(), names, durableThrough);
+    var scan = new SegmentScan(context.volume(), names, current, isCopy);
     if (context.isHome()) {
       // The next rotation relies on what was found, and on what was cut off staying gone.
       for (Segment segment : scan.segments()) {
@@ -71,9 +75,12 @@ record RecoveredLane(
   /**
    * Entries reach a segment only after the write-ahead log, so one that is behind has lost frames.
    */
-  private static boolean covers(WalRecord logged, SegmentScan scan) {
+  private static boolean covers(WalRecord logged, SegmentScan scan) throws IOException {
     if (scan.lastPosition() > logged.lastPosition()) return false;
-    if (scan.lastPosition() < logged.fromPosition()) return true;
+    if (scan.lastPosition() < logged.fromPosition()) {
+      return logged.entries().isEmpty()
+          || !Joins.rulesOut(scan.segments(), logged.entries().getFirst());
+    }
     Entry same = logged.entries().get((int) (scan.lastPosition() - logged.fromPosition()));
     return scan.last().orElseThrow().chain() == same.chain();
   }
@@ -134,6 +141,8 @@ record RecoveredLane(
     var onDisk = new Segments(context, generation, scan.segments(), through, through);
     long oldestConfiguration = configurations.stream().mapToLong(Entry::position).min().orElse(1);
     long first = Math.max(scan.firstPosition(), oldestConfiguration);
+    onDisk.holdFrom(first);
+    for (long position : scan.holes()) onDisk.read(Math.max(position, first), 0);
     HardState kept = context.isHome() ? raised(hardState, last.get()).suspect() : HardState.NONE;
     return new RecoveredLane(onDisk, kept, first, through, configurations, List.of(last.get()));
   }

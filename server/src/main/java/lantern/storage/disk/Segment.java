@@ -101,7 +101,7 @@ final class Segment {
       try {
         cached = volume.read(file, at, COPY_BYTES);
       } catch (IOException unreadable) {
-        continue; // Damage like any other, for a read to find.
+        continue; // What is on the disk stays, for a read to judge.
       }
       volume.write(file, at, cached);
     }
@@ -115,13 +115,29 @@ final class Segment {
     isSealed = true;
   }
 
-  /** Entries from a position on, up to the limit or the first damage. Empty if it is damaged. */
-  List<Entry> read(long fromPosition, int maxBytes) {
+  /** For opening. Empty if the entry is damaged, or is not here. */
+  Optional<Entry> entryAt(long position) throws ReadFailure.Unreadable {
+    try {
+      return read(position, 0).stream().findFirst();
+    } catch (IOException failure) {
+      ReadFailure.refuseUnlessDamage(volume, file, failure);
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Entries from a position on, up to the limit or the first that cannot be had. Empty if the first
+   * is damaged, and fails if that cannot be read.
+   */
+  List<Entry> read(long fromPosition, int maxBytes) throws IOException {
     if (fromPosition < firstPosition() || fromPosition > lastPosition()) return List.of();
     int offset = map.offsetOf(fromPosition);
     long through = Math.max(fromPosition, map.lastEndingBy((long) offset + maxBytes));
     var in = ByteBuffer.allocate(map.offsetOf(through + 1) - offset);
-    if (!fill(offset, in) && through > fromPosition) {
+    try {
+      volume.fill(file, offset, in);
+    } catch (IOException failure) {
+      if (through == fromPosition) throw failure;
       // A bad sector fails the whole call, and must not be blamed on the entries before it.
       return read(fromPosition, in.capacity() / 2);
     }
@@ -180,7 +196,7 @@ final class Segment {
       volume.fill(file, offset, into);
       return !into.hasRemaining();
     } catch (IOException unreadable) {
-      return false; // A bad sector is damage like any other.
+      return false; // The caller reads the whole entry, which finds out why.
     }
   }
 

@@ -2,7 +2,6 @@ package lantern.storage.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +12,8 @@ import lantern.base.log.Entry;
  * Finds what a lane's segment files hold, reading only those that were never sealed.
  *
  * <p>Up to a trusted position the entries are known to have been synced, so whatever is missing
- * there is damage, and is left as a hole to be repaired. Past it, the log ends at the first flaw.
+ * there is damage, and is left as a hole to be repaired. Past it, the log ends at the first flaw. A
+ * read that fails is neither, and refuses the folder.
  */
 final class SegmentScan {
   private final Volume volume;
@@ -25,14 +25,24 @@ final class SegmentScan {
   /**
    * Deletes all that lies past the end, so that none of it can rejoin the log later.
    *
-   * @param names of one generation, oldest first
-   * @param durableThrough what the write-ahead log knows to have been synced
+   * @param found of one generation, oldest first
+   * @param logged what the write-ahead log says of that generation
+   * @param isCopy the files may have been copied over those of a later time
    */
-  SegmentScan(Volume volume, List<SegmentName> names, long durableThrough) throws IOException {
+  SegmentScan(Volume volume, List<SegmentName> found, Optional<WalRecord> logged, boolean isCopy)
+      throws IOException {
     this.volume = volume;
-    var maps = new ArrayList<Optional<OffsetIndex>>();
-    for (SegmentName name : names) maps.add(storedIndex(name));
+    long durableThrough = logged.map(change -> change.fromPosition() - 1).orElse(0L);
+    Optional<Entry> firstLogged = logged.flatMap(change -> change.entries().stream().findFirst());
+    List<SegmentName> names = found;
+    var maps = storedIndexes(names);
     load(names, maps, durableThrough);
+    if (mayBeSpliced(firstLogged, isCopy)) {
+      names = keepOneHistory(names, firstLogged);
+      maps = storedIndexes(names);
+      load(names, maps, durableThrough);
+      checkJoins();
+    }
     // The last entry has to be in memory, so the log is cut back until it can be read.
     while (!segments.isEmpty() && lastPosition() > durableThrough && last().isEmpty()) {
       Segment last = segments.getLast();
@@ -83,9 +93,55 @@ final class SegmentScan {
     return segments.isEmpty() ? 0 : segments.getLast().lastPosition();
   }
 
-  Optional<Entry> last() {
-    if (segments.isEmpty()) return Optional.empty();
-    return segments.getLast().read(lastPosition(), 0).stream().findFirst();
+  Optional<Entry> last() throws IOException {
+    return segments.isEmpty() ? Optional.empty() : segments.getLast().entryAt(lastPosition());
+  }
+
+  /** A hole in a copy may be where the copy ends, and what it was written over begins. */
+  private boolean mayBeSpliced(Optional<Entry> firstLogged, boolean isCopy) throws IOException {
+    if (!checkJoins()) return true;
+    return firstLogged.isPresent()
+        && (Joins.rulesOut(segments, firstLogged.get()) || (isCopy && !holes.isEmpty()));
+  }
+
+  /** False if one is broken. One that cannot be checked is a hole, whose repair will tell. */
+  private boolean checkJoins() throws IOException {
+    for (int i = 1; i < segments.size(); i++) {
+      long start = segments.get(i).firstPosition();
+      var join = Joins.of(segments.get(i - 1), segments.get(i));
+      if (join == Joins.Join.BROKEN) return false;
+      if (join == Joins.Join.UNKNOWN) holes.addAll(List.of(start - 1, start));
+    }
+    return true;
+  }
+
+  /** Deletes the other segments, and any offset index that describes another file of its name. */
+  private List<SegmentName> keepOneHistory(List<SegmentName> names, Optional<Entry> firstLogged)
+      throws IOException {
+    var all = new ArrayList<Segment>();
+    for (SegmentName name : names) {
+      var sealed = storedIndex(name).map(map -> new Segment(volume, name, map, true)).orElse(null);
+      if (sealed != null && sealed.sizeBytes() == volume.size(name.logFile())) {
+        all.add(sealed);
+      } else {
+        lastScanned = Optional.empty();
+        all.add(new Segment(volume, name, scan(name, Long.MAX_VALUE), false));
+      }
+    }
+    List<Segment> kept = Joins.oneHistory(all, firstLogged);
+    if (kept.size() < all.size()) {
+      DiskHealth.LOG.log(
+          System.Logger.Level.WARNING,
+          "The segments of lane {0} are not one log; keeping {1} of {2}",
+          names.getFirst().lane(),
+          kept.size(),
+          all.size());
+    }
+    for (Segment segment : all.reversed()) {
+      if (!kept.contains(segment)) Segment.delete(volume, segment.name());
+      else if (!segment.isSealed()) volume.delete(segment.name().mapFile());
+    }
+    return kept.stream().map(Segment::name).toList();
   }
 
   private void load(List<SegmentName> names, List<Optional<OffsetIndex>> maps, long durableThrough)
@@ -112,9 +168,15 @@ final class SegmentScan {
     }
   }
 
+  private List<Optional<OffsetIndex>> storedIndexes(List<SegmentName> names) throws IOException {
+    var maps = new ArrayList<Optional<OffsetIndex>>();
+    for (SegmentName name : names) maps.add(storedIndex(name));
+    return maps;
+  }
+
   private Optional<OffsetIndex> storedIndex(SegmentName name) throws IOException {
     Optional<OffsetIndex> map =
-        Envelope.open(readOrNothing(name.mapFile()))
+        Envelope.open(read(name.mapFile()))
             .map(OffsetIndex::decode)
             .filter(stored -> stored.firstPosition() == name.firstPosition());
     // If a torn offset index were overwritten, a second tear could make it whole, and out of date.
@@ -123,7 +185,7 @@ final class SegmentScan {
   }
 
   private OffsetIndex scan(SegmentName name, long endPosition) throws IOException {
-    ByteBuffer in = readOrNothing(name.logFile());
+    ByteBuffer in = read(name.logFile());
     long position = name.firstPosition();
     int claimed = in.remaining() < Segment.CONFIGURATION_OFFSET ? 0 : in.getInt();
     List<Entry> configuration =
@@ -164,15 +226,11 @@ final class SegmentScan {
         .allMatch(last -> last.position() + 1 != entry.position() || entry.follows(last));
   }
 
-  /** A bad sector is damage like any other, and no reason to refuse the whole folder. */
-  private ByteBuffer readOrNothing(String file) throws IOException {
+  private ByteBuffer read(String file) throws IOException {
     try {
       return volume.readAll(file);
-    } catch (FileSystemException cannotOpen) {
-      throw cannotOpen; // Such as for its permissions, which says nothing of its contents.
-    } catch (IOException unreadable) {
-      DiskHealth.LOG.log(System.Logger.Level.WARNING, "Cannot read {0}: {1}", file, unreadable);
-      return ByteBuffer.allocate(0);
+    } catch (IOException failure) {
+      throw new ReadFailure.Unreadable(volume, file, failure);
     }
   }
 }

@@ -11,11 +11,14 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import lantern.base.log.Entry;
+import lantern.base.log.LaneLog;
 
 /**
  * The segments of one generation of a lane. They hold only committed entries, so they are never
@@ -41,6 +44,13 @@ final class Segments {
   private final Context context;
   private final long generation;
   private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
+
+  /** Those of the damaged positions whose bytes were never seen, since the read failed. */
+  private final Set<Long> unread = ConcurrentHashMap.newKeySet();
+
+  /** The last damaged position at which another replica's entry did not fit. */
+  private volatile long misfitPosition;
+
   private final Object writeLock = new Object();
   private volatile List<Segment> segments;
   private final AtomicLong dirtyBytes = new AtomicLong();
@@ -165,13 +175,24 @@ final class Segments {
     for (Segment segment : unsealed) segment.seal();
   }
 
-  /** Written entries from a position on. Empty if the first is damaged, which is then noted. */
+  /**
+   * Written entries from a position on. Empty if the first cannot be had, which is then noted for
+   * repair. So is an error of the device, since writing a bad sector again mends it.
+   */
   List<Entry> read(long fromPosition, int maxBytes) {
-    List<Entry> entries = tryRead(fromPosition, maxBytes);
-    if (entries.isEmpty() && !Thread.currentThread().isInterrupted()) {
-      segmentOf(fromPosition).ifPresent(segment -> noteDamage(segment, fromPosition));
+    Segment segment = segmentOf(fromPosition).orElse(null);
+    if (segment == null) return List.of();
+    var why = ReadFailure.DAMAGE;
+    try {
+      List<Entry> entries = segment.read(fromPosition, maxBytes);
+      if (!entries.isEmpty()) return entries;
+    } catch (IOException failure) {
+      why = ReadFailure.of(failure);
     }
-    return entries;
+    if (why != ReadFailure.ACCESS && !Thread.currentThread().isInterrupted()) {
+      noteDamage(segment, fromPosition, why);
+    }
+    return List.of();
   }
 
   boolean readPart(long position, int offset, ByteBuffer into) {
@@ -193,8 +214,19 @@ final class Segments {
   OptionalLong damagedPosition() {
     if (damaged.isEmpty()) return OptionalLong.empty();
     damaged.headSet(firstHeld).clear();
+    unread.removeIf(position -> position < firstHeld);
     Long position = damaged.ceiling(firstHeld);
     return position == null ? OptionalLong.empty() : OptionalLong.of(position);
+  }
+
+  /** See {@link LaneLog#isUnread}. */
+  boolean isUnread(long position) {
+    return unread.contains(position);
+  }
+
+  /** See {@link LaneLog#isBeyondRepair}. */
+  boolean isBeyondRepair() {
+    return misfitPosition >= firstHeld && damaged.contains(misfitPosition);
   }
 
   /** Writes each entry whose own copy is damaged, if it joins up with its whole neighbours. */
@@ -203,9 +235,13 @@ final class Segments {
     for (Entry entry : entries) {
       if (entry.position() < firstHeld || entry.position() > writtenThrough) continue;
       if (tryRead(entry.position(), 0).isEmpty()) {
-        if (!applyRepair(entry)) continue;
+        if (!applyRepair(entry)) {
+          if (damagedPosition().orElse(0) == entry.position()) misfitPosition = entry.position();
+          continue;
+        }
         repairedThrough = entry.position();
       }
+      unread.remove(entry.position());
       if (damaged.remove(entry.position())) context.health.countRepair();
     }
     if (repairedThrough == 0) return;
@@ -217,13 +253,17 @@ final class Segments {
   }
 
   /** Repair starts where the damage does, unless that was trimmed and nobody has it any more. */
-  private void noteDamage(Segment segment, long unreadable) {
+  private void noteDamage(Segment segment, long unreadable, ReadFailure why) {
     long start = Math.min(unreadable, segment.lastPosition() + 1);
     long position = start < firstHeld ? unreadable : start;
-    if (position < firstHeld || !damaged.add(position)) return;
+    if (position < firstHeld) return;
+    if (why == ReadFailure.DAMAGE) unread.remove(position);
+    else unread.add(position);
+    if (!damaged.add(position)) return;
     context.health.countDamage();
     if (damaged.size() == 1) {
-      DiskHealth.LOG.log(WARNING, "Lane " + context.lane + " is damaged at position " + position);
+      String state = why == ReadFailure.DAMAGE ? " is damaged" : " cannot be read";
+      DiskHealth.LOG.log(WARNING, "Lane " + context.lane + state + " at position " + position);
     }
   }
 
@@ -243,7 +283,7 @@ final class Segments {
 
   private boolean applyRepair(Segment segment, Entry entry) throws IOException {
     if (!segment.applyRepair(entry)) return false;
-    if (!segment.read(entry.position(), 0).isEmpty()) return true;
+    if (!tryRead(entry.position(), 0).isEmpty()) return true;
     // The file was deleted or replaced while it was open, so reads and writes reach different ones.
     isSuspect = true;
     release(segment);
@@ -283,7 +323,12 @@ final class Segments {
   }
 
   private List<Entry> tryRead(long fromPosition, int maxBytes) {
-    return segmentOf(fromPosition).map(it -> it.read(fromPosition, maxBytes)).orElse(List.of());
+    Optional<Segment> segment = segmentOf(fromPosition);
+    try {
+      return segment.isPresent() ? segment.get().read(fromPosition, maxBytes) : List.of();
+    } catch (IOException unreadable) {
+      return List.of();
+    }
   }
 
   private Optional<Segment> segmentOf(long position) {

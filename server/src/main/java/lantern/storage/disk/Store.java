@@ -64,6 +64,7 @@ final class Store {
 
   /**
    * @param ids with the home's lanes in the order of their numbers
+   * @param isCopy see {@link Origin#isCopy}
    */
   Store(
       Volume volume,
@@ -73,7 +74,8 @@ final class Store {
       Wakes wakes,
       RandomGenerator random,
       Region home,
-      List<LaneId> ids)
+      List<LaneId> ids,
+      boolean isCopy)
       throws IOException {
     this.volume = volume;
     this.marker = marker;
@@ -87,7 +89,7 @@ final class Store {
     remoteBudget = new MemoryBudget(limits);
     health.attempt("measure the free space", space::check);
     health.attempt("write the write-ahead log", wal::settle);
-    recover(home, ids);
+    recover(home, ids, isCopy);
     if (marker.noticesRevert()) suspect(REVERTED);
     else if (marker.token() != Marker.NO_TOKEN && !wal.isProven()) {
       suspect("its write-ahead log lacks what was last synced");
@@ -212,7 +214,7 @@ final class Store {
     return hasNews;
   }
 
-  private void recover(Region home, List<LaneId> ids) throws IOException {
+  private void recover(Region home, List<LaneId> ids, boolean isCopy) throws IOException {
     Map<String, List<SegmentName>> files =
         SegmentScan.list(volume).stream()
             .collect(groupingBy(SegmentName::lane, TreeMap::new, toList()));
@@ -225,7 +227,8 @@ final class Store {
               context,
               files.getOrDefault(context.lane(), List.of()),
               Optional.ofNullable(isHome ? logged.get(id.number()) : null),
-              wal.isProven());
+              wal.isProven(),
+              isCopy);
       var helpers =
           new DiskLog.Helpers(isHome ? homeBudget : remoteBudget, loader, wakes.maintainer);
       var lane = new DiskLog(id.number(), isHome, helpers, found);

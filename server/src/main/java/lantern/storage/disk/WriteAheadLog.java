@@ -38,7 +38,7 @@ final class WriteAheadLog {
   private boolean isProven;
   private boolean mustRotate = true;
   private boolean isCurrentFileSure = true;
-  private int namedFiles;
+  private boolean areFilesNamed;
   private volatile long longestFileBytes;
   private DiskHealth.Attempt beforeReporting = () -> {};
 
@@ -133,9 +133,12 @@ final class WriteAheadLog {
 
   private void rotate(ByteBuffer frame) throws IOException {
     writeAndSync(file(rotation + 1), 0, frame);
-    if (namedFiles < FILES.size()) {
+    if (!areFilesNamed) {
+      // Both exist from the first, so that a backup which is copied over a folder replaces both.
+      volume.write(file(rotation), 0, ByteBuffer.allocate(0));
+      volume.sync(file(rotation));
       volume.syncNames();
-      namedFiles++;
+      areFilesNamed = true;
     }
     rotation++;
     offset = frame.remaining();

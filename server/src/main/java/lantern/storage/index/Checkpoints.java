@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import lantern.storage.disk.ReadFailure;
 import lantern.storage.disk.Volume;
 
 /**
@@ -39,8 +40,8 @@ final class Checkpoints {
     this.store = store;
   }
 
-  /** Empty if the file, or one that it names, is missing or damaged. */
-  Optional<HeadsReader.Copy> read(String file) {
+  /** Empty if the file, or one that it names, is missing or damaged. Fails on any other error. */
+  Optional<HeadsReader.Copy> read(String file) throws IOException {
     var reader = new HeadsReader(Long.MAX_VALUE);
     try {
       if (!folder.list().contains(file)) return Optional.empty();
@@ -49,12 +50,13 @@ final class Checkpoints {
         at += Integer.BYTES;
         var piece = readFully(file, at, Math.clamp(length, 0, HeadsWriter.MAX_PIECE_BYTES));
         if (isManifest(piece)) store.open(reader.heads, idsIn(piece));
-        else if (!reader.add(piece)) throw new IOException("a piece is damaged");
+        else if (!reader.add(piece)) throw new ReadFailure.Damaged("a piece is damaged");
         at += length;
       }
     } catch (IOException e) {
-      LOG.log(System.Logger.Level.WARNING, "Cannot read {0}/{1}: {2}", folder, file, e);
       reader.heads.close();
+      ReadFailure.refuseUnlessDamage(folder, file, e);
+      LOG.log(System.Logger.Level.WARNING, "Cannot use {0}/{1}: {2}", folder, file, e);
     }
     return reader.finish();
   }
@@ -108,7 +110,7 @@ final class Checkpoints {
   private byte[] readFully(String file, long at, int length) throws IOException {
     byte[] bytes = new byte[length];
     var found = folder.read(file, at, length);
-    if (found.remaining() < length) throw new IOException("it is cut short");
+    if (found.remaining() < length) throw new ReadFailure.Damaged("it is cut short");
     found.get(bytes);
     return bytes;
   }

@@ -81,7 +81,7 @@ record FoundIndex(History history, long checkpointedThrough) {
    * Prefers heads that the log has reached. Heads that are ahead of it are the last resort: they
    * cannot be served until the missing entries have been fetched again.
    */
-  private static Optional<HeadsReader.Copy> bestCheckpoint(LaneFiles laneFiles) {
+  private static Optional<HeadsReader.Copy> bestCheckpoint(LaneFiles laneFiles) throws IOException {
     var log = laneFiles.log();
     Optional<HeadsReader.Copy> ahead = Optional.empty();
     var checkpoints = new Checkpoints(laneFiles.folder(), laneFiles.store());

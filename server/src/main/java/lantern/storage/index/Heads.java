@@ -4,13 +4,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.LongBuffer;
-import java.nio.file.FileSystemException;
-import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import lantern.base.batch.TopicDigest;
+import lantern.storage.disk.ReadFailure;
 
 /**
  * The last number of each of a lane's topics: a log-structured merge tree, with the recent in a
@@ -18,7 +17,11 @@ import lantern.base.batch.TopicDigest;
  * number, and raising one needs no read. Safe on any thread.
  */
 final class Heads implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Heads.class.getName());
   private static final int MAX_FETCHED = 4096;
+
+  /** An error lasts once it has come back in so many background rounds, of half a second each. */
+  private static final int LASTING_ROUNDS = 10;
 
   /**
    * @param files oldest first
@@ -36,6 +39,7 @@ final class Heads implements AutoCloseable {
   private volatile OnDisk onDisk = new OnDisk(List.of());
   private volatile boolean isDamaged;
   private volatile boolean isClosed;
+  private volatile int failedRounds;
 
   /** The topic's number, or 0. Empty if that would take a read. */
   OptionalLong peek(TopicDigest topic) {
@@ -111,11 +115,30 @@ final class Heads implements AutoCloseable {
 
   /** Notes that a file could not be read. */
   UncheckedIOException failure(IOException cause) {
-    // Having no descriptor to spare says nothing about the file.
-    if (cause instanceof NoSuchFileException || !(cause instanceof FileSystemException)) {
-      isDamaged = true;
-    }
+    if (ReadFailure.of(cause) == ReadFailure.DAMAGE) isDamaged = true;
     return new UncheckedIOException(cause);
+  }
+
+  /** Finds out whether an error has passed. Call it in each round of the background thread. */
+  void retryFailedReads() {
+    for (var file : files()) {
+      try {
+        file.retry();
+      } catch (IOException e) {
+        int rounds = failedRounds + 1;
+        failedRounds = rounds;
+        if (rounds == LASTING_ROUNDS) {
+          LOG.log(System.Logger.Level.WARNING, "Cannot read {0}; will keep trying: {1}", file, e);
+        }
+        return;
+      }
+    }
+    failedRounds = 0;
+  }
+
+  /** A read has been failing for seconds. The numbers may still be sound. */
+  boolean isUnreadable() {
+    return failedRounds >= LASTING_ROUNDS;
   }
 
   /** Some numbers are lost, and only the log or another replica can give them back. */

@@ -9,6 +9,7 @@ import java.nio.LongBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import lantern.base.batch.TopicDigest;
 import lantern.base.log.Checksum;
+import lantern.storage.disk.ReadFailure;
 import lantern.storage.disk.Volume;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,9 @@ final class HeadsFile {
   /** An array for each stripe. Null if there was no room, so that every lookup takes a read. */
   private volatile long @Nullable [][] filters;
 
+  /** The last block for which the device gave an error, or -1 once it has been read again. */
+  private volatile int failedBlock = -1;
+
   private HeadsFile(Volume folder, Id id, AtomicLong filterBytesLeft) {
     int blocks = Math.toIntExact(Math.ceilDiv(id.topics, BLOCK_HEADS));
     this.folder = folder;
@@ -81,6 +85,7 @@ final class HeadsFile {
       file.readSummaries();
     } catch (IOException e) {
       file.dropFilters();
+      ReadFailure.refuseUnlessDamage(folder, file.name, e);
       throw e;
     }
     return file;
@@ -132,6 +137,18 @@ final class HeadsFile {
     }
   }
 
+  /** Tries the read that last failed, if any did. */
+  void retry() throws IOException {
+    int block = failedBlock;
+    failedBlock = -1;
+    if (block >= 0) read(block);
+  }
+
+  @Override
+  public String toString() {
+    return folder + "/" + name;
+  }
+
   /** Gives their memory to other files. This one can still be read. */
   synchronized void dropFilters() {
     filterBytesLeft.addAndGet(heldFilterBytes());
@@ -162,7 +179,7 @@ final class HeadsFile {
       }
       if (filters instanceof long[][] kept) kept[stripe] = filter;
     }
-    if (checksum != id.checksum) throw new IOException(name + " is damaged");
+    if (checksum != id.checksum) throw new ReadFailure.Damaged(name + " is damaged");
   }
 
   private boolean mayHold(int block, TopicDigest topic) {
@@ -187,16 +204,22 @@ final class HeadsFile {
 
   private LongBuffer read(int block) throws IOException {
     int heads = (int) Math.min(BLOCK_HEADS, id.topics - (long) block * BLOCK_HEADS);
-    var in = read(offsetOf(block), heads * HeadsWriter.HEAD_BYTES);
+    ByteBuffer in;
+    try {
+      in = read(offsetOf(block), heads * HeadsWriter.HEAD_BYTES);
+    } catch (IOException e) {
+      if (ReadFailure.of(e) == ReadFailure.DEVICE) failedBlock = block;
+      throw e;
+    }
     if (Checksum.of(in.duplicate()) != checksums[block])
-      throw new IOException(name + " is damaged");
+      throw new ReadFailure.Damaged(name + " is damaged");
     return in.asLongBuffer();
   }
 
   private ByteBuffer read(long offset, int length) throws IOException {
     var in = ByteBuffer.allocate(length).order(LITTLE_ENDIAN);
     folder.fill(name, offset, in);
-    if (in.hasRemaining()) throw new IOException(name + " is cut short");
+    if (in.hasRemaining()) throw new ReadFailure.Damaged(name + " is cut short");
     return in.flip();
   }
 

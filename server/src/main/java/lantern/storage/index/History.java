@@ -31,13 +31,20 @@ final class History implements AutoCloseable {
   enum Flaw {
     OTHER_HISTORY("The index of {0} is of another history"),
     UNREADABLE_HEADS("Some heads of {0} cannot be read"),
-    LOST_START("The start of {0} is lost");
+    LOST_START("The start of {0} is lost"),
+    BROKEN_CHAIN("The log of {0} is not of one history"),
+    WRONG_NUMBERS("A number in the log of {0} skips or repeats");
 
     /** Its argument is the lane. */
     final String message;
 
     Flaw(String message) {
       this.message = message;
+    }
+
+    /** The log itself may be at fault, on every replica, so starting over could destroy it. */
+    boolean stopsLane() {
+      return this == BROKEN_CHAIN || this == WRONG_NUMBERS;
     }
   }
 
@@ -91,7 +98,9 @@ final class History implements AutoCloseable {
     wholeAtPosition = Math.max(wholeAtPosition, position);
   }
 
-  /** From any thread. It answers and applies nothing more, and the core thread will replace it. */
+  /**
+   * From any thread. It answers and applies nothing more, and the core thread will deal with it.
+   */
   void condemn(Flaw why) {
     flaw = why;
   }
@@ -101,7 +110,7 @@ final class History implements AutoCloseable {
     return heads.isDamaged() ? Flaw.UNREADABLE_HEADS : flaw;
   }
 
-  /** False, with nothing applied, if it is closed or unfit, or if this entry shows it to be. */
+  /** False, with nothing shown, if it is closed or unfit, or if this entry shows it to be. */
   synchronized boolean apply(Entry entry, @Nullable Batch batch) {
     if (!isInUse()) return false;
     check(entry.position() == appliedThrough + 1, "entries are applied in order");
@@ -109,10 +118,17 @@ final class History implements AutoCloseable {
       condemn(Flaw.OTHER_HISTORY);
       return false;
     }
+    if (last.position() > 0 && !entry.follows(last)) {
+      condemn(Flaw.BROKEN_CHAIN);
+      return false;
+    }
+    if (batch != null && entry.position() > headsThrough && !raiseHeads(batch)) {
+      condemn(Flaw.WRONG_NUMBERS);
+      return false;
+    }
     expected.removeIf(mark -> mark.position() == entry.position());
     if (keys != null) keys.advanceTo(entry.clockMillis());
     if (batch != null && keys != null) keys.rememberAll(batch.keys());
-    if (batch != null && entry.position() > headsThrough) raiseHeads(batch);
     runs.add(entry, batch);
     last = entry;
     appliedThrough = entry.position();
@@ -229,7 +245,8 @@ final class History implements AutoCloseable {
         : last.epoch().equals(mark.epoch()) && !next.epoch().equals(mark.epoch());
   }
 
-  private void raiseHeads(Batch batch) {
+  /** False if a topic's numbers have a gap or a repeat. */
+  private boolean raiseHeads(Batch batch) {
     var groups = batch.groups();
     boolean areExact = isWhole();
     heads.recent.touch(groups, group -> group.topic().high());
@@ -238,13 +255,14 @@ final class History implements AutoCloseable {
       boolean follows =
           old == group.firstSeq() - 1 || (batch.isReset(group) && old < group.firstSeq());
       boolean mayBeOnDisk = old == 0 && !heads.files().isEmpty();
-      check(!areExact || follows || mayBeOnDisk, "a topic's numbers have no gap or repeat");
+      if (areExact && !follows && !mayBeOnDisk) return false;
     }
     postingsApplied = postingsApplied() + groups.size();
+    return true;
   }
 
   private synchronized Optional<LogId> newestMark() {
-    if (runs.isRetired()) return Optional.empty();
+    if (!isInUse()) return Optional.empty();
     return Optional.of(expected.isEmpty() ? last.logId() : expected.getLast());
   }
 }

@@ -67,6 +67,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private volatile History history;
 
   private volatile boolean isApplying;
+  private boolean hasStopped;
   private @Nullable Prepared<?> lastPrepared;
   private ReplayHold replayHold = new ReplayHold();
 
@@ -91,7 +92,8 @@ final class Indexer implements LaneIndex, AutoCloseable {
       flusher.adopt(found.get());
     }
     long dictionaryPosition = 0;
-    while (laneFiles.log().read(history.appliedThrough() + 1, RESTORE_READ_BYTES)
+    while (!hasStopped()
+        && laneFiles.log().read(history.appliedThrough() + 1, RESTORE_READ_BYTES)
             instanceof LaneLog.Read.Entries(var entries)
         && !entries.isEmpty()) {
       for (var entry : entries) {
@@ -113,12 +115,30 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   @Override
   public void startOverIfUnfit() {
-    if (!(history.flaw() instanceof History.Flaw flaw)) return;
+    if (!(history.flaw() instanceof History.Flaw flaw) || hasStopped) return;
+    if (flaw.stopsLane()) {
+      LOG.log(
+          System.Logger.Level.ERROR,
+          flaw.message + "; it is not served until a sound copy can be fetched",
+          laneFiles.lane());
+      hasStopped = true;
+      return;
+    }
     LOG.log(System.Logger.Level.WARNING, flaw.message + "; starting over", laneFiles.lane());
     var fresh = laneFiles.newHistory(new Heads(), 0);
     // Until it is level again its heads are old ones, and a good cursor would seem to lie ahead.
     fresh.notWholeBefore(laneFiles.log().committedThrough());
     replace(fresh);
+  }
+
+  @Override
+  public boolean hasStopped() {
+    return hasStopped;
+  }
+
+  @Override
+  public boolean isUnreadable() {
+    return history.heads.isUnreadable();
   }
 
   @Override
@@ -265,6 +285,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   /** Looks after the lane's files. Call it on the background thread. */
   void tend() {
     var current = history;
+    current.heads.retryFailedReads();
     if (current.flaw() == null) flusher.tend(current);
     else shared.wakeCore.run();
     transfers.forgetAbandoned();
@@ -312,6 +333,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     var old = history;
     history = next;
     old.close();
+    hasStopped = false;
     replayHold = new ReplayHold();
   }
 }

@@ -1,7 +1,5 @@
 package lantern.storage.replay;
 
-import static lantern.base.cluster.Invariants.check;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.LongAdder;
@@ -43,6 +41,7 @@ final class Fetcher implements AutoCloseable {
 
   /** Answers a page whose steps have been found. */
   void fill(OpenPage page) {
+    page.endAtGap();
     if (page.request.account().isPacked) pack(page);
     else unpack(page);
     if (!page.isAnswered()) page.stop(new Page.Unavailable());
@@ -91,7 +90,6 @@ final class Fetcher implements AutoCloseable {
     var steps = page.steps.reversed();
     var parts = new ArrayList<Page.Part>(1);
     int bytesLeft = page.maxBytes / TIMES_COMPRESSED;
-    long nextSeq = steps.getFirst().posting().group().firstSeq();
     for (int from = 0, to = 0; to < steps.size() && (to == 0 || bytesLeft > 0); from = to) {
       var first = steps.get(from).posting();
       var dictionary = dictionaryOf(page, first);
@@ -100,7 +98,6 @@ final class Fetcher implements AutoCloseable {
       int count = 0;
       do {
         var group = steps.get(to++).posting().group();
-        check(group.firstSeq() == nextSeq + count, "a topic's postings have no gap");
         length += group.length();
         count += group.count();
       } while (to < steps.size()
@@ -111,7 +108,6 @@ final class Fetcher implements AutoCloseable {
       parts.add(
           new Page.Part(dictionary == null ? null : dictionary.bytes(), count, blobs.array()));
       bytesLeft -= length;
-      nextSeq += count;
     }
     long firstSeq = steps.getFirst().posting().group().firstSeq();
     page.answer(new Page.Packed(firstSeq, parts, page.view.head()));

@@ -47,6 +47,19 @@ final class OpenPage {
     return isAnswered;
   }
 
+  /**
+   * Drops the steps after a gap in their numbers. The runs have one for a moment when the log is
+   * trimmed while they are rebuilt. The next page then starts in the gap, and finds it expired.
+   */
+  void endAtGap() {
+    for (int i = steps.size() - 1; i > 0; i--) {
+      long lastSeq = steps.get(i).posting.group().lastSeq();
+      if (steps.get(i - 1).posting.group().firstSeq() == lastSeq + 1) continue;
+      steps.subList(0, i).clear();
+      return;
+    }
+  }
+
   /** Takes the event at {@link #nextSeq} if it fits, and answers once the page is full. */
   void offer(Event event) {
     bytes += event.data().length;

@@ -14,6 +14,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
 import lantern.storage.disk.LaneReader;
+import lantern.storage.disk.ReadFailure;
 import lantern.storage.disk.Volume;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +73,10 @@ public final class Runs {
       boolean fits =
           kept.isEmpty() ? span.firstPosition() <= neededFrom : span.follows(kept.getLast().span());
       long end = span.last().position();
-      boolean isHeld = end >= log.firstPosition() && end <= log.committedThrough();
+      boolean isHeld =
+          end >= log.firstPosition()
+              && end <= log.committedThrough()
+              && !isOfAnotherHistory(span.last());
       if (fits && isHeld && (end <= knownThrough || replay(run, files, action))) kept.add(run);
       else delete(run);
     }
@@ -222,7 +226,8 @@ public final class Runs {
       if (!file.endsWith(StoredRun.SUFFIX)) continue;
       try {
         found.add(StoredRun.open(folder, file, reader));
-      } catch (IOException unreadable) {
+      } catch (IOException failure) {
+        ReadFailure.refuseUnlessDamage(folder, file, failure);
         folder.delete(file);
       }
     }
@@ -230,12 +235,19 @@ public final class Runs {
     return found;
   }
 
+  private boolean isOfAnotherHistory(LogId mark) {
+    return log.read(mark.position(), 0) instanceof LaneLog.Read.Entries(var entries)
+        && !entries.getFirst().logId().equals(mark);
+  }
+
   /** Gives all of a run's postings or, if it is damaged, none. */
-  private static boolean replay(StoredRun run, RunFiles files, Consumer<Batch.Group> action) {
+  private static boolean replay(StoredRun run, RunFiles files, Consumer<Batch.Group> action)
+      throws IOException {
     var groups = new ArrayList<Batch.Group>();
     try {
       run.forEach(files, posting -> groups.add(posting.group()));
-    } catch (IOException damaged) {
+    } catch (IOException failure) {
+      ReadFailure.refuseUnlessDamage(run.folder(), run.file(), failure);
       return false;
     }
     groups.forEach(action);

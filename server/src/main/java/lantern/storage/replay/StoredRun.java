@@ -5,7 +5,6 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
-import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -14,6 +13,7 @@ import lantern.base.batch.TopicDigest;
 import lantern.base.log.Checksum;
 import lantern.base.log.LogId;
 import lantern.base.topic.Epoch;
+import lantern.storage.disk.ReadFailure;
 import lantern.storage.disk.Volume;
 
 /**
@@ -57,7 +57,8 @@ final class StoredRun implements Run {
   /** Checks only the header. The postings are checked as they are read. */
   static StoredRun open(Volume folder, String file, RunFiles files) throws IOException {
     var in = files.read(folder, file, 0, FIXED_HEADER_BYTES);
-    if (in.getLong() != MAGIC_AND_VERSION) throw new IOException(file + " is of another version");
+    if (in.getLong() != MAGIC_AND_VERSION)
+      throw new ReadFailure.Damaged(file + " is of another version");
     int count = Math.clamp(in.getLong(), 0, MAX_POSTINGS);
     var last = new LogId(new Epoch(in.getLong()), in.getLong(), in.getLong());
     var span = new Span(in.getLong(), in.getLong(), last, in.getLong(), in.getLong());
@@ -185,8 +186,8 @@ final class StoredRun implements Run {
     try {
       return files.read(this, headerBytes() + (long) block * BLOCK_BYTES, blocks * BLOCK_BYTES);
     } catch (IOException e) {
-      // Having no descriptor to spare says nothing about the file.
-      if (e instanceof NoSuchFileException || !(e instanceof FileSystemException)) isDamaged = true;
+      // A new file mends a bad sector too, and this one stays until that has been made.
+      if (ReadFailure.of(e) != ReadFailure.ACCESS) isDamaged = true;
       throw e;
     }
   }
@@ -236,7 +237,7 @@ final class StoredRun implements Run {
       return block;
     }
     isDamaged = true;
-    throw new IOException(this + " is damaged");
+    throw new ReadFailure.Damaged(this + " is damaged");
   }
 
   /** Differs from place to place, so that a sound block in the wrong one is noticed. */

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 
@@ -36,6 +37,11 @@ public final class FaultyVolume implements Volume {
 
   public long capacityBytes = 1L << 40;
   public double syncFailureRate;
+
+  /** Given a file's path, the error for this read of it, or null. It harms nothing. */
+  public Function<String, IOException> readError = _ -> null;
+
+  private String lastWithBadSector;
 
   /** From the bytes that are free to those that it claims are. */
   public LongUnaryOperator claimedFree = free -> free;
@@ -146,6 +152,14 @@ public final class FaultyVolume implements Volume {
     files.get(name).spoilSectorAt(offset);
   }
 
+  /** Deletes the file in which a read last met a bad sector. False if there is none. */
+  public boolean unlinkLastWithBadSector() {
+    if (lastWithBadSector == null) return false;
+    unlink(lastWithBadSector);
+    lastWithBadSector = null;
+    return true;
+  }
+
   /** All files, in all folders. */
   public List<String> paths() {
     return List.copyOf(files.keySet());
@@ -193,7 +207,7 @@ public final class FaultyVolume implements Volume {
     root.device.access();
     CachedFile file = files.get(prefix + name);
     if (file == null) return ByteBuffer.allocate(0);
-    ByteBuffer bytes = readable(file, offset, maxBytes);
+    ByteBuffer bytes = readable(name, file, offset, maxBytes);
     return ByteBuffer.allocate(bytes.remaining()).put(bytes).flip();
   }
 
@@ -202,7 +216,7 @@ public final class FaultyVolume implements Volume {
     root.device.access();
     CachedFile file = reading.get(prefix + name);
     if (file == null) reading.put(prefix + name, file = existing(name));
-    into.put(readable(file, offset, into.remaining()));
+    into.put(readable(name, file, offset, into.remaining()));
   }
 
   @Override
@@ -309,9 +323,13 @@ public final class FaultyVolume implements Volume {
         path -> files.computeIfAbsent(path, _ -> new CachedFile(++root.births, new byte[0])));
   }
 
-  private static ByteBuffer readable(CachedFile file, long offset, int maxBytes)
+  private ByteBuffer readable(String name, CachedFile file, long offset, int maxBytes)
       throws IOException {
-    if (!file.isReadable(offset, maxBytes)) throw new IOException("Input/output error");
+    if (root.readError.apply(prefix + name) instanceof IOException error) throw error;
+    if (!file.isReadable(offset, maxBytes)) {
+      root.lastWithBadSector = prefix + name;
+      throw new IOException("Input/output error");
+    }
     return file.slice(offset, maxBytes);
   }
 

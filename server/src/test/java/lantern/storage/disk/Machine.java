@@ -20,6 +20,9 @@ final class Machine {
   final MemoryMarker marker = new MemoryMarker();
   Store store;
 
+  /** What the folder's stamp would say at the next start. */
+  boolean isCopy;
+
   private final RandomGenerator random;
 
   Machine(RandomGenerator random) {
@@ -34,7 +37,8 @@ final class Machine {
     var wakes = new Store.Wakes(() -> {}, () -> {}, () -> {}, () -> {});
     volume.closeFiles();
     try {
-      store = new Store(volume, marker, new DiskHealth(), LIMITS, wakes, random, HOME, LANES);
+      store =
+          new Store(volume, marker, new DiskHealth(), LIMITS, wakes, random, HOME, LANES, isCopy);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -1,0 +1,134 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.List;
+import lantern.KnownBug;
+import lantern.base.cluster.LaneId;
+import lantern.storage.index.IndexLimits;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads that fail on sound files. The judge fails a test if a lane is dropped or an epoch ends. */
+class ReadErrorTest {
+  private final IOException device = new IOException("Input/output error");
+  private final IOException denied = new AccessDeniedException("a file");
+
+  private World world;
+  private LaneId lane;
+
+  /** The logs are trimmed, and heads have gone to disk. */
+  private void begin(Integer... replicas) {
+    var settings = Settings.of(replicas).withLanes(1).withRetention(ofSeconds(20), ofMinutes(30));
+    world = new World(settings, 1);
+    world.indexLimits = new IndexLimits(1 << 20, 2, 1 << 20, 1 << 20, 1);
+    lane = world.topology.lanes().getFirst();
+    world.settle().author.fields = 300;
+    world.author.start(ofMillis(200).toNanos());
+    world.runFor(ofSeconds(80)).author.stop();
+    world.runFor(ofSeconds(2));
+    assertTrue(world.machines.getFirst().logs.get(lane).firstPosition() > 1);
+  }
+
+  @AfterEach
+  void end() {
+    world.close();
+  }
+
+  @Test
+  void atAStartCostNoFile() {
+    begin(1);
+    var machine = world.machines.getFirst();
+    for (String kind : List.of(".heads", ".idle", ".run", ".map", ".log")) {
+      for (var error : List.of(device, denied)) {
+        var before = filesOf(machine.kill(), kind);
+        fail(machine, kind, error);
+
+        assertFalse(machine.start().isUp(), kind);
+
+        assertEquals(before, filesOf(machine, kind));
+        mend(machine);
+        Auditor.readEverything(world.settle());
+      }
+    }
+  }
+
+  @Test
+  void whicheverReadOfAStartFailsFirst() {
+    begin(1);
+    var machine = world.machines.getFirst();
+    for (int[] soundReads = {0}; ; soundReads[0]++) {
+      int[] reads = {0};
+      machine.kill().disk.volume.readError = _ -> reads[0]++ < soundReads[0] ? null : device;
+      machine.start().kill();
+      mend(machine);
+      if (reads[0] <= soundReads[0]) break;
+      machine.start();
+    }
+    Auditor.readEverything(world.settle());
+  }
+
+  @Test
+  void ofIdleHeadsDoNotCostTheOnlyCopy() {
+    begin(1);
+    failIdleHeadsOfAllForAWhile();
+  }
+
+  @Test
+  void norAnyCopyIfAllReplicasHaveThem() {
+    begin(3);
+    failIdleHeadsOfAllForAWhile();
+  }
+
+  @Test
+  @KnownBug("stuck-voter")
+  void butOneReplicaWhoseErrorLastsFetchesTheLaneAgain() {
+    begin(3, 1);
+    for (var victim : List.of(world.leaders(lane).getFirst(), world.machines.getLast())) {
+      var spoilt = filesOf(victim, ".idle");
+      spoilt.forEach(file -> victim.disk.volume.spoilSector(file, 0));
+      victim.wasHarmed = true;
+      askForHeads(victim);
+
+      world.runUntil("it has a new copy", () -> victim.logs.get(lane).wasInstalled);
+
+      Auditor.readEverything(world.settle());
+    }
+  }
+
+  private void failIdleHeadsOfAllForAWhile() {
+    for (var machine : world.machines) {
+      fail(machine, ".idle", device);
+      askForHeads(machine);
+    }
+    world.runFor(ofSeconds(30));
+    assertTrue(world.machines.stream().allMatch(it -> it.process.lane(lane).isStuck()));
+
+    world.machines.forEach(ReadErrorTest::mend);
+
+    Auditor.readEverything(world.settle());
+  }
+
+  private void askForHeads(Machine machine) {
+    world.topics.forEach(topic -> machine.process.topics.fetch(topic, () -> {}));
+  }
+
+  private static List<String> filesOf(Machine machine, String kind) {
+    return machine.disk.volume.paths().stream().filter(file -> file.endsWith(kind)).toList();
+  }
+
+  private static void fail(Machine machine, String kind, IOException error) {
+    machine.disk.volume.readError = file -> file.endsWith(kind) ? error : null;
+  }
+
+  private static void mend(Machine machine) {
+    machine.disk.volume.readError = _ -> null;
+  }
+}

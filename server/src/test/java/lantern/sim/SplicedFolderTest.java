@@ -1,0 +1,77 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+
+import java.time.Duration;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Backups that are copied over other files. The auditor reads every event back from all. */
+class SplicedFolderTest {
+  private static final Settings SETTINGS = Settings.of(3, 1).withLanes(1);
+
+  @Test
+  void oneOfADeadEpochOverALiveFolder() {
+    try (var world = World.running(SETTINGS, 1)) {
+      var victim = world.machines.getFirst();
+      var dead = work(world, ofSeconds(20), victim);
+      rebuildHome(world);
+      var live = work(world, ofSeconds(40), victim);
+
+      victim.restore(over(live, dead));
+
+      Auditor.readEverything(world.settle());
+    }
+  }
+
+  @Test
+  void oneThatHasGatheredTheFilesOfTwoEpochs() {
+    try (var world = World.running(SETTINGS, 1)) {
+      var victim = world.machines.getFirst();
+      var dead = work(world, ofSeconds(30), victim);
+      rebuildHome(world);
+      var live = work(world, ofSeconds(25), victim);
+
+      victim.restore(over(dead, live));
+
+      Auditor.readEverything(world.settle());
+    }
+  }
+
+  @Test
+  void allOfAClustersOverTheirOwnFolders() {
+    try (var world = World.running(SETTINGS, 1)) {
+      work(world, ofSeconds(5), world.machines.getFirst());
+      var backups = world.machines.stream().map(Machine::snapshot).toList();
+      work(world, ofSeconds(30), world.machines.getFirst());
+
+      world.topology.regions().forEach(world.judge::excuseLoss);
+      for (var machine : world.machines) {
+        machine.restore(over(machine.kill().snapshot(), backups.get(machine.number)));
+      }
+
+      Auditor.readEverything(world.settle());
+    }
+  }
+
+  /** Returns a backup from the end of it. */
+  private static Machine.Snapshot work(World world, Duration time, Machine machine) {
+    world.author.fields = 600;
+    world.author.start(ofMillis(100).toNanos());
+    world.runFor(time).author.stop();
+    return world.runFor(ofSeconds(1)).machines.get(machine.number).snapshot();
+  }
+
+  private static void rebuildHome(World world) {
+    world.judge.excuseLoss(world.machines.getFirst().region);
+    world.in(0).forEach(Machine::wipe);
+    world.settle();
+  }
+
+  static Machine.Snapshot over(Machine.Snapshot under, Machine.Snapshot backup) {
+    var files = new TreeMap<>(under.files());
+    files.putAll(backup.files());
+    return new Machine.Snapshot(files, backup.births(), backup.markedToken());
+  }
+}
