@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import lantern.KnownBug;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
@@ -161,6 +162,49 @@ final class DoorTest {
     busy.refused.clear();
     run(3000, load);
     assertEquals(0, busy.refused.size());
+  }
+
+  @Test
+  @KnownBug("ordinary-load-refused")
+  void aSuddenStartBelowTheCapacityRefusesNothing() {
+    capacity = 100;
+    var answers = new Answers();
+    run(
+        3000,
+        () -> {
+          if (nowMillis % 100 == 0) roundTripMillis = roundTripMillis == 5 ? 40 : 5;
+          for (int i = 0; i < 0.7 * capacity; i++) offer(FLOOD, answers);
+          if (nowMillis % 10 == 0) offer(QUIET, answers);
+        });
+    assertEquals(0, answers.refused.size());
+  }
+
+  @Test
+  @KnownBug("ordinary-load-refused")
+  void norDoesARerouteAtHalfTheCapacity() {
+    var answers = new Answers();
+    var far = Collections.nCopies(capacity / 2, draft("sydney/a/b"));
+    for (int millis : List.of(60, 600)) {
+      roundTripMillis = millis;
+      run(5000, () -> far.forEach(it -> offer(it, answers)));
+    }
+    assertEquals(0, answers.refused.size());
+  }
+
+  @Test
+  @KnownBug("ordinary-load-refused")
+  void norDoSlowHostsTwoSecondsAfterAnOverload() {
+    flood();
+    var random = new SplittableRandom(1);
+    var answers = new Answers();
+    long fromMillis = nowMillis + 2000;
+    run(
+        10_000,
+        () -> {
+          if (nowMillis % 300 == 0) roundTripMillis = random.nextInt(200, 1000);
+          offer(FLOOD, nowMillis < fromMillis ? new Answers() : answers);
+        });
+    assertEquals(0, answers.refused.size());
   }
 
   @Test

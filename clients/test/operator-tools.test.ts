@@ -1,0 +1,94 @@
+// What an operator runs beside the replicas: `status`, `prepare` and the alert rules.
+
+import { equal, match } from 'node:assert/strict';
+import { spawn, spawnSync } from 'node:child_process';
+import { copyFileSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { type TestContext, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { answers, Cluster, end, freePort, LAUNCHER, ROOT, until } from './cluster.ts';
+import { output } from './programs.ts';
+
+function temporaryFolder(t: TestContext): string {
+  const folder = mkdtempSync(join(tmpdir(), 'lantern-tools-'));
+  t.after(() => rmSync(folder, { recursive: true }));
+  return folder;
+}
+
+test("status names a gateway's bad key file", {
+  todo: 'known bug status-misses-gateway-keys',
+}, async (t) => {
+  const cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '1', '--auth');
+  t.after(() => cluster.stop());
+  const own = temporaryFolder(t);
+  for (const file of ['lisbon.yaml', 'jwt.key']) {
+    copyFileSync(join(cluster.folder, 'dev', file), join(own, file));
+  }
+  const admin = `127.0.0.1:${await freePort()}`;
+  const client = `127.0.0.1:${await freePort()}`;
+  const flags = ['--region', 'lisbon', '--admin', admin, '--client', client];
+  const gateway = spawn(LAUNCHER, ['gateway', '--config', join(own, 'lisbon.yaml'), ...flags], {
+    stdio: 'ignore',
+  });
+  t.after(() => end(gateway, 'SIGKILL'));
+  await until('the gateway is ready', () => answers(`http://${admin}/readyz`));
+
+  writeFileSync(join(own, 'jwt.key'), '');
+  await until('the gateway has noticed', async () =>
+    /^lantern_key_troubles 1/m.test(await (await fetch(`http://${admin}/metrics`)).text()),
+  );
+  await sleep(3000); // For its next report to the replica.
+
+  const config = join(cluster.folder, 'dev', 'lisbon.yaml');
+  const { stdout } = spawnSync(LAUNCHER, ['status', '--config', config], { encoding: 'utf8' });
+  match(stdout, /jwt\.key/);
+});
+
+test('prepare trains again after an upgrade in the same folder', {
+  todo: 'known bug prepare-keeps-stale-cache',
+}, async (t) => {
+  const folder = temporaryFolder(t);
+  mkdirSync(join(folder, 'bin'));
+  writeFileSync(join(folder, 'release'), 'JAVA_VERSION="25"');
+  // This JVM's cache is a copy of the jar that it was trained on.
+  const java = '#!/bin/sh\ncp "$JAVA_HOME/lantern.jar" "$JAVA_HOME/training/new.aot"\n';
+  writeFileSync(join(folder, 'bin', 'java'), java, { mode: 0o755 });
+  const script = `export JAVA_HOME=$0; source scripts/lock.sh; source scripts/cache.sh
+    prepare "$0" lantern && cache_of "$0"`;
+
+  for (const build of ['the old build', 'a newer and larger build']) {
+    writeFileSync(join(folder, 'lantern.jar'), build);
+    const cache = await output(ROOT, 'bash', ['-c', script, folder]);
+    equal(readFileSync(cache, 'utf8'), build);
+  }
+});
+
+test('a region of three pages when one voter is cut off from the others', {
+  todo: 'known bug one-failure-alert-silent',
+  skip: spawnSync('promtool', ['--version']).status !== 0 && 'needs promtool',
+}, (t) => {
+  const gauges = { voters: [3, 3, 3], lanes_stalled: [8, 0, 0], silent_neighbours: [2, 1, 1] };
+  const scene = {
+    interval: '1m',
+    input_series: Object.entries(gauges).flatMap(([name, values]) =>
+      values.map((value, replica) => ({
+        series: `lantern_${name}{region="lisbon",instance="${replica}"}`,
+        values: `${value}x10`,
+      })),
+    ),
+    promql_expr_test: [
+      {
+        expr: 'count(ALERTS{alertname="LanternOneFailureFromOutage",alertstate="firing"})',
+        eval_time: '8m',
+        exp_samples: [{ labels: '{}', value: 1 }],
+      },
+    ],
+  };
+  const file = join(temporaryFolder(t), 'scene.json');
+  const rules = join(ROOT, 'deploy/prometheus/alerts.yaml');
+  writeFileSync(file, JSON.stringify({ rule_files: [rules], tests: [scene] }));
+
+  const { status, stderr } = spawnSync('promtool', ['test', 'rules', file], { encoding: 'utf8' });
+  equal(status, 0, stderr);
+});

@@ -1,0 +1,60 @@
+// Cursors of the right epoch that were never given for their topic.
+
+import { deepEqual } from 'node:assert/strict';
+import { after, before, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { Lantern, Publisher } from 'lantern-client';
+import WebSocket from 'ws';
+import { range } from '../typescript/test/fakes.ts';
+import { Cluster, until } from './cluster.ts';
+
+let cluster: Cluster;
+let addresses: string[];
+before(async () => {
+  cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '1');
+  addresses = cluster.addresses('lisbon');
+});
+after(() => cluster.stop());
+
+test("another topic's cursor is refused", {
+  todo: 'known bug known-2-other-topics-cursor',
+}, async () => {
+  // There are eight lanes, so at least two of these share one.
+  const topics = range(9).map((n) => `lisbon/pair/${n}`);
+  const publisher = new Publisher({ addresses });
+  const receipts = await Promise.all(topics.map((topic) => publisher.publish(topic, 1)));
+
+  const served: string[] = [];
+  for (const [i, { cursor }] of receipts.entries()) {
+    for (const topic of topics.filter((_, other) => other !== i)) {
+      const response = await fetch(`${addresses[0]}/v1/history?topic=${topic}&cursor=${cursor}`);
+      await response.text();
+      if (response.ok) served.push(`${topic} with the cursor of ${topics[i]}`);
+    }
+  }
+
+  deepEqual(served, []);
+});
+
+test('a cursor from the future is reset, though its client already follows the topic', {
+  todo: 'known bug shared-topic-future-cursor',
+}, async (t) => {
+  const topic = 'lisbon/shared';
+  const lantern = new Lantern({ addresses, WebSocket });
+  t.after(() => lantern.close());
+  const { cursor } = await new Publisher({ addresses }).publish(topic, 1);
+  const first: number[] = [];
+  lantern.subscribe(topic, { cursor: '0', onEvent: ({ seq }) => first.push(seq), onReset() {} });
+  await until('the first subscriber has the event', () => first.length > 0);
+
+  const second: string[] = [];
+  lantern.subscribe(topic, {
+    cursor: cursor.replace(/\d+$/, '10'),
+    onEvent() {},
+    onReset: ({ reason }) => second.push(reason),
+  });
+  // The replica is certain once it has heard from the home, which here is itself.
+  for (let tries = 0; tries < 100 && second.length === 0; tries++) await sleep(50);
+
+  deepEqual(second, ['unknown_cursor']);
+});

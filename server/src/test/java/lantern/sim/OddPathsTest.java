@@ -1,0 +1,67 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.SYDNEY;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import java.util.ArrayList;
+import java.util.List;
+import lantern.KnownBug;
+import lantern.base.admission.Outcome;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Paths that work in one direction only, for a few replicas only, or very slowly. */
+class OddPathsTest {
+  @AutoClose private World world;
+
+  @Test
+  @KnownBug("one-way-cut-late-503")
+  void twoSecondsAfterAOneWayCutPublishesAreRefusedAtOnce() {
+    world = new Feeds(Settings.of(3, 3), LISBON, SYDNEY).world;
+    var gateway = world.addGateway(world.topology.regions().getLast());
+    world.settle().runFor(ofSeconds(2));
+    world.cutOneWay(world.in(1), world.in(0));
+    for (int i = 0; i < 40; i++) {
+      world.author.publish(gateway, List.of(world.author.draft(world.topics.getFirst())), _ -> {});
+      world.runFor(ofMillis(50));
+    }
+
+    var outcomes = new ArrayList<Outcome>();
+    world.author.publish(
+        gateway, List.of(world.author.draft(world.topics.getFirst())), outcomes::addAll);
+    world.runFor(ofMillis(200));
+
+    assertEquals(List.of(Outcome.Refused.HOME_UNREACHABLE), outcomes);
+  }
+
+  @Test
+  @KnownBug("minority-not-fed")
+  void theSmallSideOfASplitRegionIsFedIfItReachesTheHome() {
+    world = World.running(Settings.of(1, 3), 1);
+    var alone = world.in(1).subList(0, 1);
+    world.cut(alone, world.in(1).subList(1, 3));
+    var viewer = world.runFor(ofSeconds(3)).view(world.topics.subList(0, 1), alone);
+
+    world.publish(world.machines.getFirst(), world.topics.getFirst());
+
+    world.runUntil("the event arrives", viewer::hasEverything);
+  }
+
+  @Test
+  @KnownBug("distant-home-refused")
+  void aHomeThatIsNearlyTwoSecondsAwayTakesPublishes() {
+    world = World.running(Settings.of(1, 1), 1);
+    var home = world.machines.getFirst();
+    var far = world.machines.getLast();
+    world.wires.path(home, far).delayNanos = ofMillis(1800).toNanos();
+    world.wires.path(far, home).delayNanos = ofMillis(1800).toNanos();
+    far.kill().start();
+    world.runFor(ofSeconds(60));
+
+    assertInstanceOf(Outcome.Stored.class, world.publish(far, world.topics.getFirst()));
+  }
+}

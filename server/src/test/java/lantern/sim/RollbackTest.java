@@ -1,0 +1,222 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.KnownBug;
+import lantern.base.admission.Outcome;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Start;
+import lantern.replication.relay.Inspection;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What clients see after a home's folders have been copied, damaged or put back. */
+class RollbackTest {
+  @AutoClose private World world;
+  private List<Machine> home;
+  private Topic topic;
+
+  private void begin(Integer... replicas) {
+    world = World.running(Settings.of(replicas).withLanes(1), 1).runFor(ofSeconds(3));
+    home = world.in(0);
+    topic = world.topicsOf(world.topology.lanes().getFirst()).getLast(); // It has no event yet.
+  }
+
+  @Test
+  @KnownBug("known-1-rollback-unseen")
+  void noCursorIsGivenTwiceAfterEveryDiskGoesBackToABlockSnapshot() {
+    begin(3);
+    var snapshots = snapshots();
+    var lost = store();
+
+    world.judge.historyIsLost = true;
+    for (var machine : home) machine.cutPower().restoreBlocks(snapshots.get(machine.number));
+    startHome();
+
+    assertNotEquals(lost, store());
+  }
+
+  /** A gateway that breaks one of its invariants throws, as the real one would exit. */
+  @Test
+  @KnownBug("rollback-crashes-the-gateway")
+  void aGatewayThatIsAheadOfSuchAHomeGoesOn() {
+    begin(1);
+    var gateway = world.addGateway(home.getFirst().region);
+    world.view(List.of(topic), List.of(gateway));
+    var snapshot = home.getFirst().snapshot();
+    world.runFor(ofSeconds(25)).judge.historyIsLost = true;
+    home.getFirst().cutPower().restoreBlocks(snapshot);
+    startHome();
+
+    store();
+    new Visitor(gateway).ask(world.topics.getFirst(), new Start.First()).awaitAnswer();
+    store();
+
+    assertTrue(world.runFor(ofSeconds(1)).gateways.getFirst().running().isReady());
+  }
+
+  @Test
+  @KnownBug("known-3-refused-then-stored")
+  void aPublishThatWasRefusedIsNotServedFromABackup() {
+    begin(3);
+    var leader = world.leaders(topic.lane(world.topology)).getFirst();
+    var heal = world.isolate(List.of(leader));
+    var outcomes = new ArrayList<Outcome>();
+
+    world.author.publish(leader, List.of(world.author.draft(topic)), outcomes::addAll);
+    world.runFor(ofMillis(100));
+    var snapshots = snapshots();
+    // It learns that its entry was replaced only when it is too late to write another.
+    world.runFor(ofSeconds(3));
+    heal.run();
+    world.runUntil("it is answered", () -> !outcomes.isEmpty());
+
+    world.judge.historyIsLost = true;
+    for (var machine : home) machine.restore(snapshots.get(machine.number));
+    startHome();
+
+    boolean wasRefused = outcomes.getFirst() instanceof Outcome.Refused;
+    assertFalse(wasRefused && store().seq() > 1, "it is stored, after " + outcomes);
+  }
+
+  @Test
+  @KnownBug("known-14-needless-epoch")
+  void copyingMostOfTheFoldersResetsNobody() {
+    begin(3);
+    var viewer = world.view(List.of(topic), home.subList(0, 1));
+    store();
+    world.runFor(ofSeconds(1)).judge.excuseLoss(topic.home());
+
+    for (var machine : home.subList(1, 3)) machine.restore(machine.kill().snapshot());
+    world.settle();
+
+    assertEquals(List.of(), viewer.resets);
+  }
+
+  @Test
+  @KnownBug("known-7-lost-counts-as-expired")
+  void aHomeOfOneFetchesItsOldestEventsBackFromAnotherRegion() {
+    var settings = Settings.of(1, 1).withLanes(1).withRetention(ofSeconds(60), ofMinutes(30));
+    world = World.running(settings, 1);
+    home = world.in(0);
+    topic = world.topics.getFirst();
+    writeSegmentsFor(80);
+
+    var volume = home.getFirst().kill().disk.volume;
+    var segments =
+        volume.paths().stream()
+            .filter(file -> file.startsWith("lanes/lisbon.0.") && file.endsWith(".log"))
+            .sorted(
+                Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+            .toList();
+    segments.subList(0, segments.size() - 4).forEach(volume::unlink);
+    home.getFirst().wasHarmed = true;
+
+    Auditor.readEverything(world.settle());
+  }
+
+  @Test
+  @KnownBug("restore-over-folders-hangs")
+  void aHomeWhoseBackupsAreCopiedOverItsFoldersServesAgain() {
+    begin(3);
+    writeSegmentsFor(12);
+    var snapshots = snapshots();
+    writeSegmentsFor(30);
+
+    world.judge.historyIsLost = true;
+    for (var machine : home) {
+      var files = new HashMap<>(machine.kill().disk.volume.copy());
+      files.putAll(snapshots.get(machine.number).files());
+      machine.restore(new Machine.Snapshot(files, Map.of(), 0));
+    }
+
+    startHome();
+    store();
+  }
+
+  @Test
+  @KnownBug("dead-epoch-keeps-neighbours-unready")
+  void aNeighbourWithADeadEpochKeepsNobodyFromBeingReady() {
+    begin(1, 3);
+    var far = world.in(1);
+    var backup = home.getFirst().snapshot();
+    for (int i = 0; i < 200; i++) store();
+    world.runFor(ofSeconds(1)).judge.historyIsLost = true;
+    far.getLast().kill();
+    home.getFirst().restore(backup);
+    startHome();
+
+    world.runFor(ofSeconds(5)).isolate(far);
+    far.getLast().start();
+    world.runFor(ofSeconds(10));
+
+    for (var healthy : far.subList(0, 2)) {
+      if (Inspection.isPuller(
+          RelayJudge.relay(healthy), topic.lane(world.topology), healthy.nowNanos())) continue;
+      healthy.kill().start();
+      world.runUntil(healthy + " is ready", healthy.process::isReady);
+    }
+  }
+
+  @Test
+  @KnownBug("gateway-stays-in-dead-epoch")
+  void aGatewayLeavesADeadEpochThoughTheHomeIsUnheard() {
+    begin(1, 3);
+    var far = world.in(1);
+    var stale = far.getLast();
+    world.judge.historyIsLost = true;
+    home.getFirst().restore(home.getFirst().kill().snapshot());
+    stale.kill();
+    startHome();
+    var epoch = store().epoch();
+    world.runFor(ofSeconds(5)).isolate(far);
+    world.isolate(List.of(stale));
+    stale.start();
+    var gateway = world.addGateway(stale.region);
+    var heal = world.cut(List.of(gateway), far.subList(0, 2));
+    var viewer = world.view(List.of(topic), List.of(gateway));
+    world.runUntil("it follows the topic", () -> !viewer.topicsOn(gateway.running()).isEmpty());
+
+    stale.kill();
+    heal.run();
+    world.runFor(ofSeconds(20));
+
+    var answer = new Visitor(gateway).ask(topic, new Start.First()).awaitAnswer();
+    assertEquals(new Visitor.Answer("SUBSCRIBED", new Cursor(epoch, 1)), answer);
+  }
+
+  private List<Machine.Snapshot> snapshots() {
+    return home.stream().map(Machine::snapshot).toList();
+  }
+
+  private void startHome() {
+    home.forEach(Machine::start);
+    world.runUntil("the home is well", () -> home.stream().allMatch(world::isWell));
+    world.runFor(ofSeconds(2));
+  }
+
+  private void writeSegmentsFor(int seconds) {
+    world.author.fields = 2_000;
+    for (int i = 0; i < seconds; i++) {
+      store();
+      world.runFor(ofSeconds(1));
+    }
+  }
+
+  private Cursor store() {
+    return assertInstanceOf(Outcome.Stored.class, world.publish(home.getFirst(), topic)).cursor();
+  }
+}

@@ -1,0 +1,64 @@
+package lantern.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import lantern.KnownBug;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** One replica's network carries less than its share of a feed, and its neighbours' is sound. */
+class ThinHostTest {
+  private static final int FEED = 600_000;
+
+  @AutoClose private World world;
+  private Feeds feeds;
+
+  private void begin(Settings settings) {
+    feeds = new Feeds(settings).load(FEED);
+    world = feeds.world;
+  }
+
+  @Test
+  @KnownBug("one-thin-host")
+  void aFeedLeavesItsHomeThroughTheOtherReplicas() {
+    begin(Settings.of(3, 1).withLanes(8));
+    Bottleneck.cap(world, world.in(0).subList(0, 1), world.in(1), FEED / 6);
+
+    assertLiveInTheEnd(world.in(1));
+  }
+
+  @Test
+  @KnownBug("choked-puller-holds-region-back")
+  void aFeedEntersARegionThroughTheOtherReplicas() {
+    begin(Settings.of(1, 3).withLanes(8));
+    Bottleneck.cap(world, world.in(0), world.in(1).subList(0, 1), FEED / 6);
+
+    assertLiveInTheEnd(world.in(1).subList(1, 3));
+  }
+
+  @Test
+  @KnownBug("slow-keeper-keeps-its-viewers")
+  void aKeeperThatIsFarBehindItsColumnIsNotReady() {
+    begin(Settings.of(1, 16));
+    var region = world.in(1);
+    var thin =
+        region.stream()
+            .filter(it -> it.process.report().relay().feeds().isEmpty())
+            .findFirst()
+            .orElseThrow();
+    // Its own home's lanes come from their leaders, and would give it away.
+    var pullers = region.stream().filter(it -> !it.process.report().relay().feeds().isEmpty());
+    Bottleneck.cap(world, pullers.toList(), List.of(thin), FEED / 4);
+
+    boolean isUnready = world.time.run(ofSeconds(8).toNanos(), () -> !thin.process.isReady());
+
+    assertTrue(isUnready, "it stops being ready");
+  }
+
+  private void assertLiveInTheEnd(List<Machine> machines) {
+    long lagMillis = feeds.run(20).worstLagMillis(machines, 2);
+    assertTrue(lagMillis < 2000, lagMillis + " ms behind");
+  }
+}

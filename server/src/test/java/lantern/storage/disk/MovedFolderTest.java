@@ -1,0 +1,45 @@
+package lantern.storage.disk;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.KnownBug;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.log.HardState;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MovedFolderTest {
+  private static final ReplicaId SELF = new ReplicaId("lisbon-1");
+  private static final Topology TOPOLOGY =
+      new Topology(new LinkedHashMap<>(Map.of(Machine.HOME, List.of(SELF))), 1);
+
+  @Test
+  @KnownBug("moved-back-changes-epoch")
+  void aFolderThatIsMovedAwayAndBackIsNoCopy(@TempDir Path temporary) throws IOException {
+    Path folder = temporary.resolve("new");
+    var markers = new ArrayList<Path>();
+    Files.createDirectory(folder);
+    try {
+      for (String name : List.of("usual", "elsewhere", "usual")) {
+        folder = Files.move(folder, temporary.resolve(name));
+        markers.add(Marker.path(Disk.MEMORY, folder, SELF));
+        try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
+          var log = disk.log(Machine.FIRST);
+          assertFalse(markers.size() > 1 && log.hardState().isSuspect(), "suspect at " + name);
+          log.store(new HardState(3, 11, 5));
+          Entries.add(log, 1, 10);
+        }
+      }
+    } finally {
+      for (Path marker : markers) Files.deleteIfExists(marker);
+    }
+  }
+}
