@@ -1,11 +1,14 @@
 import { reconnectMs } from './backoff.ts';
 import type { Connection } from './connection.ts';
 import { LanternError, notify } from './error.ts';
-import type { EventFrame, HomeState, TopicFrame } from './frames.ts';
+import type { EventFrame, HomeState, ResetReason, TopicFrame } from './frames.ts';
 import { eventOf, type Subscriber, type TopicState } from './subscription.ts';
 
 /** `unauthorized` concerns the connection, which mends it with a new token. */
 const PASSING_ERRORS = new Set(['overloaded', 'not_ready', 'unauthorized']);
+
+/** A replica that is `live` has all that its home had a second ago. The rest is slack. */
+const AHEAD_MS = 2_000;
 
 /** What a channel needs of its client. */
 export interface Host {
@@ -20,7 +23,8 @@ export interface Host {
 /**
  * One topic's subscribers, over the one stream that a connection can have of it. A frame goes to
  * those whose cursor is the stream's. Those ahead wait for the stream to reach them, and for one
- * that is behind, the stream starts again from its cursor.
+ * that is behind, the stream starts again from its cursor. The replica judges only the stream's
+ * cursor, so one that stays ahead of a `live` replica is reset here.
  */
 export class Channel {
   readonly #topic: string;
@@ -31,6 +35,9 @@ export class Channel {
   #cursor: string | undefined;
   #stream = { epoch: '', seq: 0, head: 0 };
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
+  #aheadTimer: ReturnType<typeof setTimeout> | undefined;
+  /** Those that had been ahead for too long when the stream was asked for. */
+  #suspects: Subscriber[] = [];
   #failures = 0;
   /** The latest answer was `not_ready`. */
   #isUnserved = false;
@@ -56,8 +63,7 @@ export class Channel {
 
   /** The connection is new, lost or closed, so the replica knows nothing of this topic. */
   restart(): void {
-    clearTimeout(this.#retryTimer);
-    this.#phase = 'idle';
+    this.#stop();
     this.#ask();
   }
 
@@ -74,18 +80,16 @@ export class Channel {
           return;
         }
         this.#begin(epoch, seq, Math.max(seq, head));
+        const isLive = this.#host.homeState(this.#topic) === 'live';
+        const unknown = this.#suspects.splice(0).filter((one) => isLive && this.#isPastHead(one));
+        this.#reset(unknown, this.#stream.head, 'unknown_cursor');
         this.settle();
         break;
       }
       case 'reset': {
         const missed = this.#atCursor();
-        const { epoch, seq, reason } = frame;
-        const cursor = this.#begin(epoch, seq, seq);
-        for (const subscriber of missed) {
-          if (!this.#subscribers.has(subscriber)) continue;
-          subscriber.cursor = cursor;
-          notify(subscriber.options.onReset, { topic: this.#topic, seq, cursor, reason });
-        }
+        this.#begin(frame.epoch, frame.seq, frame.seq);
+        this.#reset(missed, frame.seq, frame.reason);
         this.settle();
         break;
       }
@@ -102,6 +106,7 @@ export class Channel {
       this.#leave();
       this.#ask(behind);
     }
+    this.#watchThoseAhead();
     // A callback may close any subscription, or the client.
     for (const subscriber of this.#subscribers) {
       const caughtUp = this.#phase === 'streaming' && seq >= head && subscriber.isAhead(epoch, seq);
@@ -112,6 +117,37 @@ export class Channel {
         const cursor = subscriber.cursor as string;
         notify(subscriber.options.onCaughtUp, { topic: this.#topic, seq: subscriber.seq, cursor });
       }
+    }
+  }
+
+  /** Frames may be waiting on a slow page, so only the head in a fresh answer can decide. */
+  #watchThoseAhead(): void {
+    if (this.#phase !== 'streaming' || this.#aheadTimer !== undefined) return;
+    const ahead = [...this.#subscribers].filter((one) => this.#isPastHead(one));
+    if (ahead.length === 0) return;
+    this.#aheadTimer = setTimeout(() => {
+      this.#aheadTimer = undefined;
+      const suspects = ahead.filter((one) => this.#isPastHead(one));
+      const isLive = this.#phase === 'streaming' && this.#host.homeState(this.#topic) === 'live';
+      if (isLive && suspects.length > 0) {
+        this.#leave();
+        this.#suspects = suspects;
+        this.#ask();
+      } else this.#watchThoseAhead();
+    }, AHEAD_MS);
+  }
+
+  #isPastHead(subscriber: Subscriber): boolean {
+    const { epoch, seq, head } = this.#stream;
+    return this.#subscribers.has(subscriber) && subscriber.isAhead(epoch, Math.max(seq, head) + 1);
+  }
+
+  #reset(missed: Subscriber[], seq: number, reason: ResetReason): void {
+    const cursor = `${this.#stream.epoch}-${seq}`;
+    for (const subscriber of missed) {
+      if (!this.#subscribers.has(subscriber)) continue;
+      subscriber.cursor = cursor;
+      notify(subscriber.options.onReset, { topic: this.#topic, seq, cursor, reason });
     }
   }
 
@@ -150,7 +186,7 @@ export class Channel {
     this.#host.connection.send({ type: 'subscribe', topic: this.#topic, cursor: this.#cursor });
   }
 
-  #begin(epoch: string, seq: number, head: number): string {
+  #begin(epoch: string, seq: number, head: number): void {
     this.#phase = 'streaming';
     this.#failures = 0;
     this.#isUnserved = false;
@@ -160,7 +196,6 @@ export class Channel {
       subscriber.caughtUp = false;
       this.#place(subscriber);
     }
-    return this.#cursor;
   }
 
   /** Gives "from now on" and "from the beginning" their cursors in this stream. */
@@ -171,8 +206,15 @@ export class Channel {
   }
 
   #leave(): void {
-    clearTimeout(this.#retryTimer);
     if (this.#phase === 'asked' || this.#phase === 'streaming') this.#host.unsubscribe(this.#topic);
+    this.#stop();
+  }
+
+  #stop(): void {
+    clearTimeout(this.#retryTimer);
+    clearTimeout(this.#aheadTimer);
+    this.#aheadTimer = undefined;
+    this.#suspects = [];
     this.#phase = 'idle';
   }
 

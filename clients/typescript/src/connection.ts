@@ -75,9 +75,8 @@ export class Connection {
   #state: ConnectionState = 'connecting';
   #socket: Socket | undefined;
   #isOpen = false;
-  #sentToken: string | undefined;
-  /** One that came while the socket was being opened with the last. */
-  #unsentToken: string | undefined;
+  /** The newest, which the socket has been sent if it is open. */
+  #token: string | undefined;
   #renewal: Promise<void> | undefined;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   #heartbeatS = VISIBLE_HEARTBEAT_S;
@@ -173,13 +172,12 @@ export class Connection {
 
   #attach(socket: Socket, token: string | undefined): void {
     this.#socket = socket;
-    this.#sentToken = token;
-    this.#unsentToken = undefined;
+    this.#token = token;
     this.#watchdog.start();
     socket.addEventListener('open', () => {
       if (socket !== this.#socket) return;
       this.#isOpen = true;
-      if (token !== undefined) this.send({ type: 'auth', token });
+      this.#sendToken(this.#token);
       this.#listener.opened();
       if (token === undefined) this.#connected();
     });
@@ -220,7 +218,6 @@ export class Connection {
     this.#watchdog.expect(this.#heartbeatS);
     this.lease.start();
     this.#enter('connected');
-    this.#sendToken(this.#unsentToken);
     this.#adjustHeartbeat();
   }
 
@@ -235,8 +232,8 @@ export class Connection {
       if (this.#tokens.due) this.#renew();
     }
     if (frame.type === 'authed') {
-      if (this.#sentToken && frame.expires_in_ms !== undefined) {
-        this.#tokens.accepted(this.#sentToken, frame.expires_in_ms);
+      if (this.#token && frame.expires_in_ms !== undefined) {
+        this.#tokens.accepted(this.#token, frame.expires_in_ms);
       }
       if (this.#state === 'connected') this.#adjustHeartbeat();
       else this.#connected();
@@ -253,9 +250,8 @@ export class Connection {
   }
 
   #sendToken(token: string | undefined): void {
-    this.#unsentToken = token;
-    if (!token || this.#state !== 'connected') return;
-    this.#sentToken = token;
+    if (token === undefined) return;
+    this.#token = token;
     this.send({ type: 'auth', token });
   }
 

@@ -39,6 +39,8 @@ export interface FollowOptions<T = unknown>
 export interface FollowerHost {
   readonly connection: Connection;
   readonly subscribe: Subscribe;
+  /** The most that a frame of this topic's home can have been on its way; `null` if unknown. */
+  delayMs(topic: string): number | null;
   report(error: LanternError): void;
   forget(follower: Follower): void;
 }
@@ -47,6 +49,8 @@ export interface FollowerHost {
 const PREVIEW_AFTER_MS = 1_000;
 /** A database's trouble reaches all of its viewers at once, so they spread their loads over this. */
 const CROWD_MS = 10_000;
+/** A backend may store an event's number a moment after the event has gone out. */
+const RECHECK_AFTER_MS = 1_000;
 const LONGEST_REFUSED_MS = 60_000;
 /** A misspelt home is unknown everywhere, and each move interrupts the connection's other topics. */
 const MAX_MOVES = 3;
@@ -70,6 +74,8 @@ export class Follower {
   #state: TopicState = 'connecting';
   #lagMs: number | null = 0;
   #loadedAtMs = Number.POSITIVE_INFINITY;
+  /** The last snapshot that was ahead of the replica, with the epoch that the topic then had. */
+  #ahead: { readonly epoch: string; readonly seq: number } | undefined;
   #failures = 0;
   #refusals = 0;
   #isRefused = false;
@@ -145,7 +151,7 @@ export class Follower {
     }
   }
 
-  #readAfter({ seq, generation }: Checked, latest: Position, askedAt: Moment): void {
+  #readAfter({ seq, cursor, generation }: Checked, latest: Position, askedAt: Moment): void {
     const cursorAt = (seq: number) => latest.cursor.replace(/\d+$/, `${seq}`);
     // Events up to the generation's number are of a history that the database may have lost. The
     // board's next edit comes as a reset, which takes it past them.
@@ -155,9 +161,18 @@ export class Follower {
       this.#startOver();
       return;
     }
+    const isProven = generation || cursor === cursorAt(seq) || this.#isOfThisEpoch(seq, latest);
+    let isInDoubt = false;
+    const skipped = () => {
+      if (isProven || isInDoubt) return;
+      isInDoubt = true;
+      this.#timer = setTimeout(() => this.#startOver(), RECHECK_AFTER_MS);
+      changed();
+    };
     let boardState: TopicState = 'catching_up';
     const changed = () => {
-      this.#show(boardState === 'live' ? (this.#heartbeats?.state ?? 'live') : boardState);
+      const caughtUp = isInDoubt ? 'catching_up' : (this.#heartbeats?.state ?? 'live');
+      this.#show(boardState === 'live' ? caughtUp : boardState);
       if (this.#heartbeats) this.#showLag(this.#heartbeats.lagMs);
     };
     this.#loadedAtMs = steadyMs();
@@ -166,7 +181,7 @@ export class Follower {
       // A snapshot may hold events that are still in an outbox. A cursor for those would be reset,
       // so they are read and skipped.
       cursor: cursorAt(latest.seq <= fence ? latest.seq : Math.min(seq, latest.seq)),
-      onEvent: (event) => event.seq > Math.max(seq, fence) && this.#deliver(event),
+      onEvent: (event) => (event.seq > Math.max(seq, fence) ? this.#deliver(event) : skipped()),
       onCaughtUp: this.#options.onCaughtUp,
       onState: (state) => {
         boardState = state;
@@ -176,7 +191,7 @@ export class Follower {
       onError: this.#refused,
     });
     if (!generation) return;
-    this.#heartbeats = new Heartbeats(this.#topic, generation, askedAt, this.#host.subscribe, {
+    this.#heartbeats = new Heartbeats(this.#topic, generation, askedAt, this.#host, {
       changed,
       doubted: (newGeneration) => {
         const waitMs = Math.random() * CROWD_MS;
@@ -185,6 +200,17 @@ export class Follower {
       },
       refused: this.#refused,
     });
+  }
+
+  /**
+   * A number ahead of the replica may be from before a restore, and the events up to it are then new
+   * ones that the snapshot lacks. It is of this epoch if it has grown since an earlier load in it.
+   */
+  #isOfThisEpoch(seq: number, latest: Position): boolean {
+    if (seq <= latest.seq) return true;
+    const earlier = this.#ahead;
+    this.#ahead = { epoch: latest.cursor.replace(/-\d+$/, ''), seq };
+    return earlier?.epoch === this.#ahead.epoch && seq > earlier.seq;
   }
 
   /** What the handler throws still surfaces, as from any callback. */

@@ -25,6 +25,11 @@ interface Beat {
   readonly late?: number[];
 }
 
+interface Source {
+  readonly subscribe: Subscribe;
+  delayMs(topic: string): number | null;
+}
+
 interface Listener {
   /** `state` or `lagMs` may have changed. */
   changed(): void;
@@ -51,6 +56,7 @@ export class Heartbeats {
   lagMs: number | null = 0;
   readonly #boardHash: number;
   readonly #snapshot: Generation;
+  readonly #source: Source;
   readonly #listener: Listener;
   readonly #subscription: Subscription;
   #state: TopicState = 'catching_up';
@@ -63,16 +69,17 @@ export class Heartbeats {
     board: string,
     snapshot: Generation,
     askedAt: Moment,
-    subscribe: Subscribe,
+    source: Source,
     listener: Listener,
   ) {
     this.#boardHash = hash(board);
     this.#snapshot = snapshot;
+    this.#source = source;
     this.#listener = listener;
     if (snapshot.ageMs === null || snapshot.run === null) this.lagMs = null;
     else this.#heard(plus(askedAt, -snapshot.ageMs));
     const snapshotsWord = this.#heardAt;
-    this.#subscription = subscribe(snapshot.topic, {
+    this.#subscription = source.subscribe(snapshot.topic, {
       onEvent: (event) => this.#receive(event as LanternEvent<Beat>),
       onReset() {}, // The next heartbeat says all that the missed ones did.
       onState: (state) => {
@@ -116,10 +123,11 @@ export class Heartbeats {
       return;
     }
     this.#confirmed ||= decides;
-    // A replayed heartbeat may be of any age.
-    if (this.#state === 'catching_up') return;
+    // A replayed heartbeat may be of any age, and one that waited behind a cut is as old as that.
+    const delayMs = this.#source.delayMs(this.#snapshot.topic);
+    if (this.#state === 'catching_up' || delayMs === null) return;
     this.lagMs = (data.late?.includes(this.#boardHash) ?? true) ? data.lag_ms : 0;
-    this.#heard(now());
+    this.#heard(plus(now(), -delayMs));
     this.#listener.changed();
   }
 

@@ -23,6 +23,8 @@ export interface LanternOptions extends ConnectionOptions {
 
 /** The most lag that a replica calls `live`. */
 const LIVE_MS = 1_000;
+/** How often a replica repeats any other status, whose lag may have grown by as much since. */
+const STATUS_EVERY_MS = 2_000;
 
 /** One connection, for up to 1,000 topics. It opens at once, and mends itself until closed. */
 export class Lantern {
@@ -64,6 +66,7 @@ export class Lantern {
     this.#followerHost = {
       connection,
       subscribe: (topic, inner) => this.#read(topic, inner),
+      delayMs: (topic) => this.#delayMs(homeOf(topic)),
       forget: (follower) => this.#followers.delete(follower),
       report: this.#report,
     };
@@ -182,6 +185,12 @@ export class Lantern {
     if (!said || lease.isHeld) return said;
     if (said.state === 'live') return { home, state: 'lagging', lagMs: LIVE_MS + lease.lagMs };
     return { ...said, lagMs: said.lagMs === null ? null : said.lagMs + lease.lagMs };
+  }
+
+  #delayMs(home: string): number | null {
+    const status = this.#status(home);
+    if (status?.state === 'live') return 0;
+    return status?.lagMs == null ? null : status.lagMs + STATUS_EVERY_MS;
   }
 
   #tell(home: string): void {

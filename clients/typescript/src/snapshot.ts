@@ -5,6 +5,8 @@ import type { Position } from './subscription.ts';
 export interface Snapshot {
   /** The last event that it holds. */
   readonly seq: number;
+  /** That event's cursor. It spares a second load if the snapshot is ahead of the replica. */
+  readonly cursor?: string;
   /** From the outbox's `lantern_generation`, which gives `null` until a relay has run. */
   readonly generation?: string | null;
 }
@@ -15,6 +17,7 @@ export type Load = (latest: Position, signal: AbortSignal) => Loaded | Promise<L
 
 export interface Checked {
   readonly seq: number;
+  readonly cursor?: string;
   readonly generation?: Generation;
 }
 
@@ -92,11 +95,13 @@ export class Loader {
 
 /** Throws unless this is a snapshot or its number. */
 export function check(loaded: Loaded): Checked {
-  const { seq, generation } = (
+  const { seq, cursor, generation } = (
     typeof loaded === 'number' ? { seq: loaded } : { ...loaded }
   ) as Snapshot;
   if (!Number.isSafeInteger(seq) || seq < 0) {
     throw new TypeError(`its seq must be a whole number, not ${JSON.stringify(seq)}`);
   }
-  return generation === undefined ? { seq } : { seq, generation: parseGeneration(generation) };
+  return generation === undefined
+    ? { seq, cursor }
+    : { seq, generation: parseGeneration(generation) };
 }

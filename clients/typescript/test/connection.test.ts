@@ -290,3 +290,16 @@ test('explains bad settings', () => {
     /not an address/,
   );
 });
+
+for (const isOpen of [false, true]) {
+  test(`a renewed token goes before later subscriptions, on a socket that is ${isOpen ? 'not yet authed' : 'opening'}`, async (t) => {
+    let issued = 0;
+    const { lantern, dialled, handlers } = scene(t, { token: () => jwt(600 + issued++) });
+    const socket = await dialled();
+    if (isOpen) socket.accept();
+    await lantern.renewToken();
+    lantern.subscribe(TOPIC, handlers);
+    if (!isOpen) socket.accept();
+    deepEqual(socket.requests().slice(-2), [{ type: 'auth', token: jwt(601) }, subscribe()]);
+  });
+}

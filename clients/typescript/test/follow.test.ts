@@ -1,9 +1,10 @@
 import { deepEqual, equal, ok } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
-import type { FollowOptions } from '../src/index.ts';
+import type { FollowOptions, Snapshot } from '../src/index.ts';
 import {
   event,
   jwt,
+  range,
   refusal,
   reset,
   scene,
@@ -170,4 +171,78 @@ test('shows a snapshot while Lantern is unreachable, and loads another when it a
   (await accepted()).say(subscribed(5));
   await pass();
   deepEqual(seen, ['load at 0', 'catching_up', 'load at e-5']);
+});
+
+/** A board whose backend stores each receipt's number, and a live replica that has the topic up to 5. */
+async function board(t: TestContext, snapshot: Snapshot) {
+  const { lantern, accepted, idle, pass, seen, handlers } = scene(t);
+  const page = { loads: 0, state: '' };
+  lantern.follow(TOPIC, {
+    load() {
+      page.loads++;
+      return snapshot;
+    },
+    onEvent: handlers.onEvent,
+    onState: (state) => Object.assign(page, { state }),
+  });
+  const socket = await accepted();
+  let head = 5;
+  const answer = async () => {
+    for (let asked = socket.requests(); asked.length > 0; asked = socket.requests()) {
+      for (const { type } of asked) {
+        if (type === 'unsubscribe') socket.say(UNSUBSCRIBED);
+        else socket.say(subscribed(head), { type: 'status', home: 'lisbon', state: 'live' });
+      }
+      await pass();
+    }
+  };
+  const serve = async (seconds: number) => {
+    for (const _ of range(seconds)) {
+      await idle(socket, 1);
+      await answer();
+    }
+  };
+  await answer();
+  return { page, seen, serve, publish: () => socket.say(event(++head)) };
+}
+
+test('a number from before a restore hides no new event', async (t) => {
+  const snapshot = { seq: 25 };
+  const { page, seen, serve, publish } = await board(t, snapshot);
+  await serve(5);
+  deepEqual(page, { loads: 1, state: 'live' });
+  publish();
+  snapshot.seq = 6;
+  equal(page.state, 'catching_up');
+  await serve(5);
+  publish();
+  deepEqual([page, seen], [{ loads: 2, state: 'live' }, [7]]);
+});
+
+test('nor does one that the backend keeps as its highest', async (t) => {
+  const { page, serve, publish } = await board(t, { seq: 25, cursor: 'old-25' });
+  for (const edits of range(3)) {
+    publish();
+    await serve(5);
+    deepEqual(page, { loads: 1 + edits, state: 'live' });
+  }
+});
+
+test('a snapshot that is always ahead is loaded only twice', async (t) => {
+  const snapshot = { seq: 8 };
+  const { page, serve, publish } = await board(t, snapshot);
+  for (const _ of range(20)) {
+    publish();
+    snapshot.seq++;
+    await serve(1);
+  }
+  deepEqual(page, { loads: 2, state: 'live' });
+});
+
+test('and only once, if its cursor shows its epoch', async (t) => {
+  const { page, seen, serve, publish } = await board(t, { seq: 6, cursor: 'e-6' });
+  publish();
+  publish();
+  await serve(5);
+  deepEqual([page, seen], [{ loads: 1, state: 'live' }, [7]]);
 });

@@ -104,3 +104,17 @@ test('a snapshot that is two heartbeats old waits for the next, whatever age it 
   beat();
   deepEqual(page, { state: 'live', lagMs: 0 });
 });
+
+for (const [state, lag_ms, expected] of [
+  ['cut_off', 25_000, { state: 'lagging', lagMs: 27_000 }],
+  ['lagging', 1_500, { state: 'live', lagMs: 0 }],
+] as const) {
+  test(`a heartbeat that comes while its home is ${state} is as old as that lag`, async (t) => {
+    const { socket, idle, page, beat } = await open(t, 5);
+    socket.say({ type: 'status', home: 'lisbon', state, lag_ms });
+    await idle(socket, 30);
+    beat();
+    socket.say({ type: 'status', home: 'lisbon', state: 'live', lag_ms: 5 });
+    deepEqual(page, expected);
+  });
+}

@@ -230,6 +230,14 @@ test('renews a refused token once, then gives up without splitting the request',
   );
 });
 
+test('leaves a replica that refuses its token', async (t) => {
+  const { publisher, home } = scene(t, { token: jwt(600) });
+  home.answer = (call) =>
+    call.url === home.calls[0]?.url ? failure(401, 'unauthorized') : home.store(call);
+  deepEqual(await outcomes([publisher.publish('lisbon/a', 1)]), ['unauthorized']);
+  deepEqual(await outcomes([publisher.publish('lisbon/a', 2)]), [1]);
+});
+
 test('holds a bounded amount, and has room again once that is acknowledged', async (t) => {
   const { publisher } = scene(t, { maxPendingBytes: 10_000 });
   const publish = () => publisher.publish('lisbon/a', 'x'.repeat(6_000));

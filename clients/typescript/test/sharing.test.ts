@@ -1,5 +1,5 @@
 import { deepEqual, equal } from 'node:assert/strict';
-import { test } from 'node:test';
+import { type TestContext, test } from 'node:test';
 import { reactive } from '@vue/reactivity';
 import { type LanternEvent, Publisher, type Subscription } from '../src/index.ts';
 import { FakeHome } from './fake-home.ts';
@@ -12,6 +12,7 @@ import {
   subscribe,
   subscribed,
   TOPIC,
+  UNSUBSCRIBE,
   UNSUBSCRIBED,
 } from './fakes.ts';
 
@@ -152,4 +153,45 @@ test('everything works through a reactive proxy', async (t) => {
   for (const subscription of store.subscriptions) subscription.close();
   store.lantern.close();
   equal(store.lantern.state, 'closed');
+});
+
+/** One subscriber at 3, and a second whose cursor is 10. */
+async function oneAhead(t: TestContext, status: object) {
+  const { lantern, accepted, idle, seen, handlers } = scene(t);
+  const first: (number | string)[] = [];
+  lantern.subscribe(TOPIC, {
+    onEvent: ({ seq }) => first.push(seq),
+    onReset: ({ reason }) => first.push(reason),
+  });
+  const socket = await accepted();
+  socket.say(subscribed(3), status);
+  lantern.subscribe(TOPIC, { ...handlers, cursor: 'e-10' });
+  socket.requests();
+  await idle(socket, 3);
+  return { socket, first, seen };
+}
+
+test("a cursor past the home's last number is reset, though its topic is shared", async (t) => {
+  const { socket, first, seen } = await oneAhead(t, LIVE);
+  deepEqual(socket.requests(), [UNSUBSCRIBE, subscribe('e-3')]);
+  socket.say(UNSUBSCRIBED, subscribed(3, 4), event(4), event(5));
+  deepEqual(
+    [first, seen],
+    [
+      [4, 5],
+      ['reset to e-4', 5],
+    ],
+  );
+});
+
+test('it is not, if its events were only waiting on the way to the page', async (t) => {
+  const { socket, seen } = await oneAhead(t, LIVE);
+  socket.say(UNSUBSCRIBED, subscribed(3, 10), ...range(8).map((i) => event(3 + i)));
+  deepEqual(seen, [11]);
+});
+
+test('nor while the replica lags', async (t) => {
+  const { socket, seen } = await oneAhead(t, { ...LIVE, state: 'lagging', lag_ms: 9_000 });
+  socket.say(...range(8).map((i) => event(3 + i)));
+  deepEqual([socket.requests(), seen], [[], [11]]);
 });

@@ -57,7 +57,9 @@ export class Sender {
       route.pause(reply.results, reply.retryAfterMs, steadyMs());
     }
     const results = 'error' in reply.results ? [reply.results] : reply.results;
-    if (results.some((result) => 'error' in result && PASSING_ERRORS.has(result.error))) {
+    // One replica's keys may be missing or old, so later events try another's.
+    const movesOn = ({ error }: Failure) => PASSING_ERRORS.has(error) || error === 'unauthorized';
+    if (results.some((result) => 'error' in result && movesOn(result))) {
       route.addresses.failed(url);
     }
     return reply;

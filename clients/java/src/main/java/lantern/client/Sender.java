@@ -56,7 +56,8 @@ final class Sender {
       retryAfter.ifPresent(millis -> route.pause(refusal, millis, Moment.now().steadyMillis()));
     }
     for (int i = 0; i < events.size(); i++) {
-      if (reply.result(i) instanceof Failure failure && failure.passing()) {
+      // One replica's keys may be missing or old, so later events try another's.
+      if (reply.result(i) instanceof Failure failure && (failure.passing() || failure.is("unauthorized"))) {
         route.failed(index);
         break;
       }

@@ -110,7 +110,7 @@ final class Verifiers {
   }
 
   String whyNotSigned(JWSHeader header) {
-    if (keys.isEmpty()) return "the replica has no keys from auth.jwks_url yet; retry";
+    if (keys.isEmpty()) return Verdict.NO_KEYS.cause();
     if (keys.stream().noneMatch(key -> key.algorithm().equals(header.getAlgorithm()))) {
       var algorithms = keys.stream().map(Key::algorithm).distinct().toList();
       return "the token's alg is not among those of this cluster's keys: " + algorithms;

@@ -105,6 +105,7 @@ class KeyServerTest {
   void startsDuringAnOutageAndKeepsItsKeysThroughTheNext() throws Exception {
     Security security = open();
     assertFalse(security.hasKeys());
+    assertEquals(Verdict.NO_KEYS, security.access().verify(signed(first, "one", CLAIMS)));
 
     publish(jwk(first, "one", KeyUse.SIGNATURE));
     wait(security, Duration.ofSeconds(5));
