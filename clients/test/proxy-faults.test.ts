@@ -12,6 +12,7 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { text } from 'node:stream/consumers';
 import { after, type TestContext, test } from 'node:test';
+import { freePort } from './cluster.ts';
 import { output } from './programs.ts';
 import { PROXIES, startProxy } from './proxies.ts';
 
@@ -19,11 +20,12 @@ const folder = mkdtempSync(join(tmpdir(), 'lantern-proxy-faults-'));
 after(() => rmSync(folder, { recursive: true }));
 
 /** Passes health checks. It notes each publish, and answers it with this status, or never. */
-async function standIn(t: TestContext, status: number | 'frozen', bodies: string[] = []) {
+async function standIn(t: TestContext, status: number | 'frozen' | 'dies', bodies: string[] = []) {
   const server = createServer(async (request, response) => {
     if (request.method !== 'POST') return void response.end();
     bodies.push(await text(request));
-    if (status !== 'frozen') response.writeHead(status).end();
+    if (status === 'dies') request.socket.destroy();
+    else if (status !== 'frozen') response.writeHead(status).end();
   });
   await once(server.listen(0, '127.0.0.1'), 'listening');
   t.after(() => server.close().closeAllConnections());
@@ -52,6 +54,19 @@ for (const program of PROXIES) {
     const bodies = Array.from({ length: 10 }, (_, i) => `event ${i}`);
     for (const body of bodies) equal(await publish(url, body), 200);
     deepEqual(stored, bodies);
+  });
+
+  test(`${program} stops at a server that dies with a publish which another refused`, async (t) => {
+    const seen: string[] = [];
+    const servers = [
+      await standIn(t, 503),
+      await standIn(t, 'dies', seen),
+      await standIn(t, 'dies', seen),
+    ];
+    const url = await startProxy(t, program, folder, servers);
+    const bodies = Array.from({ length: 10 }, (_, i) => `event ${i}`);
+    for (const body of bodies) equal(await publish(url, body), 502);
+    deepEqual(seen, bodies);
   });
 
   test(`${program} gives up on a frozen server, and does not send the publish again`, async (t) => {
@@ -101,3 +116,11 @@ for (const program of PROXIES) {
     equal(settings.enableConnectProtocol, false);
   });
 }
+
+// HAProxy's health checks take dead servers out.
+test('nginx keeps a 503 when the other servers are dead', async (t) => {
+  const dead = `http://127.0.0.1:${await freePort()}`;
+  const servers = [await standIn(t, 503), ...Array(2).fill({ client: dead, admin: dead })];
+  const url = await startProxy(t, 'nginx', folder, servers);
+  for (let i = 0; i < 6; i++) equal(await publish(url, 'event'), 503);
+});
