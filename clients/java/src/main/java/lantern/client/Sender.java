@@ -57,7 +57,8 @@ final class Sender {
     }
     for (int i = 0; i < events.size(); i++) {
       // One replica's keys may be missing or old, so later events try another's.
-      if (reply.result(i) instanceof Failure failure && (failure.passing() || failure.is("unauthorized"))) {
+      if (reply.result(i) instanceof Failure failure
+          && (failure.passing() || failure.is("unauthorized"))) {
         route.failed(index);
         break;
       }

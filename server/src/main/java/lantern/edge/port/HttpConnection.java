@@ -364,7 +364,8 @@ final class HttpConnection extends Client implements Publishes.Asker {
     if (!access.isOn()) return Verdict.ANYONE;
     Verdict verdict = bearerToken(request).map(access::verify).orElse(Verdict.NO_TOKEN);
     // Publishers and proxies take a 401 as final, and try another replica after a 503.
-    if (verdict.equals(Verdict.NO_KEYS)) throw new Refusal(ErrorCode.NOT_READY, Verdict.NO_KEYS.cause());
+    if (verdict.equals(Verdict.NO_KEYS))
+      throw new Refusal(ErrorCode.NOT_READY, Verdict.NO_KEYS.cause());
     return Refusal.unlessAccepted(verdict);
   }
 

@@ -45,6 +45,16 @@ class HttpTest {
   }
 
   @Test
+  void aReplicaWithNoKeysIsNotReadyAndDoesNotBlameTheToken() throws IOException {
+    port.grants.put("valid", Grant.EVERYTHING);
+    port.hasKeys = false;
+    String token = "Authorization: Bearer valid";
+    port.connect().post(EVENT, token).expect(503, "'not_ready'");
+    port.connect().request(HISTORY, token).expect(503, "no keys");
+    port.connect().request("GET /v1/homes", token).expect(503, "no keys");
+  }
+
+  @Test
   void whatIsPublishedIsReadBack() throws IOException {
     caller.post(EVENT);
     caller.expect(200, "{'topic':'lisbon/board','seq':1,'cursor':'k3x9-1','duplicate':false}");

@@ -60,6 +60,7 @@ final class Port implements AutoCloseable {
   final ClientPort.Parts parts;
   final ClientPort gateway;
   volatile boolean ready = true;
+  volatile boolean hasKeys = true;
 
   /** Asked before each write to the spill file. */
   volatile BooleanSupplier diskHasRoom = () -> true;
@@ -99,6 +100,7 @@ final class Port implements AutoCloseable {
             tokensChecked.incrementAndGet();
             if (token.equals(FAULTY_TOKEN)) throw new IllegalStateException("a fault, on purpose");
             if (!isOn()) return Verdict.ANYONE;
+            if (!hasKeys) return Verdict.NO_KEYS;
             return grants.get(token) instanceof Grant grant
                 ? new Verdict.Accepted(grant, token)
                 : new Verdict.Refused("the token is a stranger's");
