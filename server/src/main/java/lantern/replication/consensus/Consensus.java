@@ -86,6 +86,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         serving
             && !host.health.isSick()
             && host.room.get() != Room.FULL
+            && !hasStuckLane()
             && nowNanos >= leavingUntilNanos;
     if (nowNanos >= tickAtNanos) {
       tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
@@ -212,6 +213,11 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         .flatMap(group -> group.configuration().ids().stream())
         .distinct()
         .toList();
+  }
+
+  private boolean hasStuckLane() {
+    for (var group : groups) if (group.lane.isStuck()) return true;
+    return false;
   }
 
   public boolean leadsAny() {

@@ -7,6 +7,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
+import lantern.base.log.Room;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.replication.consensus.Message.Ack;
@@ -177,6 +178,7 @@ final class Follower implements Role {
       standAtNanos = nowNanos;
       votedUntilNanos = nowNanos;
     }
+    if (group.lane.isStuck() && isSpare(nowNanos)) group.lane.giveUpIfStuck();
     if (unsentVote != null) votedUntilNanos = nowNanos + LEADER_SILENT_NANOS;
     if (leader != null || nowNanos < votedUntilNanos) return;
     if (preVotes.answer(nowNanos)) standAtNanos = nowNanos + LEADER_SILENT_NANOS;
@@ -217,7 +219,7 @@ final class Follower implements Role {
             inStep,
             next,
             synced,
-            host.room.get(),
+            group.lane.isStuck() ? Room.FULL : host.room.get(),
             host.willingToLead && group.hasMetAll(),
             OptionalInt.of(host.lanesSent));
     ackedAtNanos = nowNanos;

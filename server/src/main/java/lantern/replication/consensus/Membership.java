@@ -59,7 +59,9 @@ final class Membership {
     return isPresent(id, nowNanos)
         && (stream != null
             ? stream.isStoring(nowNanos)
-            : host.room.get() != Room.FULL && host.health.unreadiness() != Stall.HUNG_DISK);
+            : host.room.get() != Room.FULL
+                && !group.lane.isStuck()
+                && host.health.unreadiness() != Stall.HUNG_DISK);
   }
 
   /**
