@@ -32,9 +32,7 @@ final class Origin {
     this.volume = volume;
     this.renewAtNanos = nowNanos;
     this.outdated =
-        volume.list().stream()
-            .filter(file -> file.startsWith(PREFIX) || file.equals(RESTORED))
-            .toList();
+        volume.list().stream().filter(file -> isStamp(file) || file.equals(RESTORED)).toList();
     boolean isCopy = outdated.isEmpty() == (format >= FIRST_FORMAT_WITH_STAMPS);
     for (String file : outdated) isCopy |= !file.equals(stampOf(file));
     this.isCopy = isCopy;
@@ -57,13 +55,18 @@ final class Origin {
     volume.rename(UNNAMED, stamp);
     volume.syncNames();
     for (String file : volume.list()) {
-      if ((file.startsWith(PREFIX) && !file.equals(stamp)) || outdated.contains(file)) {
+      if ((isStamp(file) && !file.equals(stamp)) || outdated.contains(file)) {
         volume.delete(file);
       }
     }
     volume.syncNames();
     outdated = List.of();
     renewAtNanos = nowNanos + RENEW_NANOS;
+  }
+
+  /** A region's name may start as a stamp's does, but the name of each segment has dots. */
+  private static boolean isStamp(String file) {
+    return file.startsWith(PREFIX) && !file.contains(".");
   }
 
   private String stampOf(String file) throws IOException {

@@ -1,0 +1,24 @@
+package lantern.storage.disk;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class OriginTest {
+  @Test
+  void theSegmentsOfARegionThatIsNamedLikeAStampAreNotStamps() throws IOException {
+    var volume = new FaultyVolume(new SplittableRandom(1));
+    var segment = new SegmentName("origin-1-2.0", 1, 1);
+    var files = List.of(segment.logFile(), segment.mapFile());
+    files.forEach(file -> volume.replace(file, new byte[0]));
+
+    new Origin(volume, Identity.FORMAT, 0).renewIfDue(0);
+
+    assertTrue(volume.list().containsAll(files));
+    assertFalse(new Origin(volume, Identity.FORMAT, 0).isCopy());
+  }
+}
