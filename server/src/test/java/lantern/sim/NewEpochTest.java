@@ -10,10 +10,14 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import lantern.base.peer.Service;
 import org.junit.jupiter.api.Test;
 
 /** After a home has lost history, every replica of every region must leave the lost branch. */
 class NewEpochTest {
+  private static final int CONSENSUS_CHANNEL = 2;
+  private static final int HISTORY_MESSAGE = 9;
   private static final Settings TWO_THAT_TRIM =
       Settings.of(2).withLanes(1).withRetention(ofSeconds(2), ofMinutes(30));
 
@@ -51,10 +55,15 @@ class NewEpochTest {
   /** A restart forgets the last few commits, so one of these lengths makes the ends meet. */
   @Test
   void thoughTheLostBranchEndsAtTheEntryThatTheLeaderCannotCommit() {
+    withAndWithoutLineages(NewEpochTest::endAtTheEntryThatTheLeaderCannotCommit);
+  }
+
+  private static void endAtTheEntryThatTheLeaderCannotCommit(Wires.Rewrite release) {
     var usual = Settings.of(2);
     var littleMemory = new Settings(usual.replicas(), 1, usual.retention(), true, true, false);
     for (int shorterBy = 0; shorterBy < 6; shorterBy++) {
       try (var world = World.running(littleMemory, 1)) {
+        world.wires.rewrite = release;
         var lane = world.topology.lanes().getFirst();
         var survivor = world.machines.getFirst();
         var holder = world.machines.getLast();
@@ -222,7 +231,12 @@ class NewEpochTest {
 
   @Test
   void thoughTheLostBranchIsTrimmedPastTheEndOfTheNewOne() {
+    withAndWithoutLineages(NewEpochTest::trimTheLostBranch);
+  }
+
+  private static void trimTheLostBranch(Wires.Rewrite release) {
     try (var world = World.running(TWO_THAT_TRIM, 1)) {
+      world.wires.rewrite = release;
       var holder = world.machines.getLast();
       var trimmed = world.runFor(ofSeconds(60)).machines.getLast().snapshot();
       world.judge.excuseLoss(holder.region);
@@ -237,7 +251,12 @@ class NewEpochTest {
 
   @Test
   void orTheNewOnePastTheEndOfTheLostBranch() {
+    withAndWithoutLineages(NewEpochTest::trimTheNewBranch);
+  }
+
+  private static void trimTheNewBranch(Wires.Rewrite release) {
     try (var world = World.running(TWO_THAT_TRIM, 1)) {
+      world.wires.rewrite = release;
       var holder = world.machines.getLast();
       var early = world.runFor(ofSeconds(1)).machines.getLast().snapshot();
       world.judge.excuseLoss(holder.region);
@@ -248,6 +267,19 @@ class NewEpochTest {
 
       Auditor.readEverything(world.settle());
     }
+  }
+
+  /** The last release does not tell its neighbours which history it holds. */
+  private static void withAndWithoutLineages(Consumer<Wires.Rewrite> scenario) {
+    scenario.accept((_, frame, _) -> List.of(frame));
+    scenario.accept(
+        (from, frame, headBytes) -> {
+          boolean isHistory =
+              from.service == Service.CONTROL
+                  && frame[headBytes - 1] == CONSENSUS_CHANNEL
+                  && frame[headBytes + 1] == HISTORY_MESSAGE;
+          return isHistory ? List.of() : List.of(frame);
+        });
   }
 
   private static void loseHome(

@@ -119,7 +119,8 @@ final class Leader implements Role, Appender {
           System.Logger.Level.WARNING,
           "lane {0} lost history that others hold; it starts a new epoch",
           group.lane.id());
-      noOp(new Epoch(host.drawName()), nowNanos);
+      var epoch = new Epoch(host.drawName());
+      reconfigure(group.configuration().branching(written, group.term(), epoch), epoch, nowNanos);
     } else {
       membership
           .nextConfiguration(nowNanos)
