@@ -25,7 +25,7 @@ async function standIn(t: TestContext, status: number | 'frozen' | 'dies', bodie
     if (request.method !== 'POST') return void response.end();
     bodies.push(await text(request));
     if (status === 'dies') request.socket.destroy();
-    else if (status !== 'frozen') response.writeHead(status).end();
+    else if (status !== 'frozen') response.writeHead(status).end('from a server');
   });
   await once(server.listen(0, '127.0.0.1'), 'listening');
   t.after(() => server.close().closeAllConnections());
@@ -54,6 +54,13 @@ for (const program of PROXIES) {
     const bodies = Array.from({ length: 10 }, (_, i) => `event ${i}`);
     for (const body of bodies) equal(await publish(url, body), 200);
     deepEqual(stored, bodies);
+  });
+
+  test(`${program} passes on the body of the last 503, which may correct a clock`, async (t) => {
+    const servers = [await standIn(t, 503), await standIn(t, 503), await standIn(t, 503)];
+    const url = await startProxy(t, program, folder, servers);
+    const reply = await fetch(`${url}/v1/publish`, { method: 'POST', body: 'event' });
+    deepEqual([reply.status, await reply.text()], [503, 'from a server']);
   });
 
   test(`${program} stops at a server that dies with a publish which another refused`, async (t) => {
