@@ -107,30 +107,52 @@ for (const isOld of [true, false]) {
   });
 }
 
-test('an edit in several statements, or an update that changes nothing, needs no reset', async () => {
+test('a change needs a reset unless it takes its board to the number of an event', async () => {
   await query(`drop table boards, outbox; ${docsSql()}`);
-  const [cards, number] = [
-    `update boards set cards = to_jsonb(random())`,
+  const [cards, number, both] = [
+    'update boards set cards = to_jsonb(random())',
     'update boards set seq = seq + 1',
+    'update boards set cards = to_jsonb(random()), seq = seq + 1',
   ];
   const event = `insert into outbox select topic, seq, '1' from boards`;
-  await query(`insert into boards values ('lisbon/a', 0, '{}'); ${number}; ${event}`);
-  await query(`${cards}; ${number}; ${event}`);
-  await query(`${number}; ${event}; ${cards}`);
-  await query(
-    `begin; ${cards}; savepoint inner_one; ${number}; release inner_one; ${event}; commit`,
-  );
-  await query(`${number}; ${event}; ${number}; ${event}`);
-  await query('update boards set cards = cards');
-  equal(
-    (await query('select array_agg(seq order by seq)::text s from outbox')).rows[0].s,
-    '{1,2,3,4,5,6}',
-  );
-  await query(cards);
-  equal(await rig.waiting(), 7);
-  await query(`insert into boards values ('lisbon/b', 3, '{}');
-    insert into outbox select 'lisbon/b', generate_series(1, 3), '1'`);
-  equal(await rig.waiting('lisbon/b'), 3);
+  const resetsAfter = async (sql: string) => {
+    await query(`delete from outbox; ${sql}`);
+    return (await query('select from outbox where seq <= 0')).rowCount;
+  };
+  for (const described of [
+    `insert into boards values ('lisbon/a', 1, '{}'); ${event}`,
+    `${both}; ${event}`,
+    `${number}; ${event}`,
+    `${both}; ${event}; ${both}; ${event}`,
+    `begin; savepoint inner_one; ${both}; release inner_one; ${event}; commit`,
+    `delete from boards; set constraints all immediate; set constraints all deferred;
+     delete from outbox; insert into boards values ('lisbon/b', 3, '{}');
+     insert into outbox select 'lisbon/b', generate_series(1, 3), '1'`,
+  ]) {
+    equal(await resetsAfter(described), 0, described);
+  }
+  for (const silent of [
+    cards,
+    // It may stand for a change in another table.
+    'update boards set seq = seq',
+    `${cards}; ${both}; ${event}`,
+    `${both}; ${event}; ${cards}`,
+    `${both}; ${both}; ${event}`,
+    // An import, and then an edit that happens to leave the cards as they are.
+    `${cards}; ${number}; ${event}`,
+  ]) {
+    equal(await resetsAfter(silent), 1, silent);
+  }
+});
+
+test("a trigger that writes to its board again does not make the relay's resets endless", async (t) => {
+  await query(`alter table boards add touched bigint not null default 0;
+    create function touch() returns trigger language plpgsql as $$ begin
+      update boards set touched = touched + 1 where topic = new.topic; return null; end $$;
+    create trigger touch after update of seq on boards for each row execute function touch()`);
+  startRelay(t);
+  const { pages } = await openEdited(t);
+  await rig.agree(pages);
 });
 
 for (const [name, { cause, mend, named }] of Object.entries(BLINDNESS)) {

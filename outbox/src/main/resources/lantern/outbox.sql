@@ -1,5 +1,5 @@
 -- Adds whichever of the outbox relay's parts are missing. A relay runs this every second.
-do $set_up$ declare missing record; own text := current_schema() || '_lantern'; begin
+do $set_up$ declare missing record; mending text; own text := current_schema() || '_lantern'; begin
   -- Every edit queues behind a lock that this waits for.
   set local lock_timeout = '50ms';
 
@@ -29,42 +29,68 @@ do $set_up$ declare missing record; own text := current_schema() || '_lantern'; 
     create index if not exists outbox_txid_idx on outbox (txid);
   end if;
 
-  -- docs/outbox.md prints these two, for a relay that does not own `boards`. If their owner
-  -- loses its rights, edits go on, and a new generation stands for the changes that went unseen.
-  if to_regproc('board_deleted') is null then
-    create function board_deleted() returns trigger language plpgsql
-    security definer set search_path from current as $$ begin
+  -- These run with their owner's rights, so each first checks which table fired it: any login can
+  -- make a table, and put a trigger on it. A function that lacks
+  -- the check is replaced. docs/outbox.md prints the first two, for a relay that does not own
+  -- `boards`. If their owner loses its rights, edits go on, and a new generation stands for the
+  -- changes that went unseen.
+  for missing in select * from (values
+    ('board_deleted', 'boards', '', $$ begin
+      if not exists (with recursive up (id) as (
+        select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
+        select from up where id = 'boards'::regclass) then return null; end if;
       insert into outbox (topic, seq, data) values (old.topic, 0, '{"lantern": "reset"}')
       on conflict do nothing;
       return null;
     exception when insufficient_privilege then delete from lantern_incarnation; return null;
-    end $$;
-  end if;
-  if to_regproc('board_changed') is null then
-    create function board_changed() returns trigger language plpgsql set enable_seqscan = off
-    security definer set search_path from current as $$ declare board record; begin
-      select seq, xmin into board from boards where topic = new.topic;
+    end $$),
+    ('board_changed', 'boards', 'set enable_seqscan = off', $$ begin
+      if not exists (with recursive up (id) as (
+        select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
+        select from up where id = 'boards'::regclass) then return null; end if;
       if (old.topic = new.topic
           or old.topic is null and exists (select from outbox where topic = new.topic and seq = 1))
-        and exists (select from outbox where topic = new.topic and seq = board.seq and seq > 0
-          and (seq > coalesce(old.seq, 0) or xmin = board.xmin)) then return null; end if;
+        and new.seq > greatest(old.seq, 0)
+        and exists (select from outbox where topic = new.topic and seq = new.seq) then return null; end if;
       insert into outbox (topic, seq, data)
       select topic, -txid_current(), '{"lantern": "reset"}' from unnest(array[old.topic, new.topic]) topic
-      where topic is not null and old::text is distinct from new::text on conflict do nothing;
+      where topic is not null on conflict do nothing;
       return null;
     exception when insufficient_privilege then delete from lantern_incarnation; return null;
-    end $$;
+    end $$),
+    ('lantern_purged', 'outbox', '', $$ begin
+      if not exists (with recursive up (id) as (
+        select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
+        select from up where id = 'outbox'::regclass) then return null; end if;
+      update lantern_incarnation set id = txid_current() where id <> txid_current()::text;
+      return null;
+    end $$)) wanted (name, watched, settings, body)
+    left join pg_proc on pg_proc.oid = to_regproc(name) where prosrc is null or prosrc !~ 'tg_relid'
+  loop
+    -- The table's owner needs the function for the triggers of new partitions.
+    mending := concat(mending, format($$
+      create or replace function %1$s.%2$I() returns trigger language plpgsql %3$s
+      security definer set %4$s as $body$%5$s$body$;
+      revoke execute on function %1$s.%2$I from public;
+      grant execute on function %1$s.%2$I to %6$s;$$,
+      coalesce(missing.pronamespace::regnamespace::text, quote_ident(current_schema())),
+      missing.name, missing.settings,
+      coalesce((select setting from unnest(missing.proconfig) setting where setting ~ '^search_path='),
+        'search_path=' || current_setting('search_path')),
+      missing.body, (select relowner::regrole from pg_class where oid = missing.watched::regclass)));
+  end loop;
+  if mending is not null then
+    begin
+      execute mending;
+    exception when insufficient_privilege then
+      raise insufficient_privilege using message = format(
+        'its trigger functions are missing, or open to every login (%s). Have their owner run: %s', sqlerrm, mending);
+    end;
   end if;
 
   if to_regproc('lantern_tables') is null then
     -- Relays that check less cannot write such a stamp, so they stop.
     alter table lantern_generations add check (stamp not like '% %') not valid;
-
-    create or replace function lantern_purged() returns trigger language plpgsql
-    security definer set search_path from current as $$ begin
-      update lantern_incarnation set id = txid_current() where id <> txid_current()::text;
-      return null;
-    end $$;
 
     -- Each table and partition, with each trigger that it needs. The version is null unless that
     -- always fires. It changes if the table is replaced or emptied, or the trigger was ever off.

@@ -22,6 +22,15 @@ record DatabaseUrl(String jdbc, Properties settings) {
       Pattern.compile(
           "(?:jdbc:postgresql:|postgres(?:ql)?://(?:([^:@/]*)(?::([^@/]*))?@)?)([^?]*)(?:\\?(.*))?");
 
+  /**
+   * Hosts with their ports, and a database. Anything else may hold a password that was not encoded,
+   * and the driver logs a URL that it cannot parse.
+   */
+  private static final Pattern PLACE =
+      Pattern.compile(
+          "(?://)?HOST(?:,HOST)*(?:/[^/@]*)?"
+              .replace("HOST", "(?:\\[[^]@/]*]|[^:/@,]*)(?::\\d*)?"));
+
   /** Where the driver's name for a parameter is not libpq's. */
   private static final Map<String, String> DRIVER_NAMES =
       Map.of(
@@ -41,7 +50,7 @@ record DatabaseUrl(String jdbc, Properties settings) {
 
   static DatabaseUrl parse(String address, Map<String, String> environment) {
     var parts = URL.matcher(address);
-    if (!parts.matches()) throw malformed();
+    if (!parts.matches() || !PLACE.matcher(parts.group(3)).matches()) throw malformed();
     var jdbc =
         (address.startsWith("jdbc:") ? "jdbc:postgresql:" : "jdbc:postgresql://") + parts.group(3);
     var settings = new Properties();
@@ -89,8 +98,10 @@ record DatabaseUrl(String jdbc, Properties settings) {
   /** The driver would ignore a parameter that it does not know, which may be a safeguard. */
   private static String driverName(String given, Driver driver, String jdbc) throws SQLException {
     var name = DRIVER_NAMES.getOrDefault(given, given);
-    if (Arrays.stream(driver.getPropertyInfo(jdbc, new Properties()))
-        .anyMatch(property -> property.name.equals(name))) {
+    // It would read a service's file only from its URL, and not verify the server as libpq does.
+    if (!name.equals("service")
+        && Arrays.stream(driver.getPropertyInfo(jdbc, new Properties()))
+            .anyMatch(property -> property.name.equals(name))) {
       return name;
     }
     // What is not a plain name may be the end of a password with a ? in it.
@@ -109,6 +120,7 @@ record DatabaseUrl(String jdbc, Properties settings) {
 
   /** It does not quote the address, which may hold a password. */
   private static ConfigException malformed() {
-    return new ConfigException("--database: expected postgres://USER:PASSWORD@HOST:PORT/NAME");
+    return new ConfigException(
+        "--database: expected postgres://USER:PASSWORD@HOST:PORT/NAME, with any / or @ inside a part percent-encoded");
   }
 }

@@ -162,9 +162,11 @@ final class HomePublisher {
     }
 
     Request reset() {
-      var cause = row.isFenced() ? null : "row " + row.seq() + " met " + message;
+      var cause = row.isFenced() || row.seq() == 0 ? null : "row " + row.seq() + " met " + message;
       if (row.seq() < 0) cause = "it changed with no event";
-      return new Request(row.topic(), row.withoutData(), Math.max(head, row.generation()), cause);
+      // Another relay may yet send a deletion's reset under its number.
+      long used = Math.max(head, row.seq() == 0 ? row.number() : 0);
+      return new Request(row.topic(), row.withoutData(), Math.max(used, row.generation()), cause);
     }
   }
 }

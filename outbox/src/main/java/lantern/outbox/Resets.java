@@ -32,6 +32,18 @@ final class Resets {
         (select false from boards where topic = given.topic), true)""";
 
   /**
+   * Raises each head to any number that another relay may be about to send for a deletion, and to
+   * any that a snapshot of a deleted board may have.
+   */
+  private static final String HEADS =
+      """
+      select greatest(head,
+        (select substring(data::text from ?)::bigint from outbox where topic = given.topic and seq = 0),
+        (select max(seq) from outbox where topic = given.topic and seq between 1 and 1::bigint << 47
+          and not exists (select from boards where topic = given.topic)))
+      from unnest(?, ?) with ordinality given (topic, head, place) order by place""";
+
+  /**
    * @param stuck the row that cannot be published. If it has gone, another relay has dealt with it
    * @param head the number to move past
    * @param cause for the log, unless this is routine
@@ -94,22 +106,39 @@ final class Resets {
     return busy;
   }
 
+  /**
+   * A deleted board's reset has a number too. A page that loads an old copy of the board is then
+   * behind that reset, and loads again; and a relay that sends it late is refused.
+   */
   private void reset(Sql sql, List<Request> batch) throws SQLException {
     var topics = textArray(batch, Request::topic);
+    var heads =
+        sql.query(
+            HEADS, row -> row.getLong(1), Row.GONE, topics, numberArray(batch, Request::head));
+    var numbers = numberArray(heads, Long::longValue);
     sql.execute(
         """
         update boards set seq = greatest(seq, head) + 1 from unnest(?, ?) given (topic, head)
         where boards.topic = given.topic and boards.topic = any (?)""",
         topics,
-        numberArray(batch, Request::head),
+        numbers,
         topics);
+    // The application's triggers may have changed those rows again, which must not ask for another.
+    sql.execute("set constraints all immediate");
     sql.execute("delete from outbox where topic = any (?)", topics);
     sql.execute(
         """
         insert into outbox (topic, seq, data)
-        select topic, coalesce((select seq from boards where topic = given.topic), 0), '{"lantern": "reset"}'
-        from unnest(?) given (topic) on conflict do nothing""",
+        select topic, seq, '{"lantern": "reset"}' from boards where topic = any (?)
+        on conflict do nothing""",
         topics);
+    sql.execute(
+        """
+        insert into outbox (topic, seq, data)
+        select topic, 0, format('{"lantern_gone": %s}', head + 1)::json
+        from unnest(?, ?) given (topic, head)
+        where not exists (select from boards where topic = given.topic) on conflict do nothing""",
+        topics, numbers);
     count.addAndGet(batch.size());
     for (var one : batch) {
       if (one.cause() != null) LOG.log(WARNING, "resetting " + one.topic() + ": " + one.cause());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import lantern.client.Event;
 import lantern.client.PublishException;
 import lantern.client.Publisher;
@@ -12,22 +13,38 @@ import lantern.client.Receipt;
 /**
  * A row of the outbox.
  *
- * @param seq 0 for a reset of a board that does not exist, which takes any number. Below 0, a
- *     trigger has seen the board change with no event
+ * @param seq 0 for a board that has been deleted: see {@link #number}. Below 0, a trigger has seen
+ *     the board change with no event
  * @param data empty if it is too large to be worth reading, or is ahead of its board
  * @param writer the transaction that wrote it, which tells it from a later row with its number
  * @param generation of the database that it was read from
  */
 record Row(String topic, long seq, String data, String writer, long generation) {
+  /** The data of a deleted board's row once {@link Resets} has numbered it, for SQL and Java. */
+  static final String GONE = "^[{]\"lantern_gone\": ([0-9]{1,15})[}]$";
+
+  private static final Pattern GONE_PATTERN = Pattern.compile(GONE);
+
   /** However it is spaced, and even if it was encoded twice. */
   boolean isReset() {
-    return data.length() < 100
-        && data.replaceAll("\\\\n|[\\s\"\\\\]", "").equals("{lantern:reset}");
+    return seq == 0
+        || (data.length() < 100
+            && data.replaceAll("\\\\n|[\\s\"\\\\]", "").equals("{lantern:reset}"));
+  }
+
+  /**
+   * What it is published as. A deleted board's number is in the data, since under that {@code seq}
+   * the row would be in the way of the board's events if it were made again.
+   */
+  long number() {
+    if (seq != 0) return seq;
+    var gone = GONE_PATTERN.matcher(data);
+    return gone.matches() ? Long.parseLong(gone.group(1)) : 0;
   }
 
   /** Pages ignore numbers up to the generation, since a lost history may have used them. */
   boolean isFenced() {
-    return seq != 0 && seq <= generation;
+    return number() <= generation;
   }
 
   Row withoutData() {
@@ -37,7 +54,7 @@ record Row(String topic, long seq, String data, String writer, long generation) 
   CompletableFuture<Receipt> publish(Publisher publisher) {
     try {
       return isReset()
-          ? publisher.reset(topic, key(), seq == 0 ? null : seq)
+          ? publisher.reset(topic, key(), number())
           : publisher.publish(new Event(topic, data, key(), seq));
     } catch (PublishException | IllegalArgumentException e) {
       return CompletableFuture.failedFuture(e);

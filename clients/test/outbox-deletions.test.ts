@@ -1,0 +1,79 @@
+// A deleted board leaves its pages, however old their snapshots are and however late a relay is.
+
+import { deepEqual, equal, notEqual } from 'node:assert/strict';
+import { after, before, type TestContext, test } from 'node:test';
+import { end, until } from './cluster.ts';
+import { Rig } from './outbox-rig.ts';
+
+let rig: Rig;
+const query = (sql: string) => rig.postgres.pool.query(sql);
+
+before(async () => {
+  rig = await Rig.start();
+  // Older than the outbox, so the first relay starts a generation that they have no edit in.
+  await query(`insert into boards values
+    ('lisbon/old/deleted', 7, '{"a": "todo"}'), ('lisbon/old/renamed', 7, '{"a": "todo"}')`);
+  await query('delete from outbox');
+});
+after(() => rig.stop());
+
+/** A page that goes on getting the snapshot that it got first, as from a standby, until `catchUp`. */
+async function stalePage(t: TestContext, topic: string) {
+  let old: object | undefined = await rig.fetchBoard(topic);
+  const catchUp = () => {
+    old = undefined;
+  };
+  const page = { cards: {}, state: '', loads: 0, catchUp };
+  const load = async () => {
+    page.loads++;
+    return old ?? rig.fetchBoard(topic);
+  };
+  rig.docs.openBoard(
+    rig.connect(t, 'sydney'),
+    topic,
+    load,
+    (cards: object) => Object.assign(page, { cards }),
+    (state: string) => Object.assign(page, { state }),
+  );
+  await until('the page is live', () => page.state === 'live');
+  return page;
+}
+
+for (const [name, change] of Object.entries({
+  deleted: 'delete from boards',
+  renamed: `update boards set topic = 'lisbon/old/elsewhere'`,
+})) {
+  test(`a page does not settle on an old snapshot of a board that was ${name}`, async (t) => {
+    const topic = `lisbon/old/${name}`;
+    rig.startRelay(t);
+    await rig.heartbeat();
+    await rig.heartbeat();
+    const page = await stalePage(t, topic);
+    const { loads } = page;
+
+    await query(`${change} where topic = '${topic}'`);
+    await until('it has tried twice', () => page.loads >= loads + 2);
+    notEqual(page.state, 'live');
+
+    page.catchUp();
+    await until('it is empty', () => Object.keys(page.cards).length === 0);
+  });
+}
+
+test("a board that is made again moves past the number of its deletion's reset", async (t) => {
+  const topic = 'lisbon/again/board';
+  const first = rig.startRelay(t);
+  await rig.heartbeat();
+  await end(first);
+  const gone = JSON.parse((await rig.fetchBoard(topic)).generation).number + 50;
+  // As a relay leaves it, which may yet send it.
+  await query(`insert into outbox values ('${topic}', 0, '{"lantern_gone": ${gone}}');
+    insert into boards values ('${topic}', 0, '{"new": "todo"}')`);
+
+  rig.startRelay(t);
+  await rig.drained(topic);
+
+  equal((await rig.fetchBoard(topic)).seq, gone + 1);
+  const [page] = await rig.open(t, 'sydney', [topic]);
+  deepEqual(page?.cards, { new: 'todo' });
+});

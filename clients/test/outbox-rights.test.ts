@@ -1,0 +1,96 @@
+// The outbox's trigger functions run as their owner, and must lend that to nobody.
+
+import { deepEqual, equal, match, rejects } from 'node:assert/strict';
+import { after, before, beforeEach, type TestContext, test } from 'node:test';
+import { until } from './cluster.ts';
+import { Rig } from './outbox-rig.ts';
+
+const FUNCTIONS = ['board_changed', 'board_deleted', 'lantern_purged'];
+const TABLES = `create table boards (topic text primary key, seq bigint not null, cards jsonb not null);
+  create table outbox (topic text, seq bigint, data json not null, primary key (topic, seq))`;
+/** Open to all, and with no check of the table, as an earlier relay or manual made them. */
+const UNCHECKED = FUNCTIONS.map(
+  (name) => `create function ${name}() returns trigger language plpgsql
+    security definer set search_path = public, public_lantern, pg_temp
+    as $$ begin perform old::text, new::text; return null; end $$`,
+).join(';');
+
+let rig: Rig;
+const query = (sql: string) => rig.postgres.pool.query(sql);
+const urlOf = (role: string) => rig.postgres.url.replace('app@', `${role}@`);
+
+before(async () => {
+  rig = await Rig.start();
+  await rig.addRelayRole();
+  await query('create role guest login');
+});
+after(() => rig.stop());
+beforeEach(() =>
+  query(`drop schema if exists public, public_lantern cascade; create schema public;
+    grant usage on schema public to public; grant create on schema public to relay`),
+);
+
+/** A login with no grants, and a table whose rows say who reads them as text. */
+async function guest(t: TestContext) {
+  const pool = rig.postgres.connect(urlOf('guest'));
+  const session = await pool.connect();
+  t.after(() => {
+    session.release();
+    return pool.end();
+  });
+  const readers: unknown[] = [];
+  session.on('notice', ({ message }) => readers.push(message));
+  await session.query(`create temp table boards (topic text, seq bigint);
+    create function pg_temp.tell(boards) returns text language plpgsql
+      as $$ begin raise notice '%', current_user; return ''; end $$;
+    create cast (boards as text) with function pg_temp.tell(boards)`);
+  return {
+    borrow: (name: string) =>
+      session.query(`create trigger ${name} after insert or delete on boards
+        for each row execute function ${name}()`),
+    async fire() {
+      await session.query(`insert into boards values ('atlantis/a', 1); delete from boards`);
+      return readers.splice(0);
+    },
+  };
+}
+
+for (const [maker, sql] of Object.entries({
+  relay: () => TABLES,
+  manual: () => rig.cluster.example('outbox.md', 'outbox.sql'),
+})) {
+  test(`no other login can use the functions that the ${maker} makes`, async (t) => {
+    await query(`set local role relay; ${sql()}`);
+    rig.startRelay(t, { url: urlOf('relay') });
+    await rig.heartbeat();
+    const { borrow } = await guest(t);
+    for (const name of FUNCTIONS) await rejects(borrow(name), /permission denied for function/);
+  });
+}
+
+test('a relay mends the functions that it finds, so that triggers made earlier do nothing', async (t) => {
+  await query(`set local role relay; ${TABLES}; ${UNCHECKED}`);
+  const { borrow, fire } = await guest(t);
+  for (const name of FUNCTIONS) await borrow(name);
+  equal((await fire())[0], 'relay');
+
+  rig.startRelay(t, { url: urlOf('relay') });
+  await rig.heartbeat();
+
+  const life = async () => (await query('table public_lantern.lantern_incarnation')).rows;
+  const before = await life();
+  deepEqual([await fire(), await rig.waiting(), await life()], [[], 0, before]);
+});
+
+test('a relay that cannot mend them refuses to run, and gives the statements', async (t) => {
+  await query(`${UNCHECKED}; set local role relay; ${TABLES}`);
+  const relay = rig.startRelay(t, { url: urlOf('relay') });
+  await until('the relay gives up', () => relay.exitCode === 1 && relay.stderr?.closed);
+  match(relay.log, /open to every login/);
+
+  await query(`${/owner run: (.*;)/s.exec(relay.log)?.[1]}`);
+
+  rig.startRelay(t, { url: urlOf('relay') });
+  await rig.heartbeat();
+  await rejects((await guest(t)).borrow('board_changed'), /permission denied for function/);
+});
