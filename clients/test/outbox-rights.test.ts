@@ -56,7 +56,7 @@ async function guest(t: TestContext) {
 }
 
 for (const [maker, sql] of Object.entries({
-  relay: () => TABLES,
+  relay: (): string => TABLES,
   manual: () => rig.cluster.example('outbox.md', 'outbox.sql'),
 })) {
   test(`no other login can use the functions that the ${maker} makes`, async (t) => {
