@@ -27,8 +27,8 @@ public final class PublishCodec {
             in.bytes(),
             in.flag() ? in.bytes() : null,
             in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty());
-    // A peer that sends no flag predates the reset grant, and lets every reset skip.
-    return draft.isReset() && (!in.hasMore() || in.flag()) ? draft.allowedToSkip() : draft;
+    // A peer that sends no flag has not checked the token's reset grant.
+    return draft.isReset() && in.hasMore() && in.flag() ? draft.allowedToSkip() : draft;
   }
 
   public static void write(Outcome outcome, WireWriter out) {

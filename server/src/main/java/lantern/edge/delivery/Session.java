@@ -92,10 +92,15 @@ public final class Session extends Bag.Member {
 
   /** The topic's home must exist. */
   public void subscribe(Topic topic, Start start) {
+    subscribe(topic, start, delivery.nowNanos());
+  }
+
+  /** The same for a cursor that came earlier, and is judged as of then. */
+  public void subscribe(Topic topic, Start start, long arrivedNanos) {
     // So that the heads of all the topics that it asks for are fetched together.
     if (flow != Flow.CLOSED) subscriptions.fetchHead(topic);
     project = topic.project();
-    ask(new Requests.Subscribe(topic, start, delivery.nowNanos()));
+    ask(new Requests.Subscribe(topic, start, arrivedNanos));
   }
 
   public void unsubscribe(Topic topic) {

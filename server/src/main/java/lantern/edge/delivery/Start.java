@@ -8,11 +8,17 @@ public sealed interface Start {
   /** What to tell a user whose cursor was refused. */
   String RULE = "a cursor is 0, or <epoch>-<seq> exactly as Lantern gave it";
 
+  /** In an event stream's id, for a topic that was asked for with no cursor and not yet served. */
+  String UNPLACED = new Cursor(Epoch.NONE, 0).toString();
+
   /** No cursor: from this replica's latest event on. */
   record Latest() implements Start {}
 
   /** The cursor {@code 0}, which suits any epoch. */
   record First() implements Start {}
+
+  /** {@link #UNPLACED}. Any of the topic's events may have been missed, but only if it has some. */
+  record Unplaced() implements Start {}
 
   record After(Cursor cursor) implements Start {}
 
@@ -24,6 +30,7 @@ public sealed interface Start {
     return switch (this) {
       case Latest _ -> head;
       case First _ -> new Cursor(head.epoch(), 0);
+      case Unplaced _ -> head.seq() == 0 ? head : new Cursor(Epoch.NONE, 0);
       case After(Cursor cursor) -> cursor;
       case Malformed _ -> throw new IllegalStateException("a malformed cursor is refused first");
     };
@@ -31,6 +38,7 @@ public sealed interface Start {
 
   static Start parse(String text) {
     if (text.equals("0")) return new First();
+    if (text.equals(UNPLACED)) return new Unplaced();
     int dash = text.indexOf('-');
     if (dash < 1 || dash == text.length() - 1) return new Malformed();
     for (int i = 0; i < text.length(); i++) {

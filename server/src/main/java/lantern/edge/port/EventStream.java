@@ -16,7 +16,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
 import lantern.base.topic.Cursor;
-import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
@@ -34,9 +33,6 @@ final class EventStream extends Subscriber {
 
   /** Twice the longest id that Lantern gives. A stream keeps its id, so a longer one is refused. */
   private static final int MAX_ID_BYTES = 2048;
-
-  /** In the id, for a topic that has no cursor yet. A client that returns with it is reset. */
-  private static final String NO_CURSOR = new Cursor(Epoch.NONE, 0).toString();
 
   /** How long a browser waits before it returns. It never lengthens that by itself. */
   private enum Retry {
@@ -69,6 +65,7 @@ final class EventStream extends Subscriber {
   private static final byte[] ID = "id: ".getBytes(ISO_8859_1);
   private static final byte[] DATA = "data: ".getBytes(ISO_8859_1);
 
+  private final long openedNanos = System.nanoTime();
   private List<Topic> topics = List.of();
   private List<Start> starts = List.of();
 
@@ -136,7 +133,7 @@ final class EventStream extends Subscriber {
     }
     start(
         named,
-        heads.stream().map(head -> head.map(Cursor::toString).orElse(NO_CURSOR)).toList(),
+        heads.stream().map(head -> head.map(Cursor::toString).orElse(Start.UNPLACED)).toList(),
         heads.stream()
             .map(head -> head.<Start>map(Start.After::new).orElse(new Start.Latest()))
             .toList(),
@@ -206,7 +203,8 @@ final class EventStream extends Subscriber {
     int i = topics.indexOf(Topic.parse(failure.topic()).orElseThrow());
     Runnable again =
         () -> {
-          if (session() instanceof Session open) open.subscribe(topics.get(i), starts.get(i));
+          if (session() instanceof Session open)
+            open.subscribe(topics.get(i), starts.get(i), openedNanos);
         };
     shard.loop.schedule(again, Retry.PROMPT.drawMillis(), MILLISECONDS);
     return true;

@@ -106,10 +106,9 @@ final class Sequencer {
     var batch = written;
     var committed = lane.log().recent(batch.entry.position());
     written = null;
-    if (committed.isEmpty()) {
+    if (committed.isEmpty() || committed.get().chain() != batch.entry.chain()) {
+      // A backup may hold the batch that was overwritten, so it must never be called not stored.
       batch.parcels.forEach(Parcel::giveUp);
-    } else if (committed.get().chain() != batch.entry.chain()) {
-      batch.parcels.forEach(notStored);
     } else {
       for (int i = 0; i < batch.parcels.size(); i++)
         batch.parcels.get(i).answer(batch.outcomes.get(i));

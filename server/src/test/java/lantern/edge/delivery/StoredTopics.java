@@ -26,7 +26,7 @@ public final class StoredTopics implements Topics {
   private final Map<Topic, List<Event>> events = new HashMap<>();
   private final Map<Topic, List<Expiry>> expiries = new HashMap<>();
   private final Map<Topic, Long> resets = new HashMap<>();
-  private final LongSupplier clock;
+  public volatile LongSupplier clock;
   private final List<Watcher> watchers = new ArrayList<>();
   private final List<Runnable> heldReads = new ArrayList<>();
   private Epoch epoch = new Epoch(Long.parseLong("k3x9", Character.MAX_RADIX));

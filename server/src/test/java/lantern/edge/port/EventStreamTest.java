@@ -72,6 +72,33 @@ class EventStreamTest {
   }
 
   @Test
+  void thatPlaceIsResetOnlyIfTheTopicHasEvents() throws IOException {
+    port.topics.publish(BOARD, 2);
+    Caller stream = port.connect().request(TWO_TOPICS, "Last-Event-ID: 0-0,0-0").expect(200, "");
+    stream.line();
+    expect(stream, "k3x9-2,0-0", "'unknown_cursor'");
+    expect(stream, "k3x9-2,k3x9-0", "'subscribed'");
+  }
+
+  @Test
+  void aCursorDoesNotAgeWhileItsTopicIsNotReady() throws IOException {
+    port.topics.clock = System::nanoTime;
+    port.topics.publish(BOARD, 2);
+    port.topics.unserved = BOARD;
+    Caller stream = port.connect().request(TWO_TOPICS + "&cursor=k3x9-1,0").expect(200, "");
+    stream.line();
+    expect(stream, "k3x9-1,k3x9-0", "'subscribed'");
+    expect(stream, "k3x9-1,k3x9-0", "'not_ready'");
+    expect(stream, "k3x9-1,k3x9-0", "'status'");
+
+    port.topics.expireAll(BOARD);
+    port.topics.unserved = null;
+
+    expect(stream, "k3x9-1,k3x9-0", "'subscribed'");
+    expect(stream, "k3x9-2,k3x9-0", "'event'");
+  }
+
+  @Test
   void theLastEventIdWinsOverTheUrl() throws IOException {
     port.topics.publish(BOARD, 2);
     Caller stream = port.connect();

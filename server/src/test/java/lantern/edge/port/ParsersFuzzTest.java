@@ -101,6 +101,7 @@ class ParsersFuzzTest {
   void cursor(byte[] bytes) {
     String text = new String(bytes, UTF_8);
     switch (Start.parse(text)) {
+      case Start.Unplaced _ -> assertEquals("0-0", text);
       case Start.After(Cursor cursor) -> {
         assertTrue(text.matches("[A-Za-z0-9]+-0*" + cursor.seq()));
         assertTrue(cursor.epoch().equals(Epoch.NONE) || text.startsWith(cursor.epoch() + "-"));

@@ -22,9 +22,9 @@ class CodecTest {
   }
 
   @Test
-  void aResetFromAPeerThatPredatesTheGrantStillSkips() {
+  void aResetFromAPeerThatPredatesTheGrantMayNotSkip() {
     var old = new WireWriter().text("lisbon/a").bytes(new byte[0]).flag(false).flag(true).number(7);
-    assertTrue(PublishCodec.readDraft(new WireReader(old.toBytes())).maySkip());
+    assertFalse(PublishCodec.readDraft(new WireReader(old.toBytes())).maySkip());
   }
 
   private static Draft acrossALink(Draft draft) {

@@ -1,10 +1,12 @@
 package lantern.lab.bench.report;
 
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.report.Result.ClockOffset;
 import lantern.lab.bench.report.Result.Stretch;
 import lantern.lab.bench.report.Tally.Count;
@@ -73,14 +75,21 @@ public final class Summary {
     out.printf(
         Locale.ROOT,
         "%s: %,d of %,d events acknowledged, %,d deliveries checked, %,d subscriptions audited,"
-            + " %,d violations%n",
+            + " %,d violations%s%n",
         result.violations() == 0 ? "Nothing lost" : "FAILED",
         total.count(Count.ACKNOWLEDGED),
         total.count(Count.SCHEDULED),
         total.count(Count.DELIVERED),
         result.audited(),
-        result.violations());
+        result.violations(),
+        kinds(result.examples()));
     out.flush();
+  }
+
+  /** For the last line, which may be all that is kept of a run. */
+  private static String kinds(List<Violation> examples) {
+    var kinds = examples.stream().map(example -> example.kind().name()).distinct().toList();
+    return kinds.isEmpty() ? "" : ", among them " + String.join(", ", kinds);
   }
 
   private void memory(Result result) {
