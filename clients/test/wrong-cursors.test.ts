@@ -2,7 +2,6 @@
 
 import { deepEqual } from 'node:assert/strict';
 import { after, before, test } from 'node:test';
-import { setTimeout as sleep } from 'node:timers/promises';
 import { Lantern, Publisher } from 'lantern-client';
 import WebSocket from 'ws';
 import { range } from '../typescript/test/fakes.ts';
@@ -36,9 +35,7 @@ test("another topic's cursor is refused", {
   deepEqual(served, []);
 });
 
-test('a cursor from the future is reset, though its client already follows the topic', {
-  todo: 'known bug shared-topic-future-cursor',
-}, async (t) => {
+test('a cursor from the future is reset, though its client already follows the topic', async (t) => {
   const topic = 'lisbon/shared';
   const lantern = new Lantern({ addresses, WebSocket });
   t.after(() => lantern.close());
@@ -53,8 +50,7 @@ test('a cursor from the future is reset, though its client already follows the t
     onEvent() {},
     onReset: ({ reason }) => second.push(reason),
   });
-  // The replica is certain once it has heard from the home, which here is itself.
-  for (let tries = 0; tries < 100 && second.length === 0; tries++) await sleep(50);
+  await until('the second subscriber is reset', () => second.length > 0);
 
   deepEqual(second, ['unknown_cursor']);
 });

@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import java.util.List;
 import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -8,12 +9,14 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 @EnabledIfSystemProperty(
     named = "knownBugs",
     matches = "fail",
-    disabledReason = "each shows a known bug, in minutes and with 3.5 GB of heap")
+    disabledReason = "each shows a known bug, in minutes and may need a heap of 10 GB")
 class HeavySeedsTest {
   @Test
   @KnownBug("known-overload")
   void aHomeOfFiveIsWellSoonAfterAnOverload() {
-    Overload.run(14000020);
+    // Each of these has failed on some build.
+    for (long seed : List.of(14000020, 101, 115, 120, 128, 132, 155, 15115027, 15117036))
+      Overload.run(seed);
   }
 
   @Test

@@ -23,7 +23,6 @@ class SparingAVoterTest {
   }
 
   @Test
-  @KnownBug("remove-leaves-a-dead-disk")
   void aRemovalNeverLeavesAMajorityThatNeedsAHungDisk() {
     var region = regionOfThree();
     region.getLast().hangDisk();
@@ -37,7 +36,6 @@ class SparingAVoterTest {
   }
 
   @Test
-  @KnownBug("stopz-counts-a-dead-disk")
   void besideAHungDiskBothOthersAreNeeded() {
     var region = regionOfThree();
     region.getLast().hangDisk();
