@@ -41,6 +41,9 @@ final class TailCommand implements Callable<Integer> {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final int SILENCE_MAX_MILLIS = 35_000;
 
+  /** An event is never parsed, since a replica accepts data that Jackson would refuse. */
+  private static final String EVENT_START = "{\"type\":\"event\",";
+
   private record Frame(String type, @Nullable String error, @Nullable String message) {}
 
   @Parameters(paramLabel = "TOPIC", arity = "1..32", description = "Such as lisbon/acme/roadmap.")
@@ -108,22 +111,18 @@ final class TailCommand implements Callable<Integer> {
       if (line.startsWith("id:")) id = line.substring("id:".length()).strip();
       // Only a blank line shows that a frame arrived whole.
       if (!line.isEmpty() || data.isEmpty()) continue;
-      Frame frame = Json.read(data.getBytes(UTF_8), Frame.class);
-      if (frame.error() != null) return refused(frame);
-      show(frame, data);
+      if (data.startsWith(EVENT_START)) {
+        out.println(Terminal.oneLine(data));
+        eventsLeft--;
+      } else {
+        Frame frame = Json.read(data.getBytes(UTF_8), Frame.class);
+        if (frame.error() != null) return refused(frame);
+        if (!frame.type().equals("ping")) System.err.println(Terminal.oneLine(data));
+      }
       cursors = id;
       data = "";
     }
     return OptionalInt.of(0);
-  }
-
-  private void show(Frame frame, String json) {
-    if (frame.type().equals("event")) {
-      out.println(Terminal.oneLine(json));
-      eventsLeft--;
-    } else if (!frame.type().equals("ping")) {
-      System.err.println(Terminal.oneLine(json));
-    }
   }
 
   private static OptionalInt refused(Frame frame) {

@@ -70,6 +70,20 @@ class ClientCommandsTest {
   }
 
   @Test
+  void tailPrintsWhateverAReplicaAccepts() {
+    var events =
+        Stream.of("{\"half \\ud83d\":1}", "{\"" + "x".repeat(60_000) + "\":1}", "9".repeat(1200))
+            .map(data -> "{\"type\":\"event\",\"topic\":\"a/b\",\"seq\":1,\"data\":" + data + "}")
+            .toList();
+    for (String event : events) script.add(new Answer(200, "data: " + event + "\n\n"));
+    script.add(new Answer(200, "data: {\"type\":\"error\",\"error\":\"forbidden\"}\n\n"));
+
+    assertEquals(0, run("tail", "a/b", "--count", "3"));
+
+    assertEquals(events, printed.toString(UTF_8).lines().toList());
+  }
+
+  @Test
   void tailRetriesABusyReplicaButNotARefusal() {
     script.add(new Answer(200, "data: {\"type\":\"error\",\"error\":\"not_ready\"}\n\n"));
     script.add(new Answer(200, "data: {\"type\":\"error\",\"error\":\"forbidden\"}\n\n"));
