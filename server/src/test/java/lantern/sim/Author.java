@@ -37,6 +37,13 @@ final class Author {
     return new Draft(topic, data().getBytes(UTF_8), key == null ? null : key.getBytes(UTF_8), seq);
   }
 
+  /** An event that takes so many bytes even when it is compressed. */
+  Draft noise(Topic topic, int bytes) {
+    byte[] data = new byte[bytes];
+    world.random.nextBytes(data);
+    return new Draft(topic, data, null, OptionalLong.empty());
+  }
+
   Draft reset(Topic topic, OptionalLong seq) {
     return Draft.reset(topic, ("reset" + attempts++).getBytes(UTF_8), seq).allowedToSkip();
   }

@@ -163,7 +163,8 @@ class RetentionTest {
   void whatAFullRegionStillStoresAgesFromWhenItDid() {
     world = World.running(Settings.of(1, 1).withRetention(RETENTION, ofMinutes(30)), 1);
     topic = world.topics.getFirst();
-    world.in(1).getFirst().room = Room.FULL;
+    // Full, but with more than the room that it keeps from other homes' events.
+    world.in(1).getFirst().disk.volume.claimedFree = _ -> 900L << 20;
     Runnable mend = world.runFor(ofMillis(1200)).isolate(world.in(1));
     long seq = publish();
     world.runFor(ofMillis(700));

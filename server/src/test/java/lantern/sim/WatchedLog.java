@@ -129,6 +129,11 @@ final class WatchedLog implements LaneLog {
   }
 
   @Override
+  public boolean hasRoom() {
+    return log.hasRoom();
+  }
+
+  @Override
   public void trimBefore(long position) {
     log.trimBefore(position);
   }

@@ -17,7 +17,7 @@ public final class Lane {
   private static final int APPLY_BYTES_AT_A_TIME = 256 << 10;
 
   /** Expired entries stay at least this long, so that a replay under way can finish. */
-  private static final long GRACE_MILLIS = 15_000;
+  public static final long GRACE_MILLIS = 15_000;
 
   /** By the lane's clock. Time for a trouble to pass, or to show on the other replicas too. */
   private static final long STUCK_MILLIS = 5_000;
@@ -118,6 +118,11 @@ public final class Lane {
             && index.wholeAtPosition() <= committedThrough);
   }
 
+  /** Whether memory and the disk have room for entries that have committed without this copy. */
+  public boolean mayTakeMore() {
+    return log.canAppend() && log.hasRoom();
+  }
+
   /** Takes an entry that another replica knows to be committed, and that follows ours. */
   public void adopt(Entry entry) {
     check(entry.follows(committed()), "a lane has no gaps");
@@ -176,6 +181,11 @@ public final class Lane {
 
   public void store(HardState hardState) {
     log.store(hardState);
+  }
+
+  /** Lets go of the entries before a position, as far as they have expired and are not needed. */
+  public void trimExpired(long position) {
+    log.trimBefore(Math.min(Math.min(position, index.expiredThrough()), index.durableThrough()));
   }
 
   /** See {@link LaneLog#repair}. */

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import lantern.base.meter.Usage;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,12 @@ public interface LaneIndex {
 
   /** A restart needs no entry through this position to rebuild the heads. */
   long durableThrough();
+
+  /** How far the applied entries have expired, by their own word or by {@link #hearExpiry}. */
+  long expiredThrough();
+
+  /** Takes word of expiry from a replica that has later entries. It counts once it is stored. */
+  void hearExpiry(Epoch epoch, long throughPosition);
 
   /**
    * Has a worker number and encode a batch. Call it with nothing else being prepared or applied.

@@ -56,6 +56,14 @@ public interface LaneLog {
   /** False while too much waits to be written. Callers then hold their entries back. */
   boolean canAppend();
 
+  /**
+   * False while the disk needs what it has left in order to free itself. Only what a commit depends
+   * on is appended then.
+   */
+  default boolean hasRoom() {
+    return true;
+  }
+
   /** Adds an entry that {@link Entry#follows} the last. */
   void append(Entry entry);
 

@@ -97,12 +97,20 @@ final class Follower implements Role {
       group.leaveRivalLeader(nowNanos);
       return;
     }
-    inStep = log.canAppend() && copy(append);
+    inStep = mayAppend() && copy(append);
     mustCatchUp = append.catchUp() && !inStep;
     long committed = Math.min(append.committedThrough(), matchedThrough);
     if (committed > log.committedThrough() && committed <= log.last().position())
       group.lane.commit(committed);
     append.asOfNanos().ifPresent(asOf -> group.lane.vouch(append.committedThrough(), asOf));
+  }
+
+  /**
+   * A disk with no room is left behind, unless the leader needs it: nothing expires without
+   * commits. That leader has stopped writing events.
+   */
+  private boolean mayAppend() {
+    return others < group.configuration().majority() ? log.canAppend() : group.lane.mayTakeMore();
   }
 
   /** Takes the leader's word on a committed entry that its appends do not name. */
@@ -207,7 +215,7 @@ final class Follower implements Role {
     long synced = log.isHardStateSynced() ? Math.min(matchedThrough, log.syncedThrough()) : 0;
     boolean news = acked == null || acked.inStep() != inStep || acked.syncedThrough() != synced;
     boolean overdue = unanswered && nowNanos - ackedAtNanos >= ACK_EVERY_NANOS;
-    boolean nearlyThere = unanswered && !inStep && !mustCatchUp && log.canAppend();
+    boolean nearlyThere = unanswered && !inStep && !mustCatchUp && mayAppend();
     if (!news && !overdue && !nearlyThere) return;
     long next =
         Math.max(Math.min(matchedThrough, log.last().position()), log.committedThrough()) + 1;

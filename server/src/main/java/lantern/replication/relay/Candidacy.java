@@ -87,7 +87,7 @@ final class Candidacy {
    */
   void review(boolean isLooking, boolean hasSource, Peers peers, long nowNanos) {
     reach = reach.next(isLooking, hasSource);
-    unwritable.note(!localLane.lane().log().canAppend(), nowNanos);
+    unwritable.note(!localLane.lane().mayTakeMore(), nowNanos);
     stranded.note(reach == Reach.SEARCHING || reach == Reach.LOST, nowNanos);
     strandedAlone.note(reach == Reach.LOST && peers.any(it -> it.status().hasSource()), nowNanos);
     if (hasSource) standAsideUntilNanos = nowNanos;

@@ -1,5 +1,7 @@
 package lantern.replication.relay;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayDeque;
 import java.util.Queue;
 import lantern.base.log.Entry;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The receiving end of a subscription. It grants credit only for what the log has taken. */
 final class Inlet {
+  /** A sender with no credit never finds that it has trimmed what is next, so it is asked anew. */
+  private static final long NO_ROOM_NANOS = SECONDS.toNanos(10);
+
   private final Link link;
   private final long id;
   private final LocalLane localLane;
@@ -101,9 +106,12 @@ final class Inlet {
       senderUnfedNanos = entries.unfedNanos();
       if (!localLane.isHome()) localLane.fedAt(nowNanos - senderUnfedNanos);
     }
-    boolean isHeartbeat = flow instanceof Entries entries && entries.entries().isEmpty();
-    if (!isHeartbeat || held.isEmpty()) held.add(flow);
+    if (!isHeartbeat(flow) || held.isEmpty()) held.add(flow);
     store(nowNanos);
+  }
+
+  private static boolean isHeartbeat(Flow flow) {
+    return flow instanceof Entries entries && entries.entries().isEmpty();
   }
 
   /** Moves what is held into the log, as far as that has room. */
@@ -111,10 +119,15 @@ final class Inlet {
     while (!held.isEmpty() && canTake(held.element())) {
       if (!take(held.remove(), nowNanos)) abandon(nowNanos);
     }
+    boolean waitsForRoom = held.peek() instanceof Entries && !lane.log().hasRoom();
+    if (waitsForRoom && nowNanos - movedAtNanos > NO_ROOM_NANOS) abandon(nowNanos);
   }
 
+  /** A snapshot replaces the log, so a disk with no room gains by it. */
   private boolean canTake(Flow flow) {
-    return lane.log().canAppend()
+    boolean freesRoom =
+        !lane.log().hasRoom() && !(flow instanceof Entries) && localLane.hasGrownSinceSnapshot();
+    return (isHeartbeat(flow) || freesRoom || lane.mayTakeMore())
         && (heads == null || heads.hasRoom())
         && (!(flow instanceof Install install) || lane.prepareToInstall(install.first()));
   }
@@ -179,7 +192,7 @@ final class Inlet {
     tally.received(first);
     tally.admitted(first);
     lane.install(heads(), install.wholeAtPosition(), first, install.roster());
-    localLane.timeline().clear();
+    localLane.noteInstalled();
     heads = null;
     return true;
   }

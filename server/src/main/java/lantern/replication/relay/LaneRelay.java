@@ -44,6 +44,7 @@ final class LaneRelay implements Children.Host {
   private final Outlets outlets;
   private final Children children;
   private final DamageRepair repair;
+  private final Reclaimer reclaimer;
 
   private Peers peers;
   private @Nullable Region parentRegion;
@@ -63,6 +64,7 @@ final class LaneRelay implements Children.Host {
     this.outlets = new Outlets(context, localLane);
     this.children = new Children(context, localLane, this);
     this.repair = new DamageRepair(context, localLane);
+    this.reclaimer = new Reclaimer(lane, nowNanos);
     this.peers = new Peers(context.self(), List.of());
   }
 
@@ -183,7 +185,10 @@ final class LaneRelay implements Children.Host {
 
   void receive(WanLink link, WanMessage message, boolean late, long nowNanos) {
     if (message instanceof Report report) bulletins.addAll(report.bulletins(), link::toLocalNanos);
-    if (message instanceof Advert advert) bulletins.addAll(advert.bulletins(), link::toLocalNanos);
+    if (message instanceof Advert advert) {
+      bulletins.addAll(advert.bulletins(), link::toLocalNanos);
+      reclaimer.hear(advert.epoch(), advert.expiredThrough());
+    }
     switch (message) {
       case Upstream request -> {
         if (!late) children.receive(link, request, nowNanos);
@@ -245,6 +250,7 @@ final class LaneRelay implements Children.Host {
     outlets.tend();
     children.tend(nowNanos);
     repair.tend(nowNanos);
+    reclaimer.tend(peers, nowNanos);
   }
 
   LaneStatus status(long nowNanos) {
@@ -261,7 +267,8 @@ final class LaneRelay implements Children.Host {
         localLane.isDisputed(),
         hasNews ? bulletins.all(nowNanos) : List.of(),
         intake.piecesWith(),
-        !localLane.lane().index().isWhole());
+        !localLane.lane().index().isWhole(),
+        reclaimer.expiredThrough());
   }
 
   private void reviewDuty(long nowNanos) {
@@ -306,6 +313,7 @@ final class LaneRelay implements Children.Host {
         localLane.unfedNanos(nowNanos),
         intake.puller() instanceof Puller puller ? puller.path() : Path.NONE,
         bulletins.contested(nowNanos),
-        context.neighbourhood().justLost());
+        context.neighbourhood().justLost(),
+        reclaimer.expiredThrough());
   }
 }

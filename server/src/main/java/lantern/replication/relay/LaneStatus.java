@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param piecesWith if it holds pieces that it has not stored, the neighbour that it has sent them
  *     to, or else itself
  * @param isRefilling its copy began with a snapshot and is not yet whole, so it can give none
+ * @param expiredThrough how far its copy has expired, for a neighbour with no room for entries
  */
 record LaneStatus(
     LaneId lane,
@@ -29,7 +30,8 @@ record LaneStatus(
     boolean disputed,
     List<Bulletin> bulletins,
     @Nullable ReplicaId piecesWith,
-    boolean isRefilling) {
+    boolean isRefilling,
+    long expiredThrough) {
 
   /** How good a puller it would make, best first. The order is part of the peer format. */
   enum Fitness {

@@ -33,6 +33,7 @@ final class LocalLane {
   private long fedAtNanos;
   private boolean disputed;
   private long subscriptions;
+  private LogId installed = Entry.NONE.logId();
 
   LocalLane(Lane lane, Region region, long nowNanos) {
     this.lane = lane;
@@ -172,6 +173,16 @@ final class LocalLane {
 
   void setDisputed(boolean disputed) {
     this.disputed = disputed;
+  }
+
+  void noteInstalled() {
+    timeline.clear();
+    installed = lane.committed().logId();
+  }
+
+  /** It has taken entries since its last snapshot, so another would free their room. */
+  boolean hasGrownSinceSnapshot() {
+    return !lane.committed().logId().equals(installed);
   }
 
   long nextSubscriptionId() {

@@ -133,7 +133,7 @@ final class MessageCodec {
         .flag(status.hasSource());
     out.number(status.turn()).choice(status.claim());
     write(write(out, status.puller()).flag(status.disputed()), status.bulletins());
-    write(out, status.piecesWith()).flag(status.isRefilling());
+    write(out, status.piecesWith()).flag(status.isRefilling()).number(status.expiredThrough());
   }
 
   private static LaneStatus laneStatus(WireReader in) {
@@ -148,7 +148,8 @@ final class MessageCodec {
         in.flag(),
         bulletins(in),
         in.hasMore() ? optionalReplica(in) : null,
-        in.hasMore() && in.flag());
+        in.hasMore() && in.flag(),
+        in.hasMore() ? in.count() : 0);
   }
 
   static WireWriter write(WireWriter out, List<Bulletin> bulletins) {

@@ -246,7 +246,7 @@ final class Reassembly {
     for (long position = mark.position() + 1;
         !broken && position < Offsets.position(guard) && isWhole(position);
         position++) {
-      if (!lane.log().canAppend()) break;
+      if (!lane.mayTakeMore()) break;
       byte[] whole = entries.remove(position);
       var entry = whole == null ? null : Entry.read(ByteBuffer.wrap(whole)).orElse(null);
       if (entry == null || !entry.follows(lane.committed())) {

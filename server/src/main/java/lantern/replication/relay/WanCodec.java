@@ -114,7 +114,8 @@ final class WanCodec {
               span(in),
               new Path(in.list(() -> new Region(in.text())), span(in)),
               MessageCodec.bulletins(in),
-              in.hasMore() ? in.list(() -> new ReplicaId(in.text())) : List.of());
+              in.hasMore() ? in.list(() -> new ReplicaId(in.text())) : List.of(),
+              in.hasMore() ? in.count() : 0);
       case PIECE -> piece(in);
       case PROGRESS ->
           new Progress(
@@ -145,7 +146,8 @@ final class WanCodec {
     out.list(path.upstream(), region -> out.text(region.name()));
     out.number(path.delayNanos());
     MessageCodec.write(out, m.bulletins());
-    return m.lost().isEmpty() ? out : out.list(m.lost(), id -> out.text(id.name()));
+    if (m.lost().isEmpty() && m.expiredThrough() == 0) return out;
+    return out.list(m.lost(), id -> out.text(id.name())).number(m.expiredThrough());
   }
 
   private static WireWriter write(WireWriter out, Head m) {

@@ -72,6 +72,7 @@ sealed interface WanMessage {
    * @param unfedNanos how long it has had no sign of a working home
    * @param bulletins of regions that are split, so that their sides hear of each other
    * @param lost the neighbours that it has just stopped hearing
+   * @param expiredThrough how far its copy has expired, for a puller with no room for entries
    */
   record Advert(
       @Nullable ReplicaId puller,
@@ -83,7 +84,8 @@ sealed interface WanMessage {
       long unfedNanos,
       Path path,
       List<Bulletin> bulletins,
-      List<ReplicaId> lost)
+      List<ReplicaId> lost,
+      long expiredThrough)
       implements Downstream {}
 
   /**

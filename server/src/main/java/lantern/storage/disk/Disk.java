@@ -261,6 +261,11 @@ public final class Disk implements AutoCloseable {
     }
 
     @Override
+    public boolean hasRoom() {
+      return lane.hasRoom();
+    }
+
+    @Override
     public LaneLog.Read read(long fromPosition, int maxBytes) {
       return lane.readWaiting(fromPosition, maxBytes);
     }

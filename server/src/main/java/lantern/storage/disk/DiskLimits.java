@@ -9,7 +9,8 @@ package lantern.storage.disk;
  * @param backlogBytes the most that may wait for the disk: for the home, and for the rest together
  * @param recentBytes the most of the last moments to keep in memory: likewise
  * @param loadedBytes the most that may be read ahead for the core
- * @param reserveBytes what is set aside for when the disk is full
+ * @param reserveBytes what is set aside for when the disk is full. The least free space that counts
+ *     as short or full is a multiple of it
  */
 record DiskLimits(
     int segmentBytes,

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import lantern.base.log.Entry;
 import lantern.base.log.HardState;
 import lantern.base.log.LaneLog;
@@ -30,7 +31,8 @@ final class DiskLog implements LaneLog {
   private static final int WRITE_MAX_BYTES = 512 << 10;
 
   /** What a lane needs from its store. */
-  record Helpers(MemoryBudget budget, Loader loader, Runnable wakeMaintainer) {}
+  record Helpers(
+      MemoryBudget budget, BooleanSupplier hasRoom, Loader loader, Runnable wakeMaintainer) {}
 
   private final int number;
   private final boolean isHome;
@@ -152,6 +154,11 @@ final class DiskLog implements LaneLog {
   }
 
   @Override
+  public boolean hasRoom() {
+    return helpers.hasRoom.getAsBoolean();
+  }
+
+  @Override
   public synchronized void append(Entry entry) {
     check(entry.follows(tail.last()), "an entry follows the last");
     add(entry);
@@ -270,6 +277,8 @@ final class DiskLog implements LaneLog {
     if (!rotates && !isChanged) return Optional.empty();
     boolean standsAlone = rotates || !wal.hasTaken(onDisk.generation());
     long from = standsAlone ? pinnedFrom() : wal.takenThrough() + 1;
+    // Segments are deleted only after this record, so it must not need room for what is trimmed.
+    if (standsAlone && !hasRoom()) from = Math.max(from, firstPosition);
     var change =
         new WalRecord(
             number,
@@ -295,7 +304,7 @@ final class DiskLog implements LaneLog {
    *
    * @param evenNoOps whether a write is worth making for no-op entries alone
    */
-  long write(boolean evenNoOps, Queue<SegmentName> retired) throws IOException {
+  long write(boolean evenNoOps, FreeSpace space, Queue<SegmentName> retired) throws IOException {
     Segments target;
     long first;
     long through;
@@ -321,6 +330,7 @@ final class DiskLog implements LaneLog {
       }
       boolean isIdle = entries.stream().allMatch(entry -> entry.kind() == Entry.Kind.NO_OP);
       if (isIdle && !evenNoOps && entries.getLast().position() == through) break;
+      space.spend(Envelope.sizeBytes(entries));
       target.append(entries, configurationBefore);
       bytes += Envelope.sizeBytes(entries);
     }

@@ -5,8 +5,9 @@ import java.nio.ByteBuffer;
 import lantern.base.log.Room;
 
 /**
- * Watches the free space, and holds a reserve that keeps no-op entries and elections going without
- * it.
+ * Watches the free space, and says who may use the last of it. Events expire only while no-op
+ * entries commit, and are deleted only after a checkpoint, so those two are the last to be refused.
+ * A reserve file keeps their room from other programs. The writer thread changes it; any may ask.
  */
 final class FreeSpace {
   static final String RESERVE_FILE = "reserve";
@@ -19,6 +20,8 @@ final class FreeSpace {
   private final int reserveBytes;
   private volatile Room measured = Room.PLENTY;
   private volatile long freeBytes;
+  private volatile long fullBelowBytes;
+  private volatile long walBytes;
   private boolean hasReserve;
   private int checksUntilRetry;
 
@@ -30,12 +33,16 @@ final class FreeSpace {
   }
 
   /** A level is left only with half as much again as it is entered at, so it does not flap. */
-  static Room judge(Room before, long freeBytes, long totalBytes) {
-    long fullBelow = Math.clamp(totalBytes / 50, 48 * MIB, 1024 * MIB);
-    long shortBelow = Math.clamp(totalBytes / 10, 128 * MIB, 4096 * MIB);
+  static Room judge(Room before, long freeBytes, long totalBytes, long reserveBytes) {
+    long fullBelow = fullBelow(totalBytes, reserveBytes);
+    long shortBelow = Math.clamp(totalBytes / 10, 8 * reserveBytes, 4096 * MIB);
     if (freeBytes < (before == Room.FULL ? fullBelow * 3 / 2 : fullBelow)) return Room.FULL;
     if (freeBytes < (before == Room.PLENTY ? shortBelow : shortBelow * 3 / 2)) return Room.SHORT;
     return Room.PLENTY;
+  }
+
+  private static long fullBelow(long totalBytes, long reserveBytes) {
+    return Math.clamp(totalBytes / 50, 3 * reserveBytes, 1024 * MIB);
   }
 
   /** A disk that refuses writes is full whatever it says of itself, as under a quota. */
@@ -47,9 +54,33 @@ final class FreeSpace {
     return freeBytes;
   }
 
+  /**
+   * Whether a lane may take more from other replicas. Other homes' lanes stop first. The home's go
+   * on while the reserve is all that is left, since a voter that falls behind is no spare.
+   *
+   * @param waitingBytes what has been taken, and is yet to be written
+   */
+  boolean hasRoom(boolean isHome, long waitingBytes) {
+    return freeBytes - waitingBytes > (isHome ? reserveBytes / 2 : fullBelowBytes * 2 / 3);
+  }
+
+  /** From the write-ahead log's thread: what its next rotation will need beyond its files. */
+  void keepForWal(long bytes) {
+    walBytes = bytes;
+  }
+
+  /** Counts bytes that are about to go into a segment, unless a trim may need their room. */
+  void spend(long bytes) throws IOException {
+    long left = freeBytes - bytes;
+    if (left < Math.max(reserveBytes / 8, walBytes)) throw new IOException("the disk is full");
+    freeBytes = left;
+  }
+
   void check() throws IOException {
+    long totalBytes = volume.totalBytes();
     freeBytes = volume.freeBytes();
-    Room now = judge(measured, freeBytes, volume.totalBytes());
+    fullBelowBytes = fullBelow(totalBytes, reserveBytes);
+    Room now = judge(measured, freeBytes, totalBytes, reserveBytes);
     if (now != measured) {
       var level = now == Room.PLENTY ? System.Logger.Level.INFO : System.Logger.Level.WARNING;
       DiskHealth.LOG.log(level, "Disk room is {0}, with {1} MiB free", now, freeBytes / MIB);
@@ -79,5 +110,6 @@ final class FreeSpace {
     volume.delete(RESERVE_FILE);
     hasReserve = false;
     checksUntilRetry = RESERVE_RETRY_CHECKS;
+    freeBytes = volume.freeBytes();
   }
 }

@@ -15,6 +15,11 @@ public interface LaneReader extends EntryParts {
 
   long committedThrough();
 
+  /** See {@link LaneLog#hasRoom}. */
+  default boolean hasRoom() {
+    return true;
+  }
+
   /**
    * Committed entries from a position on: at least one if there is any, then up to the limit. A
    * limit of 0 reads one entry, and a scan is a loop with a limit of a megabyte or so. The answer

@@ -5,7 +5,7 @@ import java.util.List;
 /** The memory that a group of lanes shares. Only the core thread changes it. */
 final class MemoryBudget {
   private final DiskLimits limits;
-  private long backlogBytes;
+  private volatile long backlogBytes;
   private volatile boolean isSpent;
 
   MemoryBudget(DiskLimits limits) {
@@ -17,9 +17,12 @@ final class MemoryBudget {
     return isSpent;
   }
 
+  long backlogBytes() {
+    return backlogBytes;
+  }
+
   void spend(long bytes) {
-    backlogBytes += bytes;
-    if (backlogBytes >= limits.backlogBytes()) isSpent = true;
+    setBacklog(backlogBytes + bytes);
   }
 
   /** Takes in the disk's progress. Under pressure, the lanes that hold the most give way first. */
@@ -29,9 +32,14 @@ final class MemoryBudget {
         && shareBytes * lanes.size() > limits.recentBytes()) {
       shareBytes = shareBytes * 3 / 4;
     }
-    backlogBytes = 0;
-    for (DiskLog lane : lanes) backlogBytes += lane.backlogBytes();
-    isSpent = backlogBytes >= limits.backlogBytes();
+    long bytes = 0;
+    for (DiskLog lane : lanes) bytes += lane.backlogBytes();
+    setBacklog(bytes);
+  }
+
+  private void setBacklog(long bytes) {
+    backlogBytes = bytes;
+    isSpent = bytes >= limits.backlogBytes();
   }
 
   private static long evict(List<DiskLog> lanes, long shareBytes) {

@@ -59,6 +59,9 @@ final class Store {
   /** Set from time to time, so that a quiet home's events leave the write-ahead log too. */
   private volatile boolean isCheckpointOwed;
 
+  /** The disk has had no room since it was opened, so the write-ahead log keeps none to spare. */
+  private boolean isWalLean = true;
+
   /** The write-ahead log syncs nothing until the core has acted on this. */
   private volatile boolean isReverted;
 
@@ -157,12 +160,36 @@ final class Store {
    */
   boolean syncWal() {
     if (hasCheckpointed.getAndSet(false)) wal.rotateSoon();
-    return health.attempt(
-        "write the write-ahead log",
-        () -> {
-          if (marker.noticesRevert()) isReverted = true;
-          if (isReverted || wal.sync(homeLanes)) wakes.core.run();
-        });
+    boolean hasWorked =
+        health.attempt(
+            "write the write-ahead log",
+            () -> {
+              if (marker.noticesRevert()) isReverted = true;
+              if (isReverted || wal.sync(homeLanes)) wakes.core.run();
+            });
+    shrinkWalIfDue(hasWorked);
+    return hasWorked;
+  }
+
+  /**
+   * The write-ahead log's files work in place even if another program fills the disk, so they are
+   * given up only when they are of no use, or when nothing else has room to give.
+   */
+  private void shrinkWalIfDue(boolean hasWorked) {
+    boolean isFull = !space.hasRoom(true, 0);
+    isWalLean &= isFull;
+    space.keepForWal(isWalLean ? wal.liveBytes() : 0);
+    try {
+      if (isWalLean || (isFull && !hasWorked) || (room() != Room.PLENTY && wal.isSwollen()))
+        wal.shrink();
+    } catch (IOException failure) {
+      // The next sync meets the same error, and reports it.
+    }
+  }
+
+  /** A home's entry is written twice: to the write-ahead log, and to a segment. */
+  private boolean hasRoom(boolean isHome) {
+    return space.hasRoom(isHome, 2 * homeBudget.backlogBytes() + remoteBudget.backlogBytes());
   }
 
   /** The writer's round, which never syncs. Returns whether the next should follow at once. */
@@ -230,7 +257,8 @@ final class Store {
               wal.isProven(),
               isCopy);
       var helpers =
-          new DiskLog.Helpers(isHome ? homeBudget : remoteBudget, loader, wakes.maintainer);
+          new DiskLog.Helpers(
+              isHome ? homeBudget : remoteBudget, () -> hasRoom(isHome), loader, wakes.maintainer);
       var lane = new DiskLog(id.number(), isHome, helpers, found);
       lanes.put(id, lane);
       (isHome ? homeLanes : remoteLanes).add(lane);
@@ -242,7 +270,7 @@ final class Store {
   private long write(boolean evenNoOps) {
     long[] bytes = {0};
     health.attempt(
-        "write segments", () -> forEachLane(it -> bytes[0] += it.write(evenNoOps, retired)));
+        "write segments", () -> forEachLane(it -> bytes[0] += it.write(evenNoOps, space, retired)));
     if (!retired.isEmpty() || needsCheckpoint()) wakes.maintainer.run();
     noteProgress();
     return bytes[0];

@@ -3,6 +3,7 @@ package lantern.storage.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,7 @@ final class WriteAheadLog {
     }
     List<String> present = volume.list();
     for (String file : FILES) erasedFrom.put(file, present.contains(file) ? volume.size(file) : 0);
+    longestFileBytes = Collections.max(erasedFrom.values());
     isCurrentFileSure = offset == 0;
     // The next frame names the marker's token, and so stays proven if the process dies before the
     // marker is set. A log that was not proven must not become so in that way.
@@ -79,6 +81,16 @@ final class WriteAheadLog {
 
   long usedBytes() {
     return FILES.size() * longestFileBytes;
+  }
+
+  /** What a restart would read. A rotation writes no more, but for what has changed since. */
+  long liveBytes() {
+    return offset;
+  }
+
+  /** A backlog has made its files much larger than they usually are. */
+  boolean isSwollen() {
+    return longestFileBytes > 2 * rotateAtBytes;
   }
 
   /** Asks for a rotation, because the segments now hold most of the current file. */
@@ -124,6 +136,20 @@ final class WriteAheadLog {
     volume.sync(file(rotation));
     volume.syncNames();
     isCurrentFileSure = true;
+  }
+
+  /** Gives back all the room that a restart does not need. Later fsyncs are slower for a while. */
+  void shrink() throws IOException {
+    if (offset == 0) return;
+    settle();
+    cut(file(rotation + 1), 0);
+    cut(file(rotation), offset);
+    longestFileBytes = offset;
+  }
+
+  private void cut(String file, long sizeBytes) throws IOException {
+    volume.truncate(file, sizeBytes);
+    erasedFrom.put(file, sizeBytes);
   }
 
   private void leaveFile() throws IOException {

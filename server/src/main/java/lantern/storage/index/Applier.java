@@ -139,7 +139,7 @@ final class Applier implements AutoCloseable {
    */
   private void checkStart(History target, Entry newest) {
     checksStartOnceWhole = null;
-    if (unreadableThrough <= newest.expiredThrough()) return;
+    if (unreadableThrough <= target.expiredThrough(newest)) return;
     if (!laneFiles.isOnlyCopy()) {
       target.condemn(History.Flaw.LOST_START);
       return;

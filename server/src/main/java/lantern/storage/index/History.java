@@ -58,6 +58,11 @@ final class History implements AutoCloseable {
   /** Events through here cannot be read, and nobody can supply them. */
   volatile long lostThrough;
 
+  /** The core thread hears of expiry, and the background thread stores that before it counts. */
+  volatile HeardExpiry unstoredExpiry = HeardExpiry.NONE;
+
+  volatile HeardExpiry heardExpiry = HeardExpiry.NONE;
+
   private final long headsThrough;
   private volatile @Nullable Flaw flaw;
 
@@ -144,6 +149,11 @@ final class History implements AutoCloseable {
     return last;
   }
 
+  /** How far the log that ends with this entry is known to have expired. */
+  long expiredThrough(Entry newest) {
+    return Math.max(newest.expiredThrough(), heardExpiry.throughPositionIn(newest));
+  }
+
   long postingsApplied() {
     return postingsApplied;
   }
@@ -166,7 +176,7 @@ final class History implements AutoCloseable {
     // Asked first, since a history that is serving stays so at every later entry.
     if (!isServing() || !isInUse()) return Optional.empty();
     var newest = last;
-    long expiredThrough = Math.max(newest.expiredThrough(), lostThrough);
+    long expiredThrough = Math.max(expiredThrough(newest), lostThrough);
     return Optional.of(
         new AppliedLane.Tip(newest.logId(), expiredThrough, runs.timeline().epochBeganByNanos()));
   }
@@ -208,9 +218,11 @@ final class History implements AutoCloseable {
         var reset = heads.peek(topic.resets());
         if (head.isEmpty() || reset.isEmpty()) continue;
         var at = new Cursor(last.epoch(), head.getAsLong());
-        long expiredThrough = Math.max(last.expiredThrough(), lostThrough);
+        // No entry here says when the heard expiry came, so it holds for every cursor alike.
+        long goneThrough = Math.max(heardExpiry.throughPositionIn(last), lostThrough);
+        long expiredThrough = Math.max(last.expiredThrough(), goneThrough);
         var view =
-            new View(at, reset.getAsLong(), expiredThrough, lostThrough, last.clockMillis(), runs);
+            new View(at, reset.getAsLong(), expiredThrough, goneThrough, last.clockMillis(), runs);
         action.accept(view);
         return Optional.of(view);
       }

@@ -72,11 +72,12 @@ final class IndexFlusher {
               isAdoptedUnsynced = false;
               // Each of these frees disk space, so one's failure must not stop the other.
               try {
+                storeHeardExpiry(history);
                 if (isCheckpointDue(history)) checkpoint(history);
               } finally {
                 history.runs.tend();
               }
-              laneFiles.store().merge(history.heads);
+              if (laneFiles.log().hasRoom()) laneFiles.store().merge(history.heads);
             });
     if (isDone) isFailing = false;
   }
@@ -123,6 +124,13 @@ final class IndexFlusher {
     swept = null;
   }
 
+  private void storeHeardExpiry(History history) throws IOException {
+    var heard = history.unstoredExpiry;
+    if (heard.equals(HeardExpiry.NONE) || heard.equals(history.heardExpiry)) return;
+    heard.store(laneFiles.folder());
+    history.heardExpiry = heard;
+  }
+
   private boolean isCheckpointDue(History history) {
     var newest = saved;
     if (newest == null || !newest.history.equals(history)) {
@@ -133,7 +141,9 @@ final class IndexFlusher {
     if (!history.isServing()) return false;
     var last = history.last();
     long topics = history.heads.recent.size();
-    boolean holdsBackTrimming = last.expiredThrough() > newest.throughPosition;
+    boolean holdsBackTrimming = history.expiredThrough(last) > newest.throughPosition;
+    // The lane's clock stands still while it takes no entries, so a rest would never end.
+    if (holdsBackTrimming && !laneFiles.log().hasRoom()) return true;
     boolean slowsRestart =
         history.postingsApplied() - newest.postings > Math.max(MIN_POSTINGS_BETWEEN, topics);
     long restMillis = MIN_MILLIS_BETWEEN + topics / TOPICS_PER_MILLI_BETWEEN;

@@ -22,6 +22,7 @@ import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
 import lantern.base.meter.Usage;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.TapQueue;
 import lantern.base.topic.Topic;
@@ -109,6 +110,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     }
     history.shownThrough = history.appliedThrough();
     if (history.keys != null) history.keys.settle();
+    history.heardExpiry = HeardExpiry.read(laneFiles.folder(), history.last().epoch());
     applier.resume(history, dictionaryPosition);
     startOverIfUnfit();
   }
@@ -203,13 +205,30 @@ final class Indexer implements LaneIndex, AutoCloseable {
   @Override
   public long durableThrough() {
     var last = history.last();
-    long needed = history.runs.oldestNeededDictionary(last);
-    needed =
-        replayHold.oldestNeeded(last, needed, shared.isReplayBacklogged.test(laneFiles.lane()));
+    long needed = history.runs.oldestNeededDictionary(expiredThrough(), last.clockMillis());
+    // That hold ends by the lane's clock, which stands still while there is no room.
+    if (laneFiles.log().hasRoom()) {
+      needed =
+          replayHold.oldestNeeded(last, needed, shared.isReplayBacklogged.test(laneFiles.lane()));
+    }
     needed = Math.min(needed, transfers.oldestNeededPosition());
     // What is needed may be gone already, or may never have been copied here.
     long unneededThrough = Math.max(needed, laneFiles.log().firstPosition()) - 1;
     return Math.min(flusher.checkpointedThrough(history), unneededThrough);
+  }
+
+  @Override
+  public long expiredThrough() {
+    return history.expiredThrough(history.last());
+  }
+
+  @Override
+  public void hearExpiry(Epoch epoch, long throughPosition) {
+    var last = history.last();
+    long through = new HeardExpiry(epoch, throughPosition).throughPositionIn(last);
+    if (through > Math.max(expiredThrough(), history.unstoredExpiry.throughPositionIn(last))) {
+      history.unstoredExpiry = new HeardExpiry(epoch, through);
+    }
   }
 
   @Override

@@ -116,13 +116,13 @@ public final class Runs {
   }
 
   /** The oldest position whose dictionary an unexpired batch, or one yet to come, may name. */
-  public long oldestNeededDictionary(Entry applied) {
+  public long oldestNeededDictionary(long expiredThrough, long clockMillis) {
     return runs.stream()
         .map(Run::span)
         .filter(
             span ->
-                span.last().position() > applied.expiredThrough()
-                    || span.clockMillis() > applied.clockMillis() - Dictionary.LIFE_MILLIS)
+                span.last().position() > expiredThrough
+                    || span.clockMillis() > clockMillis - Dictionary.LIFE_MILLIS)
         .mapToLong(Run.Span::oldestDictionary)
         .min()
         .orElse(Run.NO_DICTIONARY);
@@ -180,7 +180,8 @@ public final class Runs {
   private void store(OpenRun full, Run inPlaceOf) throws IOException {
     replace(inPlaceOf, full);
     forgetOldestUnstored();
-    replace(full, StoredRun.write(full, folder));
+    // The last of the room is for the checkpoint that lets the log be trimmed.
+    if (log.hasRoom() || full.count() == 0) replace(full, StoredRun.write(full, folder));
   }
 
   private void forgetOldestUnstored() {

@@ -56,7 +56,8 @@ class DutyTest {
             false,
             List.of(),
             null,
-            false);
+            false,
+            0);
     var neighbour =
         new Peer(null, new Peer.Rank(true, Fitness.FIT, 1, new ReplicaId("sydney-2")), status);
     duty.review(

@@ -46,7 +46,8 @@ class MessageCodecTest {
                       false,
                       SEEN,
                       ID,
-                      true))),
+                      true,
+                      7))),
           new Message.Held(
               LANE, ENTRY.epoch(), 9, new WanMessage.Piece(0, 3, 8, new byte[] {1, 2}, 0, 2)),
           new Message.Pull(LANE, 1, ENTRY.logId(), 2, 1),

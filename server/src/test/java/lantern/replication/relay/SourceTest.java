@@ -66,7 +66,8 @@ class SourceTest {
   private static Advert advert(int sideSize, List<ReplicaId> lost) {
     var side = new Side(true, sideSize, PARENT);
     var head = new Head(1, 0, 0);
-    var sent = new Advert(WITNESS, true, side, Epoch.NONE, head, 0, 0, Path.NONE, List.of(), lost);
+    var sent =
+        new Advert(WITNESS, true, side, Epoch.NONE, head, 0, 0, Path.NONE, List.of(), lost, 0);
     var in = new WireReader(CODEC.write(sent));
     in.int32();
     return (Advert) WanCodec.read(in);

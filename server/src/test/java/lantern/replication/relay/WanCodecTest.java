@@ -41,7 +41,8 @@ class WanCodecTest {
               3,
               new WanMessage.Path(List.of(REGION), 4),
               List.of(),
-              List.of()),
+              List.of(),
+              0),
           new WanMessage.Head(1, 2, 3),
           new Piece(3, Offsets.startOf(9) + 5, 100, new byte[] {1, 2, 3}, 1, 2),
           new WanMessage.Progress(
@@ -80,6 +81,30 @@ class WanCodecTest {
         assertThrows(WireReader.Malformed.class, () -> read(in));
       }
     }
+  }
+
+  @Test
+  void howFarALaneHasExpiredFollowsAllThatAnOlderPeerReads() {
+    byte[] older = CODEC.write(advert(0));
+    byte[] newer = CODEC.write(advert(5));
+    assertArrayEquals(older, Arrays.copyOf(newer, older.length));
+    assertEquals(advert(5), read(new WireReader(newer)));
+  }
+
+  private static WanMessage advert(long expiredThrough) {
+    var head = new WanMessage.Head(9, 8, 7);
+    return new WanMessage.Advert(
+        ID,
+        true,
+        new Side(true, 2, ID),
+        MARK.epoch(),
+        head,
+        2,
+        3,
+        WanMessage.Path.NONE,
+        List.of(),
+        List.of(),
+        expiredThrough);
   }
 
   @Test

@@ -38,6 +38,12 @@ public final class SimulatedDisk {
     limits = DiskLimits.forHeap(1L << 30);
   }
 
+  /** From its next opening it has this size for good, and all else is a 64th of a real one's. */
+  public void staySmall(long capacityBytes) {
+    limits = new DiskLimits(128 * KIB, 64 * KIB, 256 * KIB, 256 * KIB, 128 * KIB, 256 * KIB);
+    volume.capacityBytes = capacityBytes;
+  }
+
   public void losePower() {
     volume.losePower();
     marker.token = Marker.NO_TOKEN;

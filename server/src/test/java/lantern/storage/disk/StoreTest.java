@@ -279,14 +279,14 @@ class StoreTest {
   @Test
   void roomHasThresholdsThatSuitTheDiskAndDoNotFlap() {
     long small = 2048 * MIB;
-    assertEquals(Room.PLENTY, FreeSpace.judge(Room.PLENTY, 250 * MIB, small));
-    assertEquals(Room.SHORT, FreeSpace.judge(Room.SHORT, 250 * MIB, small));
-    assertEquals(Room.SHORT, FreeSpace.judge(Room.PLENTY, 60 * MIB, small));
-    assertEquals(Room.FULL, FreeSpace.judge(Room.FULL, 60 * MIB, small));
+    assertEquals(Room.PLENTY, FreeSpace.judge(Room.PLENTY, 250 * MIB, small, 16 * MIB));
+    assertEquals(Room.SHORT, FreeSpace.judge(Room.SHORT, 250 * MIB, small, 16 * MIB));
+    assertEquals(Room.SHORT, FreeSpace.judge(Room.PLENTY, 60 * MIB, small, 16 * MIB));
+    assertEquals(Room.FULL, FreeSpace.judge(Room.FULL, 60 * MIB, small, 16 * MIB));
     long large = 250 * 1024 * MIB;
-    assertEquals(Room.PLENTY, FreeSpace.judge(Room.FULL, 7_000 * MIB, large));
-    assertEquals(Room.SHORT, FreeSpace.judge(Room.PLENTY, 4_000 * MIB, large));
-    assertEquals(Room.FULL, FreeSpace.judge(Room.PLENTY, 1_000 * MIB, large));
+    assertEquals(Room.PLENTY, FreeSpace.judge(Room.FULL, 7_000 * MIB, large, 16 * MIB));
+    assertEquals(Room.SHORT, FreeSpace.judge(Room.PLENTY, 4_000 * MIB, large, 16 * MIB));
+    assertEquals(Room.FULL, FreeSpace.judge(Room.PLENTY, 1_000 * MIB, large, 16 * MIB));
   }
 
   private List<Entry> fill(LaneId lane, int count) {

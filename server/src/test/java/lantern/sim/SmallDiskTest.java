@@ -1,0 +1,209 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import lantern.base.admission.Outcome;
+import lantern.base.log.Room;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks that nobody enlarges, and that Lantern itself fills. They must free themselves. */
+class SmallDiskTest {
+  private static final int MIB = 1 << 20;
+  private static final Duration RETENTION = ofSeconds(60);
+  private static final Duration LONG_HOLD = ofMinutes(30);
+
+  /** From the last event's expiry, by two rounds of trimming and a segment's age. */
+  private static final Duration TO_ERASE = ofSeconds(80);
+
+  private World world;
+
+  @AfterEach
+  void close() {
+    world.close();
+  }
+
+  private void create(Duration maxHold, Integer... replicas) {
+    world = new World(Settings.of(replicas).withRetention(RETENTION, maxHold), 1);
+  }
+
+  private void shrink(List<Machine> machines, int mib) {
+    machines.forEach(machine -> machine.disk.staySmall((long) mib * MIB));
+  }
+
+  /** Has each of these replicas store so much in its own home, or try for 40 s. */
+  private void burst(double mib, Machine... publishers) {
+    var outcomes = new ArrayList<Outcome>();
+    long wanted = (long) (mib * MIB * publishers.length / 8000);
+    for (int round = 0; round < 2000 && stored(outcomes) < wanted; round++) {
+      for (var via : publishers) {
+        var topic = world.any(world.topicsOf(world.any(world.topology.lanes(via.region))));
+        world.author.publish(via, List.of(world.author.noise(topic, 8000)), outcomes::addAll);
+      }
+      world.runFor(ofMillis(20));
+    }
+    world.runFor(ofSeconds(3));
+  }
+
+  private static long stored(List<Outcome> outcomes) {
+    return outcomes.stream().filter(Outcome.Stored.class::isInstance).count();
+  }
+
+  private static long freeBytes(Machine machine) {
+    return machine.disk.volume.capacityBytes - machine.disk.volume.usedBytes();
+  }
+
+  private static String filesOf(Machine machine) {
+    var volume = machine.disk.volume;
+    return machine
+        + " has "
+        + volume.paths().stream().map(it -> it + ":" + volume.bytesOf(it).length).toList();
+  }
+
+  private void assertFullWithRoomToWork(List<Machine> machines) {
+    for (var machine : machines) {
+      assertEquals(Room.FULL, machine.process.disk.room());
+      assertTrue(freeBytes(machine) > 32 << 10, machine + " has " + freeBytes(machine));
+    }
+  }
+
+  private void assertAllIsWellAfter(Duration time) {
+    world.runFor(time);
+    for (var machine : world.machines) {
+      assertEquals(Room.PLENTY, machine.process.disk.room(), () -> filesOf(machine));
+    }
+    world.settle();
+  }
+
+  /** As releases did that took entries to the last byte: they did not ask what was free. */
+  private Runnable ignoreRoom(List<Machine> machines) {
+    machines.forEach(machine -> machine.disk.volume.claimedFree = _ -> 1L << 40);
+    return () ->
+        machines.forEach(
+            machine -> {
+              machine.disk.volume.claimedFree = free -> free;
+              machine.kill().start();
+            });
+  }
+
+  private void fillBothSidesOfACut() {
+    Runnable heal = world.settle().isolate(world.in(1));
+    burst(5, world.in(0).getFirst(), world.in(1).getFirst());
+    heal.run();
+    world.runFor(ofSeconds(15));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void regionsThatFillEachOtherAfterACutBothPublishAgain(int replicas) {
+    create(LONG_HOLD, replicas, replicas);
+    shrink(world.machines, 8);
+    fillBothSidesOfACut();
+    assertFullWithRoomToWork(world.machines);
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aRegionThatAnotherHomeFillsPublishesAgain(int replicas) {
+    create(ofSeconds(10), 1, replicas);
+    shrink(world.in(1), 4);
+    world.settle();
+    burst(6, world.in(0).getFirst());
+    assertFullWithRoomToWork(world.in(1));
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE));
+  }
+
+  /** The home waits for it, so no snapshot comes: only word of expiry can make room. */
+  @Test
+  void aFullRegionThatIsWaitedForErasesWhatExpiresAndLosesNothing() {
+    create(LONG_HOLD, 1, 1);
+    shrink(world.in(1), 4);
+    var viewer = world.view(world.topics, world.in(1));
+    world.settle();
+    burst(5, world.in(0).getFirst());
+    assertFullWithRoomToWork(world.in(1));
+    assertFalse(viewer.hasEverything());
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE).multipliedBy(2));
+    assertEquals(List.of(), viewer.resets);
+  }
+
+  @Test
+  void aFollowerThatItsHomeFillsComesBack() {
+    create(LONG_HOLD, 3);
+    var small = world.in(0).subList(2, 3);
+    shrink(small, 4);
+    world.settle();
+    burst(6, world.in(0).getFirst());
+    assertFullWithRoomToWork(small);
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE));
+    world.in(0).get(1).kill();
+    world.requireProgress(List.of(world.in(0).getFirst(), small.getFirst()));
+  }
+
+  /** The judge fails the test if the restart takes the trimmed start for lost. */
+  @Test
+  void aFullFollowerErasesWhatExpiresAndStillKnowsThatAfterARestart() {
+    create(LONG_HOLD, 3);
+    var small = world.in(0).getLast();
+    shrink(List.of(small), 4);
+    world.settle();
+    burst(1, world.in(0).getFirst());
+    world.runFor(ofSeconds(50));
+    burst(6, world.in(0).getFirst());
+    assertFullWithRoomToWork(List.of(small));
+    var log = small.process.lanes.getFirst().log();
+    world.runUntil("it trims", () -> log.firstPosition() > log.last().expiredThrough() + 1);
+    world.runFor(ofMillis(10));
+    small.kill().start();
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE));
+  }
+
+  /** The events are on their way when the room goes, and nothing expires until they commit. */
+  @Test
+  void aHomeWithNoRoomAtAllStillCommitsWhatItHasWritten() {
+    create(LONG_HOLD, 3);
+    var topic = world.topics.getFirst();
+    var stored = (Outcome.Stored) world.settle().publish(world.in(0).getFirst(), topic);
+    world.machines.forEach(machine -> machine.disk.volume.claimedFree = _ -> 400);
+    world.runFor(RETENTION.plusSeconds(5));
+    assertTrue(world.judge.hasExpired(topic, stored.cursor().seq()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 120})
+  void regionsThatWereFilledToTheLastByteRecoverAfterARestart(int stuckSeconds) {
+    create(LONG_HOLD, 3, 3);
+    shrink(world.machines, 8);
+    Runnable upgrade = ignoreRoom(world.machines);
+    fillBothSidesOfACut();
+    world.runFor(ofSeconds(stuckSeconds));
+    for (var machine : world.machines) assertTrue(freeBytes(machine) < 16 << 10);
+    upgrade.run();
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE).multipliedBy(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void soDoesAFollower(int stuckSeconds) {
+    create(LONG_HOLD, 3);
+    var small = world.in(0).subList(2, 3);
+    shrink(small, 4);
+    Runnable upgrade = ignoreRoom(small);
+    world.settle();
+    burst(6, world.in(0).getFirst());
+    world.runFor(ofSeconds(stuckSeconds));
+    upgrade.run();
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE));
+  }
+}
