@@ -40,7 +40,7 @@ describe('an event that was given up is not stored after a later one', { concurr
         const window = request.headers['lantern-window'] as string | undefined;
         const headers = window ? { 'lantern-window': window } : undefined;
         const pass = () => fetch(`${replica}/v1/publish`, { method: 'POST', headers, body });
-        if (body.includes('"data":1')) release = pass;
+        if (body.includes('"data":1') && window !== '0-0') release = pass;
         else
           await pass().then(async (reply) =>
             response.writeHead(reply.status).end(await reply.text()),

@@ -1,4 +1,4 @@
-// nginx and HAProxy, with the files in deploy/proxies and other ports.
+// nginx and HAProxy, with the files in deploy/proxies and other ports, and a tenth of the connections.
 
 import { spawn } from 'node:child_process';
 import { chmodSync, mkdtempSync, readFileSync, writeFileSync } from 'node:fs';
@@ -29,7 +29,8 @@ export async function startProxy(
       return new URL(replicas[index]?.[kind === '808' ? 'client' : 'admin'] ?? '').port;
     })
     .replace(/:?8443/, `127.0.0.1:${port}`)
-    .replaceAll('abns@', `abns@${port}-`);
+    .replaceAll('abns@', `abns@${port}-`)
+    .replace(/maxconn (\d+)/g, (_, most) => `maxconn ${most / 10}`);
   if (!pems) {
     config = config
       .replace(/^ *(ssl_|proxy_ssl_|default-server ssl).*$| ssl (http2|crt.*)/gm, '')
@@ -43,9 +44,7 @@ export async function startProxy(
   }
   writeFileSync(join(folder, name), config);
   const options =
-    program === 'nginx'
-      ? ['-p', folder, '-e', 'error.log', '-c']
-      : ['-q', '-db', '-n', '1000', '-f'];
+    program === 'nginx' ? ['-p', folder, '-e', 'error.log', '-c'] : ['-q', '-db', '-f'];
   const proxy = spawn(program, [...options, join(folder, name)], { stdio: 'inherit' });
   t.after(() => end(proxy));
   await until(`${program} listens`, () => listens(port));

@@ -1,18 +1,18 @@
 // The proxies' examples in front of stand-in servers that refuse publishes, or never answer them.
 
-import { deepEqual, equal } from 'node:assert/strict';
+import { deepEqual, equal, match } from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { once } from 'node:events';
 import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
 import { createServer } from 'node:http';
 import { connect } from 'node:http2';
 import { createServer as createSecureServer } from 'node:https';
-import type { AddressInfo } from 'node:net';
+import { type AddressInfo, createConnection } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { text } from 'node:stream/consumers';
 import { after, type TestContext, test } from 'node:test';
-import { freePort } from './cluster.ts';
+import { freePort, until } from './cluster.ts';
 import { output } from './programs.ts';
 import { PROXIES, startProxy } from './proxies.ts';
 
@@ -130,4 +130,22 @@ test('nginx keeps a 503 when the other servers are dead', async (t) => {
   const servers = [await standIn(t, 503), ...Array(2).fill({ client: dead, admin: dead })];
   const url = await startProxy(t, 'nginx', folder, servers);
   for (let i = 0; i < 6; i++) equal(await publish(url, 'event'), 503);
+});
+
+test('haproxy passes a publish on while other clients take all the room that it gives', async (t) => {
+  const url = await startProxy(t, 'haproxy', folder, [await standIn(t, 200)]);
+  const open = (request: string) => {
+    const socket = createConnection(Number(new URL(url).port), '127.0.0.1');
+    t.after(() => socket.destroy());
+    socket.on('error', () => {}).write(request);
+    return socket;
+  };
+  const GET = 'GET / HTTP/1.1\r\nHost: a\r\n\r\n';
+  const backend = open(GET);
+  await once(backend, 'data');
+  let served = 0;
+  for (let i = 0; i < 1_000; i++) open(GET).once('data', () => served++);
+  await until('the proxy is full', () => served >= 799);
+  backend.write('POST /v1/publish HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n1');
+  match(String(await once(backend, 'data')), /^HTTP\/1.1 200/);
 });

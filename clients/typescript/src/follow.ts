@@ -161,7 +161,14 @@ export class Follower {
       this.#startOver();
       return;
     }
-    const isProven = generation || cursor === cursorAt(seq) || this.#isOfThisEpoch(seq, latest);
+    const isOfOtherEpoch = cursor !== cursorAt(seq) && `${cursor}`.endsWith(`-${seq}`);
+    if (!generation && isOfOtherEpoch && seq < latest.seq) {
+      // It lacks events, and its number does not say which: any of the topic's may be new.
+      this.#startOver();
+      return;
+    }
+    const isProven =
+      generation || cursor === cursorAt(seq) || (!isOfOtherEpoch && this.#hasGrown(seq, latest));
     let isInDoubt = false;
     const skipped = () => {
       if (isProven || isInDoubt) return;
@@ -206,8 +213,8 @@ export class Follower {
    * A number ahead of the replica may be from before a restore, and the events up to it are then new
    * ones that the snapshot lacks. It is of this epoch if it has grown since an earlier load in it.
    */
-  #isOfThisEpoch(seq: number, latest: Position): boolean {
-    if (seq <= latest.seq) return true;
+  #hasGrown(seq: number, latest: Position): boolean {
+    if (seq <= latest.seq) return false;
     const earlier = this.#ahead;
     this.#ahead = { epoch: latest.cursor.replace(/-\d+$/, ''), seq };
     return earlier?.epoch === this.#ahead.epoch && seq > earlier.seq;

@@ -22,6 +22,8 @@ export class TokenOwners {
   guardFor(id: string | number | null | undefined): (token: string) => boolean {
     const user = id == null ? undefined : String(id);
     if (user !== this.#visit.user) this.#visit = { user, hasSub: false };
+    // A token with this id for its `sub` may first come after the user has left.
+    if (user !== undefined) this.#remember(user, user);
     const visit = this.#visit;
     return (token) => this.#admit(visit, token);
   }

@@ -25,6 +25,8 @@ export class FakeHome {
   readonly calls: Call[] = [];
   readonly #logs = new Map<string, Draft[]>();
   clockAheadMs = 0;
+  /** A request for the time is then answered at once, and is not among the calls. */
+  tellsTimeAside = true;
   /** Replace it to fail a request, before or after `store`. */
   answer: (call: Call) => Response | Promise<Response> = (call) => this.store(call);
 
@@ -35,6 +37,7 @@ export class FakeHome {
       const headers = init.headers as Record<string, string>;
       const { authorization: token, 'lantern-window': window } = headers;
       const call = { url, atMs: Date.now(), token, window, body, signal, drafts: JSON.parse(body) };
+      if (window === '0-0' && this.tellsTimeAside) return this.store(call);
       this.calls.push(call);
       return this.answer(call);
     });
@@ -49,7 +52,8 @@ export class FakeHome {
     const clock_ms = Date.now() + this.clockAheadMs;
     const [fromMs = 0, untilMs = Infinity] = window?.split('-').map(Number) ?? [];
     if (clock_ms < fromMs || clock_ms > untilMs) {
-      return Response.json({ error: 'not_ready', message: '', clock_ms }, { status: 503 });
+      const [status, error] = untilMs === 0 ? [400, 'bad_request'] : [503, 'not_ready'];
+      return Response.json({ error, message: '', clock_ms }, { status });
     }
     if (drafts.some(({ data }) => data === 'malformed')) return failure(400, 'bad_request');
     const results = new Map<Draft, object>();

@@ -246,3 +246,20 @@ test('and only once, if its cursor shows its epoch', async (t) => {
   await serve(5);
   deepEqual([page, seen], [{ loads: 1, state: 'live' }, [7]]);
 });
+
+test('a snapshot of another epoch that is behind the topic is loaded until it is of this one', async (t) => {
+  const snapshot = { seq: 3, cursor: 'old-3' };
+  const { page, seen, serve } = await board(t, snapshot);
+  await serve(5);
+  deepEqual([page.loads > 1, page.state], [true, 'catching_up']);
+  Object.assign(snapshot, { seq: 5, cursor: 'e-5' });
+  await serve(12);
+  deepEqual([page.state, seen], ['live', []]);
+});
+
+test('one that is level with it is followed, since a quiet board keeps its old cursor', async (t) => {
+  const { page, seen, serve, publish } = await board(t, { seq: 5, cursor: 'old-5' });
+  publish();
+  await serve(5);
+  deepEqual([page, seen], [{ loads: 1, state: 'live' }, [6]]);
+});

@@ -10,7 +10,7 @@ import { fileURLToPath } from 'node:url';
 import { buildSync } from 'esbuild';
 import { type LanternError, Publisher } from '../src/index.ts';
 import { type Call, FakeHome, failure } from './fake-home.ts';
-import { fakeTime, outcomes, range } from './fakes.ts';
+import { fakeTime, jwt, outcomes, range } from './fakes.ts';
 
 function scene(t: TestContext, timeoutMs = 5_000) {
   const pass = fakeTime(t);
@@ -25,6 +25,20 @@ function asInABrowser(t: TestContext) {
 
 const unanswered = ({ signal }: Call) =>
   new Promise<Response>((_, reject) => signal.addEventListener('abort', reject));
+
+/** Event 1 is held on its way, and 2 is published when 1 has failed. Gives what the topic holds. */
+async function giveUpOne({ publisher, home, pass }: ReturnType<typeof scene>, heldSeconds: number) {
+  const topic = `lisbon/${heldSeconds}`;
+  home.answer = (call) => {
+    if (call.drafts[0]?.data === 2) return home.store(call);
+    setTimeout(() => home.store(call), heldSeconds * 1000 - 1);
+    return unanswered(call);
+  };
+  const next = publisher.publish(topic, 1).catch(() => publisher.publish(topic, 2));
+  await pass(21_000);
+  await next;
+  return home.stored(topic);
+}
 
 test('two copies of one process draw different keys', (t) => {
   const cwd = mkdtempSync(join(tmpdir(), 'lantern-copies-'));
@@ -66,29 +80,36 @@ for (const [head, expected] of [
   });
 }
 
-for (const clockAheadMs of [-3_600_000, -2_000, 0, 7_000, 3_600_000]) {
-  test(`an event that was given up lands before the next or never, with the home's clock ${clockAheadMs} ms ahead`, async (t) => {
+for (const clockAheadMs of [-2_000, 0, 7_000]) {
+  test(`an event that was given up lands before the next or never, at a replica ${clockAheadMs} ms ahead of the last`, async (t) => {
     const { publisher, home, pass } = scene(t);
-    home.clockAheadMs = clockAheadMs;
     await publisher.publish('lisbon/warm', 0);
+    home.clockAheadMs = clockAheadMs;
     for (const heldSeconds of range(20)) {
-      const topic = `lisbon/${heldSeconds}`;
-      home.answer = (call) => {
-        if (call.drafts[0]?.data === 2) return home.store(call);
-        setTimeout(() => home.store(call), heldSeconds * 1000 - 1);
-        return unanswered(call);
-      };
-      const next = publisher.publish(topic, 1).catch(() => publisher.publish(topic, 2));
-      await pass(21_000);
-      await next;
-      // The first publish has put right a clock that was an hour off.
-      deepEqual(
-        home.stored(topic),
-        heldSeconds * 1000 + (clockAheadMs % 3_600_000) <= 8_000 ? [1, 2] : [2],
-      );
+      const stored = await giveUpOne({ publisher, home, pass }, heldSeconds);
+      deepEqual(stored, heldSeconds * 1000 + clockAheadMs <= 8_000 ? [1, 2] : [2]);
     }
   });
 }
+
+test("a new publisher's first request never lands late, though its clock is fast", async (t) => {
+  const { home, pass } = scene(t);
+  home.clockAheadMs = -12_000;
+  home.tellsTimeAside = false;
+  for (const heldSeconds of range(20)) {
+    const publisher = new Publisher({ addresses: ['http://a'], timeoutMs: 5_000 });
+    deepEqual(await giveUpOne({ publisher, home, pass }, heldSeconds), [2]);
+  }
+});
+
+test('a first request that needs a new token and then the time is stored', async (t) => {
+  const { home } = scene(t);
+  home.tellsTimeAside = false;
+  home.answer = (call) =>
+    home.calls.length === 1 ? failure(401, 'unauthorized') : home.store(call);
+  const publisher = new Publisher({ addresses: ['http://a'], token: () => jwt(600) });
+  equal((await publisher.publish('lisbon/a', 1)).seq, 1);
+});
 
 test('a failure waits for the 3 s in which a home may write what it has taken', async (t) => {
   const { publisher, home, pass } = scene(t);

@@ -36,3 +36,9 @@ test('her latest token is remembered, however many she has had', () => {
   const hers = range(500).map((nonce): [string, string] => ['ann', jwt(undefined, nonce)]);
   deepEqual(verdicts(...hers, ['bob', jwt(undefined, 500)]).slice(-2), [true, false]);
 });
+
+test('a sub that is her id is hers, though she left before any token came', () => {
+  const owners = new TokenOwners();
+  owners.guardFor('ann');
+  deepEqual([jwt('ann'), jwt('bob')].map(owners.guardFor('bob')), [false, true]);
+});

@@ -41,10 +41,6 @@ export class Sender {
     if (standing) return standing;
     const url = route.addresses.current;
     let reply = await this.#post(route, url, events);
-    if ('error' in reply.results && Number.isSafeInteger(reply.results.clock_ms)) {
-      this.#windows.correct(reply.results.clock_ms as number);
-      reply = await this.#post(route, url, events);
-    }
     if (
       'error' in reply.results &&
       reply.results.error === 'unauthorized' &&
@@ -66,6 +62,13 @@ export class Sender {
   }
 
   async #post(route: Route, url: string, events: readonly Pending[]): Promise<Reply> {
+    const reply = await this.#postOnce(route, url, events);
+    if (!('error' in reply.results && Number.isSafeInteger(reply.results.clock_ms))) return reply;
+    this.#windows.correct(reply.results.clock_ms as number);
+    return this.#postOnce(route, url, events);
+  }
+
+  async #postOnce(route: Route, url: string, events: readonly Pending[]): Promise<Reply> {
     const headers: Record<string, string> = { 'content-type': 'application/json' };
     try {
       const token = await this.#tokens.get();

@@ -1,3 +1,6 @@
+import { steadyMs } from '../clock.ts';
+
+const ASKS_THE_TIME = '0-0';
 /** How far a replica's clock may be behind the one that a window was set by. */
 const SKEW_MS = 2_000;
 /** A home writes a publish within 3 s of its arrival, or never. The rest is slack. */
@@ -8,17 +11,19 @@ const WRITE_MS = 4_000;
  * request long after its sender has left, and only the replica can then keep it from being stored.
  */
 export class ArrivalWindows {
-  #clockAheadMs = 0;
+  /** From the steady clock to the replicas'. This machine's wall clock may be wrong, or step. */
+  #offsetMs: number | undefined;
 
-  /** The `Lantern-Window` of a request that leaves now. Its start catches a clock that is fast. */
+  /** The `Lantern-Window` of a request that leaves now. Its start catches a guess that is fast. */
   header(forMs: number): string {
-    const nowMs = Math.max(SKEW_MS, Date.now() + this.#clockAheadMs);
+    if (this.#offsetMs === undefined) return ASKS_THE_TIME;
+    const nowMs = Math.max(SKEW_MS, Math.floor(steadyMs() + this.#offsetMs));
     return `${nowMs - SKEW_MS}-${nowMs + forMs}`;
   }
 
   /** A replica that refuses a window says what time it is. */
   correct(replicaClockMs: number): void {
-    this.#clockAheadMs = replicaClockMs - Date.now();
+    this.#offsetMs = replicaClockMs - steadyMs();
   }
 }
 

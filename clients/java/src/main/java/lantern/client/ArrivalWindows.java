@@ -1,5 +1,7 @@
 package lantern.client;
 
+import java.util.OptionalLong;
+
 /**
  * Says when each request may arrive, on the replicas' clock. A network or a proxy can hold a
  * request long after its sender has left, and only the replica can then keep it from being stored.
@@ -11,17 +13,21 @@ final class ArrivalWindows {
   /** A home writes a publish within 3 s of its arrival, or never. The rest is slack. */
   private static final long WRITE_MILLIS = 4_000;
 
-  private volatile long clockAheadMillis;
+  private static final String ASKS_THE_TIME = "0-0";
 
-  /** The Lantern-Window of a request that leaves now. Its start catches a clock that is fast. */
+  /** From the steady clock to the replicas'. This machine's wall clock may be wrong, or step. */
+  private volatile OptionalLong offsetMillis = OptionalLong.empty();
+
+  /** The Lantern-Window of a request that leaves now. Its start catches a guess that is fast. */
   String header(long forMillis) {
-    long nowMillis = Math.max(SKEW_MILLIS, Moment.now().wallMillis() + clockAheadMillis);
+    if (offsetMillis.isEmpty()) return ASKS_THE_TIME;
+    long nowMillis = Math.max(SKEW_MILLIS, Moment.now().steadyMillis() + offsetMillis.getAsLong());
     return (nowMillis - SKEW_MILLIS) + "-" + (nowMillis + forMillis);
   }
 
   /** A replica that refuses a window says what time it is. */
   void correct(long replicaClockMillis) {
-    clockAheadMillis = replicaClockMillis - Moment.now().wallMillis();
+    offsetMillis = OptionalLong.of(replicaClockMillis - Moment.now().steadyMillis());
   }
 
   /** How long after it left a request with such a window may still take a place in its topic. */

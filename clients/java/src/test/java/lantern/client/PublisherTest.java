@@ -113,7 +113,8 @@ class PublisherTest {
     try (var publisher = builder.build()) {
       var receipt = publisher.publish("a/x", "1");
       var first = requests.take();
-      answer(first, 503, "{\"error\":\"not_ready\",\"clock_ms\":5000000}");
+      assertEquals("0-0", first.getRequestHeaders().getFirst("Lantern-Window"));
+      answer(first, 400, "{\"error\":\"bad_request\",\"clock_ms\":5000000}");
       var second = requests.take();
       answer(second, 200, STORED);
       assertEquals(RECEIPT, receipt.join());

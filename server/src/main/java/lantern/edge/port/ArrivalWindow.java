@@ -26,11 +26,15 @@ record ArrivalWindow(long fromMillis, long throughMillis) {
     return fromMillis <= nowMillis && nowMillis <= throughMillis;
   }
 
-  /** It gives this machine's time, so that a sender's own clock need not be right. */
-  static Reply missedAt(long nowMillis) {
+  /**
+   * It gives this machine's time, so that a sender's own clock need not be right. {@code 0-0} only
+   * asks for that, and a 503 would have proxies ask every server and count it as their failure.
+   */
+  Reply missedAt(long nowMillis) {
+    var code = throughMillis == 0 ? ErrorCode.BAD_REQUEST : ErrorCode.NOT_READY;
     var json = new JsonWriter().open('{').member("clock_ms", nowMillis);
     String advice = "not stored: it came outside its Lantern-Window; set the next by clock_ms";
-    Reply.error(json, ErrorCode.NOT_READY, advice).close('}');
-    return Reply.json(ErrorCode.NOT_READY.httpStatus(), json);
+    Reply.error(json, code, advice).close('}');
+    return Reply.json(code.httpStatus(), json);
   }
 }

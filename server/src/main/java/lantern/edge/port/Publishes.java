@@ -111,7 +111,7 @@ final class Publishes {
       call.refuse();
     } else if (!window.contains(nowMillis)) {
       upload.discard();
-      asker.answer(exchange, ArrivalWindow.missedAt(nowMillis));
+      asker.answer(exchange, window.missedAt(nowMillis));
     } else if (!door.isOpen() && upload.opening(homes) instanceof Opening opening) {
       long bytes = (long) upload.length() + upload.grant().extraBytes();
       door.knock(opening.party(), bytes, call.askedAtNanos, call);

@@ -21,6 +21,7 @@ class ArrivalWindowTest {
   void aPublishIsStoredOnlyIfItComesWithinItsWindow() throws IOException {
     caller.post(EVENT, window(-HOUR_MILLIS, -1)).expect(503, "'clock_ms':");
     caller.post(EVENT, window(HOUR_MILLIS, 2 * HOUR_MILLIS)).expect(503, "'error':'not_ready'");
+    caller.post(EVENT, "Lantern-Window: 0-0").expect(400, "'clock_ms':");
     caller.post(EVENT, window(-HOUR_MILLIS, HOUR_MILLIS)).expect(200, "'seq':1,");
   }
 
