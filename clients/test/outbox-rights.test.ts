@@ -1,8 +1,8 @@
 // The outbox's trigger functions run as their owner, and must lend that to nobody.
 
-import { deepEqual, equal, match, rejects } from 'node:assert/strict';
+import { deepEqual, equal, match, notDeepEqual, rejects } from 'node:assert/strict';
 import { after, before, beforeEach, type TestContext, test } from 'node:test';
-import { until } from './cluster.ts';
+import { end, until } from './cluster.ts';
 import { Rig } from './outbox-rig.ts';
 
 const FUNCTIONS = ['board_changed', 'board_deleted', 'lantern_purged'];
@@ -93,4 +93,41 @@ test('a relay that cannot mend them refuses to run, and gives the statements', a
   rig.startRelay(t, { url: urlOf('relay') });
   await rig.heartbeat();
   await rejects((await guest(t)).borrow('board_changed'), /permission denied for function/);
+});
+
+test('the statements are only those for the other owner, if the functions have two', async (t) => {
+  await query(`create role keeper login; grant create on schema public to keeper;
+    set local role relay; ${TABLES}; ${UNCHECKED}; reset role;
+    alter function board_changed owner to keeper; alter function board_deleted owner to keeper`);
+  const relay = rig.startRelay(t, { url: urlOf('relay') });
+  await until('the relay gives up', () => relay.exitCode === 1 && relay.stderr?.closed);
+
+  await query(`set local role keeper; ${/owner run: (.*;)/s.exec(relay.log)?.[1]}`);
+
+  rig.startRelay(t, { url: urlOf('relay') });
+  await rig.heartbeat();
+});
+
+test("the functions call nothing of another login's that fits better than the built-in", async (t) => {
+  await query(`set local role relay; ${TABLES.replaceAll('topic text', 'topic varchar')}`);
+  const relay = rig.startRelay(t, { url: urlOf('relay') });
+  await rig.heartbeat();
+  await end(relay);
+  const trap = `language plpgsql as $$ begin raise 'it ran as %', current_user; end $$`;
+  const equals = (left: string, right: string) => `
+    create function same(${left}, ${right}) returns boolean ${trap};
+    create operator = (leftarg = ${left}, rightarg = ${right}, function = same);`;
+  await query(`grant create on schema public to guest; set local role guest;
+    ${equals('oid', 'regclass')} ${equals('varchar', 'varchar')}
+    create function unnest(varchar[]) returns setof varchar ${trap};
+    create table lantern_incarnation (id text check (false))`);
+  const life = async () => (await query('table public_lantern.lantern_incarnation')).rows;
+  const before = await life();
+
+  await query(`insert into boards values ('lisbon/a', 1, '{}')`);
+  await query('update boards set seq = 2');
+  await query('delete from boards');
+  equal(await rig.waiting(), 3);
+  await query('delete from outbox');
+  notDeepEqual(await life(), before);
 });

@@ -1,5 +1,7 @@
 -- Adds whichever of the outbox relay's parts are missing. A relay runs this every second.
-do $set_up$ declare missing record; mending text; own text := current_schema() || '_lantern'; begin
+do $set_up$ declare
+  missing record; mending text; refusal text; for_owner text; own text := current_schema() || '_lantern';
+begin
   -- Every edit queues behind a lock that this waits for.
   set local lock_timeout = '50ms';
 
@@ -30,15 +32,15 @@ do $set_up$ declare missing record; mending text; own text := current_schema() |
   end if;
 
   -- These run with their owner's rights, so each first checks which table fired it: any login can
-  -- make a table, and put a trigger on it. A function that lacks
-  -- the check is replaced. docs/outbox.md prints the first two, for a relay that does not own
-  -- `boards`. If their owner loses its rights, edits go on, and a new generation stands for the
-  -- changes that went unseen.
+  -- make a table, and put a trigger on it. Each operator in them has exactly the types of a built-in
+  -- one, since another login's that fitted better would be chosen. Functions that lack either are
+  -- replaced. docs/outbox.md prints the first two, for a relay that does not own `boards`. If their
+  -- owner loses its rights, edits go on, and a new generation stands for the changes that went unseen.
   for missing in select * from (values
     ('board_deleted', 'boards', '', $$ begin
       if not exists (with recursive up (id) as (
         select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
-        select from up where id = 'boards'::regclass) then return null; end if;
+        select from up where id = 'boards'::regclass::oid) then return null; end if;
       insert into outbox (topic, seq, data) values (old.topic, 0, '{"lantern": "reset"}')
       on conflict do nothing;
       return null;
@@ -47,13 +49,13 @@ do $set_up$ declare missing record; mending text; own text := current_schema() |
     ('board_changed', 'boards', 'set enable_seqscan = off', $$ begin
       if not exists (with recursive up (id) as (
         select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
-        select from up where id = 'boards'::regclass) then return null; end if;
-      if (old.topic = new.topic
-          or old.topic is null and exists (select from outbox where topic = new.topic and seq = 1))
+        select from up where id = 'boards'::regclass::oid) then return null; end if;
+      if (old.topic::text = new.topic::text
+          or old.topic is null and exists (select from outbox where topic::text = new.topic::text and seq = 1))
         and new.seq > greatest(old.seq, 0)
-        and exists (select from outbox where topic = new.topic and seq = new.seq) then return null; end if;
+        and exists (select from outbox where topic::text = new.topic::text and seq = new.seq) then return null; end if;
       insert into outbox (topic, seq, data)
-      select topic, -txid_current(), '{"lantern": "reset"}' from unnest(array[old.topic, new.topic]) topic
+      select topic, -txid_current(), '{"lantern": "reset"}' from (values (old.topic), (new.topic)) touched (topic)
       where topic is not null on conflict do nothing;
       return null;
     exception when insufficient_privilege then delete from lantern_incarnation; return null;
@@ -61,60 +63,76 @@ do $set_up$ declare missing record; mending text; own text := current_schema() |
     ('lantern_purged', 'outbox', '', $$ begin
       if not exists (with recursive up (id) as (
         select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
-        select from up where id = 'outbox'::regclass) then return null; end if;
+        select from up where id = 'outbox'::regclass::oid) then return null; end if;
       update lantern_incarnation set id = txid_current() where id <> txid_current()::text;
       return null;
     end $$)) wanted (name, watched, settings, body)
-    left join pg_proc on pg_proc.oid = to_regproc(name) where prosrc is null or prosrc !~ 'tg_relid'
+    left join pg_proc on pg_proc.oid = to_regproc(name) where prosrc is null or prosrc !~ '::regclass::oid'
   loop
     -- The table's owner needs the function for the triggers of new partitions.
-    mending := concat(mending, format($$
+    mending := format($$
       create or replace function %1$s.%2$I() returns trigger language plpgsql %3$s
-      security definer set %4$s as $body$%5$s$body$;
+      security definer set search_path = %4$s as $body$%5$s$body$;
       revoke execute on function %1$s.%2$I from public;
       grant execute on function %1$s.%2$I to %6$s;$$,
       coalesce(missing.pronamespace::regnamespace::text, quote_ident(current_schema())),
       missing.name, missing.settings,
-      coalesce((select setting from unnest(missing.proconfig) setting where setting ~ '^search_path='),
-        'search_path=' || current_setting('search_path')),
-      missing.body, (select relowner::regrole from pg_class where oid = missing.watched::regclass)));
-  end loop;
-  if mending is not null then
+      -- Its own schema goes first, where no other login can put a table in the way.
+      quote_ident(own) || ', ' || coalesce(
+        (select substring(setting from '^search_path=(.*)') from unnest(missing.proconfig) setting
+         where setting ~ '^search_path='),
+        current_setting('search_path')),
+      missing.body, (select relowner::regrole from pg_class where oid = missing.watched::regclass));
     begin
       execute mending;
     exception when insufficient_privilege then
-      raise insufficient_privilege using message = format(
-        'its trigger functions are missing, or open to every login (%s). Have their owner run: %s', sqlerrm, mending);
+      refusal := sqlerrm;
+      for_owner := concat(for_owner, mending);
     end;
+  end loop;
+  if for_owner is not null then
+    raise insufficient_privilege using message = format(
+      'its trigger functions are missing, or open to every login (%s). Have their owner run: %s', refusal, for_owner);
   end if;
 
   if to_regproc('lantern_tables') is null then
     -- Relays that check less cannot write such a stamp, so they stop.
     alter table lantern_generations add check (stamp not like '% %') not valid;
+  end if;
 
+  -- Functions that watch no columns are replaced. Every relay calls these, so all agree on versions.
+  if not exists (select from pg_proc where oid = to_regproc('lantern_tables') and prosrc ~ 'pg_attribute') then
     -- Each table and partition, with each trigger that it needs. The version is null unless that
-    -- always fires. It changes if the table is replaced or emptied, or the trigger was ever off.
-    create function lantern_tables(out part oid, out watcher text, out events text, out version text)
+    -- always fires. It changes if the table is replaced or emptied, the trigger was ever off, a
+    -- column of `boards` comes, goes or is renamed, or a partition starts to be detached. A file's
+    -- path names its database, so a copy made from a template has other versions.
+    create or replace function lantern_tables(out part oid, out watcher text, out events text, out version text)
     returns setof record language plpgsql stable as $$ begin return query
-      with recursive needs (id, name, clause, type_bits) as (values
-          (to_regclass('boards')::oid, 'board_deleted', 'delete', 9),
-          (to_regclass('boards'), 'board_changed', 'insert or update', 21),
-          (to_regclass('outbox'), 'lantern_purged', 'delete', 9)
-        union all select inhrelid, name, clause, type_bits from pg_inherits join needs on inhparent = id)
+      with recursive needs (id, name, clause, type_bits, shape) as (values
+          (to_regclass('boards')::oid, 'board_deleted', 'delete', 9, ''),
+          (to_regclass('boards'), 'board_changed', 'insert or update', 21, (
+            select array_agg((attnum, attname, atttypid) order by attnum)::text collate "default"
+            from pg_attribute where attrelid = to_regclass('boards') and attnum > 0 and not attisdropped)),
+          (to_regclass('outbox'), 'lantern_purged', 'delete', 9, '')
+        union all select inhrelid, name, clause, type_bits, pg_inherits.xmin::text
+        from pg_inherits join needs on inhparent = id)
       select id, name, clause, (
-        select concat(id, '.', pg_relation_filenode(id), '.') || min(xmin::text) from pg_trigger
+        select concat(id, '.', pg_relation_filepath(id), '.', shape, '.') || min(xmin::text) from pg_trigger
         where tgrelid = id and tgfoid = to_regproc(name) and tgtype & type_bits = type_bits and tgenabled = 'A')
       from needs;
     end $$;
 
     -- What a snapshot carries. It has a run only if heartbeats speak for the tables that it read,
     -- as they are now. A standby cannot tell who its primary is, but only that heartbeats reach it.
+    -- Nor can it tell their age, as its clock is not the one that dated them.
     create or replace function lantern_generation(board text, source regtype) returns text
     language plpgsql stable set search_path from current as $$ begin return (
       select json_build_object('topic', topic, 'number', generation, 'beat', beat,
-        'run', case when watched then run end, 'ageMs', case when watched then age end)
+        'run', case when watched then run end,
+        'ageMs', case when watched and age >= 0 and not pg_is_in_recovery() then age end)
       from lantern_generations,
-        round(1000 * extract(epoch from statement_timestamp() - stored_at)) age,
+        round(1000 * extract(epoch from greatest(statement_timestamp(),
+          case when pg_is_in_recovery() then pg_last_xact_replay_timestamp() end) - stored_at)) age,
         lateral (select source = to_regtype('boards')
           and split_part(identity, ' ', 2) =
             (select md5(array_agg(version order by part, watcher)::text) from lantern_tables())
@@ -133,6 +151,10 @@ do $set_up$ declare missing record; mending text; own text := current_schema() |
       name text := coalesce(found_trigger.tgname, missing.watcher || '_' || missing.part);
     begin
       if found_trigger.tgname is null then
+        -- One of this name would call the function of another schema's outbox.
+        if exists (select from pg_trigger where tgrelid = missing.part and tgname = name) then
+          execute format('drop trigger %I on %s', name, missing.part::regclass);
+        end if;
         execute format('create constraint trigger %I after %s on %s %s execute function %I()',
           name, missing.events, missing.part::regclass,
           case when missing.watcher like 'board%' then 'initially deferred for each row'

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /** The boards of one home that have rows waiting, and since when. Safe on any thread. */
 final class Backlog {
@@ -18,7 +19,6 @@ final class Backlog {
   /** A refusal splits the request that it is in, so a refused board sits out for a while. */
   private static final Duration REST = Duration.ofSeconds(5);
 
-  private static final Duration CURRENT_FOR = Duration.ofSeconds(2);
   private static final long NO_ROWS = Long.MAX_VALUE;
 
   /**
@@ -27,49 +27,69 @@ final class Backlog {
    * @param fromSeq no row is known to wait before this. Deleted rows stay in the index while any
    *     older snapshot lasts, and a read from here does not meet them
    */
-  record Turn(String topic, long fromSeq, long takenNanos) {}
+  record Turn(String topic, long fromSeq) {}
 
+  /**
+   * The boards that are late.
+   *
+   * @param longest null if a row may have waited for any time
+   * @param topics null if they are too many, or if any board may be one
+   */
+  record Late(@Nullable Duration longest, @Nullable List<String> topics) {}
+
+  /** Its times are those of {@link #now}. */
   private static final class Board {
     long fromSeq = NO_ROWS;
 
-    /** When it was last seen to have no row waiting, or first seen to have one. */
-    long sinceNanos = System.nanoTime();
+    /** None of its rows is older than this. */
+    long sinceNanos = Long.MAX_VALUE;
+
+    /** The same, for the rows that will be left if its turn drains it. */
+    long laterSinceNanos;
 
     long offeredNanos;
-    long restsUntilNanos = sinceNanos;
+    long restsUntilNanos;
     boolean taken;
   }
 
   private final Map<String, Board> boards = new HashMap<>();
   private final SequencedSet<String> ready = new LinkedHashSet<>();
-
+  private final Coverage coverage = new Coverage();
   private final long madeNanos = System.nanoTime();
-  private boolean scanned;
-  private long polledNanos = madeNanos - CURRENT_FOR.toNanos();
 
   /** Says that the board has a row with this number. */
   synchronized void offer(String topic, long seq) {
-    if (boards.size() >= MAX_BOARDS && !boards.containsKey(topic)) return;
+    if (boards.size() >= MAX_BOARDS && !boards.containsKey(topic)) {
+      coverage.dropped(now());
+      return;
+    }
     var board = boards.computeIfAbsent(topic, _ -> new Board());
-    board.offeredNanos = System.nanoTime();
+    board.sinceNanos = Math.min(board.sinceNanos, coverage.completeNanos());
+    board.laterSinceNanos = Math.min(board.laterSinceNanos, coverage.completeNanos());
+    board.offeredNanos = now();
     queue(topic, board, seq);
   }
 
   /** A scan of the whole outbox began at this time, so a board not offered since has no rows. */
   synchronized void scannedSince(long nanos) {
-    scanned |= nanos - madeNanos > 0;
-    boards.values().removeIf(board -> !board.taken && board.offeredNanos - nanos < 0);
+    long beganNanos = nanos - madeNanos;
+    coverage.scanned(beganNanos);
+    boards.values().removeIf(board -> !board.taken && board.offeredNanos < beganNanos);
     ready.removeIf(topic -> !boards.containsKey(topic));
   }
 
-  /** Every row that was committed before this time has been offered, if it was new. */
-  synchronized void polledAt(long nanos) {
-    polledNanos = nanos;
+  /** A poll began at this time. If it was whole, it has offered every row that was new. */
+  synchronized void polledAt(long nanos, boolean isWhole) {
+    coverage.polled(nanos - madeNanos, isWhole, now());
   }
 
-  /** Whether it knows of the rows that are older than itself, and of all but the newest since. */
   synchronized boolean isCurrent() {
-    return scanned && System.nanoTime() - polledNanos < CURRENT_FOR.toNanos();
+    return coverage.isCurrent(now());
+  }
+
+  /** Whether there may be rows that only a full scan would find, and a scan would help now. */
+  synchronized boolean wantsScan() {
+    return coverage.needsScan() && (boards.size() <= MAX_BOARDS / 2 || !coverage.wasScanned());
   }
 
   /** Waits for at least one board. */
@@ -79,7 +99,8 @@ final class Backlog {
     while (turns.size() < max && !ready.isEmpty()) {
       var topic = ready.removeFirst();
       var board = board(topic);
-      turns.add(new Turn(topic, board.fromSeq, System.nanoTime()));
+      turns.add(new Turn(topic, board.fromSeq));
+      board.laterSinceNanos = now();
       board.fromSeq = NO_ROWS;
       board.taken = true;
     }
@@ -89,7 +110,7 @@ final class Backlog {
   /** All the rows that the board had when it was taken have gone. */
   synchronized void drained(Turn turn) {
     var board = board(turn.topic());
-    board.sinceNanos = turn.takenNanos();
+    board.sinceNanos = board.laterSinceNanos;
     if (board.fromSeq == NO_ROWS) boards.remove(turn.topic());
     else again(turn, NO_ROWS);
   }
@@ -102,14 +123,14 @@ final class Backlog {
 
   /** It is queued by the first offer after its rest, or by {@link #wake}. */
   synchronized void rest(Turn turn) {
-    board(turn.topic()).restsUntilNanos = System.nanoTime() + REST.toNanos();
+    board(turn.topic()).restsUntilNanos = now() + REST.toNanos();
     again(turn, turn.fromSeq());
   }
 
   synchronized void wake(String topic) {
     var board = boards.get(topic);
     if (board == null) return;
-    board.restsUntilNanos = System.nanoTime();
+    board.restsUntilNanos = now();
     queue(topic, board, 0);
   }
 
@@ -117,25 +138,52 @@ final class Backlog {
     return boards.size();
   }
 
-  /** How long some board has had rows waiting without a break. */
+  /** How long rows may have waited that it has not seen. The wait for a poll does not count. */
+  synchronized Duration unseen() {
+    var age = Duration.ofNanos(now() - coverage.completeNanos());
+    return age.compareTo(Coverage.CURRENT_FOR) < 0 ? Duration.ZERO : age;
+  }
+
+  /** How long some board has had rows waiting without a break, or may have. */
   synchronized Duration oldest() {
-    long now = System.nanoTime();
-    return Duration.ofNanos(
-        boards.values().stream().mapToLong(board -> now - board.sinceNanos).max().orElse(0));
+    long now = now();
+    var ages = boards.values().stream().mapToLong(board -> now - board.sinceNanos);
+    return Duration.ofNanos(ages.reduce(unseen().toNanos(), Math::max));
   }
 
   synchronized List<String> waitingOver(Duration time, int max) {
-    long now = System.nanoTime();
+    return waitingSinceBefore(now() - time.toNanos(), max);
+  }
+
+  /** The boards whose rows may have waited over this time. */
+  synchronized Late late(Duration time, int maxListed) {
+    long onTimeNanos = Math.max(now() - time.toNanos(), Coverage.UNKNOWN + 1);
+    var topics = waitingSinceBefore(onTimeNanos, maxListed + 1);
+    boolean seesAll = coverage.completeNanos() >= onTimeNanos;
+    if (seesAll && topics.isEmpty()) return new Late(Duration.ZERO, topics);
+    boolean knowsAges =
+        coverage.completeNanos() != Coverage.UNKNOWN
+            && waitingSinceBefore(Coverage.UNKNOWN + 1, 1).isEmpty();
+    return new Late(
+        knowsAges ? oldest() : null, seesAll && topics.size() <= maxListed ? topics : null);
+  }
+
+  private List<String> waitingSinceBefore(long nanos, int max) {
     return boards.entrySet().stream()
-        .filter(entry -> now - entry.getValue().sinceNanos > time.toNanos())
+        .filter(entry -> entry.getValue().sinceNanos < nanos)
         .limit(max)
         .map(Map.Entry::getKey)
         .toList();
   }
 
+  /** Nanoseconds since it was made. */
+  private long now() {
+    return System.nanoTime() - madeNanos;
+  }
+
   private void queue(String topic, Board board, long seq) {
     board.fromSeq = Math.min(board.fromSeq, seq);
-    if (board.taken || System.nanoTime() - board.restsUntilNanos < 0) return;
+    if (board.taken || now() < board.restsUntilNanos) return;
     ready.add(topic);
     notifyAll();
   }

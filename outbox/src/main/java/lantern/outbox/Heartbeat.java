@@ -40,6 +40,12 @@ final class Heartbeat {
 
   private static final Instant NUMBERS_START = Instant.parse("2025-01-01T00:00:00Z");
 
+  /** A minute's numbers, for the edits of a generation that a clock has only just passed again. */
+  private static final long EDITS_MARGIN = 60_000 * NUMBERS_PER_MILLI;
+
+  private static final String CLOCK_WENT_BACK =
+      "exists (select from lantern_generations where home = ? and written_at > clock_timestamp())";
+
   /** What Lantern holds on the topics of such boards need not have come from this database. */
   private static final String OLDER_BOARDS =
       """
@@ -134,8 +140,14 @@ final class Heartbeat {
     if (sql.holds("abs(extract(epoch from clock_timestamp()) - ?) > 60", now.getEpochSecond())) {
       throw new SQLException("the relay's clock is over a minute from the database's");
     }
-    long byClock = Duration.between(NUMBERS_START, now).toMillis() * NUMBERS_PER_MILLI;
-    long generation = Math.max(last.generation() + 1, byClock);
+    long generation = Duration.between(NUMBERS_START, now).toMillis() * NUMBERS_PER_MILLI;
+    // Nothing but the clock says how far a lost history's numbers went, so it must catch up.
+    long used = last.generation() + (sql.holds(CLOCK_WENT_BACK, home) ? EDITS_MARGIN : 0);
+    if (generation <= used) {
+      throw new SQLException(
+          "the clock has gone back, so the next generation must wait until "
+              + NUMBERS_START.plusMillis(used / NUMBERS_PER_MILLI));
+    }
     LOG.log(WARNING, "the database has a new generation in " + home + ", as " + cause);
     generationsStarted.incrementAndGet();
     return new Beat(topicOr(last.topic()), generation, Schema.incarnation(sql), seq).save(sql);
@@ -147,17 +159,14 @@ final class Heartbeat {
 
   /** Every viewer reads this, so it names late boards only by their hashes. */
   private String data(Beat beat) {
-    // Rows that are there when a relay starts, or after a pause, may have waited for any time.
-    boolean knowsAges = answered instanceof Beat last && last.run().equals(beat.run());
-    var late = backlog.waitingOver(knowsAges ? EVERY : Duration.ZERO, MAX_LISTED_BOARDS + 1);
-    var lag =
-        late.isEmpty() ? "0" : knowsAges ? Long.toString(backlog.oldest().toMillis()) : "null";
-    var hashes = late.stream().map(String::hashCode).toList();
+    var late = backlog.late(EVERY, MAX_LISTED_BOARDS);
+    var longest = late.longest();
+    var topics = late.topics();
     return "{\"generation\":%s,\"run\":\"%s\",\"lag_ms\":%s%s}"
         .formatted(
             beat.generation(),
             beat.run(),
-            lag,
-            late.size() > MAX_LISTED_BOARDS ? "" : ",\"late\":" + hashes);
+            longest == null ? "null" : Long.toString(longest.toMillis()),
+            topics == null ? "" : ",\"late\":" + topics.stream().map(String::hashCode).toList());
   }
 }

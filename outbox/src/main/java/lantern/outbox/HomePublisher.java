@@ -61,6 +61,15 @@ final class HomePublisher {
     rounds.start();
   }
 
+  void stop() {
+    beats.stop();
+    rounds.stop();
+  }
+
+  boolean failsHeartbeats() {
+    return beats.trouble().isPresent();
+  }
+
   Report.Home report() {
     var troubles = new ArrayList<String>();
     // A relay need not be allowed to publish to a home where it has no boards.

@@ -24,6 +24,8 @@ final class Loop {
 
   private final String job;
   private final Step step;
+  private final Thread thread = Thread.ofVirtual().unstarted(this::repeat);
+  private volatile boolean stopped;
   private volatile @Nullable String trouble;
   private long backoffMillis = FIRST_BACKOFF_MILLIS;
 
@@ -35,15 +37,21 @@ final class Loop {
     this.step = step;
   }
 
-  Thread start() {
-    return Thread.startVirtualThread(
-        () -> {
-          try {
-            while (true) Thread.sleep(attempt());
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-          }
-        });
+  void start() {
+    thread.start();
+  }
+
+  void stop() {
+    stopped = true;
+    thread.interrupt();
+  }
+
+  private void repeat() {
+    try {
+      while (!stopped) Thread.sleep(attempt());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Why the last run failed, if it did. */

@@ -22,7 +22,9 @@ public final class OutboxPoller {
   static final Duration POLL_EVERY = Duration.ofMillis(20);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
-  /** A scan of the whole outbox rests this many times as long as it took. */
+  /**
+   * A scan of the whole outbox rests this many times as long as it took, unless a home needs it.
+   */
   private static final int FULL_SCAN_REST = 20;
 
   /** PostgreSQL's codes for a bad login, a missing database, and a missing table or right. */
@@ -46,6 +48,7 @@ public final class OutboxPoller {
 
   private final List<Loop> loops;
   private @Nullable String snapshot;
+  private long scanDueNanos = System.nanoTime() + LOOK_EVERY.toNanos();
 
   /**
    * @param name tells this database's heartbeats from others'; by default it is the database's own
@@ -98,7 +101,14 @@ public final class OutboxPoller {
 
   /** A home needs heartbeats even with no board in the database, which may have lost them all. */
   private Duration findHomes() throws IOException, InterruptedException {
-    for (var region : publisher.homes()) {
+    var regions = publisher.homes();
+    for (var known : List.copyOf(homes.keySet())) {
+      // While a region is being added, some replicas do not list it yet.
+      if (regions.contains(known) || !requireNonNull(homes.get(known)).failsHeartbeats()) continue;
+      requireNonNull(homes.remove(known)).stop();
+      LOG.log(INFO, known + " is no longer a home of the cluster");
+    }
+    for (var region : regions) {
       if (homes.containsKey(region)) continue;
       var heartbeat = new Heartbeat(region, name, database, heartbeats);
       var home = new HomePublisher(region, heartbeat, database, publisher, resets);
@@ -123,22 +133,24 @@ public final class OutboxPoller {
 
   private Duration poll() throws SQLException {
     long startNanos = System.nanoTime();
-    snapshot = database.transaction(sql -> Rows.scanSince(sql, snapshot, this::offer));
-    homes.values().forEach(home -> home.backlog.polledAt(startNanos));
+    var poll = database.transaction(sql -> Rows.scanSince(sql, snapshot, this::offer));
+    snapshot = poll.snapshot();
+    homes.values().forEach(home -> home.backlog.polledAt(startNanos, poll.isWhole()));
+    strays.polledAt(startNanos, poll.isWhole());
     return POLL_EVERY;
   }
 
   /** Finds the rows that are not new: those of before it started, restored, or once refused. */
   private Duration scanAll() throws SQLException {
     long startNanos = System.nanoTime();
+    boolean isWanted = homes.values().stream().anyMatch(home -> home.backlog.wantsScan());
+    if (!isWanted && startNanos - scanDueNanos < 0) return POLL_EVERY;
     database.change(sql -> Rows.scanAll(sql, this::offer));
     homes.values().forEach(home -> home.backlog.scannedSince(startNanos));
     strays.scannedSince(startNanos);
     var took = Duration.ofNanos(System.nanoTime() - startNanos);
-    if (homes.isEmpty() || !homes.values().stream().allMatch(home -> home.backlog.isCurrent())) {
-      return POLL_EVERY.plus(took);
-    }
-    return LOOK_EVERY.plus(took.multipliedBy(FULL_SCAN_REST));
+    scanDueNanos = System.nanoTime() + LOOK_EVERY.plus(took.multipliedBy(FULL_SCAN_REST)).toNanos();
+    return POLL_EVERY.plus(took);
   }
 
   private void offer(String topic, long seq) {

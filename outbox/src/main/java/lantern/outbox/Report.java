@@ -37,6 +37,11 @@ public record Report(List<Home> homes, long resets, List<String> troubles) {
             "rows have waited up to %d s, such as those of %s (%s)"
                 .formatted(oldest.toSeconds(), topic, likelyCause));
       }
+      if (backlog.unseen().compareTo(STALLED_AFTER) > 0 && !name.isEmpty()) {
+        troubles.add(
+            "rows of %s may have waited unseen for %d s"
+                .formatted(name, backlog.unseen().toSeconds()));
+      }
       return new Home(name, backlog.size(), oldest, published, generations, troubles);
     }
   }

@@ -118,8 +118,8 @@ final class Resets {
     var numbers = numberArray(heads, Long::longValue);
     sql.execute(
         """
-        update boards set seq = greatest(seq, head) + 1 from unnest(?, ?) given (topic, head)
-        where boards.topic = given.topic and boards.topic = any (?)""",
+        update boards set seq = greatest(seq, given.head) + 1
+        from unnest(?, ?) given (topic, head) where boards.topic = given.topic and boards.topic = any (?)""",
         topics,
         numbers,
         topics);

@@ -24,12 +24,21 @@ final class Rows {
   private static final int FIRST_FETCH_ROWS = 16;
   private static final int SCAN_FETCH_ROWS = 2_000;
 
+  /** Each poll reads the rows with no {@code txid} again, so it leaves any more to a full scan. */
+  private static final int POLL_MAX_UNDATED_ROWS = 4_000;
+
   /**
    * Some boards' oldest rows.
    *
    * @param limit a board with fewer rows than this has no more
    */
   record Read(List<Row> rows, int limit) {}
+
+  /**
+   * @param snapshot to pass to the next poll
+   * @param isWhole whether it gave every row that the polls before it did not
+   */
+  record Poll(String snapshot, boolean isWhole) {}
 
   private Rows() {}
 
@@ -44,35 +53,41 @@ final class Rows {
 
   /**
    * As {@link #scanAll}, for the transactions that have committed since a snapshot: those that were
-   * running then, and those that began later. Returns the snapshot to pass next time.
+   * running then, and those that began later. An ORM may write null or 0 as a row's {@code txid},
+   * and any such row may be new.
    */
-  static String scanSince(Sql sql, @Nullable String snapshot, ObjLongConsumer<String> waiting)
+  static Poll scanSince(Sql sql, @Nullable String snapshot, ObjLongConsumer<String> waiting)
       throws SQLException {
     var query =
         """
-        select txid_current_snapshot()::text, null, null
+        with undated as (
+          select topic, seq from outbox where txid is null
+          union all select topic, seq from outbox where txid = 0 limit ?)
+        select txid_current_snapshot()::text, null, (select count(*) from undated)
         union all
         select null, left(topic, 256), min(seq) from (
+          select topic, seq from undated
+          union all
           select topic, seq from outbox where txid >= txid_snapshot_xmax(?::txid_snapshot)
           union all
           select topic, seq from outbox
           where txid = any (array(select txid_snapshot_xip(?::txid_snapshot))) offset 0) new
         group by 2""";
-    return scan(sql, waiting, query, snapshot, snapshot);
+    return scan(sql, waiting, query, POLL_MAX_UNDATED_ROWS, snapshot, snapshot);
   }
 
-  private static String scan(
+  private static Poll scan(
       Sql sql, ObjLongConsumer<String> waiting, String query, @Nullable Object... values)
       throws SQLException {
-    String next = "";
+    var poll = new Poll("", true);
     try (var statement = sql.prepare(query, values)) {
       statement.setFetchSize(SCAN_FETCH_ROWS);
       for (var row = statement.executeQuery(); row.next(); ) {
-        if (row.getString(1) != null) next = row.getString(1);
-        else waiting.accept(row.getString(2), row.getLong(3));
+        if (row.getString(1) == null) waiting.accept(row.getString(2), row.getLong(3));
+        else poll = new Poll(row.getString(1), row.getLong(3) < POLL_MAX_UNDATED_ROWS);
       }
     }
-    return next;
+    return poll;
   }
 
   /**
@@ -94,7 +109,7 @@ final class Rows {
             from unnest(?, ?) with ordinality given (topic, from_seq, place), lateral (
               select seq, data, xmin::text as writer, row_number() over (order by seq) as turn,
                 (select seq from boards where topic = given.topic) as board_seq
-              from outbox where topic = given.topic and seq >= from_seq order by seq limit ?) oldest
+              from outbox where topic = given.topic and seq >= given.from_seq order by seq limit ?) oldest
             order by turn, place offset 0) sorted offset 0) sized""";
     int limit = READ_MAX_ROWS / turns.size();
     var topics = textArray(turns, Turn::topic);
@@ -123,7 +138,7 @@ final class Rows {
         with found as (
           select one.* from unnest(?, ?, ?) given (topic, seq, writer), lateral (
             select tableoid as part, ctid as place from outbox
-            where topic = given.topic and seq = given.seq and xmin = writer::xid
+            where topic = given.topic and seq = given.seq and xmin = given.writer::xid
             for update skip locked) one)
         delete from outbox where ctid = any (array(select place from found))
           and ((tableoid, ctid::text) in (select part, place::text from found)) is true

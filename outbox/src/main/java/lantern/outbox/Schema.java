@@ -30,6 +30,16 @@ final class Schema {
       union all select 'the foreign key ' || conname || ' would keep a deleted board out of the outbox'
       from pg_constraint where conrelid = 'outbox'::regclass and confrelid = 'boards'::regclass""";
 
+  /** Parts are found along the search path, where a second outbox would meet those of the first. */
+  private static final String OTHERS_PARTS =
+      """
+      select format('%1$s holds another outbox, so take %1$s off this role''s search_path', relnamespace::regnamespace)
+      from pg_class where relname = 'boards' and oid <> 'boards'::regclass and relnamespace in (
+        select relnamespace from pg_class
+        where oid in ('outbox'::regclass, to_regclass('lantern_generations'))
+        union all select pronamespace from pg_proc where oid in (to_regproc('board_deleted'),
+          to_regproc('board_changed'), to_regproc('lantern_purged'), to_regproc('lantern_tables')))""";
+
   private static final String MISSING_TRIGGERS =
       """
       select format('%s needs the trigger %s, enabled always', part::regclass, watcher)
@@ -87,5 +97,6 @@ final class Schema {
   private static void checkTables(Sql sql) throws SQLException {
     sql.execute(RIGHTS);
     sql.refuseAny(MISTAKES);
+    sql.refuseAny(OTHERS_PARTS);
   }
 }

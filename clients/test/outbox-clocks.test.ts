@@ -1,0 +1,67 @@
+// A wrong clock may cost time, but makes no page `live` and wrong.
+
+import { equal, ok } from 'node:assert/strict';
+import { after, before, type TestContext, test } from 'node:test';
+import { end, freePort, until } from './cluster.ts';
+import { Rig } from './outbox-rig.ts';
+
+const BEATS = 'public_lantern.lantern_generations';
+
+let rig: Rig;
+const query = (sql: string) => rig.postgres.pool.query(sql);
+const generationIn = async (db: object) =>
+  JSON.parse((await rig.docs.fetchBoard(db, 'lisbon/clocks/board')).generation);
+
+before(async () => {
+  rig = await Rig.start();
+});
+after(() => rig.stop());
+
+async function startStandby(t: TestContext) {
+  const { postgres } = rig;
+  const port = `${await freePort()}`;
+  postgres.run('pg_basebackup', '-d', postgres.url, '-D', port, '-R', '-c', 'fast', '-N');
+  const server = postgres.spawn('postgres', '-D', port, '-p', port, '-h', '127.0.0.1', '-k', '');
+  const standby = postgres.connect(`postgres://app@127.0.0.1:${port}/postgres`);
+  t.after(() => standby.end().then(() => end(server, 'SIGQUIT')));
+  await until('it answers', () => standby.query('select').catch(() => false));
+  return standby;
+}
+
+/** Leaves the last heartbeat as a primary would whose clock is this far ahead. */
+async function lastBeatShifted(t: TestContext, seconds: number) {
+  const relay = rig.startRelay(t);
+  await rig.heartbeat();
+  await end(relay);
+  await query(`update ${BEATS} set stored_at = now() + interval '${seconds} s'`);
+}
+
+test("a heartbeat's age is unknown on a standby, and after the clock has gone back", async (t) => {
+  await lastBeatShifted(t, 45);
+  equal((await generationIn(rig.postgres.pool)).ageMs, null);
+
+  const standby = await startStandby(t);
+  rig.startRelay(t);
+  await rig.heartbeat();
+  await rig.heartbeat();
+  await until('the standby is vouched for', async () => (await generationIn(standby)).run);
+  equal((await generationIn(standby)).ageMs, null);
+});
+
+test('starts no generation until the clock has passed the last one', async (t) => {
+  const first = rig.startRelay(t);
+  await rig.heartbeat();
+  await end(first);
+  const numberIn = (seconds: number) => (Date.now() + seconds * 1000 - Date.UTC(2025, 0)) * 64;
+  await query(`update ${BEATS} set generation = ${numberIn(600)}; truncate outbox`);
+  const { number } = await generationIn(rig.postgres.pool);
+
+  const relay = rig.startRelay(t);
+  await until('it says why it waits', () => /clock has gone back/.test(relay.log));
+  equal((await generationIn(rig.postgres.pool)).number, number);
+
+  const soon = numberIn(2);
+  await query(`update ${BEATS} set generation = ${soon}`);
+  await rig.heartbeat();
+  ok((await generationIn(rig.postgres.pool)).number > soon);
+});

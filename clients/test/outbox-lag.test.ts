@@ -1,0 +1,115 @@
+// What a relay does not know counts as late.
+
+import { equal, match } from 'node:assert/strict';
+import { after, before, type TestContext, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { answers, Cluster, end, freePort, until } from './cluster.ts';
+import { FULL_SCAN, Gate, READ } from './outbox-gate.ts';
+import { Rig } from './outbox-rig.ts';
+
+let rig: Rig;
+const query = (sql: string) => rig.postgres.pool.query(sql);
+
+before(async () => {
+  rig = await Rig.start();
+});
+after(() => rig.stop());
+
+/** A running relay whose scan of the whole outbox does not end, as under a long snapshot. */
+async function relayStuckInScan(t: TestContext) {
+  const gate = await Gate.before(t, rig.postgres.url);
+  const admin = `127.0.0.1:${await freePort()}`;
+  rig.startRelay(t, { url: gate.url, flags: ['--admin', admin] });
+  await rig.heartbeat();
+  gate.hold(FULL_SCAN);
+  await until('a scan is held', () => gate.isHolding);
+  return { gate, readyz: `http://${admin}/readyz` };
+}
+
+test('finds a row that an ORM gave no txid, with no scan of the whole outbox', async (t) => {
+  const topic = 'lisbon/undated/board';
+  await relayStuckInScan(t);
+  const pages = await rig.open(t, 'sydney', [topic]);
+  for (const [seq, txid] of [
+    [1, null],
+    [2, 0],
+  ]) {
+    await query(`insert into boards values ('${topic}', ${seq}, '{"a": "${seq}"}')
+      on conflict (topic) do update set seq = excluded.seq, cards = excluded.cards;
+      insert into outbox values ('${topic}', ${seq}, '{"card": "a", "column": "${seq}"}', ${txid})`);
+    await rig.agree(pages);
+  }
+});
+
+test('boards that it had no room for count as late, until it has found them again', async (t) => {
+  const { gate, readyz } = await relayStuckInScan(t);
+  const pages = await rig.open(t, 'sydney', ['lisbon/crowd/bystander']);
+  gate.hold(READ);
+  await query(`insert into outbox
+    select 'lisbon/crowd/' || n, 1, '1' from generate_series(1, 100001) n`);
+  await until('it is late', () => pages[0]?.state === 'lagging');
+  gate.release(READ);
+  await until('it has sent all that it knows of', async () => (await rig.waiting()) === 1);
+  await rig.heartbeat();
+  await rig.heartbeat();
+  equal(pages[0]?.state, 'lagging');
+  await until('it says so', async () => /unseen/.test(await (await fetch(readyz)).text()));
+
+  gate.release(FULL_SCAN);
+  await rig.drained();
+  await rig.agree(pages);
+  await until('it is ready', () => answers(readyz));
+});
+
+test('a relay that takes over from another does not say that old rows are on time', async (t) => {
+  const topic = 'lisbon/taken-over/board';
+  const first = rig.startRelay(t);
+  await rig.heartbeat();
+  await rig.edit(topic);
+  const pages = await rig.open(t, 'sydney', [topic]);
+  await rig.drained();
+  // Its reset waits for the lock, which is taken while no relay can run.
+  const holder = await rig.postgres.pool.connect();
+  t.after(() => holder.release(true));
+  first.kill('SIGSTOP');
+  await holder.query(`update boards set cards = '{"imported": "todo"}' where topic = '${topic}'`);
+  await holder.query(`begin; select from boards where topic = '${topic}' for update`);
+  first.kill('SIGCONT');
+  await until('the page lags', () => pages[0]?.state === 'lagging');
+  const lives = pages[0]?.lives;
+
+  // The second starts to read between two heartbeats of the first.
+  const gate = await Gate.before(t, rig.postgres.url);
+  const greeting = 'select pg_postmaster_start_time()';
+  gate.hold(greeting);
+  const second = rig.startRelay(t, { url: gate.url });
+  await until('it has connected', () => gate.isHolding);
+  await rig.heartbeat();
+  await end(first, 'SIGKILL');
+  await sleep(1_000);
+  gate.release(greeting);
+  await rig.heartbeat();
+  await rig.heartbeat();
+  equal(pages[0]?.lives, lives, second.log);
+
+  await holder.query('commit');
+  await rig.agree(pages);
+});
+
+test('is ready again once a region that it has served is removed', async (t) => {
+  const smaller = await Cluster.start('--regions', 'lisbon', '--replicas', '1');
+  t.after(() => smaller.stop());
+  const gate = await Gate.before(t, `${rig.cluster.addresses('lisbon')[0]}`);
+  const admin = `127.0.0.1:${await freePort()}`;
+  const relay = rig.startRelay(t, { replicas: gate.url, flags: ['--admin', admin] });
+  await rig.edit('sydney/removed/board');
+  await rig.drained();
+
+  gate.leadTo(`${smaller.addresses('lisbon')[0]}`);
+  await until('it has noticed', () => /unknown_home/.test(relay.log));
+  await until('it is ready', () => answers(`http://${admin}/readyz`));
+
+  await rig.edit('sydney/removed/board');
+  await until('it names the row', () => /rows wait: sydney\/removed/.test(relay.log));
+  match(relay.log, /names no home of the cluster/);
+});

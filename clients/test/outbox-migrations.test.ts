@@ -1,0 +1,135 @@
+// Changes to the database that fire no trigger, and copies of it that no relay reads.
+
+import { deepEqual, equal, match, notEqual, ok } from 'node:assert/strict';
+import { after, before, beforeEach, type TestContext, test } from 'node:test';
+import { end, until } from './cluster.ts';
+import { Rig } from './outbox-rig.ts';
+
+const BOARDS = 'create table boards (topic text primary key, seq bigint not null, cards jsonb)';
+const OUTBOX = 'create table outbox (topic text, seq bigint, data json, primary key (topic, seq))';
+
+let rig: Rig;
+let count = 0;
+const query = (sql: string) => rig.postgres.pool.query(sql);
+const generationIn = async (db: object, topic: string) =>
+  JSON.parse((await rig.docs.fetchBoard(db, topic)).generation);
+
+before(async () => {
+  rig = await Rig.start();
+});
+after(() => rig.stop());
+beforeEach(() =>
+  query(`drop schema if exists public, public_lantern cascade; create schema public;
+    ${BOARDS}; ${OUTBOX}`),
+);
+
+async function openEdited(t: TestContext) {
+  const topic = `lisbon/migrations/${++count}`;
+  await rig.heartbeat();
+  await rig.edit(topic, 2);
+  await rig.drained();
+  return { topic, pages: await rig.open(t, 'sydney', [topic]) };
+}
+
+test('pages reload when a column is swapped for another, or made again', async (t) => {
+  await query(`alter table boards add next jsonb default '{"converted": "todo"}'`);
+  rig.startRelay(t);
+  const { pages } = await openEdited(t);
+  for (const change of [
+    `alter table boards rename cards to was; alter table boards rename next to cards`,
+    `alter table boards drop cards, add cards jsonb default '{}'`,
+  ]) {
+    await query(change);
+    await rig.agree(pages);
+  }
+});
+
+test('a relay replaces the functions of one that watched no columns', async (t) => {
+  const first = rig.startRelay(t);
+  const { topic } = await openEdited(t);
+  await end(first);
+  await query(`create or replace function lantern_tables(
+      out part oid, out watcher text, out events text, out version text)
+    returns setof record language sql as $$ select 0::oid, '', '', 'always the same' $$`);
+  rig.startRelay(t);
+  await rig.heartbeat();
+  const generation = async () => (await generationIn(rig.postgres.pool, topic)).number;
+  const before = await generation();
+  await query(`alter table boards drop cards, add cards jsonb default '{}'`);
+  await until('a generation starts', async () => (await generation()) > before);
+});
+
+test("pages reload while a partition's detaching waits for an older transaction", async (t) => {
+  await query(`drop table boards; ${BOARDS} partition by hash (topic);
+    create table part partition of boards for values with (modulus 1, remainder 0)`);
+  rig.startRelay(t);
+  const { topic, pages } = await openEdited(t);
+  const report = await rig.postgres.pool.connect();
+  await report.query('begin; select from boards');
+  const detached = query('alter table boards detach partition part concurrently');
+  t.after(() => {
+    report.release(true);
+    return detached;
+  });
+  await until('the board has gone', async () => (await rig.fetchBoard(topic)).seq === 0);
+  await until('the page is empty', () => Object.keys({ ...pages[0]?.cards }).length === 0);
+});
+
+test('vouches for no snapshot of a copy made from a template', async (t) => {
+  const urlOf = (name: string) => rig.postgres.url.replace(/postgres$/, name);
+  const topic = 'lisbon/template/board';
+  const runIn = async (name: string) => {
+    const db = rig.postgres.connect(urlOf(name));
+    return (await generationIn(db, topic).finally(() => db.end())).run;
+  };
+  await query('create database original');
+  rig.postgres.run('psql', urlOf('original'), '-c', `${BOARDS}; ${OUTBOX}`);
+  const relay = rig.startRelay(t, { url: urlOf('original') });
+  await until('it is vouched for', () => runIn('original').catch(() => false));
+  await end(relay);
+
+  await query('create database copy template original');
+
+  ok(await runIn('original'));
+  equal(await runIn('copy'), null);
+});
+
+test("refuses to use another outbox's functions, and works once they are off its path", async (t) => {
+  rig.startRelay(t);
+  await rig.heartbeat();
+  // The trigger is as an earlier relay would have left it.
+  await query(`create role second login superuser; create schema second; set local role second;
+    ${BOARDS}; ${OUTBOX};
+    do $$ begin execute format('create trigger board_deleted_%s after delete on boards
+      for each row execute function board_deleted()', 'boards'::regclass::oid); end $$`);
+  const url = rig.postgres.url.replace('app@', 'second@');
+  const options = { url, flags: ['--name', 'second'] };
+
+  const refused = rig.startRelay(t, options);
+  await until('it gives up', () => refused.exitCode === 1 && refused.stderr?.closed);
+  match(refused.log, /take public off/);
+
+  await query('alter role second set search_path = second');
+  rig.startRelay(t, options);
+  const db = rig.postgres.connect(url);
+  t.after(() => db.end());
+  await until('it is vouched for', () =>
+    generationIn(db, 'lisbon/second/board').then(
+      (generation) => generation?.run,
+      () => false,
+    ),
+  );
+  const { rows } = await query(`select distinct pronamespace::regnamespace::text as schema
+    from pg_trigger join pg_proc on pg_proc.oid = tgfoid where tgrelid = 'second.boards'::regclass`);
+  deepEqual(rows, [{ schema: 'second' }]);
+});
+
+test("the application's columns may have the names that the relay's queries use", async (t) => {
+  await query(`alter table boards add head text;
+    alter table outbox add writer text, add from_seq text`);
+  rig.startRelay(t);
+  const { pages } = await openEdited(t);
+  await query(`update boards set cards = '{"imported": "todo"}'`);
+  await rig.agree(pages);
+  notEqual(pages[0]?.loads, 1);
+});
