@@ -28,6 +28,7 @@ const manyPatterns = (n: number) =>
     'lisbon/crowd/*',
     ...Array.from({ length: 300 + draw(100) }, (_, i) => `lisbon/crowd/board-${i}`),
   ]);
+const wildcards = ['lisbon/crowd/*', ...'abcdefghijklmn'];
 const head = (line: string, ...headers: string[]) =>
   `${[`${line} HTTP/1.1`, 'Host: lantern', ...headers].join('\r\n')}\r\n\r\n`;
 const bearer = (jwt: string) => `Authorization: Bearer ${jwt}`;
@@ -42,6 +43,8 @@ const upgrade = (...headers: string[]) =>
     'Sec-WebSocket-Key: aGVsZCBieXRlcyB0ZXN0cw==',
     ...headers,
   );
+const subscription = (n: number) =>
+  frame(0x81, JSON.stringify({ type: 'subscribe', topic: `lisbon/crowd/${'x'.repeat(220)}${n}` }));
 /** A WebSocket frame of over 125 bytes, masked with zeros. */
 const frame = (first: number, text: string) =>
   String.fromCharCode(first, 0xfe, text.length >> 8, text.length & 255, 0, 0, 0, 0) + text;
@@ -144,3 +147,17 @@ test('a replica outlives a mixture of them all', () => {
   const ways = Object.values(WAYS);
   return survives((n) => ways[draw(ways.length)]?.(n) ?? '');
 });
+
+test(
+  'a replica outlives viewers that fill every budget at once',
+  {
+    todo: 'known bug free-bytes-oom',
+  },
+  () =>
+    survives(
+      (n) =>
+        upgrade(bearer(n < 600 ? manyPatterns(n) : token(`${n}`, wildcards))) +
+        [0, 1, 2, 3, 4].map((i) => subscription(5 * n + i)).join('') +
+        frame(0x01, 'x'.repeat(400)),
+    ),
+);

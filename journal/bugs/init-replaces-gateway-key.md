@@ -4,10 +4,10 @@
 
 **Cause.** That option always issued a new pair. Also, any pair whose certificate was missing was made anew, over a key that might be waiting for its certificate.
 
-**Fix.** `--gateway-host` replaces only a certificate that `init` issued, which it knows by the name `client.lantern.invalid`, and otherwise says that it kept the pair. A key with no certificate stops the run, with what to do.
+**Fix.** `--gateway-host` replaces only a matching pair that the folder's authority signed, and otherwise says that it kept the pair. A key with no certificate stops the run, with what to do.
 
 **Test.** `InitCommandTest.newGatewayHostsReplaceAnIssuedPairButNeverTheOperatorsOwn` and `aKeyThatAwaitsItsCertificateIsKept`.
 
-**Wrong guesses.** Checking the signature against today's authority would take `init`'s own pair for the operator's once the authority had been rotated.
+**Wrong guesses.** The first fix knew `init`'s certificates by the name `client.lantern.invalid`, so as to survive a change of authority. A model testing that fix showed that an operator's own has that name too if proxies check it (`init-replaces-own-key-with-proxy-name`).
 
-**Cost.** After a run that was interrupted between a key and its certificate, the operator has to move that key away.
+**Cost.** After a run that was interrupted between a key and its certificate, the operator has to move that key away. So too with a pair from an earlier authority.

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import lantern.base.config.Config.KeyFile;
+import lantern.base.config.ConfigException;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -100,10 +101,16 @@ public final class Authority {
     return issue(names, KeyPurposeId.id_kp_serverAuth);
   }
 
-  /** Whether the first certificate in the file came from {@link #issueForBrowsers}. */
-  public static boolean isIssuedForBrowsers(KeyFile cert) throws GeneralSecurityException {
-    var names = KeyBytes.read(cert).certificates().getFirst().getSubjectAlternativeNames();
-    return names != null && names.stream().anyMatch(name -> name.contains(PeerTls.CLIENT_NAME));
+  /** Whether those files are a pair, whose certificate this authority signed. */
+  public boolean hasIssued(KeyFile cert, KeyFile key) {
+    try {
+      X509Certificate issued = KeyBytes.read(cert).certificates().getFirst();
+      issued.verify(certificate.getPublicKey());
+      KeyBytes.read(key).privateKeyOf(issued);
+      return true;
+    } catch (GeneralSecurityException | ConfigException notSo) {
+      return false;
+    }
   }
 
   Issued issue(List<String> names, KeyPurposeId... purposes)

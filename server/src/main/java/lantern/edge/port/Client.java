@@ -48,6 +48,9 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   /** About how much memory it holds with plain input that has not been dealt with. */
   abstract int inputBytes();
 
+  /** So much of that is part of a socket's own cost, which the limit on sockets covers. */
+  abstract int freeBytes();
+
   /** Lets go of that input now, and tells the client to come back later. */
   abstract void shedInput();
 

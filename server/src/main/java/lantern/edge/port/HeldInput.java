@@ -9,9 +9,6 @@ import lantern.base.fairness.Holdings.Owner;
  * those that have shown no token, and then those of whoever holds most, the longest silent first.
  */
 final class HeldInput {
-  /** This much is part of a socket's own cost, which the limit on sockets covers. */
-  private static final int FREE_BYTES = 4 * 1024;
-
   private static final Owner NOBODY = new Owner(null, null);
 
   // What each held when it was last heard.
@@ -30,14 +27,14 @@ final class HeldInput {
     if (shedding) return;
     forget(client);
     int held = client.heldBytes();
-    if (held <= FREE_BYTES) return;
+    if (held <= client.freeBytes()) return;
     if (client.hasShare()) known.put(client, new Owner(client.user(), client.project()), held);
     else strangers.put(client, NOBODY, held);
     while (strangers.used() + known.used() > maxBytes) {
       Client victim = (strangers.used() > 0 ? strangers : known).victim().item();
       forget(victim);
       // Its requests may have been answered since.
-      if (victim.heldBytes() > FREE_BYTES) shed(victim);
+      if (victim.heldBytes() > victim.freeBytes()) shed(victim);
     }
   }
 
@@ -53,7 +50,7 @@ final class HeldInput {
 
   /** Call it once a client's requests have been answered, or it would stay counted for them. */
   void forgetIfFree(Client client) {
-    if (client.heldBytes() <= FREE_BYTES) forget(client);
+    if (client.heldBytes() <= client.freeBytes()) forget(client);
   }
 
   void forget(Client client) {

@@ -134,6 +134,12 @@ final class HttpConnection extends Client implements Publishes.Asker {
         + replies.heldBytes();
   }
 
+  /** The decoder keeps room for the largest head that it has read. */
+  @Override
+  int freeBytes() {
+    return 4 * 1024;
+  }
+
   @Override
   @Nullable String project() {
     String byToken = super.project();

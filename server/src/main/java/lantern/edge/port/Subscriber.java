@@ -95,6 +95,12 @@ abstract class Subscriber extends Client implements Outlet {
     return true;
   }
 
+  /** Its session and its token take the rest of a socket's cost. */
+  @Override
+  final int freeBytes() {
+    return 512;
+  }
+
   @Override
   public boolean tryTakeSubscription(Topic topic) {
     String project = topic.project();

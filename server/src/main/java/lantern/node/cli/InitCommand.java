@@ -210,7 +210,7 @@ final class InitCommand implements Callable<Void> {
     }
     Path cert = folder.resolve("client-cert.pem");
     Path key = folder.resolve("client-key.pem");
-    if (lacksPair(cert, key) || (hasNewHosts && mayReplace(cert))) {
+    if (lacksPair(cert, key) || (hasNewHosts && mayReplace(cert, key, authority))) {
       write(authority.issueForBrowsers(clientHosts), cert, key);
     }
   }
@@ -223,8 +223,8 @@ final class InitCommand implements Callable<Void> {
         "%s is missing; put it back, or move %s away to have a new pair made".formatted(cert, key));
   }
 
-  private static boolean mayReplace(Path cert) throws GeneralSecurityException {
-    if (Authority.isIssuedForBrowsers(new KeyFile(cert, "the gateways' certificate"))) return true;
+  private static boolean mayReplace(Path cert, Path key, Authority authority) {
+    if (authority.hasIssued(new KeyFile(cert, "cert"), new KeyFile(key, "key"))) return true;
     System.out.printf(
         "Kept %s and its key, which may be your own. To have a pair issued, move both away.%n",
         cert);

@@ -134,6 +134,16 @@ class KeptBytesTest {
   }
 
   @Test
+  void aViewersUnfinishedMessageCountsThoughItIsSmall() throws Exception {
+    try (var port = port(20_000, 1 << 20)) {
+      Caller first = port.webSocket().frame(0x01, new byte[3500]);
+      port.waitForEveryShard();
+      for (int i = 0; i < 10; i++) port.webSocket().frame(0x01, new byte[3500]);
+      first.expectClose(1013);
+    }
+  }
+
+  @Test
   void requestsThatHaveBeenAnsweredNoLongerCount() throws Exception {
     try (var port = port(60_000, 1 << 20)) {
       for (int user = 0; user < 20; user++) {

@@ -12,10 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 import lantern.base.access.Authority;
 import lantern.base.access.Security;
 import lantern.base.config.Config;
+import lantern.base.config.Config.KeyFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,10 +89,15 @@ class InitCommandTest {
     String issued = read("gateway/client-cert.pem");
     assertEquals(0, init("--gateway-host", "gw.example"));
     assertNotEquals(issued, read("gateway/client-cert.pem"));
-    var own = Authority.create();
-    Files.writeString(dir.resolve("gateway/client-cert.pem"), own.cert());
-    Files.writeString(dir.resolve("gateway/client-key.pem"), own.key());
+    // From another authority, with every name that an issued one has. Its key comes first.
+    var company = Authority.create();
+    var cert = new KeyFile(Files.writeString(dir.resolve("company.pem"), company.cert()), "cert");
+    var key = new KeyFile(Files.writeString(dir.resolve("company.key"), company.key()), "key");
+    var own = new Authority(cert, key).issueForBrowsers(List.of("gw.example"));
 
+    Files.writeString(dir.resolve("gateway/client-key.pem"), own.key());
+    assertEquals(0, init("--gateway-host", "gw.example"));
+    Files.writeString(dir.resolve("gateway/client-cert.pem"), own.cert());
     assertEquals(0, init("--gateway-host", "gw.example"));
 
     assertEquals(own.cert(), read("gateway/client-cert.pem"));
