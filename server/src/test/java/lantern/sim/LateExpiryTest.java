@@ -23,7 +23,6 @@ class LateExpiryTest {
   @AutoClose private World world;
 
   @Test
-  @KnownBug("thin-link-fills-home")
   void aRegionThatFallsEverFurtherBehindHoldsEventsOnlyForMaxHold() {
     var feeds = twoRegions().load(400_000);
     Bottleneck.cap(world, world.in(0), world.in(1), 120_000);
@@ -33,7 +32,6 @@ class LateExpiryTest {
   }
 
   @Test
-  @KnownBug("one-way-cut-outlasts-max-hold")
   void soDoesOneThatIsHeardButHearsNothing() {
     twoRegions();
     world.cutOneWay(world.in(0), world.in(1));

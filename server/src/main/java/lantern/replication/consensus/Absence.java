@@ -5,8 +5,8 @@ import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 
 /**
- * A region that is cut off from a lane. It is in the log, and in the lane's own time, so that every
- * later leader ends the hold at the same moment.
+ * A region that is cut off from a lane, or gets no further in it. It is in the log, and in the
+ * lane's own time, so that every later leader ends the hold at the same moment.
  *
  * @param receivedThrough how far the region had confirmed the lane by then; see {@link Receipts}
  */

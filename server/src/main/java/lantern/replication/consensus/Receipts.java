@@ -19,7 +19,7 @@ final class Receipts {
    */
   static final long CONFIRM_NANOS = SECONDS.toNanos(2);
 
-  private static final long SILENT_NANOS = SECONDS.toNanos(5);
+  static final long SILENT_NANOS = SECONDS.toNanos(5);
 
   /** What expires in a shortage is gone for good, so one that passes sooner does not count. */
   private static final long LASTING_SHORTAGE_NANOS = SECONDS.toNanos(5);
@@ -29,6 +29,10 @@ final class Receipts {
 
   private record Sample(long atNanos, long position) {}
 
+  // Each remembers where it last read, so each question has its own.
+  final Arrears pastHold = new Arrears();
+  final Arrears pastLag = new Arrears();
+
   private final long retentionNanos;
   private final long spacingNanos;
 
@@ -36,10 +40,13 @@ final class Receipts {
   private final Deque<Sample> unconfirmed = new ArrayDeque<>();
   private final Deque<Sample> confirmed = new ArrayDeque<>();
 
+  private long furthestThrough;
+  private long advancedAtNanos;
   private long confirmedThrough;
   private long aRetentionAgo;
   private long sampleAtNanos;
   private long heardAtNanos;
+  private boolean wasHeard;
   private boolean isShort;
   private long shortSinceNanos;
 
@@ -54,12 +61,16 @@ final class Receipts {
     this.spacingNanos = Math.max(SAMPLE_NANOS, retentionNanos / SAMPLES_PER_WINDOW);
     this.sampleAtNanos = nowNanos;
     this.heardAtNanos = nowNanos;
+    this.advancedAtNanos = nowNanos;
     this.presentAtNanos = nowNanos;
   }
 
   void heard(long position, RegionRoom room, long nowNanos) {
     boolean isBack = nowNanos - heardAtNanos > SILENT_NANOS;
     heardAtNanos = nowNanos;
+    wasHeard = true;
+    if (position > furthestThrough) advancedAtNanos = nowNanos;
+    furthestThrough = Math.max(furthestThrough, position);
     if (isBack || !isShort) shortSinceNanos = nowNanos;
     isShort = room.mostAreShort();
     if (isBack) unconfirmed.clear();
@@ -76,6 +87,20 @@ final class Receipts {
     wasPresent = true;
     presentAtNanos = nowNanos;
     presentThrough = confirmedThrough;
+  }
+
+  boolean isHeard(long nowNanos) {
+    return wasHeard && nowNanos - heardAtNanos < SILENT_NANOS;
+  }
+
+  /** The most that it has ever reported. A copy that is being refilled reports less. */
+  long furthestThrough() {
+    return furthestThrough;
+  }
+
+  /** It has got no further for a while, though there may have been nothing to get. */
+  boolean isStill(long nowNanos) {
+    return nowNanos - advancedAtNanos > SILENT_NANOS;
   }
 
   long confirmedThrough() {
@@ -108,9 +133,7 @@ final class Receipts {
 
   /** Whether most of the region's disks are short of room, and have been for a while. */
   boolean hasLastingShortage(long nowNanos) {
-    return isShort
-        && heardAtNanos - shortSinceNanos >= LASTING_SHORTAGE_NANOS
-        && nowNanos - heardAtNanos < SILENT_NANOS;
+    return isShort && heardAtNanos - shortSinceNanos >= LASTING_SHORTAGE_NANOS && isHeard(nowNanos);
   }
 
   private void age(long nowNanos) {

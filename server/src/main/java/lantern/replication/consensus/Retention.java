@@ -10,6 +10,7 @@ import java.util.Map;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
+import lantern.base.log.LaneLog;
 import lantern.base.log.RegionRoom;
 import lantern.base.topic.Epoch;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Retention {
   /**
-   * @param maxHold how long a region that cannot be reached still counts
+   * @param maxHold how long a region may lack an event, or be out of reach, and still count
    */
   public record Policy(Duration retention, Duration maxHold) {}
 
@@ -33,6 +34,9 @@ public final class Retention {
    */
   private static final long REACHED_AGE_MILLIS =
       NANOSECONDS.toMillis(Receipts.CONFIRM_NANOS) * 3 / 4;
+
+  /** A region that keeps up may seem this far behind, since reports are late or lost. */
+  private static final long LAG_MILLIS = NANOSECONDS.toMillis(Receipts.SILENT_NANOS);
 
   /** Which of a lane's histories a position is in. A dropped lane may return in the same epoch. */
   private record History(long drops, Epoch epoch) {}
@@ -65,17 +69,24 @@ public final class Retention {
     if (receipts != null) receipts.heard(held, room, nowNanos);
   }
 
-  /** The lane's absences as they should now stand. Only news of a region ends its absence. */
+  /**
+   * The lane's absences as they should now stand. Only news of a region ends its absence. One that
+   * reports and receives nothing has one too, since the next process may never hear where it
+   * stands.
+   */
   List<Absence> absences(int lane, List<Absence> recorded, long clockMillis, long nowNanos) {
     var absences = new ArrayList<Absence>();
+    var log = lanes.get(lane).log();
     for (var each : receiptsOf(lane, nowNanos).entrySet()) {
       var region = each.getKey();
       var receipts = each.getValue();
-      if (region.equals(home) || receipts.isPresent(nowNanos)) continue;
+      if (region.equals(home)) continue;
+      boolean isStalled = receipts.isStill(nowNanos) && lags(receipts, log, clockMillis, nowNanos);
+      if (receipts.isPresent(nowNanos) && !isStalled) continue;
       var absence = absenceOf(region, recorded);
       if (absence != null) {
         absences.add(absence);
-      } else if (receipts.isAbsent(nowNanos)) {
+      } else if (isStalled || receipts.isAbsent(nowNanos)) {
         long sinceMillis = clockMillis - NANOSECONDS.toMillis(receipts.absentNanos(nowNanos));
         absences.add(new Absence(region, sinceMillis, receipts.presentThrough()));
       }
@@ -89,6 +100,10 @@ public final class Retention {
    *
    * <p>A shortage of disk lets events expire while it lasts. It has no part in what was reached,
    * which never goes back, so the hold goes on afterwards for all that is left.
+   *
+   * <p>A region that has lacked an event for {@code max_hold} is left out of what was reached,
+   * once. Its next hold starts there, so the log then stands still for it to be copied. If expiry
+   * crept on instead, it would overtake each snapshot that the region began.
    */
   Limits limits(Lane lane, List<Absence> absences, long clockMillis, long nowNanos) {
     var byRegion = receiptsOf(lane.id().number(), nowNanos);
@@ -97,25 +112,50 @@ public final class Retention {
     long reached = log.committedThrough();
     long expired = reached;
     for (var each : byRegion.entrySet()) {
-      long has = each.getValue().confirmedThrough();
-      long had = each.getValue().aRetentionAgo(nowNanos);
+      var receipts = each.getValue();
+      long has = receipts.confirmedThrough();
+      long had = receipts.aRetentionAgo(nowNanos);
       var absence = absenceOf(each.getKey(), absences);
       if (absence != null) {
         long absentMillis = clockMillis - absence.sinceClockMillis();
-        if (absentMillis > policy.maxHold.toMillis()) continue;
+        if (absentMillis > policy.maxHold.toMillis() && !receipts.isPresent(nowNanos)) continue;
         has = Math.max(has, absence.receivedThrough());
         if (absentMillis >= policy.retention.toMillis()) {
           had = Math.max(had, absence.receivedThrough());
         }
       }
-      reached = Math.min(reached, has);
-      if (absence == null || holds) expired = Math.min(expired, had);
+      boolean isAway = !each.getKey().equals(home);
+      if (!isAway || !isOverdue(receipts, absence, log, clockMillis, nowNanos)) {
+        reached = Math.min(reached, has);
+      }
+      boolean givesWay =
+          !holds && isAway && (absence != null || lags(receipts, log, clockMillis, nowNanos));
+      if (!givesWay) expired = Math.min(expired, had);
     }
     long readBackMillis = clockMillis - policy.retention.toMillis() + REACHED_AGE_MILLIS;
     var last = log.last();
     return new Limits(
         Math.max(reached, last.reachedThrough()),
         Math.max(Math.max(expired, log.reachedAsOf(readBackMillis)), last.expiredThrough()));
+  }
+
+  private static boolean lags(Receipts receipts, LaneLog log, long clockMillis, long nowNanos) {
+    return receipts.isHeard(nowNanos)
+        && receipts.pastLag.beginBefore(clockMillis - LAG_MILLIS, receipts.furthestThrough(), log);
+  }
+
+  /**
+   * Whether a region has lacked an event for {@code max_hold}, of those that are still held for it.
+   * Not if its position is unknown: the log may have been held back by another.
+   */
+  private boolean isOverdue(
+      Receipts receipts, @Nullable Absence absence, LaneLog log, long clockMillis, long nowNanos) {
+    long known =
+        Math.max(receipts.furthestThrough(), absence == null ? 0 : absence.receivedThrough());
+    if (!receipts.isHeard(nowNanos) && (absence == null || known == 0)) return false;
+    long has = Math.max(known, log.last().reachedThrough());
+    return receipts.pastHold.beginBefore(
+        clockMillis - LAG_MILLIS - policy.maxHold.toMillis(), has, log);
   }
 
   /** Receipts are bare positions, so they end with the history that they were given for. */
