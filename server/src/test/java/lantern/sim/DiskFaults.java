@@ -67,7 +67,7 @@ final class DiskFaults {
     shortages.merge(victim, 1, Integer::sum);
     return () -> {
       victim.room = Room.PLENTY;
-      volume.capacityBytes = 1L << 40;
+      volume.capacityBytes = victim.disk.sizeBytes();
       volume.syncFailureRate = 0;
       world.time.after(REMEMBERED_NANOS, () -> shortages.merge(victim, -1, Integer::sum));
     };

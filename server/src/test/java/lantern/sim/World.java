@@ -282,7 +282,7 @@ final class World implements AutoCloseable {
                         && (group.confirmed() || !group.voters().contains(machine.id)));
   }
 
-  private boolean isFreshSince(Host host, long sinceNanos) {
+  boolean isFreshSince(Host host, long sinceNanos) {
     return topology.regions().stream()
         .map(host.running()::standing)
         .allMatch(

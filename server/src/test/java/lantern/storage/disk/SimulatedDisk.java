@@ -20,6 +20,7 @@ public final class SimulatedDisk {
 
   private final RandomGenerator random;
   private DiskLimits limits;
+  private long sizeBytes = 1L << 40;
 
   public SimulatedDisk(RandomGenerator random, boolean isTiny) {
     this.random = random;
@@ -41,7 +42,12 @@ public final class SimulatedDisk {
   /** From its next opening it has this size for good, and all else is a 64th of a real one's. */
   public void staySmall(long capacityBytes) {
     limits = new DiskLimits(128 * KIB, 64 * KIB, 256 * KIB, 256 * KIB, 128 * KIB, 256 * KIB);
-    volume.capacityBytes = capacityBytes;
+    sizeBytes = volume.capacityBytes = capacityBytes;
+  }
+
+  /** Its capacity when no fault has taken some of that. */
+  public long sizeBytes() {
+    return sizeBytes;
   }
 
   public void losePower() {
