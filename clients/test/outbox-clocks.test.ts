@@ -3,8 +3,10 @@
 import { equal, ok } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { end, freePort, until } from './cluster.ts';
-import { Rig } from './outbox-rig.ts';
+import { Rig, soon } from './outbox-rig.ts';
 
+/** The number of a generation that starts this many seconds from now. */
+const numberIn = (seconds: number) => (Date.now() + seconds * 1000 - Date.UTC(2025, 0)) * 64;
 const BEATS = 'public_lantern.lantern_generations';
 
 let rig: Rig;
@@ -52,7 +54,6 @@ test('starts no generation until the clock has passed the last one', async (t) =
   const first = rig.startRelay(t);
   await rig.heartbeat();
   await end(first);
-  const numberIn = (seconds: number) => (Date.now() + seconds * 1000 - Date.UTC(2025, 0)) * 64;
   await query(`update ${BEATS} set generation = ${numberIn(600)}; truncate outbox`);
   const { number } = await generationIn(rig.postgres.pool);
 
@@ -60,8 +61,37 @@ test('starts no generation until the clock has passed the last one', async (t) =
   await until('it says why it waits', () => /clock has gone back/.test(relay.log));
   equal((await generationIn(rig.postgres.pool)).number, number);
 
-  const soon = numberIn(2);
-  await query(`update ${BEATS} set generation = ${soon}`);
+  const near = numberIn(2);
+  await query(`update ${BEATS} set generation = ${near}`);
   await rig.heartbeat();
-  ok((await generationIn(rig.postgres.pool)).number > soon);
+  ok((await generationIn(rig.postgres.pool)).number > near);
+});
+
+test('a standby whose clock is ahead is vouched for', {
+  todo: 'known bug standby-clock-keeps-page-live',
+}, async (t) => {
+  await query(`create function slow_clock() returns trigger language plpgsql
+      as $$ begin new.stored_at := new.stored_at - interval '20 s'; return new; end $$;
+    create trigger slow_clock before update of key on ${BEATS} for each row execute function slow_clock()`);
+  t.after(() => query('drop function slow_clock cascade'));
+  rig.startRelay(t);
+  await rig.heartbeat();
+  const standby = await startStandby(t);
+  await soon('it is vouched for', async () => (await generationIn(standby)).run);
+});
+
+test('a backup from before a fast clock starts a generation above the numbers since', {
+  todo: 'known bug known-clocks-behind',
+}, async (t) => {
+  const fast = numberIn(600);
+  const { number } = await generationIn(rig.postgres.pool);
+  await query(`update ${BEATS} set generation = ${fast}`);
+  const first = rig.startRelay(t);
+  await rig.edit('lisbon/clocks/board');
+  await rig.drained();
+  await end(first);
+
+  await query(`update ${BEATS} set generation = ${number}; truncate boards`);
+  rig.startRelay(t);
+  await soon('it is above them', async () => (await generationIn(rig.postgres.pool)).number > fast);
 });

@@ -1,6 +1,6 @@
 // A deleted board leaves its pages, however old their snapshots are and however late a relay is.
 
-import { deepEqual, equal, notEqual } from 'node:assert/strict';
+import { deepEqual, equal, notEqual, ok } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { end, until } from './cluster.ts';
 import { Rig } from './outbox-rig.ts';
@@ -77,3 +77,30 @@ test("a board that is made again moves past the number of its deletion's reset",
   const [page] = await rig.open(t, 'sydney', [topic]);
   deepEqual(page?.cards, { new: 'todo' });
 });
+
+for (const [name, change] of Object.entries({
+  deleted: 'delete from boards',
+  renamed: `update boards set topic = topic || '/elsewhere'`,
+  'numbered-back': `update boards set seq = 1, cards = '{}'`,
+})) {
+  test(`the reset of a board that was ${name} passes numbers that no event had`, async (t) => {
+    const topic = `lisbon/ahead/${name}`;
+    const first = rig.startRelay(t);
+    await rig.heartbeat();
+    await rig.edit(topic);
+    await rig.drained();
+    await end(first);
+    await query(`update boards set seq = seq + 5 where topic = '${topic}'`);
+    const { seq } = await rig.fetchBoard(topic);
+    await query(`${change} where topic = '${topic}'`);
+
+    rig.startRelay(t);
+    await rig.drained();
+
+    const head = await new Promise<number>((resolve) => {
+      const onCaughtUp = (latest: { seq: number }) => resolve(latest.seq);
+      rig.connect(t, 'lisbon').subscribe(topic, { onCaughtUp, onEvent() {}, onReset() {} });
+    });
+    ok(head > seq, `the reset is ${head}, and a snapshot may have ${seq}`);
+  });
+}

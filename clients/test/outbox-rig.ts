@@ -28,6 +28,15 @@ export interface RelayOptions {
   replicas?: string;
 }
 
+/** As `until`, for what a known bug keeps from happening: it gives up sooner. */
+export function soon(what: string, holds: () => unknown, limitMs = 15_000): Promise<void> {
+  const deadlineMs = Date.now() + limitMs;
+  return until(what, () => {
+    if (Date.now() > deadlineMs) throw new Error(`gave up waiting until ${what}`);
+    return holds();
+  });
+}
+
 /** A real PostgreSQL and a real cluster, with the docs' tables and code between them. */
 export class Rig {
   #edits = 0;

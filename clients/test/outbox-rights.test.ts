@@ -131,3 +131,17 @@ test("the functions call nothing of another login's that fits better than the bu
   await query('delete from outbox');
   notDeepEqual(await life(), before);
 });
+
+test('a relay runs no query while a stranger may create functions on its path', async (t) => {
+  await query(`set local role relay; ${TABLES}`);
+  const relay = rig.startRelay(t, { url: urlOf('relay') });
+  await rig.heartbeat();
+
+  await query('grant create on schema public to public');
+  await until('it says so', () => /cannot read new rows.*revoke create on schema/.test(relay.log));
+  const late = rig.startRelay(t, { url: urlOf('relay') });
+  await until('one that starts gives up', () => late.exitCode === 1);
+
+  await query('revoke create on schema public from public');
+  await rig.heartbeat();
+});

@@ -6,10 +6,10 @@
 
 **Fix.** Every operator in the three functions now has a built-in's exact types, and they call no function that takes arguments. The relay's own schema is first on their path, so no table can be put in the way either.
 
-**Test.** `outbox-rights.test.ts`, its last case.
+The relay's own queries could be led astray in the same way, and they need the application's path, since its triggers run under them. So it runs none while everyone may create in a schema on that path and some login may not update `boards` anyway.
+
+**Test.** `outbox-rights.test.ts`, its last two cases.
 
 **Wrong guesses.** A path of `pg_catalog` alone needs the tables' schemas in the bodies, and the manual's listing is run before the relay has chosen where its tables go.
 
-**Cost.** None.
-
-**Still open.** The relay's own queries can be led astray in the same way, as can any client's in such a database. They need the application's path, since its triggers run under them. The manual gives the `revoke`.
+**Cost.** Up to PostgreSQL 14, a database with such a login needs one `revoke` before the upgrade. Each of the relay's transactions makes one more check.

@@ -36,13 +36,14 @@ begin
   -- one, since another login's that fitted better would be chosen. Functions that lack either are
   -- replaced. docs/outbox.md prints the first two, for a relay that does not own `boards`. If their
   -- owner loses its rights, edits go on, and a new generation stands for the changes that went unseen.
+  -- A row far below 0 holds a number that its board has left, which its reset must pass.
   for missing in select * from (values
     ('board_deleted', 'boards', '', $$ begin
       if not exists (with recursive up (id) as (
         select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
         select from up where id = 'boards'::regclass::oid) then return null; end if;
-      insert into outbox (topic, seq, data) values (old.topic, 0, '{"lantern": "reset"}')
-      on conflict do nothing;
+      insert into outbox (topic, seq, data)
+      values (old.topic, -1000000000000000000 - greatest(old.seq, 0), '{"lantern": "reset"}') on conflict do nothing;
       return null;
     exception when insufficient_privilege then delete from lantern_incarnation; return null;
     end $$),
@@ -55,7 +56,9 @@ begin
         and new.seq > greatest(old.seq, 0)
         and exists (select from outbox where topic::text = new.topic::text and seq = new.seq) then return null; end if;
       insert into outbox (topic, seq, data)
-      select topic, -txid_current(), '{"lantern": "reset"}' from (values (old.topic), (new.topic)) touched (topic)
+      select topic, seq, '{"lantern": "reset"}' from (values (new.topic, -txid_current()),
+        (case when old.topic::text <> new.topic::text or old.seq > new.seq or new.topic is null then old.topic end,
+          -1000000000000000000 - greatest(old.seq, 0))) touched (topic, seq)
       where topic is not null on conflict do nothing;
       return null;
     exception when insufficient_privilege then delete from lantern_incarnation; return null;
@@ -143,6 +146,14 @@ begin
     create or replace function lantern_generation(board text) returns text language sql stable
     as $$ select lantern_generation(board, to_regtype('boards')) $$;
   end if;
+
+  -- A backup of one schema lacks the relay's tables, and open pages listen under the name in use.
+  declare name text := (select max(split_part(topic, '/', 3)) from lantern_generations); begin
+    if name <> coalesce(obj_description(to_regproc('lantern_tables'), 'pg_proc'), '') then
+      execute format('comment on function lantern_tables is %L', name);
+    end if;
+  exception when insufficient_privilege then null; -- The name is then the database's, after such a restore.
+  end;
 
   for missing in select * from lantern_tables() where version is null loop
     declare found_trigger pg_trigger := (

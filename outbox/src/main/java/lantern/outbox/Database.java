@@ -3,6 +3,7 @@ package lantern.outbox;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Properties;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -15,6 +16,33 @@ import java.util.concurrent.Semaphore;
 public final class Database {
   private static final int MAX_CONNECTIONS = 4;
 
+  static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(20);
+
+  /**
+   * PostgreSQL's codes for a lock that was given up, and for what a constraint or trigger refused.
+   */
+  private static final String SOUND_AFTER = "55P03|(23|P0)...";
+
+  /**
+   * A function or operator on the search path that fits a query better than the built-in one would
+   * run with the relay's rights. So this comes before any other query, and calls only built-ins.
+   */
+  private static final String NO_STRANGERS =
+      """
+      do $$ declare open name; stranger name; begin
+        select schema into open from pg_catalog.unnest(pg_catalog.current_schemas(false)) schema
+        where pg_catalog.has_schema_privilege('public', schema::text, 'create');
+        if open is null then return; end if;
+        select rolname into stranger from pg_roles
+        where rolcanlogin and not pg_catalog.pg_has_role(oid, current_user, 'member')
+          and pg_catalog.has_database_privilege(oid, pg_catalog.current_database()::text, 'connect')
+          and not pg_catalog.has_any_column_privilege(oid, pg_catalog.to_regclass('boards')::oid, 'update');
+        if stranger is null then return; end if;
+        raise insufficient_privilege using message = pg_catalog.format(
+          'the login %I could make the relay run its code. Run: revoke create on schema %I from public',
+          stranger, open);
+      end $$""";
+
   /**
    * The relay gives up a lock before PostgreSQL would pick a deadlock's victim, which might be the
    * application, and a frozen relay soon loses the locks that it holds. An outbox is mostly empty,
@@ -23,13 +51,14 @@ public final class Database {
    */
   private static final String SETTINGS =
       """
-      set transaction isolation level read committed;
+      set transaction isolation level read committed; %s;
       set local lock_timeout = '500ms'; set local idle_in_transaction_session_timeout = '5s';
-      set local statement_timeout = '20s'; set local jit = off;
+      set local statement_timeout = %s; set local jit = off;
       set local enable_seqscan = off; set local enable_bitmapscan = off;
       set local row_security = off; set local lantern.relay = 'on';
       select set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), '""'),
-        quote_ident(current_schema() || '_lantern'), 'pg_temp'), true)""";
+        quote_ident(current_schema() || '_lantern'), 'pg_temp'), true)"""
+          .formatted(NO_STRANGERS, STATEMENT_TIMEOUT.toMillis());
 
   interface Work<T> {
     T in(Sql sql) throws SQLException;
@@ -72,6 +101,22 @@ public final class Database {
         });
   }
 
+  /** As {@link #change}, with another limit on the time that each statement takes. */
+  void changeWithin(Duration limit, Change change) throws SQLException {
+    change(
+        sql -> {
+          var connection = sql.connection();
+          int usualMillis = connection.getNetworkTimeout();
+          sql.execute("set local statement_timeout = " + limit.toMillis());
+          connection.setNetworkTimeout(Runnable::run, usualMillis + (int) limit.toMillis());
+          try {
+            change.in(sql);
+          } finally {
+            if (!connection.isClosed()) connection.setNetworkTimeout(Runnable::run, usualMillis);
+          }
+        });
+  }
+
   <T> T transaction(Work<T> work) throws SQLException {
     turns.acquireUninterruptibly();
     try {
@@ -85,8 +130,8 @@ public final class Database {
         idle.add(session);
         return result;
       } catch (SQLException | RuntimeException e) {
-        // A connection that gave up a lock is sound. Any other may be dead.
-        if (isLockTimeout(e)) {
+        // After any other failure, the connection may be dead.
+        if (e instanceof SQLException s && String.valueOf(s.getSQLState()).matches(SOUND_AFTER)) {
           connection.rollback();
           idle.add(session);
         } else connection.close();
@@ -127,6 +172,10 @@ public final class Database {
     } finally {
       server = reached;
     }
+  }
+
+  static boolean isStatementTimeout(SQLException failure) {
+    return "57014".equals(failure.getSQLState());
   }
 
   static boolean isLockTimeout(Exception failure) {

@@ -172,9 +172,8 @@ final class HomePublisher {
 
     Request reset() {
       var cause = row.isFenced() || row.seq() == 0 ? null : "row " + row.seq() + " met " + message;
-      if (row.seq() < 0) cause = "it changed with no event";
-      // Another relay may yet send a deletion's reset under its number.
-      long used = Math.max(head, row.seq() == 0 ? row.number() : 0);
+      if (row.seq() < 0 && row.seq() > Row.LEFT) cause = "it changed with no event";
+      long used = Math.max(head, row.numberToPass());
       return new Request(row.topic(), row.withoutData(), Math.max(used, row.generation()), cause);
     }
   }

@@ -48,6 +48,7 @@ public final class OutboxPoller {
 
   private final List<Loop> loops;
   private @Nullable String snapshot;
+  private Duration scanLimit = Database.STATEMENT_TIMEOUT;
   private long scanDueNanos = System.nanoTime() + LOOK_EVERY.toNanos();
 
   /**
@@ -145,12 +146,26 @@ public final class OutboxPoller {
     long startNanos = System.nanoTime();
     boolean isWanted = homes.values().stream().anyMatch(home -> home.backlog.wantsScan());
     if (!isWanted && startNanos - scanDueNanos < 0) return POLL_EVERY;
-    database.change(sql -> Rows.scanAll(sql, this::offer));
+    try {
+      database.changeWithin(scanLimit, sql -> Rows.scanAll(sql, this::offer));
+    } catch (SQLException e) {
+      if (Database.isStatementTimeout(e)) scanLimit = scanLimitAfter(startNanos);
+      throw e;
+    }
+    scanLimit = scanLimitAfter(startNanos);
     homes.values().forEach(home -> home.backlog.scannedSince(startNanos));
     strays.scannedSince(startNanos);
     var took = Duration.ofNanos(System.nanoTime() - startNanos);
     scanDueNanos = System.nanoTime() + LOOK_EVERY.plus(took.multipliedBy(FULL_SCAN_REST)).toNanos();
     return POLL_EVERY.plus(took);
+  }
+
+  /**
+   * No row is sent before a scan has ended, so a limit that did not grow could stop all for good.
+   */
+  private static Duration scanLimitAfter(long startNanos) {
+    var took = Duration.ofNanos(System.nanoTime() - startNanos);
+    return Database.STATEMENT_TIMEOUT.plus(took.multipliedBy(2));
   }
 
   private void offer(String topic, long seq) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Resets {
   private static final System.Logger LOG = System.getLogger(Resets.class.getName());
   private static final int BATCH_MAX_BOARDS = 500;
+  private static final Duration REST = Duration.ofSeconds(5);
 
   /** Holds off edits. A board that does not exist counts as locked. */
   private static final String LOCK =
@@ -33,15 +35,23 @@ final class Resets {
 
   /**
    * Raises each head to any number that another relay may be about to send for a deletion, and to
-   * any that a snapshot of a deleted board may have.
+   * any that a snapshot of a board that was deleted or numbered back may have.
    */
   private static final String HEADS =
       """
       select greatest(head,
         (select substring(data::text from ?)::bigint from outbox where topic = given.topic and seq = 0),
-        (select max(seq) from outbox where topic = given.topic and seq between 1 and 1::bigint << 47
+        (select %1$s - min(seq) from outbox where topic = given.topic and seq between %1$s - %2$s and %1$s),
+        (select max(seq) from outbox where topic = given.topic and seq between 1 and %2$s
           and not exists (select from boards where topic = given.topic)))
-      from unnest(?, ?) with ordinality given (topic, head, place) order by place""";
+      from unnest(?, ?) with ordinality given (topic, head, place) order by place"""
+          .formatted(Row.LEFT, Row.MAX_TO_PASS);
+
+  private static final String UNMOVED =
+      """
+      select 'a trigger keeps its seq from moving past ' || given.head
+      from unnest(?, ?) given (topic, head)
+      where (select seq from boards where topic = given.topic) <= given.head limit 1""";
 
   /**
    * @param stuck the row that cannot be published. If it has gone, another relay has dealt with it
@@ -49,6 +59,17 @@ final class Resets {
    * @param cause for the log, unless this is routine
    */
   record Request(String topic, Row stuck, long head, @Nullable String cause) {}
+
+  private record Refused(Request request, long dueNanos) {}
+
+  /** One of the boards that a transaction was resetting, at least, has made it fail. */
+  private static final class Refusal extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    Refusal(SQLException cause) {
+      super(cause.getMessage(), cause.getSQLState(), cause);
+    }
+  }
 
   final AtomicLong count = new AtomicLong();
 
@@ -58,18 +79,25 @@ final class Resets {
   /** Guarded by this. Only boards in a {@link Backlog} ask, which bounds it. */
   private final Map<String, Request> requests = new LinkedHashMap<>();
 
+  /** Boards whose reset was refused. Each is tried alone, between batches. Guarded by this. */
+  private final SequencedMap<String, Refused> refused = new LinkedHashMap<>();
+
+  private long quietUntilNanos = System.nanoTime();
+
   Resets(Database database, Consumer<String> done) {
     this.database = database;
     this.done = done;
   }
 
   synchronized void request(Request request) {
-    requests.putIfAbsent(request.topic(), request);
+    if (!refused.containsKey(request.topic())) requests.putIfAbsent(request.topic(), request);
   }
 
   Duration work() throws SQLException {
+    var due = takeRefused();
+    if (!due.isEmpty()) attempt(due, "skip locked").forEach(this::request);
     var batch = take();
-    if (batch.isEmpty()) return OutboxPoller.POLL_EVERY;
+    if (batch.isEmpty()) return due.isEmpty() ? OutboxPoller.POLL_EVERY : Duration.ZERO;
     var busy = attempt(batch, "skip locked");
     if (busy.isEmpty()) return Duration.ZERO;
     // A board that is edited without a pause is always locked, so one joins the queue for its lock.
@@ -90,15 +118,52 @@ final class Resets {
     return batch;
   }
 
-  /** Returns the requests whose boards it could not lock. */
+  private synchronized List<Request> takeRefused() {
+    var first = refused.firstEntry();
+    if (first == null || System.nanoTime() - first.getValue().dueNanos() < 0) return List.of();
+    refused.remove(first.getKey());
+    return List.of(first.getValue().request());
+  }
+
+  private synchronized void rest(Request request, Refusal refusal) {
+    // Thousands may be refused, again and again.
+    if (System.nanoTime() - quietUntilNanos > 0) {
+      LOG.log(WARNING, "cannot reset " + request.topic() + ": " + refusal.getMessage());
+      quietUntilNanos = System.nanoTime() + REST.toNanos();
+    }
+    requests.remove(request.topic());
+    refused.putLast(request.topic(), new Refused(request, System.nanoTime() + REST.toNanos()));
+  }
+
+  /** Halves a batch that is refused. Returns the requests whose boards it could not lock. */
   private List<Request> attempt(List<Request> batch, String ifLocked) throws SQLException {
+    try {
+      return attemptTogether(batch, ifLocked);
+    } catch (Refusal e) {
+      if (batch.size() == 1) {
+        rest(batch.getFirst(), e);
+        return new ArrayList<>();
+      }
+      int half = batch.size() / 2;
+      var busy = attempt(batch.subList(0, half), ifLocked);
+      busy.addAll(attempt(batch.subList(half, batch.size()), ifLocked));
+      return busy;
+    }
+  }
+
+  private List<Request> attemptTogether(List<Request> batch, String ifLocked) throws SQLException {
     var lock = LOCK.formatted(ifLocked);
     var locked = new ArrayList<Request>();
     database.change(
         sql -> {
           Schema.incarnation(sql);
           locked.addAll(among(batch, sql.texts(lock, textArray(batch, Request::topic))));
-          reset(sql, among(batch, Rows.delete(sql, locked.stream().map(Request::stuck).toList())));
+          var stuck = Rows.delete(sql, locked.stream().map(Request::stuck).toList());
+          try {
+            reset(sql, among(batch, stuck));
+          } catch (SQLException e) {
+            throw new Refusal(e);
+          }
         });
     locked.forEach(request -> done.accept(request.topic()));
     var busy = new ArrayList<>(batch);
@@ -125,6 +190,7 @@ final class Resets {
         topics);
     // The application's triggers may have changed those rows again, which must not ask for another.
     sql.execute("set constraints all immediate");
+    sql.refuseAny(UNMOVED, topics, numbers);
     sql.execute("delete from outbox where topic = any (?)", topics);
     sql.execute(
         """

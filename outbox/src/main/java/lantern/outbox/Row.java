@@ -14,7 +14,7 @@ import lantern.client.Receipt;
  * A row of the outbox.
  *
  * @param seq 0 for a board that has been deleted: see {@link #number}. Below 0, a trigger has seen
- *     the board change with no event
+ *     the board change with no event, or leave its number: see {@link #LEFT}
  * @param data empty if it is too large to be worth reading, or is ahead of its board
  * @param writer the transaction that wrote it, which tells it from a later row with its number
  * @param generation of the database that it was read from
@@ -22,6 +22,15 @@ import lantern.client.Receipt;
 record Row(String topic, long seq, String data, String writer, long generation) {
   /** The data of a deleted board's row once {@link Resets} has numbered it, for SQL and Java. */
   static final String GONE = "^[{]\"lantern_gone\": ([0-9]{1,15})[}]$";
+
+  /**
+   * A board that is deleted, renamed or numbered back leaves a row at this less its old number. A
+   * snapshot may have that number, though no event ever had it.
+   */
+  static final long LEFT = -1_000_000_000_000_000_000L;
+
+  /** Half of Lantern's limit. To pass a larger number, set by mistake, could use a topic up. */
+  static final long MAX_TO_PASS = 1L << 47;
 
   private static final Pattern GONE_PATTERN = Pattern.compile(GONE);
 
@@ -40,6 +49,12 @@ record Row(String topic, long seq, String data, String writer, long generation) 
     if (seq != 0) return seq;
     var gone = GONE_PATTERN.matcher(data);
     return gone.matches() ? Long.parseLong(gone.group(1)) : 0;
+  }
+
+  /** A number that a snapshot may have, or that another relay may yet send for a deletion; or 0. */
+  long numberToPass() {
+    if (seq == 0) return number();
+    return seq <= LEFT && LEFT - seq <= MAX_TO_PASS ? LEFT - seq : 0;
   }
 
   /** Pages ignore numbers up to the generation, since a lost history may have used them. */
