@@ -21,6 +21,7 @@ import java.security.interfaces.ECPublicKey;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import lantern.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,18 @@ class KeyServerTest {
     assertTrue(accepts(security, first, "one"));
 
     publish(jwk(second, "two", KeyUse.SIGNATURE));
+    wait(security, Duration.ofMinutes(1));
+
+    assertFalse(accepts(security, first, "one"));
+  }
+
+  @Test
+  @KnownBug("emptied-key-set-keeps-key")
+  void alsoIfItWasTheLast() throws Exception {
+    publish(jwk(first, "one", KeyUse.SIGNATURE));
+    Security security = open();
+
+    publish();
     wait(security, Duration.ofMinutes(1));
 
     assertFalse(accepts(security, first, "one"));

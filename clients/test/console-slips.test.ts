@@ -1,0 +1,120 @@
+// The console under a new user's hands.
+
+import { deepEqual, doesNotMatch, equal, match } from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { after, before, type TestContext, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import type { Page } from 'playwright-core';
+import { Cluster, LAUNCHER } from './cluster.ts';
+import { newPage } from './console.ts';
+
+let cluster: Cluster;
+let token: string;
+before(async () => {
+  const shape = ['--regions', 'lisbon,sydney', '--replicas', '1', '--gateways', '1'];
+  cluster = await Cluster.start(...shape, '--auth');
+  const config = join(cluster.folder, 'dev', 'lisbon.yaml');
+  const grants = ['--admin', '--subscribe=*', '--publish=*'];
+  token = `${execFileSync(LAUNCHER, ['token', '--config', config, ...grants])}`.trim();
+});
+after(() => cluster.stop());
+
+const side = (page: Page, region: string) => page.getByLabel(`Seen from ${region}`);
+const card = (page: Page, region: string, column: string) =>
+  side(page, region)
+    .getByRole('group', { name: column })
+    .getByRole('button', { name: 'Sketch the logo' });
+
+async function enter(page: Page, field: string, text: string) {
+  await page.getByLabel(field).fill(text);
+  await page.getByLabel(field).press('Enter');
+  await page.evaluate('new Promise(requestAnimationFrame)');
+}
+
+async function openBoard(t: TestContext, topic: string) {
+  const page = await newPage(t);
+  await page.addInitScript(`sessionStorage['lantern-admin-token'] = '${token}'`);
+  await page.goto(readFileSync(join(cluster.folder, 'dev', 'dev.url'), 'utf8').trim());
+  await enter(page, 'Topic', topic);
+  for (const region of ['lisbon', 'sydney']) await side(page, region).getByText('live').waitFor();
+  return page;
+}
+
+test('a double click moves no other card', {
+  todo: 'known bug console-double-click',
+}, async (t) => {
+  const page = await openBoard(t, 'lisbon/clicks');
+  await card(page, 'lisbon', 'To do').click();
+  await card(page, 'lisbon', 'Doing').waitFor();
+
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await sleep(1000);
+
+  const url = `${cluster.addresses('lisbon')[0]}/v1/history?topic=lisbon/clicks&cursor=0`;
+  const reply = await fetch(url, { headers: { authorization: `Bearer ${token}` } });
+  const { events }: { events: { data: { card: number } }[] } = await reply.json();
+  deepEqual([...new Set(events.map(({ data }) => data.card))], [0]);
+});
+
+test('the topic outlasts a reload', { todo: 'known bug console-forgets-topic' }, async (t) => {
+  const page = await openBoard(t, 'lisbon/mine');
+
+  await page.reload();
+
+  equal(await page.getByLabel('Topic').inputValue(), 'lisbon/mine');
+});
+
+test('a huge delay is quoted as typed', { todo: 'known bug console-huge-delay' }, async (t) => {
+  const page = await openBoard(t, 'lisbon/delay');
+
+  await enter(page, 'delay lisbon sydney', '1000000000000');
+
+  match(await page.getByRole('alert').innerText(), /not 1000000000000/);
+});
+
+test('while it waits for a token, it does not blame the cluster', {
+  todo: 'known bug console-no-answer-at-login',
+}, async (t) => {
+  const page = await newPage(t);
+  await page.clock.install();
+  await page.goto(cluster.replicas[0]?.admin ?? '');
+  await page.getByLabel('Admin token').waitFor();
+
+  await page.clock.runFor(10_000);
+
+  doesNotMatch(await page.locator('header').innerText(), /no answer/);
+});
+
+test('after a reload, a region that is cut off shows no move that it lacks', {
+  todo: 'known bug console-shows-unreceived-move',
+}, async (t) => {
+  const page = await openBoard(t, 'lisbon/demo');
+  await cluster.control('cut', 'sydney');
+  t.after(() => cluster.control('heal'));
+  await card(page, 'lisbon', 'To do').click();
+  await card(page, 'lisbon', 'Doing').waitFor();
+
+  await page.reload();
+  await card(page, 'lisbon', 'Doing').waitFor();
+  await side(page, 'sydney').getByText('cut off').waitFor();
+  await sleep(1000);
+
+  equal(await card(page, 'sydney', 'Doing').count(), 0);
+});
+
+test("stopping a region's only gateway is a problem", {
+  todo: 'known bug console-last-gateway-stopped',
+}, async (t) => {
+  const page = await openBoard(t, 'lisbon/gateway');
+  const allIsWell = page.locator('header .pill.good');
+  await allIsWell.waitFor();
+
+  await cluster.control('stop', 'sydney-gateway-1');
+  await side(page, 'sydney').getByText('live').waitFor({ state: 'detached' });
+  await sleep(5000);
+
+  equal(await allIsWell.count(), 0);
+});
