@@ -39,6 +39,14 @@ could commit. Then a side goes on only if it has more voters than the other, or 
   one commit behind then became its leader's rival, and the lane stopped. A snapshot that began in the earlier epoch was
   dropped and fetched again for ever. Epochs are now compared only when a snapshot is about to replace a log.
 
+A model then attacked the first version, and found three holes:
+
+- A voter that had been down since before a backup copied the drill's log from a stray, and so counted as having left. With
+  no leader in sight, nothing is now copied across a recovery that the replica had no part in.
+- A stray still fed an empty replica of another region. It now serves nobody.
+- Neighbours of the last release send no lineage, so an upgraded replica of a dead epoch never saw them leave. A leader's own
+  count of the voters that commit its entries is now proof too.
+
 ## What it cost
 
 - A recovery needs every replica, so a stray that looks sound and has the later term stops it until an operator moves that

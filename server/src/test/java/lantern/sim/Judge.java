@@ -37,6 +37,7 @@ final class Judge implements Watcher, AutoCloseable {
   private final Map<LaneId, SequencedMap<Epoch, Truth>> truths = new HashMap<>();
   private final Map<Long, Truth> committedIn = new HashMap<>();
   private final Set<Region> lostHomes = new HashSet<>();
+  private final Set<Epoch> strayEpochs = new HashSet<>();
   private final Map<String, Attempt> attempts = new HashMap<>();
   private final Set<String> stored = new HashSet<>();
   private final Set<String> refused = new HashSet<>();
@@ -66,9 +67,19 @@ final class Judge implements Watcher, AutoCloseable {
     lostHomes.add(home);
   }
 
+  /** A folder from another world holds this epoch. No client may ever see it. */
+  void ignore(Epoch epoch) {
+    strayEpochs.add(epoch);
+  }
+
+  /** If so, the loss of a home cannot be judged, since a backup of a stray may then win. */
+  boolean hasStrays() {
+    return !strayEpochs.isEmpty();
+  }
+
   /** This entry and all before it have committed here. */
   void committed(Machine machine, LaneId lane, Entry newest) {
-    if (historyIsLost) return;
+    if (historyIsLost || strayEpochs.contains(newest.epoch())) return;
     if (!committedIn.containsKey(newest.chain())) {
       var fresh = batches.endingWith(newest, entry -> !committedIn.containsKey(entry.chain()));
       var truth = truthFor(lane, newest.epoch(), fresh.getFirst());

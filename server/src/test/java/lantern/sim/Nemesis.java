@@ -334,7 +334,7 @@ final class Nemesis implements Watcher {
   /** All its disks are emptied or put back from backups. */
   private void loseHome(Region region) {
     if (world.settings.changesVoters() || world.random.nextInt(4) > 0) return;
-    if (world.in(region).stream().anyMatch(it -> it.wasDamaged)) return;
+    if (world.judge.hasStrays() || world.in(region).stream().anyMatch(it -> it.wasDamaged)) return;
     world.judge.excuseLoss(region);
     world.count("homes lost");
     int backup = world.random.nextInt(snapshots.get(world.machines.getFirst()).size());

@@ -272,14 +272,15 @@ class NewEpochTest {
   /** The last release does not tell its neighbours which history it holds. */
   private static void withAndWithoutLineages(Consumer<Wires.Rewrite> scenario) {
     scenario.accept((_, frame, _) -> List.of(frame));
-    scenario.accept(
-        (from, frame, headBytes) -> {
-          boolean isHistory =
-              from.service == Service.CONTROL
-                  && frame[headBytes - 1] == CONSENSUS_CHANNEL
-                  && frame[headBytes + 1] == HISTORY_MESSAGE;
-          return isHistory ? List.of() : List.of(frame);
-        });
+    scenario.accept(NewEpochTest::withoutLineages);
+  }
+
+  static List<byte[]> withoutLineages(Wires.End from, byte[] frame, int headBytes) {
+    boolean isHistory =
+        from.service == Service.CONTROL
+            && frame[headBytes - 1] == CONSENSUS_CHANNEL
+            && frame[headBytes + 1] == HISTORY_MESSAGE;
+    return isHistory ? List.of() : List.of(frame);
   }
 
   private static void loseHome(

@@ -31,6 +31,15 @@ public final class Seeds {
   }
 
   static Map<String, Long> run(long seed, Function<RandomGenerator, Settings> draw) {
+    return run(seed, draw, false);
+  }
+
+  static Map<String, Long> runWithStrays(long seed) {
+    return run(seed, Strays::draw, true);
+  }
+
+  private static Map<String, Long> run(
+      long seed, Function<RandomGenerator, Settings> draw, boolean withStrays) {
     var random = new SplittableRandom(seed);
     var settings = draw.apply(random);
     var world = new World(settings, random.nextLong());
@@ -55,8 +64,10 @@ public final class Seeds {
       world.author.start(MILLISECONDS.toNanos(world.any(List.of(30, 100, 300))));
       var nemesis = new Nemesis(world);
       var storms = new Storms(world);
+      var strays = withStrays ? new Strays(world) : null;
       world.runFor(FAULTS_FOR);
       nemesis.heal();
+      if (strays != null) strays.finish();
       world.author.stop();
       nemesis.outlastOneFault();
       storms.finish();
@@ -94,6 +105,7 @@ public final class Seeds {
           case "faults" -> seed -> run(seed, false);
           case "large" -> seed -> run(seed, true);
           case "columns" -> seed -> run(seed, Settings::drawInColumns);
+          case "strays" -> Seeds::runWithStrays;
           case "recovery" -> seed -> Recovery.run(seed, false);
           case "tight" -> seed -> Recovery.run(seed, true);
           case "overload" -> Overload::run;

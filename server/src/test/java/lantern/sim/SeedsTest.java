@@ -33,6 +33,16 @@ class SeedsTest {
   }
 
   @Test
+  void norBesideFoldersThatRanApart() {
+    long strays =
+        LongStream.rangeClosed(1, 10)
+            .parallel()
+            .map(seed -> Seeds.runWithStrays(seed).getOrDefault("folders that ran apart", 0L))
+            .sum();
+    assertTrue(strays > 10, "the fault was dealt");
+  }
+
+  @Test
   void aSeedRepeatsExactly() {
     assertEquals(Seeds.run(3, false), Seeds.run(3, false));
   }

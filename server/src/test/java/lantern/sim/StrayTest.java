@@ -40,7 +40,7 @@ class StrayTest {
     home = world.in(0);
     stray = home.getFirst();
     rest = home.subList(1, home.size());
-    topic = world.topics.getLast();
+    topic = world.topicsOf(world.topology.lanes().getFirst()).getLast();
   }
 
   private Cursor store(Machine via) {
@@ -67,6 +67,11 @@ class StrayTest {
 
   /** Runs the region on snapshots for a while, goes back to its own disks, and gives one's copy. */
   private Machine.Snapshot drill(BiConsumer<Machine, Machine.Snapshot> restore, Duration length) {
+    return drill(restore, length, true);
+  }
+
+  private Machine.Snapshot drill(
+      BiConsumer<Machine, Machine.Snapshot> restore, Duration length, boolean settles) {
     var backups = home.stream().map(Machine::snapshot).toList();
     store(stray);
     world.runFor(ofSeconds(1));
@@ -78,7 +83,7 @@ class StrayTest {
     for (int i = 0; i < home.size(); i++) {
       home.get(i).restoreBlocks(own.get(i)).disk.marker.token = own.get(i).markedToken();
     }
-    world.settle();
+    if (settles) world.settle();
     return drilled;
   }
 
@@ -125,6 +130,39 @@ class StrayTest {
 
     assertIsRefused();
     assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
+  }
+
+  @Test
+  void itNeverLeadsWithTodaysFileEvenAfterARestartAlone() {
+    create(Settings.of(3));
+    world.settle();
+    stray.wipe();
+    runAlone(ofSeconds(5));
+    long position = last(stray).position();
+    stray.start();
+    world.runFor(ofSeconds(3)).isolate(List.of(stray));
+
+    stray.kill().start();
+    world.runFor(ofSeconds(10));
+
+    assertTrue(last(stray).position() <= position);
+    assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
+  }
+
+  @Test
+  void aCopyThatRanAloneDoesNotStopARegionOfOne() {
+    create(Settings.of(3));
+    var voter = rest.getLast();
+    voter.listing(List.of(voter)).start();
+    var acknowledged = store(voter);
+    runAlone(ofSeconds(5));
+    stray.restore(stray.snapshot());
+    voter.kill().ownFile = null;
+
+    home.forEach(Machine::start);
+    world.runFor(ofSeconds(10));
+
+    assertGoesOnFrom(acknowledged);
   }
 
   @Test
@@ -233,6 +271,57 @@ class StrayTest {
   }
 
   @Test
+  void aVoterFromBeforeTheDrillIsNotWonOverToIt() {
+    create(Settings.of(3));
+    var current = rest.getFirst();
+    var lagging = world.settle().machines.getLast().kill();
+    store(current);
+    var drilled = drill(Machine::restore, ofSeconds(10), false);
+    List.of(stray, current).forEach(Machine::start);
+    var acknowledged = store(current);
+    Runnable mend = world.runFor(ofSeconds(1)).isolate(List.of(current));
+    stray.cutPower().restoreBlocks(drilled).start();
+    lagging.start();
+    world.runFor(ofSeconds(6));
+
+    mend.run();
+
+    assertGoesOnFrom(acknowledged);
+  }
+
+  @Test
+  void aStrayFeedsNoOtherRegion() {
+    create(Settings.of(3, 1));
+    var acknowledged = store(world.settle().in(0).getLast());
+    stray.wipe();
+    runAlone(ofSeconds(5));
+    stray.start();
+    var far = world.runFor(ofSeconds(3)).machines.getLast();
+    Runnable mend = world.cut(List.of(far), rest);
+
+    far.wipe().start();
+    world.runFor(ofSeconds(10));
+
+    assertEquals(0, last(far).position());
+    mend.run();
+    world.runUntil("it has the lane", () -> last(far).epoch().equals(acknowledged.epoch()));
+  }
+
+  @Test
+  void aSoundDiskOfADeadEpochRejoinsNeighboursOfTheLastRelease() {
+    create(Settings.of(3));
+    var dead = world.settle().runFor(ofSeconds(3)).machines.getFirst().snapshot();
+    home.forEach(Machine::wipe);
+    world.wires.rewrite = NewEpochTest::withoutLineages;
+    var acknowledged = store(world.settle().machines.getLast());
+
+    stray.cutPower().restoreBlocks(dead);
+    world.settle();
+
+    assertGoesOnFrom(acknowledged);
+  }
+
+  @Test
   void oneSoundDiskIsNotOutvotedByAStrayAndAnEmptyOne() {
     create(Settings.of(3));
     world.settle();
@@ -246,8 +335,7 @@ class StrayTest {
     world.runFor(ofSeconds(15));
 
     assertEquals(acknowledged.epoch(), last(rest.getLast()).epoch());
-    home.subList(0, 2).forEach(Machine::wipe);
-    home.forEach(Machine::start);
+    stray.wipe().start();
     assertEquals(acknowledged.seq() + 1, store(rest.getLast()).seq());
   }
 }

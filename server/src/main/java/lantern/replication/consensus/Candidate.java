@@ -81,7 +81,7 @@ final class Candidate implements Role {
   /** Even a non-voter stands, since it may hold the newest log. It then hands over. */
   static boolean mayStand(Group group) {
     var configuration = group.configuration();
-    return !group.rivals.isStray() && configuration.holdsForMajority(group.host::reaches);
+    return group.rivals.allowsStanding() && configuration.holdsForMajority(group.host::reaches);
   }
 
   @Override
@@ -202,11 +202,20 @@ final class Candidate implements Role {
             .map(id -> group.rivals.has(id) ? null : granted.get(id))
             .filter(it -> it == null || it.isSuspect())
             .count();
+    // This log may have missed the addition of a voter, which then made a majority with these.
+    boolean isAnotherSuspect =
+        group.everyone().stream().anyMatch(id -> !configuration.has(id) && isSuspect(id));
+    if (isAnotherSuspect && 2 * suspects == configuration.voters().size()) return true;
     return suspects >= configuration.majority();
+  }
+
+  private boolean isSuspect(ReplicaId id) {
+    return granted.getOrDefault(id, Incarnation.UNKNOWN).isSuspect();
   }
 
   private boolean lacks(LogId logId) {
     return logId.position() > last.position()
+        || (logId.position() > 0 && !group.knows(logId.epoch()))
         || group.log.recent(logId.position()).filter(it -> it.chain() != logId.chain()).isPresent();
   }
 

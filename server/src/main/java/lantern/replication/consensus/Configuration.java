@@ -8,9 +8,11 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
+import lantern.base.log.Lane;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.topic.Epoch;
+import lantern.replication.history.Lineage;
 
 /**
  * A lane's voters. The newest configuration in a replica's log is in force there.
@@ -57,6 +59,14 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences,
     return new Configuration(voters, List.of(), Lineage.NONE);
   }
 
+  /** The one in force at a lane's newest committed entry. It has no voters if there is none. */
+  static Configuration committedIn(Lane lane) {
+    long position = lane.log().committedThrough();
+    return position == 0
+        ? seed(List.of())
+        : decode(lane.log().configurationAt(position).orElseThrow());
+  }
+
   byte[] encode() {
     var out = new WireWriter();
     voters.forEach(
@@ -67,6 +77,11 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences,
                 .flag(voter.trusted));
     lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
     return out.toBytes();
+  }
+
+  /** The term of the latest recovery or new epoch, or 0 if none is remembered. */
+  long branchTerm() {
+    return lineage.end().term();
   }
 
   List<ReplicaId> ids() {

@@ -22,6 +22,7 @@ import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.replication.health.Health;
+import lantern.replication.history.Mandates;
 import lantern.replication.relay.HomeLanes;
 
 /** The groups of all this replica's home lanes, over one link to each neighbour. */
@@ -42,6 +43,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   private final Host host;
   private final Region home;
   private final List<Group> groups;
+  private final Mandates mandates;
   private final long startedAtNanos;
   private RegionRoom homeRoom = RegionRoom.PLENTY;
   private long tickAtNanos;
@@ -64,6 +66,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     var host = new Host(self, topology, health, retention, witnesses, room, random, wallMillis);
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
+    this.mandates = new Electorates(topology, groups, witnesses.lanes());
     this.startedAtNanos = nowNanos;
     this.tickAtNanos = nowNanos;
     this.vouchedUntilNanos = nowNanos;
@@ -143,8 +146,35 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   }
 
   @Override
+  public boolean hasBranchedAway(LaneId lane, ReplicaId neighbour) {
+    return groups.get(lane.number()).rivals.hasBranchedAway(neighbour);
+  }
+
+  @Override
+  public boolean branchesAway(LaneId lane, Entry entry) {
+    return entry.kind() == Entry.Kind.CONFIGURATION
+        && Configuration.decode(entry).branchTerm() > groups.get(lane.number()).term();
+  }
+
+  @Override
+  public boolean withholds(LaneId lane, long nowNanos) {
+    return groups.get(lane.number()).isInDoubt(nowNanos);
+  }
+
+  @Override
   public boolean mayInstall(LaneId lane, ReplicaId from, Entry first, Entry configuration) {
     return groups.get(lane.number()).rivals.mayInstall(from, first, configuration);
+  }
+
+  @Override
+  public Mandates mandates() {
+    return mandates;
+  }
+
+  @Override
+  public boolean contradicts(Lane copy, Entry first, Entry configuration) {
+    var theirs = Configuration.decode(configuration).lineage().with(first);
+    return Configuration.committedIn(copy).lineage().with(copy.committed()).partsFrom(theirs);
   }
 
   @Override
@@ -157,6 +187,10 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
 
   @Override
   public void heard(Region region, LaneId lane, LogId shown, RegionRoom room, long nowNanos) {
+    var group = groups.get(lane.number());
+    if (shown.position() > 0 && group.mayHaveRevived(shown.epoch())) {
+      group.asLeader().ifPresent(Leader::endEpoch);
+    }
     boolean isOurs = shown.epoch().equals(groups.get(lane.number()).log.last().epoch());
     host.retention.heard(region, lane.number(), isOurs ? shown.position() : 0, room, nowNanos);
   }
@@ -190,7 +224,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   /** Why clients should go to a neighbour, if this replica may hold the wrong history. */
   public Optional<String> historyInDoubt(long nowNanos) {
     for (var group : groups) {
-      if (group.rivals.isInDoubt() && group.role().leader(nowNanos) == null) {
+      if (group.isInDoubt(nowNanos)) {
         return group.rivals.trouble();
       }
     }

@@ -5,6 +5,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
+import lantern.base.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Disputes {
   private final Lane lane;
   private @Nullable LogId theirs;
+  private Epoch ended = Epoch.NONE;
 
   Disputes(Lane lane) {
     this.lane = lane;
@@ -24,8 +26,14 @@ final class Disputes {
     if (this.theirs == null && theirs.position() > 0) this.theirs = theirs;
   }
 
+  /** Upholds a claim that was judged elsewhere, unless the lane has left that epoch by then. */
+  void end(Epoch epoch) {
+    ended = epoch;
+  }
+
   /** Call it when all that was written has committed. */
   boolean isUpheld() {
+    if (ended.equals(lane.committed().epoch())) return true;
     var claim = theirs;
     if (claim == null) return false;
     theirs = null;
@@ -34,7 +42,7 @@ final class Disputes {
     if (claim.position() > last.position()) return true;
     return switch (lane.log().read(claim.position(), 1)) {
       case LaneLog.Read.Entries(List<Entry> entries) -> entries.getFirst().chain() != claim.chain();
-      case LaneLog.Read.Trimmed _ -> false;
+      case LaneLog.Read.Trimmed _ -> true; // Nobody makes a claim without proof of its own.
       case LaneLog.Read.Pending _ -> {
         theirs = claim;
         yield false;

@@ -12,6 +12,7 @@ import lantern.base.log.Lane;
 import lantern.base.log.LaneLog;
 import lantern.base.peer.Encoder;
 import lantern.base.peer.Link;
+import lantern.base.topic.Epoch;
 import lantern.replication.consensus.Message.Ack;
 import lantern.replication.consensus.Message.Append;
 import lantern.replication.consensus.Message.Committed;
@@ -106,7 +107,8 @@ final class Group {
     boolean wasDeposed = append.term() < term() && append.asOfNanos().isEmpty();
     if (wasDeposed) {
       send(leader, refusal(), nowNanos);
-    } else if (rivals.givesWayTo(leader, true)) {
+    } else if (rivals.givesWayTo(
+        leader, true, append.asOfNanos().isPresent() ? append.others() : 0)) {
       send(leader, new Dispute(lane.committed().logId()), nowNanos);
       lane.yieldToOtherHistory();
       refresh(nowNanos);
@@ -122,7 +124,7 @@ final class Group {
   /** Whether a candidate's log may take the place of this one. */
   boolean accepts(ReplicaId candidate, RequestVote request) {
     boolean isAsNew = request.isAsNewAs(log.last());
-    return rivals.hasNow(candidate) ? rivals.givesWayTo(candidate, isAsNew) : isAsNew;
+    return rivals.hasNow(candidate) ? rivals.givesWayTo(candidate, isAsNew, 0) : isAsNew;
   }
 
   /** What is dropped here is sent again by the leader, which misses its acknowledgement. */
@@ -159,8 +161,15 @@ final class Group {
 
   void advance(long nowNanos) {
     refresh(nowNanos);
-    if (rivals.isStray()) stepDown(nowNanos);
+    if (rivals.isStray()) resign(nowNanos);
     role.advance(nowNanos);
+  }
+
+  /** Without its join token it leads only after a recovery, so a restart does not undo this. */
+  private void resign(long nowNanos) {
+    if (isConfirmed()) lane.store(log.hardState().unproven());
+    stepDown(nowNanos);
+    refresh(nowNanos);
   }
 
   void speak(long nowNanos) {
@@ -285,6 +294,31 @@ final class Group {
   /** Whether a replica's log is known to be a copy, empty or cut short. */
   boolean isSuspect(ReplicaId id) {
     return id.equals(host.self) ? incarnation().isSuspect() : rivals.isSuspect(id);
+  }
+
+  /** Whether this log is in that epoch, or is known to have been. */
+  boolean knows(Epoch epoch) {
+    return epoch.equals(last.epoch()) || configuration.lineage().knows(epoch);
+  }
+
+  /**
+   * Whether another region's epoch may have replaced this one, which a recovery from snapshots then
+   * brought back. Epochs have no order, so an epoch that was never heard of counts as the later.
+   */
+  boolean mayHaveRevived(Epoch theirs) {
+    return !knows(theirs) && configuration.lineage().hasKept(last.epoch());
+  }
+
+  /** The voters before the newest configuration, while that removes one and has not committed. */
+  Optional<Configuration> shrinkingFrom() {
+    if (isConfigurationCommitted()) return Optional.empty();
+    return Optional.of(Configuration.committedIn(lane))
+        .filter(before -> before.voters().size() > configuration.voters().size());
+  }
+
+  /** Whether this may be the wrong history, with no leader to say otherwise. */
+  boolean isInDoubt(long nowNanos) {
+    return rivals.isInDoubt() && role.leader(nowNanos) == null;
   }
 
   boolean isConfirmed() {

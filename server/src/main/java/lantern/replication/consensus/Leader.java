@@ -100,6 +100,10 @@ final class Leader implements Role, Appender {
     disputes.add(theirs);
   }
 
+  void endEpoch() {
+    disputes.end(written.epoch());
+  }
+
   Membership membership() {
     return membership;
   }
@@ -153,7 +157,11 @@ final class Leader implements Role, Appender {
 
   private void commit(long nowNanos) {
     if (!isCommitted()
-        && group.configuration().holdsForMajority(id -> syncedThrough(id) >= written.position())) {
+        && group.configuration().holdsForMajority(id -> syncedThrough(id) >= written.position())
+        && group
+            .shrinkingFrom()
+            .map(before -> before.holdsForMajority(this::hasAll))
+            .orElse(true)) {
       group.lane.commit(written.position());
       committedAtNanos = nowNanos;
       fanout.noteCommit(nowNanos - writtenAtNanos);
@@ -162,6 +170,16 @@ final class Leader implements Role, Appender {
       asOfNanos = OptionalLong.of(writtenAtNanos);
       group.lane.vouch(written.position(), writtenAtNanos);
     }
+  }
+
+  /**
+   * A removal must also reach most of the former voters, confirmed or not. Otherwise those that
+   * missed it could later take the loss of all who went on for the loss of a minority.
+   */
+  private boolean hasAll(ReplicaId id) {
+    var stream = streams.get(id);
+    if (stream != null) return stream.ack().syncedThrough() >= written.position();
+    return !id.equals(host.self) || log.syncedThrough() >= written.position();
   }
 
   private long syncedThrough(ReplicaId id) {

@@ -2,6 +2,7 @@ package lantern.replication.consensus;
 
 import java.util.Optional;
 import lantern.base.cluster.ReplicaId;
+import lantern.replication.history.Mandates;
 
 /** Who writes each home lane, by its number. */
 public interface Leaders {
@@ -10,4 +11,6 @@ public interface Leaders {
 
   /** Present while this replica leads the lane. */
   Optional<? extends Appender> appender(int lane);
+
+  Mandates mandates();
 }

@@ -10,6 +10,7 @@ import lantern.base.log.LogId;
 import lantern.base.log.Room;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.replication.history.Lineage;
 
 /** What the replicas of one lane say to each other. */
 sealed interface Message {
@@ -134,8 +135,10 @@ sealed interface Message {
    *
    * @param lineage that of its newest configuration, with its newest committed entry
    * @param isSuspect its log is a copy, empty or cut short
+   * @param branchTerm that of its latest recovery or new epoch
    */
-  record History(Lineage lineage, List<ReplicaId> voters, boolean isSuspect) implements Message {}
+  record History(Lineage lineage, List<ReplicaId> voters, boolean isSuspect, long branchTerm)
+      implements Message {}
 
   default byte[] encode(int lane) {
     var out = new WireWriter().number(lane);
@@ -162,7 +165,7 @@ sealed interface Message {
       case Forwarded m -> m.append.write(out.number(8).text(m.leader.name()));
       case History m -> {
         m.lineage.write(out.number(9));
-        out.packed(m.voters, id -> out.text(id.name())).flag(m.isSuspect);
+        out.packed(m.voters, id -> out.text(id.name())).flag(m.isSuspect).number(m.branchTerm);
       }
     }
     return out.toBytes();
@@ -191,7 +194,8 @@ sealed interface Message {
       case 7 -> new Forward(in.packed(() -> new ReplicaId(in.text())), Append.read(in));
       case 8 -> new Forwarded(new ReplicaId(in.text()), Append.read(in));
       default ->
-          new History(Lineage.read(in), in.packed(() -> new ReplicaId(in.text())), in.flag());
+          new History(
+              Lineage.read(in), in.packed(() -> new ReplicaId(in.text())), in.flag(), in.count());
     };
   }
 }

@@ -3,6 +3,7 @@ package lantern.replication.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -12,9 +13,10 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
-import lantern.replication.consensus.Lineage.Landmark;
 import lantern.replication.consensus.Message.Dispute;
 import lantern.replication.consensus.Message.History;
+import lantern.replication.history.Lineage;
+import lantern.replication.history.Lineage.Landmark;
 
 /**
  * The neighbours whose log has parted from what has committed here, and whether this replica must
@@ -24,6 +26,7 @@ import lantern.replication.consensus.Message.History;
 final class Rivals {
   private static final System.Logger LOG = System.getLogger(Rivals.class.getName());
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
+  private static final long LISTEN_NANOS = MILLISECONDS.toNanos(1500);
   private static final long NO_TERM = -1;
 
   private record Heard(Link link, History history) {}
@@ -46,11 +49,14 @@ final class Rivals {
 
   private boolean isStray;
   private long reviewAtNanos;
+  private final long listenUntilNanos;
+  private boolean hasListened;
 
   Rivals(Group group, long nowNanos) {
     this.group = group;
     this.host = group.host;
     this.reviewAtNanos = nowNanos;
+    this.listenUntilNanos = nowNanos + LISTEN_NANOS;
   }
 
   /** Notices a change in this replica's own history. */
@@ -74,6 +80,7 @@ final class Rivals {
 
   /** A rival may have given out this replica's numbers too, so its leader hears of them. */
   void tick(long nowNanos) {
+    hasListened |= nowNanos >= listenUntilNanos || heard.size() == host.neighbours.size();
     if (nowNanos >= reviewAtNanos) {
       reviewAtNanos = nowNanos + REVIEW_NANOS;
       heard.keySet().forEach(this::judge);
@@ -96,7 +103,7 @@ final class Rivals {
    * and may overtake its sender's introduction.
    */
   boolean mayInstall(ReplicaId from, Entry first, Entry configurationEntry) {
-    var theirs = Configuration.decode(configurationEntry).lineage().with(Landmark.of(first));
+    var theirs = Configuration.decode(configurationEntry).lineage().with(first);
     var own = committed();
     if (own.position() == 0) return true;
     if (!ownCommitted().partsFrom(theirs) && !theirs.hasOtherEpochAt(own)) return !hasNow(from);
@@ -124,6 +131,11 @@ final class Rivals {
     return has(id);
   }
 
+  /** Whether a neighbour's log has had a recovery in which this replica had no part. */
+  boolean hasBranchedAway(ReplicaId id) {
+    return current(id).filter(it -> it.branchTerm() > group.term()).isPresent();
+  }
+
   /** Whether a neighbour says that its log is a copy, empty or cut short. */
   boolean isSuspect(ReplicaId id) {
     return current(id).filter(History::isSuspect).isPresent();
@@ -134,12 +146,16 @@ final class Rivals {
    * for a later one. A copy needs just one of the two. Neither goes over to strangers.
    *
    * @param isLater the rival leads, or its log has the later term
+   * @param followers how many other voters commit its entries. Neighbours of the last release show
+   *     that they have left in no other way.
    */
-  boolean givesWayTo(ReplicaId rival, boolean isLater) {
+  boolean givesWayTo(ReplicaId rival, boolean isLater, int followers) {
     var own = group.configuration();
     var theirVoters = current(rival).map(History::voters).orElse(own.ids());
     if (!own.holdsForMajority(theirVoters::contains)) return false;
-    boolean haveMostLeft = own.holdsForMajority(this::hasLeft);
+    boolean haveMostLeft =
+        own.holdsForMajority(this::hasLeft)
+            || (followers >= own.majority() && theirVoters.equals(own.ids()));
     return version.isSuspect ? isLater || haveMostLeft : isLater && haveMostLeft;
   }
 
@@ -149,6 +165,12 @@ final class Rivals {
    */
   boolean isStray() {
     return isStray;
+  }
+
+  /** Voters that are not most of the config file may be a stray's, so they first hear the rest. */
+  boolean allowsStanding() {
+    return !isStray
+        && (hasListened || 2 * group.configuration().voters().size() > host.neighbours.size() + 1);
   }
 
   /** Whether clients are better off at a neighbour, since this history may be the wrong one. */
@@ -190,12 +212,16 @@ final class Rivals {
 
   private History own() {
     var configuration = group.configuration();
-    var lineage = configuration.lineage().with(committed());
-    return new History(lineage, configuration.ids(), group.log.hardState().isSuspect());
+    boolean isSuspect = group.log.hardState().isSuspect();
+    return new History(ownLineage(), configuration.ids(), isSuspect, configuration.branchTerm());
+  }
+
+  Lineage ownLineage() {
+    return group.configuration().lineage().with(group.lane.committed());
   }
 
   private Lineage ownCommitted() {
-    return own().lineage().through(group.log.committedThrough());
+    return ownLineage().through(group.log.committedThrough());
   }
 
   private Landmark committed() {
@@ -221,7 +247,11 @@ final class Rivals {
     return loyal * 2 <= host.neighbours.size() + 1
         && heard.entrySet().stream()
             .filter(it -> rivals.contains(it.getKey()))
-            .map(it -> it.getValue().history.voters())
-            .anyMatch(theirs -> theirs.size() >= voters.size() && !theirs.equals(voters));
+            .anyMatch(it -> mayOutvote(it.getValue().history, voters));
+  }
+
+  private static boolean mayOutvote(History rival, List<ReplicaId> voters) {
+    int lead = rival.voters().size() - voters.size();
+    return lead > 0 || (lead == 0 && !rival.isSuspect() && !rival.voters().equals(voters));
   }
 }

@@ -55,6 +55,10 @@ public final class Witnesses implements Endpoint {
     this.random = random;
   }
 
+  List<Lane> lanes() {
+    return lanes;
+  }
+
   /** Starts asking, or goes on. Returns whether all the regions in reach have answered. */
   boolean ask(long nowNanos) {
     wantedAtNanos = nowNanos;

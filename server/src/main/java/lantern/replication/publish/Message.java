@@ -9,6 +9,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.replication.history.Mandate;
 
 /** What replicas say to each other about publishes, over a link or a tunnel. */
 sealed interface Message {
@@ -31,6 +32,12 @@ sealed interface Message {
    */
   record Forward(long id, long deadlineNanos, Parcel.Scope scope, List<Draft> drafts)
       implements Message {}
+
+  /**
+   * Before the first {@link Status}, and on a change: the sender's mandate for each lane of its
+   * home.
+   */
+  record Credentials(List<Mandate> mandates) implements Message {}
 
   /** With no outcomes: the sender has no way for that parcel, and stored nothing. */
   record Reply(long id, List<Outcome> outcomes) implements Message {}
@@ -57,12 +64,13 @@ sealed interface Message {
       case Reply m ->
           out.number(2).number(m.id).list(m.outcomes, outcome -> PublishCodec.write(outcome, out));
       case Ways m -> out.number(3).list(m.ways, way -> write(way, out)).flag(m.sick);
+      case Credentials m -> out.number(4).list(m.mandates, mandate -> mandate.write(out));
     }
     return out.toBytes();
   }
 
   static Message decode(WireReader in) {
-    return switch (in.kind(4)) {
+    return switch (in.kind(5)) {
       case 0 -> in.choice(Status.values());
       case 1 ->
           new Forward(
@@ -71,7 +79,8 @@ sealed interface Message {
               in.choice(Parcel.Scope.values()),
               in.list(() -> PublishCodec.readDraft(in)));
       case 2 -> new Reply(in.count(), in.list(() -> PublishCodec.readOutcome(in)));
-      default -> new Ways(in.list(() -> readWay(in)), in.flag());
+      case 3 -> new Ways(in.list(() -> readWay(in)), in.flag());
+      default -> new Credentials(in.list(() -> Mandate.read(in)));
     };
   }
 

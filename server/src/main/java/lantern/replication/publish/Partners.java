@@ -5,15 +5,21 @@ import static lantern.replication.publish.Paths.GIVEN_UP_NANOS;
 import static lantern.replication.publish.Paths.TELL_NANOS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
+import lantern.replication.history.Mandate;
+import lantern.replication.history.Mandates;
+import lantern.replication.publish.Message.Credentials;
 import lantern.replication.publish.Message.Status;
 import lantern.replication.wan.Wan;
 import lantern.replication.wan.WanLink;
@@ -32,6 +38,10 @@ final class Partners {
 
     @Nullable Tunnel tunnel;
     Status status = Status.OUT_OF_TOUCH;
+
+    /** None from the last release. */
+    List<Mandate> mandates = List.of();
+
     long inTouchAtNanos;
     long dialledAtNanos;
 
@@ -46,10 +56,12 @@ final class Partners {
 
   private final Region region;
   private final Topology topology;
+  private final Mandates mandates;
   private final Wan wan;
   private final RandomGenerator random;
   private final Tunnels tunnels;
   private final List<Partner> partners = new ArrayList<>();
+  private final Map<Tunnel, List<Mandate>> shownOn = new HashMap<>();
   private Status told = Status.OUT_OF_TOUCH;
   private long tellAtNanos;
   private long beatAtNanos;
@@ -60,12 +72,14 @@ final class Partners {
   Partners(
       ReplicaId self,
       Topology topology,
+      Mandates mandates,
       Wan wan,
       Endpoint endpoint,
       RandomGenerator random,
       long nowNanos) {
     this.region = topology.regionOf(self);
     this.topology = topology;
+    this.mandates = mandates;
     this.wan = wan;
     this.random = random;
     this.paths = new Paths(region, topology, wan, nowNanos);
@@ -93,8 +107,25 @@ final class Partners {
 
   void receive(Link link, Status status) {
     for (var partner : partners) {
-      if (partner.tunnel != null && partner.tunnel.link.equals(link)) partner.status = status;
+      if (partner.tunnel != null && partner.tunnel.link.equals(link)) {
+        partner.status = isBelieved(link.peer(), partner.mandates) ? status : Status.OUT_OF_TOUCH;
+      }
     }
+  }
+
+  void receive(Link link, Credentials credentials) {
+    var shown = credentials.mandates();
+    if (shown.size() != topology.lanesPerHome()) {
+      throw new WireReader.Malformed("the mandates do not fit the lanes");
+    }
+    for (var partner : partners) {
+      if (partner.tunnel != null && partner.tunnel.link.equals(link)) partner.mandates = shown;
+    }
+  }
+
+  private boolean isBelieved(ReplicaId peer, List<Mandate> shown) {
+    return IntStream.range(0, shown.size())
+        .allMatch(lane -> mandates.accepts(peer, lane, shown.get(lane)));
   }
 
   /** The tunnel to publish through now, if any is working. */
@@ -158,7 +189,14 @@ final class Partners {
   private void tell(Status status, boolean beats, long nowNanos) {
     if (!beats && status == told) return;
     told = status;
-    tunnels.accepted().forEach(tunnel -> tunnel.link.send(status.encode(), nowNanos));
+    var own = IntStream.range(0, topology.lanesPerHome()).mapToObj(mandates::own).toList();
+    shownOn.keySet().retainAll(tunnels.accepted());
+    for (var tunnel : tunnels.accepted()) {
+      if (!tunnel.link.isUp()) continue;
+      if (!own.equals(shownOn.put(tunnel, own)))
+        tunnel.link.send(new Credentials(own).encode(), nowNanos);
+      tunnel.link.send(status.encode(), nowNanos);
+    }
   }
 
   private void tend(Partner partner, boolean beats, Predicate<Link> busy, long nowNanos) {
@@ -189,6 +227,7 @@ final class Partners {
     var peer = (one.silenceNanos(nowNanos) <= two.silenceNanos(nowNanos) ? one : two).peer();
     partner.tunnel = tunnels.dial(paths.routesTo(peer, nowNanos).getFirst(), nowNanos);
     partner.status = Status.OUT_OF_TOUCH;
+    partner.mandates = List.of();
     partner.dialledAtNanos = nowNanos;
     partner.inTouchAtNanos = nowNanos;
     paths.watch(peer, nowNanos);

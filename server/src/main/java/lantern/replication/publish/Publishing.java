@@ -33,6 +33,7 @@ import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.replication.consensus.Leaders;
 import lantern.replication.health.Health;
+import lantern.replication.publish.Message.Credentials;
 import lantern.replication.publish.Message.Forward;
 import lantern.replication.publish.Message.Reply;
 import lantern.replication.publish.Message.Status;
@@ -102,7 +103,7 @@ public final class Publishing implements Endpoint {
     this.homeLanes = homeLanes;
     this.room = room;
     this.health = health;
-    this.partners = new Partners(self, topology, wan, this, random, nowNanos);
+    this.partners = new Partners(self, topology, leaders.mandates(), wan, this, random, nowNanos);
     this.paths = partners.paths;
     this.router = new Router(self, topology, leaders, health, partners, nowNanos);
     this.sequencers =
@@ -136,6 +137,7 @@ public final class Publishing implements Endpoint {
     clockNanos = nowNanos;
     switch (Message.decode(in)) {
       case Status status -> partners.receive(link, status);
+      case Credentials credentials -> partners.receive(link, credentials);
       case Forward forward -> receive(link, forward, nowNanos);
       case Reply reply -> {
         if (hops.get(link) instanceof Hop hop) hop.receive(reply);

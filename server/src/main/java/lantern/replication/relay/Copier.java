@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
 import lantern.replication.relay.Message.Flow;
@@ -144,7 +145,10 @@ final class Copier {
     shunnedUntilNanos.values().removeIf(untilNanos -> nowNanos > untilNanos);
     long position = localLane.position();
     long furthest = position;
+    // Only the puller is asked, so a neighbour of another epoch would look ahead for ever.
+    var pulled = peers.puller() instanceof Peer puller ? puller.status().mark() : null;
     for (var peer : peers.all()) {
+      if (isOfOtherEpoch(peer, pulled)) continue;
       if (hasMore(peer)) furthest = Math.max(furthest, peer.status().mark().position());
     }
     targetPosition = Math.min(targetPosition, furthest);
@@ -157,6 +161,13 @@ final class Copier {
     level =
         nowNanos - reachedAsOfNanos < LEVEL_WITHIN_NANOS
             && furthest - position < LEVEL_WITHIN_ENTRIES;
+  }
+
+  private boolean isOfOtherEpoch(Peer peer, @Nullable LogId pulled) {
+    return !localLane.isHome()
+        && pulled != null
+        && pulled.position() > 0
+        && !pulled.epoch().equals(peer.status().mark().epoch());
   }
 
   /** The present source if it will do, or else one that is not busy being the puller. */

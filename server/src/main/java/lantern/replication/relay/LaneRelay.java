@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
@@ -176,9 +177,28 @@ final class LaneRelay implements Children.Host {
     }
   }
 
+  private Peers donors() {
+    return localLane.isHome() ? peers.without(this::mayHoldOtherHistory) : peers;
+  }
+
+  private boolean mayHoldOtherHistory(Peer peer) {
+    return context.home().isRival(localLane.id(), peer.id())
+        || (!peer.status().hasSource()
+            && context.home().hasBranchedAway(localLane.id(), peer.id()));
+  }
+
   private boolean mayCopy(ReplicaId from, Flow flow) {
     var home = context.home();
+    // The sender's own word on its history may still be on its way, by another connection.
+    boolean isFed = peers.get(from) instanceof Peer peer && peer.status().hasSource();
+    List<Entry> entries =
+        switch (flow) {
+          case Message.Entries it -> it.entries();
+          case Install it -> List.of(it.roster());
+          default -> List.of();
+        };
     return home.wantsCatchUp(localLane.id())
+        && (isFed || entries.stream().noneMatch(it -> home.branchesAway(localLane.id(), it)))
         && (!(flow instanceof Install it)
             || home.mayInstall(localLane.id(), from, it.first(), it.roster()));
   }
@@ -231,7 +251,6 @@ final class LaneRelay implements Children.Host {
   void tend(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     peers = Peers.of(context.self(), localLane.id(), neighbourhood.heard());
-    if (localLane.isHome()) peers = peers.without(id -> context.home().isRival(localLane.id(), id));
     copier.heed(homeEpoch(nowNanos));
     var formerPuller = succession.puller();
     if (!isKept()) succession.observe(peers);
@@ -239,7 +258,7 @@ final class LaneRelay implements Children.Host {
     if (!Objects.equals(formerPuller, succession.puller())) children.announce();
     if (localLane.isHome()) {
       boolean wanted = context.home().wantsCatchUp(localLane.id());
-      copier.follow(wanted ? copier.aheadOrPresent(peers) : null, nowNanos);
+      copier.follow(wanted ? copier.aheadOrPresent(donors()) : null, nowNanos);
     } else if (isKept()) {
       intake.tend(peers, nowNanos);
     }
@@ -272,7 +291,7 @@ final class LaneRelay implements Children.Host {
   }
 
   private void reviewDuty(long nowNanos) {
-    copier.measure(peers, nowNanos);
+    copier.measure(donors(), nowNanos);
     boolean hasSource =
         localLane.isHome()
             ? LocalLane.isFed(localLane.unfedNanos(nowNanos))
@@ -298,7 +317,9 @@ final class LaneRelay implements Children.Host {
 
   @Override
   public boolean serves(ReplicaId otherPuller, long nowNanos) {
-    return (localLane.isHome() || hasDuty()) && !bulletins.isOutranked(otherPuller, nowNanos);
+    boolean offers =
+        localLane.isHome() ? !context.home().withholds(localLane.id(), nowNanos) : hasDuty();
+    return offers && !bulletins.isOutranked(otherPuller, nowNanos);
   }
 
   @Override
@@ -314,6 +335,7 @@ final class LaneRelay implements Children.Host {
         intake.puller() instanceof Puller puller ? puller.path() : Path.NONE,
         bulletins.contested(nowNanos),
         context.neighbourhood().justLost(),
-        reclaimer.expiredThrough());
+        reclaimer.expiredThrough(),
+        localLane.isHome() ? context.home().mandates().own(localLane.id().number()) : null);
   }
 }

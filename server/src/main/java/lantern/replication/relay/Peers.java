@@ -19,8 +19,8 @@ record Peers(ReplicaId self, List<Peer> all) {
     return new Peers(self, all);
   }
 
-  Peers without(Predicate<ReplicaId> isLeftOut) {
-    return new Peers(self, all.stream().filter(peer -> !isLeftOut.test(peer.id())).toList());
+  Peers without(Predicate<Peer> isLeftOut) {
+    return new Peers(self, all.stream().filter(isLeftOut.negate()).toList());
   }
 
   @Nullable Peer best(Predicate<Peer> among) {

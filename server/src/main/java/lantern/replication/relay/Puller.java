@@ -3,8 +3,10 @@ package lantern.replication.relay;
 import java.util.List;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
+import lantern.replication.history.Mandate;
 import lantern.replication.relay.RoutePolicy.Reason;
 import lantern.replication.relay.WanMessage.Advert;
 import lantern.replication.relay.WanMessage.Downstream;
@@ -63,6 +65,10 @@ final class Puller {
   private final long windowBytes;
 
   private State state = new Unattached();
+
+  /** While the lane ends here, it waits for a new epoch, and takes no snapshot of its own. */
+  private @Nullable LogId contradicted;
+
   private boolean mayPull;
   private long reportedAtNanos;
 
@@ -123,7 +129,18 @@ final class Puller {
   }
 
   void receive(Link link, Message.Flow flow, long nowNanos) {
-    if (state instanceof Snapshotting(var pull)) pull.receive(link, flow, nowNanos);
+    if (!(state instanceof Snapshotting(var pull))) return;
+    if (flow instanceof Message.Install install
+        && link.peer().equals(pull.source().link().peer())
+        && pull.source().isOfEpoch(localLane.mark().epoch())
+        && context.home().contradicts(localLane.lane(), install.first(), install.roster())) {
+      // The home went back within its epoch, and has trimmed the entries that would have shown it.
+      detach(nowNanos);
+      contradicted = localLane.mark();
+      localLane.dispute();
+    } else {
+      pull.receive(link, flow, nowNanos);
+    }
   }
 
   void receive(WanLink link, Downstream message, boolean late, long nowNanos) {
@@ -150,10 +167,27 @@ final class Puller {
       }
       case Advert advert -> {
         if (late) return;
-        sources.receive(link, advert, nowNanos);
-        noteFed(link, advert.unfedNanos(), nowNanos);
+        if (isBelieved(link, advert)) {
+          sources.receive(link, advert, nowNanos);
+          noteFed(link, advert.unfedNanos(), nowNanos);
+        } else if (source != null) {
+          shun(source, nowNanos);
+        }
       }
     }
+  }
+
+  private boolean isBelieved(WanLink link, Advert advert) {
+    return !(advert.mandate() instanceof Mandate mandate)
+        || !link.region().equals(localLane.id().home())
+        || context.home().mandates().accepts(link.peer(), localLane.id().number(), mandate);
+  }
+
+  /** It counts as silent, so the search goes on to the rest of its region. */
+  private void shun(Source source, long nowNanos) {
+    source.fellSilent();
+    if (state instanceof Snapshotting(var pull) && pull.source().equals(source)) detach(nowNanos);
+    else if (source.owesAnything()) writeOff(source, nowNanos);
   }
 
   /**
@@ -308,7 +342,7 @@ final class Puller {
     boolean isReplaced = !source.isOfEpoch(localLane.mark().epoch());
     detach(nowNanos);
     if (isReplaced) reassembly.clear();
-    if (!mayPull) return;
+    if (!mayPull || (!isReplaced && localLane.mark().equals(contradicted))) return;
     state = new Snapshotting(new SnapshotPull(context, source, localLane, tally, nowNanos));
   }
 

@@ -12,6 +12,7 @@ import lantern.base.log.Entry;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.topic.Epoch;
+import lantern.replication.history.Mandate;
 import lantern.replication.relay.Ranges.Range;
 import lantern.replication.relay.WanMessage.Advert;
 import lantern.replication.relay.WanMessage.Head;
@@ -115,7 +116,8 @@ final class WanCodec {
               new Path(in.list(() -> new Region(in.text())), span(in)),
               MessageCodec.bulletins(in),
               in.hasMore() ? in.list(() -> new ReplicaId(in.text())) : List.of(),
-              in.hasMore() ? in.count() : 0);
+              in.hasMore() ? in.count() : 0,
+              in.hasMore() && in.flag() ? Mandate.read(in) : null);
       case PIECE -> piece(in);
       case PROGRESS ->
           new Progress(
@@ -146,8 +148,11 @@ final class WanCodec {
     out.list(path.upstream(), region -> out.text(region.name()));
     out.number(path.delayNanos());
     MessageCodec.write(out, m.bulletins());
-    if (m.lost().isEmpty() && m.expiredThrough() == 0) return out;
-    return out.list(m.lost(), id -> out.text(id.name())).number(m.expiredThrough());
+    if (m.lost().isEmpty() && m.expiredThrough() == 0 && m.mandate() == null) return out;
+    out.list(m.lost(), id -> out.text(id.name())).number(m.expiredThrough());
+    out.flag(m.mandate() != null);
+    if (m.mandate() instanceof Mandate mandate) mandate.write(out);
+    return out;
   }
 
   private static WireWriter write(WireWriter out, Head m) {

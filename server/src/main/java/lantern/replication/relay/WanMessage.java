@@ -5,6 +5,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.LogId;
 import lantern.base.topic.Epoch;
+import lantern.replication.history.Mandate;
 import lantern.replication.relay.Ranges.Range;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ sealed interface WanMessage {
    * @param bulletins of regions that are split, so that their sides hear of each other
    * @param lost the neighbours that it has just stopped hearing
    * @param expiredThrough how far its copy has expired, for a puller with no room for entries
+   * @param mandate from a replica of the lane's home, unless its release shows none
    */
   record Advert(
       @Nullable ReplicaId puller,
@@ -85,7 +87,8 @@ sealed interface WanMessage {
       Path path,
       List<Bulletin> bulletins,
       List<ReplicaId> lost,
-      long expiredThrough)
+      long expiredThrough,
+      @Nullable Mandate mandate)
       implements Downstream {}
 
   /**

@@ -12,6 +12,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.Room;
 import lantern.base.peer.WireReader;
 import lantern.base.topic.Epoch;
+import lantern.replication.history.Lineage;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class MessageFuzzTest {
@@ -31,7 +32,10 @@ class MessageFuzzTest {
             new Message.RequestVoteReply(2, -9, new Incarnation(2, 0), true),
             new Message.TimeoutNow(2),
             new Message.History(
-                Lineage.NONE.branching(entry, 9, new Epoch(6)), List.of(new ReplicaId("a")), true),
+                Lineage.NONE.branching(entry, 9, new Epoch(6)),
+                List.of(new ReplicaId("a")),
+                true,
+                9),
             new Message.Dispute(entry.logId()))
         .map(message -> message.encode(0));
   }

@@ -28,6 +28,9 @@ import lantern.base.peer.Pipe;
 import lantern.base.peer.Service;
 import lantern.base.topic.Epoch;
 import lantern.replication.health.Health;
+import lantern.replication.history.Lineage;
+import lantern.replication.history.Mandate;
+import lantern.replication.history.Mandates;
 import lantern.replication.wan.Wan;
 
 /** Two relays of one home with one lane, and no consensus. The reader's disk can misbehave. */
@@ -154,7 +157,42 @@ final class Pair {
                 });
   }
 
-  private static final class Leaderless implements HomeLanes {
+  private static final class Leaderless implements HomeLanes, Mandates {
+    @Override
+    public boolean hasBranchedAway(LaneId lane, ReplicaId neighbour) {
+      return false;
+    }
+
+    @Override
+    public boolean branchesAway(LaneId lane, Entry entry) {
+      return false;
+    }
+
+    @Override
+    public boolean withholds(LaneId lane, long nowNanos) {
+      return false;
+    }
+
+    @Override
+    public Mandates mandates() {
+      return this;
+    }
+
+    @Override
+    public Mandate own(int lane) {
+      return new Mandate(1, 1, Lineage.NONE);
+    }
+
+    @Override
+    public boolean accepts(ReplicaId speaker, int lane, Mandate mandate) {
+      return true;
+    }
+
+    @Override
+    public boolean contradicts(Lane copy, Entry first, Entry configuration) {
+      return false;
+    }
+
     @Override
     public boolean isRival(LaneId lane, ReplicaId neighbour) {
       return false;

@@ -67,7 +67,8 @@ class SourceTest {
     var side = new Side(true, sideSize, PARENT);
     var head = new Head(1, 0, 0);
     var sent =
-        new Advert(WITNESS, true, side, Epoch.NONE, head, 0, 0, Path.NONE, List.of(), lost, 0);
+        new Advert(
+            WITNESS, true, side, Epoch.NONE, head, 0, 0, Path.NONE, List.of(), lost, 0, null);
     var in = new WireReader(CODEC.write(sent));
     in.int32();
     return (Advert) WanCodec.read(in);

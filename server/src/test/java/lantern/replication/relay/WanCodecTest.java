@@ -15,6 +15,8 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.LogId;
 import lantern.base.peer.WireReader;
+import lantern.replication.history.Lineage;
+import lantern.replication.history.Mandate;
 import lantern.replication.relay.Ranges.Range;
 import lantern.replication.relay.WanMessage.Piece;
 import lantern.replication.relay.WanMessage.Verdict;
@@ -42,7 +44,8 @@ class WanCodecTest {
               new WanMessage.Path(List.of(REGION), 4),
               List.of(),
               List.of(),
-              0),
+              0,
+              new Mandate(3, 1, new Lineage(List.of(new Lineage.Landmark(4, 5, MARK.epoch()))))),
           new WanMessage.Head(1, 2, 3),
           new Piece(3, Offsets.startOf(9) + 5, 100, new byte[] {1, 2, 3}, 1, 2),
           new WanMessage.Progress(
@@ -104,7 +107,8 @@ class WanCodecTest {
         WanMessage.Path.NONE,
         List.of(),
         List.of(),
-        expiredThrough);
+        expiredThrough,
+        null);
   }
 
   @Test

@@ -1,4 +1,4 @@
-package lantern.replication.consensus;
+package lantern.replication.history;
 
 import java.util.Comparator;
 import java.util.List;
@@ -13,14 +13,14 @@ import lantern.base.topic.Epoch;
  * either is trimmed. Histories part only at a recovery or a new epoch, so the configuration keeps
  * the entries on both sides of each.
  */
-record Lineage(List<Landmark> landmarks) {
-  static final Lineage NONE = new Lineage(List.of());
+public record Lineage(List<Landmark> landmarks) {
+  public static final Lineage NONE = new Lineage(List.of());
 
   /** Older ones are forgotten. */
   private static final int KEPT = 32;
 
-  record Landmark(long position, long term, Epoch epoch) {
-    static Landmark of(Entry entry) {
+  public record Landmark(long position, long term, Epoch epoch) {
+    public static Landmark of(Entry entry) {
       return new Landmark(entry.position(), entry.term(), entry.epoch());
     }
 
@@ -31,26 +31,42 @@ record Lineage(List<Landmark> landmarks) {
   }
 
   /** After a recovery or a new epoch, whose first entry follows this one. */
-  Lineage branching(Entry last, long term, Epoch epoch) {
-    var all = with(Landmark.of(last)).with(new Landmark(last.position() + 1, term, epoch));
-    int count = all.landmarks.size();
-    return new Lineage(all.landmarks.subList(Math.max(0, count - KEPT), count));
+  public Lineage branching(Entry last, long term, Epoch epoch) {
+    return with(last).with(new Landmark(last.position() + 1, term, epoch)).newest(KEPT);
   }
 
-  Lineage with(Landmark landmark) {
+  public Lineage newest(int count) {
+    return new Lineage(landmarks.subList(Math.max(0, landmarks.size() - count), landmarks.size()));
+  }
+
+  /** Whether the history is known to have been in this epoch. */
+  public boolean knows(Epoch epoch) {
+    return landmarks.stream().anyMatch(it -> it.epoch.equals(epoch));
+  }
+
+  /** Whether a recovery has kept this epoch, so that the history may have gone back unnoticed. */
+  public boolean hasKept(Epoch epoch) {
+    return landmarks.stream().filter(it -> it.epoch.equals(epoch)).count() > 1;
+  }
+
+  public Lineage with(Entry entry) {
+    return with(Landmark.of(entry));
+  }
+
+  private Lineage with(Landmark landmark) {
     return landmark.position == 0 ? this : new Lineage(mergedWith(List.of(landmark)));
   }
 
-  Lineage through(long position) {
+  public Lineage through(long position) {
     return new Lineage(landmarks.stream().filter(it -> it.position <= position).toList());
   }
 
-  Landmark end() {
+  public Landmark end() {
     return landmarks.isEmpty() ? Landmark.of(Entry.NONE) : landmarks.getLast();
   }
 
   /** Whether neither history is the start of the other. */
-  boolean partsFrom(Lineage other) {
+  public boolean partsFrom(Lineage other) {
     var all = mergedWith(other.landmarks);
     for (int i = 1; i < all.size(); i++) if (!all.get(i - 1).mayPrecede(all.get(i))) return true;
     return false;
@@ -60,7 +76,7 @@ record Lineage(List<Landmark> landmarks) {
    * Whether this history was in another epoch at that position. An epoch's last entry is a
    * landmark, so the next landmark tells. A change of epoch that was not recorded looks the same.
    */
-  boolean hasOtherEpochAt(Landmark theirs) {
+  public boolean hasOtherEpochAt(Landmark theirs) {
     return landmarks.stream()
         .filter(it -> it.position >= theirs.position)
         .limit(1)
@@ -74,12 +90,12 @@ record Lineage(List<Landmark> landmarks) {
         .toList();
   }
 
-  static Lineage read(WireReader in) {
+  public static Lineage read(WireReader in) {
     return new Lineage(
         in.packed(() -> new Landmark(in.count(), in.count(), new Epoch(in.int64()))));
   }
 
-  void write(WireWriter out) {
+  public void write(WireWriter out) {
     out.packed(landmarks, it -> out.number(it.position).number(it.term).int64(it.epoch.value()));
   }
 }

@@ -1,0 +1,84 @@
+package lantern.replication.consensus;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.log.Lane;
+import lantern.replication.history.Lineage;
+import lantern.replication.history.Mandate;
+import lantern.replication.history.Mandates;
+
+/**
+ * Holds a home replica's word against the voters that this replica's copy of the lane gives that
+ * home. The config file alone would not do, since a growing home has fewer voters than are listed.
+ */
+final class Electorates implements Mandates {
+  private static final System.Logger LOG = System.getLogger(Electorates.class.getName());
+
+  /** A mandate must fit a datagram, beside the message that it comes with. */
+  private static final int LANDMARKS_SHOWN = 5;
+
+  private final Topology topology;
+  private final List<Group> groups;
+  private final Map<LaneId, Lane> lanes = new HashMap<>();
+  private final Set<ReplicaId> warnedOf = new HashSet<>();
+
+  /**
+   * @param lanes every lane of the topology
+   */
+  Electorates(Topology topology, List<Group> groups, List<Lane> lanes) {
+    this.topology = topology;
+    this.groups = groups;
+    lanes.forEach(lane -> this.lanes.put(lane.id(), lane));
+  }
+
+  @Override
+  public Mandate own(int lane) {
+    var group = groups.get(lane);
+    int listed = topology.replicas(group.lane.id().home()).size();
+    int voters = group.configuration().voters().size();
+    var lineage = isMost(voters, listed) ? Lineage.NONE : group.rivals.ownLineage();
+    return new Mandate(listed, voters, lineage.newest(LANDMARKS_SHOWN));
+  }
+
+  @Override
+  public boolean accepts(ReplicaId speaker, int lane, Mandate mandate) {
+    var home = topology.regionOf(speaker);
+    var copy = Objects.requireNonNull(lanes.get(topology.lanes(home).get(lane)));
+    if (!copy.isKept() || isBacked(mandate, copy)) return true;
+    if (warnedOf.add(speaker)) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "{0} is not taken for {1}: it lists {2} of its replicas, and {3} vote in its log."
+              + " Give it this config file and an empty folder or, if the home was restored,"
+              + " add its other voters",
+          speaker,
+          home,
+          mandate.listed(),
+          mandate.voters());
+    }
+    return false;
+  }
+
+  private boolean isBacked(Mandate mandate, Lane copy) {
+    var listed = topology.replicas(copy.id().home());
+    if (isMost(Math.min(mandate.listed(), mandate.voters()), listed.size())) return true;
+    var committed = copy.committed();
+    if (committed.position() == 0) return isMost(mandate.listed(), listed.size());
+    var known = Configuration.committedIn(copy);
+    long voters = known.ids().stream().filter(listed::contains).count();
+    return isMost(mandate.listed(), voters)
+        && (isMost(mandate.voters(), voters)
+            || !known.lineage().with(committed).partsFrom(mandate.lineage()));
+  }
+
+  private static boolean isMost(long some, long all) {
+    return 2 * some > all;
+  }
+}

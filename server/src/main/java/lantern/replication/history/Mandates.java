@@ -1,0 +1,12 @@
+package lantern.replication.history;
+
+import lantern.base.cluster.ReplicaId;
+
+/** Keeps one machine from being taken for a whole home by the other regions. */
+public interface Mandates {
+  /** This replica's, for a lane of its home. */
+  Mandate own(int lane);
+
+  /** Whether a replica of another region may be believed about that lane of its home. */
+  boolean accepts(ReplicaId speaker, int lane, Mandate mandate);
+}
