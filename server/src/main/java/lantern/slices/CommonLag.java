@@ -72,6 +72,10 @@ final class CommonLag {
     return Math.max(ownStallNanos, commonNanos[homes.indexOf(home)]);
   }
 
+  long ownStallNanos() {
+    return ownStallNanos;
+  }
+
   /** Of any home. */
   long mostNanos() {
     return homes.stream().mapToLong(this::nanos).max().orElse(0);

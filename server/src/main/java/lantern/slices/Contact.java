@@ -55,14 +55,21 @@ final class Contact {
     return link.isUp() && link.silenceNanos(nowNanos) < QUIET_NANOS;
   }
 
-  /** Neighbours do not wait for each other to be ready, or none would ever be. */
+  /**
+   * Readiness waits on the region's own home, so a share of other homes' lanes does without it. The
+   * region reports those lanes as received all the same, and they expire.
+   */
   boolean isReady() {
-    boolean isFit = share.taker().isReplica() || status.fitness() != Fitness.NOT_READY;
-    return servesShare && isFit && link.isUp();
+    return servesShare && (!share.hasOwnHome() || takesClients()) && link.isUp();
   }
 
+  boolean takesClients() {
+    return status.fitness() != Fitness.NOT_READY;
+  }
+
+  /** Another that is as fresh would be better. */
   boolean isSick() {
-    return status.fitness() == Fitness.SICK;
+    return status.fitness() != Fitness.WELL;
   }
 
   /** To how many homes it can publish for the taker. A replica does that for itself. */
@@ -80,16 +87,25 @@ final class Contact {
     return with(home).lagNanos() + link.silenceNanos(nowNanos);
   }
 
-  /** How much fresher it is than that: its greatest lead on any home, less the other's greatest. */
-  long leadNanos(ToLongFunction<Region> otherLagNanos, long nowNanos) {
+  /**
+   * How much fresher it is than another: its greatest lead on any home, less the other's greatest.
+   * A home that neither hears counts only if all are so. Its lags say little more than which
+   * replica has been running for longer, and would outweigh any news of the other homes.
+   */
+  long leadNanos(Contact other, ToLongFunction<Region> otherLagNanos, long nowNanos) {
+    var known = share.homes().stream().filter(status.homes()::containsKey).toList();
+    var heard = known.stream().filter(home -> hears(home) || other.hears(home)).toList();
     long ours = 0;
     long theirs = 0;
-    for (var home : share.homes()) {
-      if (!status.homes().containsKey(home)) continue;
+    for (var home : heard.isEmpty() ? known : heard) {
       long lead = otherLagNanos.applyAsLong(home) - lagNanos(home, nowNanos);
       ours = Math.max(ours, lead);
       theirs = Math.max(theirs, -lead);
     }
     return ours - theirs;
+  }
+
+  private boolean hears(Region home) {
+    return !with(home).isCutOff() && with(home).lagNanos() < Reply.Home.NEVER_HEARD.lagNanos();
   }
 }

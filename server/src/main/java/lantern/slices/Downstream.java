@@ -164,7 +164,7 @@ final class Downstream {
 
   /** Whether it knows of no columns, and so needs a replica that serves every lane. */
   boolean takesAllLanes() {
-    return taker.columns() == 1;
+    return taker.equals(Taker.OF_ALL_LANES);
   }
 
   /** Its filter is to be dropped. */

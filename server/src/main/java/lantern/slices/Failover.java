@@ -82,6 +82,12 @@ final class Failover {
   private long patienceNanos = BEHIND_NANOS;
   private long forgetAtNanos;
 
+  /**
+   * The common lag when the active replica last spoke. Only that excuses its silence: if it pulled
+   * the lanes, its death is why the spares have been late since.
+   */
+  private long commonWhenHeardNanos;
+
   /** When no spare last reached more homes than the active replica. */
   private long reachedAsManyAtNanos;
 
@@ -122,8 +128,8 @@ final class Failover {
 
   void take(Contact from, Reply.Status status) {
     from.take(status);
-    // One that is starting or stopping says nothing of what it keeps.
-    if (status.fitness() != Fitness.NOT_READY) candidates.note(from.link.peer(), from.isReady());
+    // One that is starting or stopping may keep more than it serves.
+    if (from.takesClients() || from.isReady()) candidates.note(from.link.peer(), from.isReady());
   }
 
   List<Contact> spares(long nowNanos) {
@@ -146,6 +152,9 @@ final class Failover {
     hangUp(nowNanos);
     var spares = spares(nowNanos);
     commonLag.note(spares, nowNanos);
+    if (active != null && active.link.silenceNanos(nowNanos) < BEHIND_NANOS / 4) {
+      commonWhenHeardNanos = commonLag.mostNanos();
+    }
     findSpares(spares.size(), isDue, nowNanos);
     var best = spares.stream().reduce((one, other) -> better(one, other, nowNanos)).orElse(null);
     if (best == null || active == null || best.reach() <= active.reach()) {
@@ -169,16 +178,18 @@ final class Failover {
       Contact spare, ToLongFunction<Region> lagNanos, boolean mayRebalance, long nowNanos) {
     if (active == null || active.link.isClosed()) return Optional.of(Reason.LOST);
     if (!active.isReady()) return Optional.of(Reason.NOT_READY);
-    boolean isSilent = active.link.silenceNanos(nowNanos) > SILENT_NANOS;
+    long excuseNanos = TIMES_COMMON_LAG * Math.max(commonWhenHeardNanos, commonLag.ownStallNanos());
+    boolean isSilent =
+        active.link.silenceNanos(nowNanos) > Math.min(SILENT_NANOS, patienceNanos + excuseNanos);
     ToLongFunction<Region> inexcusableNanos =
         home -> {
           long nanos = lagNanos.applyAsLong(home);
           long leadNanos = Math.max(0, nanos - spare.lagNanos(home, nowNanos));
           return nanos - Math.min(leadNanos, TIMES_COMMON_LAG * commonLag.nanos(home));
         };
-    if (isSilent || spare.leadNanos(inexcusableNanos, nowNanos) > patienceNanos)
+    if (isSilent || spare.leadNanos(active, inexcusableNanos, nowNanos) > patienceNanos)
       return Optional.of(Reason.BEHIND);
-    if (spare.leadNanos(lagNanos, nowNanos) < -BEHIND_NANOS / 2) return Optional.empty();
+    if (spare.leadNanos(active, lagNanos, nowNanos) < -BEHIND_NANOS / 2) return Optional.empty();
     if (nowNanos - reachedAsManyAtNanos > REACH_SETTLES_NANOS)
       return Optional.of(Reason.CANNOT_PUBLISH);
     if (!mayRebalance || spare.isSick() || spare.reach() < active.reach()) return Optional.empty();
@@ -199,7 +210,7 @@ final class Failover {
   }
 
   private static Contact better(Contact one, Contact other, long nowNanos) {
-    long leadNanos = one.leadNanos(home -> other.lagNanos(home, nowNanos), nowNanos);
+    long leadNanos = one.leadNanos(other, home -> other.lagNanos(home, nowNanos), nowNanos);
     if (Math.abs(leadNanos) > BEHIND_NANOS / 2) return leadNanos > 0 ? one : other;
     if (one.reach() != other.reach()) return one.reach() > other.reach() ? one : other;
     if (one.isSick() != other.isSick()) return one.isSick() ? other : one;

@@ -162,6 +162,12 @@ final class Filter {
         event -> {
           bytes[0] += event.data().length;
           boolean isReset = event.data().length == 0;
+          if (!isReset && event.seq() != item.seq() + 1) {
+            // The position was on a history that the replica has lost, so events were passed over.
+            watch.lane.countStaleHeads(1);
+            ask(watch);
+            return false;
+          }
           if (isReset) mirror.reset(item, new Cursor(watch.lane.epoch(), event.seq()));
           else mirror.publish(item, watch.lane.epoch(), event);
           return true;

@@ -195,7 +195,7 @@ public final class GatewayService implements Endpoint {
     var homes = new LinkedHashMap<Region, Reply.Home>();
     source.topology.regions().forEach(home -> homes.put(home, standingWith(home, nowNanos)));
     var takers = source.takers.get();
-    source.noteTakersOfAll.accept(takers.stream().anyMatch(one -> one.taker.columns() == 1));
+    source.noteTakersOfAll.accept(takers.stream().anyMatch(one -> one.taker.columns() <= 1));
     int load = takers.size() + desertions.recent(nowNanos);
     var status = new Reply.Status(source.fitness.get(), load, homes);
     // An older gateway does not read which lanes are served.

@@ -30,6 +30,11 @@ record Share(Taker taker, Column column, List<LaneId> lanes, List<Region> homes)
     return shares.stream().filter(share -> !share.lanes.isEmpty()).toList();
   }
 
+  /** Whether it has the lanes of the region's own home, which every replica keeps. */
+  boolean hasOwnHome() {
+    return column.equals(Column.ALL);
+  }
+
   boolean isKeptBy(Column other) {
     return column.equals(Column.ALL) || other.keeps(column.number());
   }

@@ -310,6 +310,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
         Collections.max(
             inUse,
             Comparator.comparing((Contact one) -> one.isAnswering(nowNanos))
+                .thenComparing(Contact::takesClients)
                 .thenComparing(Contact::isReady)
                 .thenComparingLong(Contact::reach)
                 .thenComparing(one -> one.equals(publisher)));

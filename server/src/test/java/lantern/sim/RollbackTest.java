@@ -51,7 +51,6 @@ class RollbackTest {
 
   /** A gateway that breaks one of its invariants throws, as the real one would exit. */
   @Test
-  @KnownBug("rollback-crashes-the-gateway")
   void aGatewayThatIsAheadOfSuchAHomeGoesOn() {
     begin(1);
     var gateway = world.addGateway(home.getFirst().region);
@@ -129,7 +128,6 @@ class RollbackTest {
   }
 
   @Test
-  @KnownBug("restore-over-folders-hangs")
   void aHomeWhoseBackupsAreCopiedOverItsFoldersServesAgain() {
     begin(3);
     writeSegmentsFor(12);
@@ -183,7 +181,7 @@ class RollbackTest {
     startHome();
     var epoch = store().epoch();
     world.runFor(ofSeconds(5)).isolate(far);
-    world.isolate(List.of(stale));
+    world.runFor(ofSeconds(30)).isolate(List.of(stale));
     stale.start();
     var gateway = world.addGateway(stale.region);
     var heal = world.cut(List.of(gateway), far.subList(0, 2));

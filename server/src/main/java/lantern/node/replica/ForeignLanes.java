@@ -89,8 +89,9 @@ final class ForeignLanes {
 
   /**
    * @param isStaying the replica is not stopping, and its disk works
+   * @param isAnyServing some replica of the region takes clients
    */
-  void turn(boolean isStaying, long nowNanos) {
+  void turn(boolean isStaying, boolean isAnyServing, long nowNanos) {
     if (nowNanos < tendAtNanos) return;
     boolean hasSlept = nowNanos - tendAtNanos > NOTICE_NANOS / 2;
     tendAtNanos = nowNanos + TEND_NANOS;
@@ -103,6 +104,7 @@ final class ForeignLanes {
       if (!copy.isWhole(nowNanos)) wholeLanes &= ~(1 << copy.lane.id().number());
     }
     keepers.announce(new Keepers.Announcement(column, wholeLanes, servesOldGateway));
+    noteReach(isAnyServing, nowNanos);
     if (column.equals(Column.ALL)) return;
     keepers.turn(nowNanos);
     for (var copy : copies.values()) if (copy.isSurplus()) review(copy, hasSlept, nowNanos);
@@ -110,6 +112,21 @@ final class ForeignLanes {
 
   ColumnReport report() {
     return keepers.report((int) copies.values().stream().filter(Copy::isSurplus).count());
+  }
+
+  /**
+   * With one column, a gateway needs a replica that is ready. With more, it takes all the other
+   * homes' lanes of a narrowest column together, from a keeper that serves each of them.
+   */
+  private void noteReach(boolean isAnyServing, long nowNanos) {
+    for (var share : Column.all(Column.MAX_COUNT)) {
+      var lanes = copies.keySet().stream().filter(id -> share.keeps(id.number())).toList();
+      boolean isWithinReach =
+          column.equals(Column.ALL)
+              ? isAnyServing
+              : lanes.stream().allMatch(id -> serves(id, nowNanos));
+      lanes.forEach(id -> relay.setWithinReach(id, isWithinReach));
+    }
   }
 
   /** A column that is all empty is level with itself, but has yet to fetch what there is. */

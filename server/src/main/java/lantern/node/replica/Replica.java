@@ -160,7 +160,7 @@ public final class Replica {
     next = Math.min(next, consensus.turn(nowNanos));
     next = Math.min(next, witnesses.turn(nowNanos));
     next = Math.min(next, relay.turn(nowNanos));
-    foreignLanes.turn(isStaying(), nowNanos);
+    foreignLanes.turn(isStaying(), health.isAnyServing(), nowNanos);
     next = Math.min(next, wan.flush(nowNanos));
     return moreToApply ? nowNanos : next;
   }

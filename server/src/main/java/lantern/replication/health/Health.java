@@ -123,6 +123,11 @@ public final class Health implements Endpoint {
     this.isServing = isServing;
   }
 
+  /** Whether this replica or some neighbour is known to take clients. */
+  public boolean isAnyServing() {
+    return isServing || neighbours.isAnyWell();
+  }
+
   public void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {
     vitals.watchViewers(servedAsOfNanos);
   }

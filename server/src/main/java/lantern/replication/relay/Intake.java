@@ -3,6 +3,8 @@ package lantern.replication.relay;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
+import lantern.base.log.LogId;
 import lantern.base.log.RegionRoom;
 import lantern.replication.relay.Duty.Role;
 import lantern.replication.relay.LaneStatus.Claim;
@@ -55,6 +57,7 @@ final class Intake {
   private @Nullable Puller puller;
 
   private long reunitedAtNanos;
+  private boolean isWithinReach;
 
   Intake(
       Context context,
@@ -83,6 +86,10 @@ final class Intake {
 
   Reassembly reassembly() {
     return reassembly;
+  }
+
+  void setWithinReach(boolean isWithinReach) {
+    this.isWithinReach = isWithinReach;
   }
 
   /** Whether another region still owes this replica anything. */
@@ -178,11 +185,17 @@ final class Intake {
     if (bulletins.isOutranked(context.self(), nowNanos)) reunitedAtNanos = nowNanos + REUNION_NANOS;
   }
 
+  /** What the region's gateways cannot take yet must not start to expire. */
+  private LogId shownMark() {
+    var shown = localLane.shownMark();
+    return isWithinReach ? shown : new LogId(shown.epoch(), 0, Entry.NONE.chain());
+  }
+
   /** A puller is the fittest of the lane's keepers, so if it cannot store the lane, none can. */
   private Bulletin ownBulletin(Peers peers, long nowNanos) {
     var neighbourhood = context.neighbourhood();
     var disputer = peers.best(peer -> peer.status().disputed());
-    var own = localLane.isDisputed() ? localLane.mark() : localLane.shownMark();
+    var own = localLane.isDisputed() ? localLane.mark() : shownMark();
     return new Bulletin(
         context.region(),
         context.self(),

@@ -174,6 +174,11 @@ public final class Relay implements Endpoint, Wan.Listener {
     return lane(lane).localLane().unfedNanos(nowNanos) > CUT_OFF_NANOS && !lane(lane).isOnOffer();
   }
 
+  /** Says whether gateways can take another home's lane. Until then it counts as not received. */
+  public void setWithinReach(LaneId lane, boolean isWithinReach) {
+    lane(lane).intake().setWithinReach(isWithinReach);
+  }
+
   /** Stops copying a lane that is about to be deleted. False while this replica still pulls it. */
   public boolean tryToRelease(LaneId lane, long nowNanos) {
     return lane(lane).tryToRelease(nowNanos);

@@ -58,6 +58,9 @@ final class Rig implements AutoCloseable {
   /** The log gives no entry at this position, as if it were damaged. */
   volatile long damagedPosition = -1;
 
+  /** Runs when the index has read the log. */
+  volatile Runnable afterRead = () -> {};
+
   // What the next entry is stamped with.
   Epoch epoch = new Epoch(7);
   long clockMillis;
@@ -237,7 +240,9 @@ final class Rig implements AutoCloseable {
     public LaneLog.Read read(long fromPosition, int maxBytes) {
       synchronized (Rig.this) {
         if (fromPosition == damagedPosition) return new LaneLog.Read.Pending();
-        return log.read(fromPosition, fromPosition < damagedPosition ? 0 : maxBytes);
+        var read = log.read(fromPosition, fromPosition < damagedPosition ? 0 : maxBytes);
+        afterRead.run();
+        return read;
       }
     }
   }
