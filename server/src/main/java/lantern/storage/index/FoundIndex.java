@@ -44,7 +44,9 @@ record FoundIndex(History history, long checkpointedThrough) {
     if (keys != null) {
       long clockMillis = committed.map(Entry::clockMillis).orElse(0L);
       var recent = runs.since(clockMillis - keys.lifeMillis());
-      from = Math.min(from, recent.firstPosition());
+      // The only copy must not wait for keys in entries that may never come back.
+      long keysFrom = laneFiles.isOnlyCopy() ? log.afterLostStart() : 0;
+      from = Math.min(from, Math.max(keysFrom, recent.firstPosition()));
       keys.expect(recent.postings());
     }
     long headsThrough = Math.max(runsThrough, checkpoint.fromPosition());
