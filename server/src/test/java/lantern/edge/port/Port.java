@@ -50,7 +50,7 @@ final class Port implements AutoCloseable {
   static final String FAULTY_TOKEN = "faulty";
   static final Topology TOPOLOGY = topology();
 
-  final StoredTopics topics;
+  final StoredTopics topics = new StoredTopics();
 
   /** The valid tokens. Auth is on while there are any. */
   final Map<String, Grant> grants = new ConcurrentHashMap<>();
@@ -77,16 +77,6 @@ final class Port implements AutoCloseable {
   }
 
   Port(PortLimits limits, Transport transport, boolean withTls) throws IOException {
-    this(limits, transport, withTls, new StoredTopics());
-  }
-
-  Port(StoredTopics topics) throws IOException {
-    this(ROOMY, Transport.best(), false, topics);
-  }
-
-  private Port(PortLimits limits, Transport transport, boolean withTls, StoredTopics topics)
-      throws IOException {
-    this.topics = topics;
     Optional<SslContext> tls = withTls ? Optional.of(certify()) : Optional.empty();
     var access =
         new Access() {
