@@ -9,6 +9,9 @@ import { end, freePort, type Replica, ROOT, until } from './cluster.ts';
 
 export const PROXIES = ['nginx', 'haproxy'] as const;
 
+/** For each HAProxy's URL, what starts a new process to take over from it. */
+export const reloads = new Map<string, () => void>();
+
 /** With `pems`, the files that the config names, it speaks TLS on both sides. Returns its URL. */
 export async function startProxy(
   t: TestContext,
@@ -29,7 +32,7 @@ export async function startProxy(
       return new URL(replicas[index]?.[kind === '808' ? 'client' : 'admin'] ?? '').port;
     })
     .replace(/:?8443/, `127.0.0.1:${port}`)
-    .replaceAll('abns@', `abns@${port}-`)
+    .replaceAll(':8444', `:${await freePort()}`)
     .replace(/maxconn (\d+)/g, (_, most) => `maxconn ${most / 10}`);
   if (!pems) {
     config = config
@@ -47,8 +50,15 @@ export async function startProxy(
     program === 'nginx' ? ['-p', folder, '-e', 'error.log', '-c'] : ['-q', '-db', '-f'];
   const proxy = spawn(program, [...options, join(folder, name)], { stdio: 'inherit' });
   t.after(() => end(proxy));
+  const url = `${pems ? 'https' : 'http'}://127.0.0.1:${port}`;
+  if (program === 'haproxy') {
+    reloads.set(url, () => {
+      const next = spawn(program, [...options, join(folder, name), '-sf', `${proxy.pid}`]);
+      t.after(() => end(next));
+    });
+  }
   await until(`${program} listens`, () => listens(port));
-  return `${pems ? 'https' : 'http'}://127.0.0.1:${port}`;
+  return url;
 }
 
 const listens = (port: number) =>

@@ -12,9 +12,10 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { text } from 'node:stream/consumers';
 import { after, type TestContext, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { freePort, until } from './cluster.ts';
 import { output } from './programs.ts';
-import { PROXIES, startProxy } from './proxies.ts';
+import { PROXIES, reloads, startProxy } from './proxies.ts';
 
 const folder = mkdtempSync(join(tmpdir(), 'lantern-proxy-faults-'));
 after(() => rmSync(folder, { recursive: true }));
@@ -148,4 +149,19 @@ test('haproxy passes a publish on while other clients take all the room that it 
   await until('the proxy is full', () => served >= 799);
   backend.write('POST /v1/publish HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n1');
   match(String(await once(backend, 'data')), /^HTTP\/1.1 200/);
+});
+
+test('haproxy answers a publish that is in flight while it is reloaded', async (t) => {
+  const server = createServer(async (request, response) => {
+    if (request.method === 'POST') {
+      reloads.get(url)?.();
+      await sleep(1_500);
+    }
+    response.end();
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  t.after(() => server.close().closeAllConnections());
+  const client = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const url = await startProxy(t, 'haproxy', folder, [{ client, admin: client }]);
+  equal(await publish(url, 'event'), 200);
 });

@@ -10,4 +10,4 @@
 
 **Test.** "answers 502 when a server dies with a publish" in `proxy-faults.test.ts`, for both proxies and both protocols.
 
-**Cost.** A local connection for each publish in flight, which [counts toward `maxconn`](haproxy-full-stops-publishes.md). Two HAProxy processes on one machine need different `abns@` names.
+**Cost.** A local connection for each publish in flight, which [counts toward `maxconn`](haproxy-full-stops-publishes.md). Two HAProxy processes on one machine need different ports for it.
