@@ -18,8 +18,11 @@ import lantern.base.cluster.Region;
  * in turn, some spare looks well at any moment.
  */
 final class CommonLag {
-  /** A well replica's lag varies by less, between one entry and the next. */
-  private static final long NOISE_NANOS = MILLISECONDS.toNanos(150);
+  /** A well replica's lag varies by less, with the gaps between entries and between reports. */
+  private static final long NOISE_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A longer gap between two notes is a stall of the taker. */
+  private static final long USUAL_GAP_NANOS = MILLISECONDS.toNanos(150);
 
   /** The worst fades to about a third in this time. */
   private static final long MEMORY_NANOS = SECONDS.toNanos(8);
@@ -52,7 +55,7 @@ final class CommonLag {
     long passedNanos = Math.min(nowNanos - notedAtNanos, MEMORY_NANOS);
     notedAtNanos = nowNanos;
     double kept = 1 - (double) passedNanos / MEMORY_NANOS;
-    ownStallNanos = Math.max((long) (ownStallNanos * kept), passedNanos - NOISE_NANOS);
+    ownStallNanos = Math.max((long) (ownStallNanos * kept), passedNanos - USUAL_GAP_NANOS);
     worstNanos.keySet().removeIf(contact -> contact.link.isClosed());
     if (spares.isEmpty()) return;
     // A new spare is taken to be like the others, until it has shown otherwise.

@@ -32,6 +32,20 @@ class FailoverTest extends WatchingGateway {
     assertSame(second, rig.used());
   }
 
+  /** In simulated regions with no fault, a replica's lag swings by this much. */
+  @Test
+  void theSwingsOfAWellRegionsLagAreNoReasonToWaitLonger() {
+    for (int step = 0; step < 100; step++) {
+      first.stalledAtNanos = OptionalLong.of(rig.nowNanos - (step % 5) * 45_000_000L);
+      second.stalledAtNanos = first.stalledAtNanos;
+      rig.run(50);
+    }
+    second.stalledAtNanos = OptionalLong.empty();
+    first.stalledAtNanos = OptionalLong.of(rig.nowNanos);
+    rig.run(550);
+    assertSame(second, rig.used());
+  }
+
   @Test
   void eachMoveForLagMakesTheNextWaitLonger() {
     var waits = new ArrayList<Long>();
