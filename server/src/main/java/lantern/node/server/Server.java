@@ -28,6 +28,8 @@ public final class Server {
   /** Beyond {@code drain}: for publishes under way, and for other regions to turn elsewhere. */
   private static final Duration HANDOVER_MAX = Duration.ofSeconds(5);
 
+  private static final Duration CLOSE_MAX = Duration.ofSeconds(4);
+
   private final Config config;
   private final CoreThread core = new CoreThread("core");
   private final Meters meters = new Meters();
@@ -134,11 +136,17 @@ public final class Server {
     gateway.drain(config.drain());
     replica.awaitDrained(HANDOVER_MAX);
     core.stop();
+    // All that was acknowledged is synced already, so a disk that hangs is not waited for.
+    if (Exit.finishesWithin(CLOSE_MAX, this::closeFiles))
+      LOG.log(System.Logger.Level.INFO, "stopped");
+    else LOG.log(System.Logger.Level.WARNING, "stopped without closing its files; check the disk");
+    // A signal would otherwise set the exit code.
+    Exit.halt(0);
+  }
+
+  private void closeFiles() {
     gateways.stop();
     indexes.close();
     disk.close();
-    LOG.log(System.Logger.Level.INFO, "stopped");
-    // A signal would otherwise set the exit code.
-    Exit.halt(0);
   }
 }
