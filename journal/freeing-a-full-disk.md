@@ -15,6 +15,10 @@ Events now stop at a floor, which counts what still waits in memory: a catch-up 
 | Refuse batches at the level "full", in `canAppend` | The first plan. A batch that is on its way when the disks fill could then never commit, nor could the no-op entries behind it. And the health watch takes `canAppend` for a hung disk |
 | A second question, `hasRoom`, with a lower floor for the home, and no floor for a follower that its leader needs | Chosen. That leader has stopped writing events, so little more can come |
 
+Random faults on small disks (`SmallDisks`) then found three ways past the floor, in 2 seeds of 20. Each left a replica
+unable to vote when a recovery needed it. A home's waiting entry was counted twice, and can be on disk three times. A
+follower that was needed took its whole backlog. And repairs asked for no room.
+
 ## Learning of expiry with no entries
 
 | Option | |

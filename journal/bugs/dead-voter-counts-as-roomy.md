@@ -12,4 +12,4 @@
 
 **Test.** `StoringTest`, and two mutants.
 
-**Cost.** With one replica down, a short or full disk on either of the others now refuses publishes. While most of a region's disks are full, `/stopz` spares no voter and `members remove` refuses; `members add` still works.
+**Cost.** With one replica down, a short or full disk on either of the others now refuses publishes. While most of a region's disks are full, `members remove` refuses; `members add` still works.

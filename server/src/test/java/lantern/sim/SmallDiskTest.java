@@ -38,7 +38,7 @@ class SmallDiskTest {
   }
 
   private void shrink(List<Machine> machines, int mib) {
-    machines.forEach(machine -> machine.disk.staySmall((long) mib * MIB));
+    machines.forEach(machine -> machine.disk.staySmall((long) mib * MIB, MIB / 4));
   }
 
   /** Has each of these replicas store so much in its own home, or try for 40 s. */
@@ -167,6 +167,38 @@ class SmallDiskTest {
     world.runFor(ofMillis(10));
     small.kill().start();
     assertAllIsWellAfter(RETENTION.plus(TO_ERASE));
+  }
+
+  /** A recovery may need every replica's vote, and a vote needs a write. */
+  @Test
+  void aFullFollowerThatIsSuddenlyNeededKeepsTheRoomToVote() {
+    create(LONG_HOLD, 3);
+    var small = world.in(0).getLast();
+    small.disk.staySmall(40L * MIB, 4 * MIB);
+    var via = world.settle().in(0).getFirst();
+    var log = small.process.lanes.getFirst().log();
+    for (int late = 0; late < 60; late = log.hasRoom() ? 0 : late + 1) {
+      world.publish(via, List.of(world.author.noise(world.topics.getFirst(), 100_000)));
+    }
+    world.in(0).get(1).kill();
+    world.runFor(ofSeconds(5));
+    assertFalse(small.process.disk.report().refusesWrites());
+  }
+
+  /** Its disk is far slower than the copy, so that as much as is allowed waits in memory. */
+  @Test
+  void aCatchUpLeavesRoomForTheWriteAheadLog() {
+    create(LONG_HOLD, 3);
+    var small = world.in(0).getLast();
+    shrink(List.of(small), 4);
+    world.settle();
+    small.kill();
+    burst(6, world.in(0).getFirst());
+    small.syncNanos = ofMillis(40).toNanos();
+    small.start();
+    world.runFor(ofSeconds(20));
+    assertFullWithRoomToWork(List.of(small));
+    assertEquals(0, small.process.disk.report().writeFailures());
   }
 
   /** The events are on their way when the room goes, and nothing expires until they commit. */

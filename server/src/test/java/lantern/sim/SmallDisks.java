@@ -51,7 +51,7 @@ final class SmallDisks {
 
   private void run() {
     for (var machine : world.machines) {
-      machine.disk.staySmall((long) world.any(List.of(6, 6, 8, 64)) * MIB);
+      machine.disk.staySmall((long) world.any(List.of(20, 20, 28, 256)) * MIB, MIB);
       machine.start();
     }
     for (int i = 0; i < 2; i++) world.view(world.topics, world.hosts());
@@ -82,7 +82,7 @@ final class SmallDisks {
     if (!isFlooding) return;
     var via = world.any(world.machines);
     world.author.publish(
-        via, List.of(world.author.noise(world.any(world.topics), 16_000)), _ -> {});
+        via, List.of(world.author.noise(world.any(world.topics), 48_000)), _ -> {});
     if (via.isUp() && via.process.lanes.stream().anyMatch(it -> !it.log().hasRoom())) {
       world.count("moments at which a disk had no room");
     }

@@ -77,6 +77,21 @@ class StoringTest {
     if (third.isUp()) assertFalse(third.process.report().isNeeded());
   }
 
+  @Test
+  void butAHomeThatIsFullCanBeRestartedOneReplicaAtATime() {
+    world.machines.forEach(machine -> machine.room = Room.FULL);
+    for (var machine : world.machines) {
+      world.runFor(ofSeconds(5));
+      assertFalse(machine.process.report().isNeeded());
+      machine.kill();
+      world.runFor(ofSeconds(3));
+      for (var other : world.machines)
+        assertTrue(!other.isUp() || other.process.report().isNeeded());
+      machine.room = Room.PLENTY;
+      machine.start();
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void norRemoved(Fault fault) {

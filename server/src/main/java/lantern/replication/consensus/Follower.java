@@ -47,6 +47,11 @@ final class Follower implements Role {
 
   private boolean inStep;
   private int others;
+  private boolean mayStop;
+
+  /** Its disk has no room, and events have committed without it. */
+  private boolean lacksEvents;
+
   private boolean mustCatchUp;
   private boolean unanswered;
   private @Nullable Ack acked;
@@ -69,7 +74,11 @@ final class Follower implements Role {
 
   @Override
   public boolean isSpare(long nowNanos) {
-    return others >= group.configuration().majority() && leader(nowNanos) != null;
+    return (mayStop || doOthersStore()) && leader(nowNanos) != null;
+  }
+
+  private boolean doOthersStore() {
+    return others >= group.configuration().majority();
   }
 
   boolean wantsCatchUp() {
@@ -92,11 +101,13 @@ final class Follower implements Role {
     heardAtNanos = nowNanos;
     unanswered = true;
     others = append.others();
+    mayStop = append.mayStop();
     group.meet(others);
     if (hasOtherHistory(append)) {
       group.leaveRivalLeader(nowNanos);
       return;
     }
+    lacksEvents = !log.hasRoom() && (lacksEvents || bringsCommittedEvents(append));
     inStep = mayAppend() && copy(append);
     mustCatchUp = append.catchUp() && !inStep;
     long committed = Math.min(append.committedThrough(), matchedThrough);
@@ -107,10 +118,21 @@ final class Follower implements Role {
 
   /**
    * A disk with no room is left behind, unless the leader needs it: nothing expires without
-   * commits. That leader has stopped writing events.
+   * commits. That leader has stopped writing events, but a backlog of them could take the very room
+   * that a vote needs.
    */
   private boolean mayAppend() {
-    return others < group.configuration().majority() ? log.canAppend() : group.lane.mayTakeMore();
+    boolean mustHelp = !doOthersStore() && !lacksEvents;
+    return mustHelp ? log.canAppend() : group.lane.mayTakeMore();
+  }
+
+  private boolean bringsCommittedEvents(Append append) {
+    return append.entries().stream()
+        .filter(entry -> entry.kind() == Entry.Kind.BATCH)
+        .anyMatch(
+            it ->
+                it.position() > log.last().position()
+                    && it.position() <= append.committedThrough());
   }
 
   /** Takes the leader's word on a committed entry that its appends do not name. */
@@ -186,7 +208,7 @@ final class Follower implements Role {
       standAtNanos = nowNanos;
       votedUntilNanos = nowNanos;
     }
-    if (group.lane.isStuck() && isSpare(nowNanos)) group.lane.giveUpIfStuck();
+    if (group.lane.isStuck() && doOthersStore() && isSpare(nowNanos)) group.lane.giveUpIfStuck();
     if (unsentVote != null) votedUntilNanos = nowNanos + LEADER_SILENT_NANOS;
     if (leader != null || nowNanos < votedUntilNanos) return;
     if (preVotes.answer(nowNanos)) standAtNanos = nowNanos + LEADER_SILENT_NANOS;

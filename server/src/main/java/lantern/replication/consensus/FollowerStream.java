@@ -51,6 +51,7 @@ final class FollowerStream {
   private long heardAtNanos;
   private long fitSinceNanos;
   private int others;
+  private boolean mayStop;
 
   /** The leader's newest entry when the follower last synced the one awaited before it. */
   private long awaitedThrough;
@@ -91,9 +92,10 @@ final class FollowerStream {
     pace.note(nextPosition - 1, ack.syncedThrough(), nowNanos);
   }
 
-  /** How many working voters there are besides this follower. */
-  void setOthers(int others) {
+  /** See {@link Append}. */
+  void setOthers(int others, boolean mayStop) {
     this.others = others;
+    this.mayStop = mayStop;
   }
 
   /** What the follower last said, or nothing much if it has said nothing. */
@@ -168,7 +170,8 @@ final class FollowerStream {
         && (isForwarded || nextPosition <= log.last().position())
         && forwarder.flowing
         && nextPosition == forwarder.nextPosition
-        && others == forwarder.others;
+        && others == forwarder.others
+        && mayStop == forwarder.mayStop;
   }
 
   private void noteSent(Append append, long nowNanos) {
@@ -200,7 +203,8 @@ final class FollowerStream {
             asOfNanos,
             inMemory.isEmpty(),
             others,
-            log.last().position());
+            log.last().position(),
+            mayStop);
     noteSent(append, nowNanos);
     for (var rider : riders) {
       rider.noteSent(append, nowNanos);

@@ -4,11 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static lantern.base.cluster.Invariants.check;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.ToIntFunction;
+import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
@@ -216,10 +217,21 @@ final class Leader implements Role, Appender {
     var configuration = group.configuration();
     var storing =
         configuration.ids().stream().filter(id -> membership.isStoring(id, nowNanos)).toList();
-    ToIntFunction<ReplicaId> besides = id -> storing.size() - (storing.contains(id) ? 1 : 0);
-    isSpare = besides.applyAsInt(host.self) >= configuration.majority();
-    group.meet(besides.applyAsInt(host.self));
-    streams.forEach((id, stream) -> stream.setOthers(besides.applyAsInt(id)));
+    // A home that is full refuses publishes as it is, and must be restarted to be given room.
+    var working =
+        storing.size() >= configuration.majority()
+            ? storing
+            : configuration.ids().stream()
+                .filter(id -> membership.isCommitting(id, nowNanos))
+                .toList();
+    Predicate<ReplicaId> mayStop = id -> besides(id, working) >= configuration.majority();
+    isSpare = mayStop.test(host.self);
+    group.meet(besides(host.self, storing));
+    streams.forEach((id, stream) -> stream.setOthers(besides(id, storing), mayStop.test(id)));
+  }
+
+  private static int besides(ReplicaId id, List<ReplicaId> voters) {
+    return voters.size() - (voters.contains(id) ? 1 : 0);
   }
 
   @Override

@@ -56,12 +56,19 @@ final class Membership {
   /** It is confirmed, and would help to commit an event that was written now. */
   boolean isStoring(ReplicaId id, long nowNanos) {
     var stream = streams.get(id);
-    return isPresent(id, nowNanos)
+    return isCommitting(id, nowNanos)
         && (stream != null
             ? stream.isStoring(nowNanos)
-            : host.room.get() != Room.FULL
-                && !group.lane.isStuck()
-                && host.health.unreadiness() != Stall.HUNG_DISK);
+            : host.room.get() != Room.FULL && !group.lane.isStuck());
+  }
+
+  /** It helps to commit no-op entries at least, as a full disk may. */
+  boolean isCommitting(ReplicaId id, long nowNanos) {
+    var stream = streams.get(id);
+    return isPresent(id, nowNanos)
+        && (stream != null
+            ? stream.isFit(nowNanos) && stream.isSyncing(nowNanos)
+            : host.health.unreadiness() != Stall.HUNG_DISK);
   }
 
   /**

@@ -22,6 +22,7 @@ sealed interface Message {
    * @param catchUp what the follower lacks has left the leader's memory, so it must ask a neighbour
    * @param others how many working voters the lane has besides this follower
    * @param lastPosition where the leader's log ends
+   * @param mayStop stopping this follower would stop nothing that works now
    */
   record Append(
       long term,
@@ -32,7 +33,8 @@ sealed interface Message {
       OptionalLong asOfNanos,
       boolean catchUp,
       int others,
-      long lastPosition)
+      long lastPosition,
+      boolean mayStop)
       implements Message {
 
     /** The same, with its time on another clock. */
@@ -47,14 +49,15 @@ sealed interface Message {
           asOf,
           catchUp,
           others,
-          lastPosition);
+          lastPosition,
+          mayStop);
     }
 
     private void write(WireWriter out) {
       out.number(term).number(previousPosition).int64(previousChain);
       out.packed(entries, out::entry).number(committedThrough).flag(asOfNanos.isPresent());
       asOfNanos.ifPresent(out::int64);
-      out.flag(catchUp).number(others).number(lastPosition);
+      out.flag(catchUp).number(others).number(lastPosition).flag(mayStop);
     }
 
     private static Append read(WireReader in) {
@@ -67,7 +70,8 @@ sealed interface Message {
           in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
           in.flag(),
           in.below(Integer.MAX_VALUE),
-          in.count());
+          in.count(),
+          in.hasMore() && in.flag());
     }
   }
 

@@ -189,9 +189,9 @@ final class Store {
     }
   }
 
-  /** A home's entry is written twice: to the write-ahead log, and to a segment. */
+  /** A home's entry may be in a segment and in both files of the write-ahead log at once. */
   private boolean hasRoom(boolean isHome) {
-    return space.hasRoom(isHome, 2 * homeBudget.backlogBytes() + remoteBudget.backlogBytes());
+    return space.hasRoom(isHome, 3 * homeBudget.backlogBytes() + remoteBudget.backlogBytes());
   }
 
   /** The writer's round, which never syncs. Returns whether the next should follow at once. */
@@ -290,7 +290,9 @@ final class Store {
     }
   }
 
+  /** A lost file takes room to repair, and the last of that is for votes and trims. */
   private void applyRepair() throws IOException {
+    if (!space.hasRoom(true, 0)) return;
     forEachLane(
         lane -> {
           if (lane.applyRepair()) wakes.core.run();
@@ -313,7 +315,10 @@ final class Store {
   private boolean needsCheckpoint() {
     long bytes = 0;
     for (DiskLog lane : homeLanes) bytes += lane.unsyncedBytes();
-    return isCheckpointOwed || bytes >= limits.checkpointBytes();
+    // What is unsynced counts against the room, so it must not wait for more that cannot come.
+    return isCheckpointOwed
+        || bytes >= limits.checkpointBytes()
+        || (bytes > 0 && !hasRoom(true) && space.hasRoom(true, 0));
   }
 
   private void noteProgress() {

@@ -20,7 +20,8 @@ class MessageFuzzTest {
     var entry =
         Entry.NONE.next(
             Entry.Kind.BATCH, new Entry.Stamp(new Epoch(5), 1, 2, 0, 0, 0), 1, new byte[9]);
-    var append = new Message.Append(1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2, 1);
+    var append =
+        new Message.Append(1, 0, 0, List.of(entry), 0, OptionalLong.of(-4), false, 2, 1, true);
     return Stream.<Message>of(
             append,
             new Message.Forward(List.of(new ReplicaId("b"), new ReplicaId("c")), append),

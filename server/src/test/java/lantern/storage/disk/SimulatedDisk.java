@@ -39,9 +39,12 @@ public final class SimulatedDisk {
     limits = DiskLimits.forHeap(1L << 30);
   }
 
-  /** From its next opening it has this size for good, and all else is a 64th of a real one's. */
-  public void staySmall(long capacityBytes) {
-    limits = new DiskLimits(128 * KIB, 64 * KIB, 256 * KIB, 256 * KIB, 128 * KIB, 256 * KIB);
+  /**
+   * From its next opening it has this size for good. Its other sizes are to the reserve as a real
+   * one's are. Messages do not shrink, so with a small reserve a single one may pass a floor.
+   */
+  public void staySmall(long capacityBytes, int reserve) {
+    limits = new DiskLimits(reserve / 2, reserve / 4, reserve, reserve, reserve / 2, reserve);
     sizeBytes = volume.capacityBytes = capacityBytes;
   }
 
