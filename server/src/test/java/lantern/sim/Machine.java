@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -21,7 +22,14 @@ final class Machine extends Host {
   private static final long AILING_NANOS = MILLISECONDS.toNanos(250);
 
   /** A copy of a disk. */
-  record Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {}
+  record Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {
+    /** What is left when this is copied over another, and nothing is deleted. */
+    Snapshot over(Snapshot under) {
+      var mixed = new TreeMap<>(under.files);
+      mixed.putAll(files);
+      return new Snapshot(mixed, births, markedToken);
+    }
+  }
 
   final SimulatedDisk disk;
 

@@ -372,13 +372,17 @@ final class Nemesis implements Watcher {
     later(() -> start(machine));
   }
 
-  /** As its message advises, a replica that refuses to start loses the bad file, or its folder. */
   private void start(Machine machine) {
+    startAsAdvised(machine);
+    if (!machine.isUp() && active) restartLater(machine);
+  }
+
+  /** As its message advises, a replica that refuses to start loses the bad file, or its folder. */
+  static void startAsAdvised(Machine machine) {
     do {
       if (machine.start().isUp()) return;
     } while (machine.disk.volume.unlinkLastWithBadSector());
     if (machine.wasDamaged) machine.wipe().start();
-    if (!machine.isUp() && active) restartLater(machine);
   }
 
   /** Short faults are as likely as long ones, on a logarithmic scale. */

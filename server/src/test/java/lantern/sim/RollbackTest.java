@@ -68,7 +68,6 @@ class RollbackTest {
   }
 
   @Test
-  @KnownBug("known-3-refused-then-stored")
   void aPublishThatWasRefusedIsNotServedFromABackup() {
     begin(3);
     var leader = world.leaders(topic.lane(world.topology)).getFirst();

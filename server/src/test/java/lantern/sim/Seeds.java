@@ -31,15 +31,22 @@ public final class Seeds {
   }
 
   static Map<String, Long> run(long seed, Function<RandomGenerator, Settings> draw) {
-    return run(seed, draw, false);
+    return run(seed, draw, _ -> () -> {});
   }
 
   static Map<String, Long> runWithStrays(long seed) {
-    return run(seed, Strays::draw, true);
+    return run(seed, Strays::draw, world -> new Strays(world)::finish);
   }
 
+  static Map<String, Long> runWithFileFaults(long seed) {
+    return run(seed, Settings::draw, world -> new FileFaults(world)::finish);
+  }
+
+  /**
+   * @param moreFaults starts those beside the nemesis's, and gives the way to end them
+   */
   private static Map<String, Long> run(
-      long seed, Function<RandomGenerator, Settings> draw, boolean withStrays) {
+      long seed, Function<RandomGenerator, Settings> draw, Function<World, Runnable> moreFaults) {
     var random = new SplittableRandom(seed);
     var settings = draw.apply(random);
     var world = new World(settings, random.nextLong());
@@ -64,10 +71,10 @@ public final class Seeds {
       world.author.start(MILLISECONDS.toNanos(world.any(List.of(30, 100, 300))));
       var nemesis = new Nemesis(world);
       var storms = new Storms(world);
-      var strays = withStrays ? new Strays(world) : null;
+      Runnable endMoreFaults = moreFaults.apply(world);
       world.runFor(FAULTS_FOR);
       nemesis.heal();
-      if (strays != null) strays.finish();
+      endMoreFaults.run();
       world.author.stop();
       nemesis.outlastOneFault();
       storms.finish();
@@ -105,6 +112,7 @@ public final class Seeds {
           case "faults" -> seed -> run(seed, false);
           case "large" -> seed -> run(seed, true);
           case "columns" -> seed -> run(seed, Settings::drawInColumns);
+          case "files" -> Seeds::runWithFileFaults;
           case "strays" -> Seeds::runWithStrays;
           case "recovery" -> seed -> Recovery.run(seed, false);
           case "tight" -> seed -> Recovery.run(seed, true);

@@ -43,6 +43,16 @@ class SeedsTest {
   }
 
   @Test
+  void norBesideFailedReadsAndSplicedFolders() {
+    long spliced =
+        LongStream.rangeClosed(1, 10)
+            .parallel()
+            .map(seed -> Seeds.runWithFileFaults(seed).getOrDefault("folders spliced", 0L))
+            .sum();
+    assertTrue(spliced > 5, "the fault was dealt");
+  }
+
+  @Test
   void aSeedRepeatsExactly() {
     assertEquals(Seeds.run(3, false), Seeds.run(3, false));
   }

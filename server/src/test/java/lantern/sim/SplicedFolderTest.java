@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
 import java.time.Duration;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Backups that are copied over other files. The auditor reads every event back from all. */
@@ -19,7 +18,7 @@ class SplicedFolderTest {
       rebuildHome(world);
       var live = work(world, ofSeconds(40), victim);
 
-      victim.restore(over(live, dead));
+      victim.restore(dead.over(live));
 
       Auditor.readEverything(world.settle());
     }
@@ -33,7 +32,7 @@ class SplicedFolderTest {
       rebuildHome(world);
       var live = work(world, ofSeconds(25), victim);
 
-      victim.restore(over(dead, live));
+      victim.restore(live.over(dead));
 
       Auditor.readEverything(world.settle());
     }
@@ -48,7 +47,7 @@ class SplicedFolderTest {
 
       world.topology.regions().forEach(world.judge::excuseLoss);
       for (var machine : world.machines) {
-        machine.restore(over(machine.kill().snapshot(), backups.get(machine.number)));
+        machine.restore(backups.get(machine.number).over(machine.kill().snapshot()));
       }
 
       Auditor.readEverything(world.settle());
@@ -67,11 +66,5 @@ class SplicedFolderTest {
     world.judge.excuseLoss(world.machines.getFirst().region);
     world.in(0).forEach(Machine::wipe);
     world.settle();
-  }
-
-  static Machine.Snapshot over(Machine.Snapshot under, Machine.Snapshot backup) {
-    var files = new TreeMap<>(under.files());
-    files.putAll(backup.files());
-    return new Machine.Snapshot(files, backup.births(), backup.markedToken());
   }
 }
