@@ -2,8 +2,11 @@
 
 One entry for each design decision: the problem, the options with their numbers, the wrong guesses, and the choice. An entry tells of its own time, and those whose design has since been replaced are marked **gone**. For today's product, read [the manual](../README.md#the-manual).
 
+[`bugs/`](bugs) has one file for each bug: who found it, its cause, the fix, the test and the cost.
+
 ## Consensus and recovery
 
+- [Ranking two histories](ranking-histories.md)
 - [One entry in flight](one-entry-in-flight.md)
 - [The gap between batches](the-gap-between-batches.md)
 - [Passing entries on](passing-entries-on.md)
@@ -18,6 +21,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Storage and replay
 
+- [Freeing a full disk](freeing-a-full-disk.md)
+- [Stuck lanes](stuck-lanes.md)
 - [One journal for the home, and segments of committed entries](log-layout.md)
 - [Two kinds of damage at once](two-kinds-of-damage.md)
 - [Compress each event, with a dictionary that the lane carries](compression.md)
@@ -73,6 +78,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Clients and the outbox
 
+- [Requests that arrive late](requests-that-arrive-late.md)
+- [What an outbox relay has not seen counts as late](outbox-coverage.md)
 - [The shape of the client](client-design.md). **Partly gone:** a user is [no longer a token's `sub`](earning-live.md).
 - [Earning `live`, and knowing the user](earning-live.md)
 - [How the publishers keep order through retries](publisher-retries.md)

@@ -288,10 +288,7 @@ test('a dead region is named in view, draws no arrows, and its refusals clear', 
 
   const moved = card(page, 'sydney', 'To do', 'Sketch the logo');
   await moved.click();
-  await moved
-    .getByRole('alert')
-    .getByText('May not be saved: no home')
-    .waitFor({ timeout: 60_000 });
+  await moved.getByRole('alert').getByText('May not be saved: no home').waitFor();
   equal(await page.getByRole('alert').count(), 1);
   await moved.getByRole('alert').waitFor({ state: 'detached' });
 
