@@ -144,7 +144,6 @@ class RollbackTest {
   }
 
   @Test
-  @KnownBug("dead-epoch-keeps-neighbours-unready")
   void aNeighbourWithADeadEpochKeepsNobodyFromBeingReady() {
     begin(1, 3);
     var far = world.in(1);
