@@ -114,6 +114,7 @@ public final class Seeds {
           case "columns" -> seed -> run(seed, Settings::drawInColumns);
           case "files" -> Seeds::runWithFileFaults;
           case "strays" -> Seeds::runWithStrays;
+          case "small-disks" -> SmallDisks::run;
           case "recovery" -> seed -> Recovery.run(seed, false);
           case "tight" -> seed -> Recovery.run(seed, true);
           case "overload" -> Overload::run;

@@ -10,9 +10,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Room;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,12 +28,7 @@ class SmallDiskTest {
   /** From the last event's expiry, by two rounds of trimming and a segment's age. */
   private static final Duration TO_ERASE = ofSeconds(80);
 
-  private World world;
-
-  @AfterEach
-  void close() {
-    world.close();
-  }
+  @AutoClose private World world;
 
   private void create(Duration maxHold, Integer... replicas) {
     world = new World(Settings.of(replicas).withRetention(RETENTION, maxHold), 1);
@@ -151,6 +148,16 @@ class SmallDiskTest {
     world.requireProgress(List.of(world.in(0).getFirst(), small.getFirst()));
   }
 
+  @Test
+  void randomFaultsLeaveNoDiskFull() {
+    long withNoRoom =
+        LongStream.rangeClosed(1, 6)
+            .parallel()
+            .filter(seed -> SmallDisks.run(seed).containsKey(SmallDisks.NO_ROOM))
+            .count();
+    assertTrue(withNoRoom > 0, "some disk ran out of room");
+  }
+
   /** The judge fails the test if the restart takes the trimmed start for lost. */
   @Test
   void aFullFollowerErasesWhatExpiresAndStillKnowsThatAfterARestart() {
@@ -177,12 +184,26 @@ class SmallDiskTest {
     small.disk.staySmall(40L * MIB, 4 * MIB);
     var via = world.settle().in(0).getFirst();
     var log = small.process.lanes.getFirst().log();
-    for (int late = 0; late < 60; late = log.hasRoom() ? 0 : late + 1) {
+    for (int late = 0; late < 33; late = log.hasRoom() ? 0 : late + 1) {
       world.publish(via, List.of(world.author.noise(world.topics.getFirst(), 100_000)));
+      world.runFor(ofMillis(25));
     }
     world.in(0).get(1).kill();
     world.runFor(ofSeconds(5));
     assertFalse(small.process.disk.report().refusesWrites());
+  }
+
+  @Test
+  @KnownBug("full-follower-cannot-rejoin")
+  void aHomeThatNeedsAFollowerWhichFellBehindForRoomPublishesAgain() {
+    create(LONG_HOLD, 3);
+    var small = world.in(0).getLast();
+    shrink(List.of(small), 4);
+    world.settle();
+    burst(6, world.in(0).getFirst());
+    world.in(0).get(1).kill();
+    world.runFor(RETENTION.plus(TO_ERASE));
+    world.requireProgress(List.of(world.in(0).getFirst(), small));
   }
 
   /** Its disk is far slower than the copy, so that as much as is allowed waits in memory. */

@@ -14,6 +14,8 @@ import lantern.base.log.Room;
  * have ended, every disk must free itself and every home publish.
  */
 final class SmallDisks {
+  static final String NO_ROOM = "moments at which a disk had no room";
+
   private static final int MIB = 1 << 20;
   private static final Duration FAULTS_FOR = ofSeconds(50);
 
@@ -84,7 +86,7 @@ final class SmallDisks {
     world.author.publish(
         via, List.of(world.author.noise(world.any(world.topics), 48_000)), _ -> {});
     if (via.isUp() && via.process.lanes.stream().anyMatch(it -> !it.log().hasRoom())) {
-      world.count("moments at which a disk had no room");
+      world.count(NO_ROOM);
     }
     world.time.after(MILLISECONDS.toNanos(40), this::flood);
   }

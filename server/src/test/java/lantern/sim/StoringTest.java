@@ -47,9 +47,22 @@ class StoringTest {
     return world.publish(first, world.topics.getFirst());
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void aHomeRefusesPublishesWhenADiskThatItNeedsIsFull(Fault fault) {
+  @Test
+  void aDeadVotersRoomDoesNotCount() {
+    assertASecondFullDiskRefusesPublishes(Fault.DEAD);
+  }
+
+  @Test
+  void norDoesThatOfADiskThatHangs() {
+    assertASecondFullDiskRefusesPublishes(Fault.HUNG_DISK);
+  }
+
+  @Test
+  void twoFullDisksOfThreeRefusePublishes() {
+    assertASecondFullDiskRefusesPublishes(Fault.FULL_DISK);
+  }
+
+  private void assertASecondFullDiskRefusesPublishes(Fault fault) {
     inflict(fault);
     assertInstanceOf(Outcome.Stored.class, publish());
     second.room = Room.FULL;
