@@ -3,7 +3,7 @@
 import { after, before, type TestContext, test } from 'node:test';
 import { isDeepStrictEqual } from 'node:util';
 import { Publisher } from 'lantern-client';
-import { until } from './cluster.ts';
+import { end, until } from './cluster.ts';
 import { FULL_SCAN, Gate } from './outbox-gate.ts';
 import { type Page, type RelayOptions, Rig, soon } from './outbox-rig.ts';
 
@@ -93,6 +93,31 @@ test("a board's edits do not wait for the answer about a refused one", {
   await rig.edit(topic);
   // The relay gives up on an answer after 10 s.
   await soon('the edit arrives', () => isRight(page), 5_000);
+});
+
+test("a page reloads after the application's schema is restored under another name", {
+  todo: 'known bug restore-under-new-name-strands-pages',
+}, async (t) => {
+  const { postgres } = rig;
+  const { topic, relay, page } = await openEdited(t);
+  postgres.run('pg_dump', '-n', 'public', '-f', 'public.sql', postgres.url);
+  await rig.edit(topic);
+  await rig.agree([page]);
+  await end(relay);
+
+  await query('create database restored');
+  const url = postgres.url.replace(/postgres$/, 'restored');
+  postgres.run('psql', '-f', 'public.sql', url);
+  const original = postgres.pool;
+  const restored = postgres.connect(url);
+  postgres.pool = restored;
+  t.after(() => {
+    postgres.pool = original;
+    return restored.end();
+  });
+  rig.startRelay(t, { url });
+  await rig.heartbeat();
+  await soon('the page is right', () => isRight(page));
 });
 
 test('an open page does not stay live when the application moves and the relay does not', {

@@ -133,3 +133,33 @@ test("the application's columns may have the names that the relay's queries use"
   await rig.agree(pages);
   notEqual(pages[0]?.loads, 1);
 });
+
+test('a generation starts when a value of an enum is renamed', async (t) => {
+  await query(`create type stage as enum ('draft'); create type tag as enum ('draft');
+    alter table boards add stage stage, add tags tag[]`);
+  rig.startRelay(t);
+  const { topic } = await openEdited(t);
+  const generation = async () => (await generationIn(rig.postgres.pool, topic)).number;
+  for (const type of ['stage', 'tag']) {
+    await rig.heartbeat();
+    const before = await generation();
+    await query(`alter type ${type} rename value 'draft' to 'review'`);
+    await until('it has', async () => (await generation()) > before);
+  }
+});
+
+test("a database made from another's schema sends heartbeats under its own name", async (t) => {
+  const { postgres } = rig;
+  rig.startRelay(t);
+  await rig.heartbeat();
+  await rig.heartbeat();
+  await query('create database shard');
+  const url = postgres.url.replace(/postgres$/, 'shard');
+  postgres.run('pg_dump', '--schema-only', '-f', 'schema.sql', postgres.url);
+  postgres.run('psql', '-f', 'schema.sql', url);
+  const db = postgres.connect(url);
+  t.after(() => db.end());
+  rig.startRelay(t, { url });
+  await until('it has sent one', () => generationIn(db, 'lisbon/shard/board'));
+  equal((await generationIn(db, 'lisbon/shard/board')).topic, 'lisbon/_outbox/shard');
+});

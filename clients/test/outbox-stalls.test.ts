@@ -1,4 +1,4 @@
-// Nothing that a board or a backlog does stops the relay for good, or strands a page.
+// Nothing that a board or a backlog does stops the relay for good.
 
 import { equal, match } from 'node:assert/strict';
 import { after, before, beforeEach, test } from 'node:test';
@@ -68,27 +68,4 @@ test('sends a backlog that takes longer to scan than any other statement may', a
   await until('it has scanned', () => /can read the outbox again/.test(relay.log));
   await query('alter function "left"(varchar, int) rename to unused');
   await rig.drained();
-});
-
-test("pages reload after the application's schema is restored under another name", async (t) => {
-  const { postgres } = rig;
-  const topic = 'lisbon/restored/board';
-  const first = rig.startRelay(t);
-  await rig.heartbeat();
-  await rig.edit(topic);
-  await rig.heartbeat();
-  await rig.heartbeat();
-  const pages = await rig.open(t, 'sydney', [topic]);
-  postgres.run('pg_dump', '-n', 'public', '-f', 'public.sql', postgres.url);
-  await rig.edit(topic);
-  await rig.agree(pages);
-  await end(first);
-
-  await query('create database restored');
-  const url = postgres.url.replace(/postgres$/, 'restored');
-  postgres.run('psql', '-f', 'public.sql', url);
-  await postgres.pool.end();
-  postgres.pool = postgres.connect(url);
-  rig.startRelay(t, { url });
-  await rig.agree(pages);
 });

@@ -6,6 +6,6 @@
 
 **Fix.** All three are qualified.
 
-**Test.** `outbox-migrations.test.ts`, its last case.
+**Test.** `outbox-migrations.test.ts`, "the application's columns may have the names".
 
 **Cost.** None.

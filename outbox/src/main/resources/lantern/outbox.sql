@@ -104,18 +104,21 @@ begin
   end if;
 
   -- Functions that watch no columns are replaced. Every relay calls these, so all agree on versions.
-  if not exists (select from pg_proc where oid = to_regproc('lantern_tables') and prosrc ~ 'pg_attribute') then
+  if not exists (select from pg_proc where oid = to_regproc('lantern_tables') and prosrc ~ 'pg_enum') then
     -- Each table and partition, with each trigger that it needs. The version is null unless that
     -- always fires. It changes if the table is replaced or emptied, the trigger was ever off, a
-    -- column of `boards` comes, goes or is renamed, or a partition starts to be detached. A file's
-    -- path names its database, so a copy made from a template has other versions.
+    -- column of `boards` or a value of its enum comes, goes or is renamed, or a partition starts to
+    -- be detached. A file's path names its database, so a copy made from a template has other versions.
     create or replace function lantern_tables(out part oid, out watcher text, out events text, out version text)
     returns setof record language plpgsql stable as $$ begin return query
       with recursive needs (id, name, clause, type_bits, shape) as (values
           (to_regclass('boards')::oid, 'board_deleted', 'delete', 9, ''),
           (to_regclass('boards'), 'board_changed', 'insert or update', 21, (
-            select array_agg((attnum, attname, atttypid) order by attnum)::text collate "default"
-            from pg_attribute where attrelid = to_regclass('boards') and attnum > 0 and not attisdropped)),
+            select array_agg((attnum, attname, atttypid, array(
+              select enumlabel from pg_enum where enumtypid = any (array[atttypid, typelem, typbasetype])
+              order by enumsortorder)) order by attnum)::text collate "default"
+            from pg_attribute join pg_type on pg_type.oid = atttypid
+            where attrelid = to_regclass('boards') and attnum > 0 and not attisdropped)),
           (to_regclass('outbox'), 'lantern_purged', 'delete', 9, '')
         union all select inhrelid, name, clause, type_bits, pg_inherits.xmin::text
         from pg_inherits join needs on inhparent = id)
@@ -146,14 +149,6 @@ begin
     create or replace function lantern_generation(board text) returns text language sql stable
     as $$ select lantern_generation(board, to_regtype('boards')) $$;
   end if;
-
-  -- A backup of one schema lacks the relay's tables, and open pages listen under the name in use.
-  declare name text := (select max(split_part(topic, '/', 3)) from lantern_generations); begin
-    if name <> coalesce(obj_description(to_regproc('lantern_tables'), 'pg_proc'), '') then
-      execute format('comment on function lantern_tables is %L', name);
-    end if;
-  exception when insufficient_privilege then null; -- The name is then the database's, after such a restore.
-  end;
 
   for missing in select * from lantern_tables() where version is null loop
     declare found_trigger pg_trigger := (

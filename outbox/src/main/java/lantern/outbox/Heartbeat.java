@@ -46,10 +46,6 @@ final class Heartbeat {
   private static final String CLOCK_WENT_BACK =
       "exists (select from lantern_generations where home = ? and written_at > clock_timestamp())";
 
-  /** {@code outbox.sql} keeps the name in use where a backup of the application's schema has it. */
-  private static final String FORMER_NAME =
-      "select coalesce(obj_description(to_regproc('lantern_tables'), 'pg_proc'), current_database())";
-
   /** What Lantern holds on the topics of such boards need not have come from this database. */
   private static final String OLDER_BOARDS =
       """
@@ -109,7 +105,7 @@ final class Heartbeat {
     var saved = Beat.lock(sql, home);
     var now = Schema.prove(sql, name);
     if (saved.isEmpty()) {
-      var own = sql.texts(FORMER_NAME).getFirst().replaceAll("[^\\w.-]", "_");
+      var own = sql.texts("select current_database()").getFirst().replaceAll("[^\\w.-]", "_");
       var first = new Beat(topicOr(home + "/_outbox/" + own), 0, now, 1);
       if (!sql.holds(OLDER_BOARDS, home + "/")) return first.save(sql);
       return startGeneration(sql, first, 1, "its boards are older than the outbox");
