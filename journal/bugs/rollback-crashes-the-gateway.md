@@ -10,4 +10,4 @@
 
 **Test.** `RollbackTest#aGatewayThatIsAheadOfSuchAHomeGoesOn`.
 
-**Cost.** One comparison for each event that a taker unpacks.
+**Cost.** One comparison for each event that a taker unpacks. The exit had also been what caught one mutant, which now has a test where no later event shows the gap.

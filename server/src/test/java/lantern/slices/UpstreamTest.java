@@ -120,6 +120,17 @@ class UpstreamTest extends WatchingGateway {
   }
 
   @Test
+  void thoughNoLaterEventShowsAGap() {
+    first.topics.publish(QUIET, 1);
+    second.topics.publish(BOARD, 1);
+    second.topics.publish(QUIET, 1);
+    rig.run(100);
+    first.kill();
+    rig.run(100);
+    assertEquals(List.of(new Change.Jumped(BOARD, at(1))), rig.changes);
+  }
+
+  @Test
   void soDoesARequestedReset() {
     first.topics.reset(BOARD, 70);
     rig.run(100);
