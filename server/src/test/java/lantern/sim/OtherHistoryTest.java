@@ -138,6 +138,21 @@ class OtherHistoryTest {
   }
 
   @Test
+  void newcomersThatCannotReachTheVotersDoNotTakeTheirFeed() {
+    create(Settings.of(3, 1));
+    first.listing(List.of(first)).start();
+    far.start();
+    world.runFor(ofSeconds(3));
+    first.kill().ownFile = null;
+    world.cut(List.of(first), home.subList(1, 3));
+
+    home.forEach(Machine::start);
+    world.runFor(ofSeconds(15));
+
+    assertFalse(first.process.standing(far.region).cutOff());
+  }
+
+  @Test
   void aRegionThatReturnsAfterTheHoldStillShowsARollback() {
     create(Settings.of(1, 1).withRetention(ofSeconds(2), ofSeconds(5)));
     var snapshot = world.settle().machines.getFirst().snapshot();

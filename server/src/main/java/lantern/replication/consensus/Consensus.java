@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.LaneId;
@@ -164,6 +165,15 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   @Override
   public boolean mayInstall(LaneId lane, ReplicaId from, Entry first, Entry configuration) {
     return groups.get(lane.number()).rivals.mayInstall(from, first, configuration);
+  }
+
+  /** An empty log does not know who votes, so then only all the replicas will do. */
+  @Override
+  public boolean areMostVoters(Predicate<ReplicaId> replicas) {
+    var group = groups.getFirst();
+    return group.log.last().position() == 0
+        ? group.configuration().ids().stream().allMatch(replicas)
+        : group.configuration().holdsForMajority(replicas);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package lantern.replication.relay;
 
+import java.util.function.Predicate;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -34,6 +35,9 @@ public interface HomeLanes {
 
   /** Whether a neighbour's snapshot, which starts with these entries, may replace the lane. */
   boolean mayInstall(LaneId lane, ReplicaId from, Entry first, Entry configuration);
+
+  /** Whether these include most of the region's voters. */
+  boolean areMostVoters(Predicate<ReplicaId> replicas);
 
   Mandates mandates();
 

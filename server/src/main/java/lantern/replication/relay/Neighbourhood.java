@@ -31,6 +31,7 @@ final class Neighbourhood {
   private final ReplicaId self;
   private final List<ReplicaId> ids;
   private final Map<LaneId, LaneId> laneIds = new HashMap<>();
+  private final HomeLanes home;
   private final Health health;
   private final Supplier<Room> room;
   private final Map<ReplicaId, Neighbour> heard = new LinkedHashMap<>();
@@ -52,10 +53,11 @@ final class Neighbourhood {
   private long tendedVersion;
 
   Neighbourhood(
-      ReplicaId self, Topology topology, Health health, Supplier<Room> room, long nowNanos) {
+      ReplicaId self, Topology topology, HomeLanes home, Health health, Supplier<Room> room, long nowNanos) {
     this.self = self;
     this.ids = topology.neighbours(self);
     topology.lanes().forEach(lane -> laneIds.put(lane, lane));
+    this.home = home;
     this.health = health;
     this.room = room;
     this.side = new Side(ids.isEmpty(), 1, self);
@@ -140,7 +142,8 @@ final class Neighbourhood {
     }
     var least = self;
     for (var id : heard.keySet()) if (id.compareTo(least) < 0) least = id;
-    side = new Side(heard.size() + 1 >= majority(), heard.size() + 1, least);
+    boolean isMajority = home.areMostVoters(id -> id.equals(self) || heard.containsKey(id));
+    side = new Side(isMajority, heard.size() + 1, least);
     settled |=
         (heard.size() == ids.size() && nowNanos >= caughtUpAtNanos)
             || awakeNanos > (side.isMajority() ? WAIT_FOR_ALL_NANOS : WAIT_FOR_MAJORITY_NANOS);
@@ -156,9 +159,5 @@ final class Neighbourhood {
     statusAtNanos = nowNanos + (ids.size() < MANY ? 1 : 2) * STATUS_EVERY_NANOS;
     byte[] status = MessageCodec.write(new Status(side.isMajority(), room.get(), lanes.get()));
     for (var id : ids) health.copies().send(id, status, nowNanos);
-  }
-
-  private int majority() {
-    return (ids.size() + 1) / 2 + 1;
   }
 }

@@ -89,7 +89,7 @@ public final class Relay implements Endpoint, Wan.Listener {
             home,
             network,
             random,
-            new Neighbourhood(self, topology, health, room, nowNanos),
+            new Neighbourhood(self, topology, home, health, room, nowNanos),
             wan,
             new Routing(self, topology, wan, health.routing(), nowNanos),
             new Scheduler(),

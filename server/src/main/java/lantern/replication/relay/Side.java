@@ -2,7 +2,12 @@ package lantern.replication.relay;
 
 import lantern.base.cluster.ReplicaId;
 
-/** The replicas of a region that one of them hears, itself included. */
+/**
+ * The replicas of a region that one of them hears, itself included.
+ *
+ * @param isMajority most of the region's voters are among them. Newcomers do not count, since they
+ *     are never ready while they are apart from those.
+ */
 record Side(boolean isMajority, int size, ReplicaId least) {
   /**
    * Whether this side is fed in place of the other. Every lane gets the same answer. No majority

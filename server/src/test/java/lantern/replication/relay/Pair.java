@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -171,6 +172,11 @@ final class Pair {
     @Override
     public boolean withholds(LaneId lane, long nowNanos) {
       return false;
+    }
+
+    @Override
+    public boolean areMostVoters(Predicate<ReplicaId> replicas) {
+      return true;
     }
 
     @Override
