@@ -53,7 +53,12 @@ final class Neighbourhood {
   private long tendedVersion;
 
   Neighbourhood(
-      ReplicaId self, Topology topology, HomeLanes home, Health health, Supplier<Room> room, long nowNanos) {
+      ReplicaId self,
+      Topology topology,
+      HomeLanes home,
+      Health health,
+      Supplier<Room> room,
+      long nowNanos) {
     this.self = self;
     this.ids = topology.neighbours(self);
     topology.lanes().forEach(lane -> laneIds.put(lane, lane));
