@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
@@ -156,6 +157,33 @@ class SmallDiskTest {
             .filter(seed -> SmallDisks.run(seed).containsKey(SmallDisks.NO_ROOM))
             .count();
     assertTrue(withNoRoom > 0, "some disk ran out of room");
+  }
+
+  @Test
+  void aKeeperWithNoRoomOffersNoSlicesWhileANeighbourHasMore() {
+    create(LONG_HOLD, 1, 3);
+    var lane = world.settle().topology.lanes().getFirst();
+    Predicate<Machine> serves = it -> it.process.replica.serves(lane, it.process.nowNanos());
+    world.in(1).subList(0, 2).forEach(machine -> machine.room = Room.FULL);
+    world.runFor(ofSeconds(3));
+    assertEquals(world.in(1).subList(2, 3), world.in(1).stream().filter(serves).toList());
+    world.in(1).getLast().room = Room.FULL;
+    world.runFor(ofSeconds(3));
+    assertTrue(world.in(1).stream().allMatch(serves), "stale is better than none");
+  }
+
+  @Test
+  @KnownBug("dictionary-pins-a-full-lane")
+  void aFullRegionErasesEventsThatShareADictionaryToo() {
+    create(LONG_HOLD, 1, 1);
+    shrink(world.in(1), 4);
+    world.settle().author.fields = 40;
+    world.author.start(ofMillis(10).toNanos());
+    world.runFor(ofSeconds(5));
+    burst(5, world.in(0).getFirst());
+    world.author.stop();
+    assertFullWithRoomToWork(world.in(1));
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE).multipliedBy(2));
   }
 
   /** The judge fails the test if the restart takes the trimmed start for lost. */

@@ -184,7 +184,7 @@ public final class Replica {
    */
   public boolean serves(LaneId lane, long nowNanos) {
     if (lane.home().equals(region)) return notReady(nowNanos).isEmpty();
-    return isStaying() && foreignLanes.serves(lane, nowNanos);
+    return isStaying() && foreignLanes.serves(lane, nowNanos) && !relay.isOvertaken(lane, nowNanos);
   }
 
   /** While such a gateway uses any replica, none of the region's deletes a lane. */

@@ -146,6 +146,13 @@ final class LaneRelay implements Children.Host {
     return candidacy.isOutOfRoom(nowNanos);
   }
 
+  /** It has stopped for want of room, and a neighbour that has room has gone on. */
+  boolean isOvertaken(long nowNanos) {
+    return isOutOfRoom(nowNanos)
+        && peers.any(
+            it -> it.status().fitness() == Fitness.FIT && localLane.isBehind(it.status().mark()));
+  }
+
   void leave() {
     candidacy.leave();
   }

@@ -202,6 +202,11 @@ public final class Relay implements Endpoint, Wan.Listener {
     return false;
   }
 
+  /** Whether a lane has stopped here for want of room, and goes on at a neighbour. */
+  public boolean isOvertaken(LaneId lane, long nowNanos) {
+    return byId.get(lane) instanceof LaneRelay relay && relay.isOvertaken(nowNanos);
+  }
+
   /** Starts handing this replica's pulling and serving to its neighbours. */
   public void drain(long nowNanos) {
     draining.note(true, nowNanos);
