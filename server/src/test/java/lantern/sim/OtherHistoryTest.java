@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.topic.Cursor;
@@ -135,6 +136,38 @@ class OtherHistoryTest {
     mend.run();
 
     assertEquals(before.epoch(), store(far).epoch());
+  }
+
+  @Test
+  void andAfterARestoreFromBeforeItGrew() {
+    create(Settings.of(3, 1));
+    first.listing(List.of(first)).start();
+    world.runFor(ofSeconds(3));
+    var ofOne = first.kill().snapshot();
+    first.ownFile = null;
+    world.settle();
+    change(new Change.Add(home.get(1).id), first, 2);
+    change(new Change.Add(home.get(2).id), first, 3);
+    world.settle();
+
+    home.forEach(Machine::wipe);
+    first.restore(ofOne);
+
+    world.settle();
+  }
+
+  @Test
+  @KnownBug("reboot-after-rebuild-resets-again")
+  void aRegionWithAWhollyLostHistoryDoesNotEndTheEpochThatReplacedIt() {
+    create(Settings.of(1, 1));
+    world.settle().runFor(ofSeconds(1));
+    far.kill();
+    var rebuilt = store(first.wipe().start());
+    store(first.cutPower().start());
+
+    world.settle().runFor(ofSeconds(3));
+
+    assertEquals(rebuilt.epoch(), store(first).epoch());
   }
 
   @Test

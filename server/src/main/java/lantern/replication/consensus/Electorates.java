@@ -43,6 +43,8 @@ final class Electorates implements Mandates {
     var group = groups.get(lane);
     int listed = topology.replicas(group.lane.id().home()).size();
     int voters = group.configuration().voters().size();
+    // A home that was restored from before it grew has few voters, but the rest hold its log.
+    if (!isMost(voters, listed)) voters = Math.max(voters, group.rivals.holders());
     var lineage = isMost(voters, listed) ? Lineage.NONE : group.rivals.ownLineage();
     return new Mandate(listed, voters, lineage.newest(LANDMARKS_SHOWN));
   }
@@ -56,8 +58,7 @@ final class Electorates implements Mandates {
       LOG.log(
           System.Logger.Level.WARNING,
           "{0} is not taken for {1}: it lists {2} of its replicas, and {3} vote in its log."
-              + " Give it this config file and an empty folder or, if the home was restored,"
-              + " add its other voters",
+              + " Give it this config file, and let it reach its neighbours",
           speaker,
           home,
           mandate.listed(),

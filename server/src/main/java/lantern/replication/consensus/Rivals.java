@@ -136,6 +136,16 @@ final class Rivals {
     return current(id).filter(it -> it.branchTerm() > group.term()).isPresent();
   }
 
+  /** How many replicas in reach, this one included, hold the log of its latest recovery. */
+  int holders() {
+    long term = group.configuration().branchTerm();
+    var sharing =
+        host.neighbours.stream()
+            .filter(
+                id -> !has(id) && current(id).filter(it -> it.branchTerm() == term).isPresent());
+    return 1 + (term == 0 ? 0 : (int) sharing.count());
+  }
+
   /** Whether a neighbour says that its log is a copy, empty or cut short. */
   boolean isSuspect(ReplicaId id) {
     return current(id).filter(History::isSuspect).isPresent();
