@@ -12,10 +12,14 @@ import lantern.base.peer.WireWriter;
  */
 public record Mandate(int listed, int voters, Lineage lineage) {
   public static Mandate read(WireReader in) {
-    return new Mandate(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE), Lineage.read(in));
+    int listed = in.below(Integer.MAX_VALUE);
+    if (!in.hasMore()) return new Mandate(listed, listed, Lineage.NONE);
+    return new Mandate(listed, in.below(Integer.MAX_VALUE), Lineage.read(in));
   }
 
+  /** It must end its message. The usual one is a single byte, since every advert carries it. */
   public void write(WireWriter out) {
-    lineage.write(out.number(listed).number(voters));
+    out.number(listed);
+    if (voters != listed || !lineage.equals(Lineage.NONE)) lineage.write(out.number(voters));
   }
 }

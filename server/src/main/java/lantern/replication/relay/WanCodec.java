@@ -117,7 +117,7 @@ final class WanCodec {
               MessageCodec.bulletins(in),
               in.hasMore() ? in.list(() -> new ReplicaId(in.text())) : List.of(),
               in.hasMore() ? in.count() : 0,
-              in.hasMore() && in.flag() ? Mandate.read(in) : null);
+              in.hasMore() ? Mandate.read(in) : null);
       case PIECE -> piece(in);
       case PROGRESS ->
           new Progress(
@@ -150,7 +150,6 @@ final class WanCodec {
     MessageCodec.write(out, m.bulletins());
     if (m.lost().isEmpty() && m.expiredThrough() == 0 && m.mandate() == null) return out;
     out.list(m.lost(), id -> out.text(id.name())).number(m.expiredThrough());
-    out.flag(m.mandate() != null);
     if (m.mandate() instanceof Mandate mandate) mandate.write(out);
     return out;
   }

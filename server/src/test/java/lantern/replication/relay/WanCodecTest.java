@@ -45,7 +45,7 @@ class WanCodecTest {
               List.of(),
               List.of(),
               0,
-              new Mandate(3, 1, new Lineage(List.of(new Lineage.Landmark(4, 5, MARK.epoch()))))),
+              null),
           new WanMessage.Head(1, 2, 3),
           new Piece(3, Offsets.startOf(9) + 5, 100, new byte[] {1, 2, 3}, 1, 2),
           new WanMessage.Progress(
@@ -88,13 +88,28 @@ class WanCodecTest {
 
   @Test
   void howFarALaneHasExpiredFollowsAllThatAnOlderPeerReads() {
-    byte[] older = CODEC.write(advert(0));
-    byte[] newer = CODEC.write(advert(5));
+    byte[] older = CODEC.write(advert(0, null));
+    byte[] newer = CODEC.write(advert(5, null));
     assertArrayEquals(older, Arrays.copyOf(newer, older.length));
-    assertEquals(advert(5), read(new WireReader(newer)));
+    assertEquals(advert(5, null), read(new WireReader(newer)));
   }
 
-  private static WanMessage advert(long expiredThrough) {
+  @Test
+  void soDoesAMandate() {
+    byte[] older = CODEC.write(advert(0, null));
+    var lineage = new Lineage(List.of(new Lineage.Landmark(4, 5, MARK.epoch())));
+    for (var mandate :
+        List.of(
+            new Mandate(3, 3, Lineage.NONE),
+            new Mandate(3, 2, Lineage.NONE),
+            new Mandate(3, 1, lineage))) {
+      byte[] newer = CODEC.write(advert(0, mandate));
+      assertArrayEquals(older, Arrays.copyOf(newer, older.length));
+      assertEquals(advert(0, mandate), read(new WireReader(newer)));
+    }
+  }
+
+  private static WanMessage advert(long expiredThrough, Mandate mandate) {
     var head = new WanMessage.Head(9, 8, 7);
     return new WanMessage.Advert(
         ID,
@@ -108,7 +123,7 @@ class WanCodecTest {
         List.of(),
         List.of(),
         expiredThrough,
-        null);
+        mandate);
   }
 
   @Test
