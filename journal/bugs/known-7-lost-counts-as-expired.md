@@ -6,10 +6,10 @@
 
 **Cause.** A log simply started at its oldest file. A larger home notices that and copies the lane from a neighbour. A home of one has none, and chose to keep the rest.
 
-**Fix.** The write-ahead log knows where the log started. Opening puts an empty segment there, which makes the loss a hole like any other, and the other region fills it. The index does not wait for the keys in that stretch: if the other region had trimmed part of it, that wait would end in dropping the lane.
+**Tried, and taken back.** The write-ahead log knows where the log started. Opening put an empty segment there, which made the loss a hole like any other, and the other region filled it. That passed the test and the first case.
 
-A cluster of one, and a restored folder, still count the lost events as expired. Nobody can supply them there, so a reset is the only answer, and only its reason could be truer.
+A model testing that change then stopped the other region before the events were published. Nobody had the entries, and the home never became ready, where it had been back in a second. That is worse than an early reset, so the change was reverted.
 
-**Test.** `RollbackTest#aHomeOfOneFetchesItsOldestEventsBackFromAnotherRegion`.
+**What a fix needs.** A way back to today's answer once every region has been asked and lacks the entries: move the log's start past the hole while it runs, and let the index go on from there. In a cluster of one the events are gone, and only the reason could be truer.
 
-**Cost.** While no other region is in reach, cursors in the lost stretch wait in place of being reset. If the last checkpoint is older than the loss, publishing to that lane waits too, where it used to go on in a new epoch without its events.
+**Test.** `RollbackTest#aHomeOfOneFetchesItsOldestEventsBackFromAnotherRegion`, marked as a known bug.

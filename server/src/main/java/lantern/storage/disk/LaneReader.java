@@ -15,11 +15,6 @@ public interface LaneReader extends EntryParts {
 
   long committedThrough();
 
-  /** Where the entries begin while the oldest are yet to be fetched again, and otherwise 0. */
-  default long afterLostStart() {
-    return 0;
-  }
-
   /** See {@link LaneLog#hasRoom}. */
   default boolean hasRoom() {
     return true;

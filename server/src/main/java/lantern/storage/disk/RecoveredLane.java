@@ -96,15 +96,13 @@ record RecoveredLane(
       for (Segment segment : segments.reversed()) Segment.delete(context.volume(), segment.name());
       segments = List.of();
     }
-    long written = segments.isEmpty() ? durable : Math.max(durable, scan.lastPosition());
-    if (context.mendsLostStart()) segments = withLostStart(context, segments, logged);
     long oldest = segments.isEmpty() ? durable + 1 : segments.getFirst().firstPosition();
     long first = Math.max(oldest, logged.firstPosition());
+    long written = segments.isEmpty() ? durable : Math.max(durable, scan.lastPosition());
     var onDisk = new Segments(context, logged.generation(), segments, written, durable);
     onDisk.holdFrom(first);
     var suspects = new ArrayList<>(scan.holes());
     suspects.add(scan.lastPosition() + 1);
-    if (onDisk.afterLostStart() > first) suspects.add(first);
     for (long position : suspects) {
       if (Math.max(position, first) <= written) onDisk.read(Math.max(position, first), 0);
     }
@@ -117,22 +115,6 @@ record RecoveredLane(
     HardState hardState =
         isProven && isWhole ? logged.hardState() : raised(logged.hardState(), last).unproven();
     return new RecoveredLane(onDisk, hardState, first, committed, logged.configurations(), tail);
-  }
-
-  /** Puts an empty segment where the oldest are missing, so that they are a hole to be repaired. */
-  private static List<Segment> withLostStart(
-      Context context, List<Segment> segments, WalRecord logged) {
-    long first = logged.firstPosition();
-    long oldest = segments.isEmpty() ? logged.fromPosition() : segments.getFirst().firstPosition();
-    if (oldest <= first) return segments;
-    var inForce =
-        logged.configurations().stream()
-            .filter(configuration -> configuration.position() < first)
-            .max(Comparator.comparingLong(Entry::position));
-    var name = new SegmentName(context.lane(), logged.generation(), first);
-    var all = new ArrayList<>(segments);
-    all.addFirst(Segment.create(context.volume(), name, inForce.stream().toList()));
-    return all;
   }
 
   /**

@@ -26,19 +26,9 @@ import lantern.base.log.LaneLog;
  * thread reads.
  */
 final class Segments {
-  /**
-   * What all the generations of a lane share.
-   *
-   * @param mendsLostStart it has no neighbour to copy the lane from anew, but another region may
-   *     have its oldest entries
-   */
+  /** What all the generations of a lane share. */
   record Context(
-      Volume volume,
-      DiskHealth health,
-      DiskLimits limits,
-      String lane,
-      boolean isHome,
-      boolean mendsLostStart) {}
+      Volume volume, DiskHealth health, DiskLimits limits, String lane, boolean isHome) {}
 
   private static final int MAX_OPEN_UNSEALED = 4;
 
@@ -104,14 +94,6 @@ final class Segments {
   /** Entries through here survive a power loss without the write-ahead log. */
   long durableThrough() {
     return durableThrough;
-  }
-
-  /** Where the entries begin if the oldest file is empty, and otherwise 0. */
-  long afterLostStart() {
-    List<Segment> held = segments;
-    if (held.isEmpty() || held.getFirst().lastPosition() >= held.getFirst().firstPosition())
-      return 0;
-    return held.size() > 1 ? held.get(1).firstPosition() : writtenThrough + 1;
   }
 
   long usedBytes() {

@@ -68,7 +68,6 @@ final class Store {
   /**
    * @param ids with the home's lanes in the order of their numbers
    * @param isCopy see {@link Origin#isCopy}
-   * @param mendsLostStart for the home's lanes; see {@link Segments.Context}
    */
   Store(
       Volume volume,
@@ -79,8 +78,7 @@ final class Store {
       RandomGenerator random,
       Region home,
       List<LaneId> ids,
-      boolean isCopy,
-      boolean mendsLostStart)
+      boolean isCopy)
       throws IOException {
     this.volume = volume;
     this.marker = marker;
@@ -94,7 +92,7 @@ final class Store {
     remoteBudget = new MemoryBudget(limits);
     health.attempt("measure the free space", space::check);
     health.attempt("write the write-ahead log", wal::settle);
-    recover(home, ids, isCopy, mendsLostStart);
+    recover(home, ids, isCopy);
     if (marker.noticesRevert()) suspect(REVERTED);
     else if (marker.token() != Marker.NO_TOKEN && !wal.isProven()) {
       suspect("its write-ahead log lacks what was last synced");
@@ -243,17 +241,14 @@ final class Store {
     return hasNews;
   }
 
-  private void recover(Region home, List<LaneId> ids, boolean isCopy, boolean mendsLostStart)
-      throws IOException {
+  private void recover(Region home, List<LaneId> ids, boolean isCopy) throws IOException {
     Map<String, List<SegmentName>> files =
         SegmentScan.list(volume).stream()
             .collect(groupingBy(SegmentName::lane, TreeMap::new, toList()));
     Map<Integer, WalRecord> logged = wal.takeFound();
     for (LaneId id : ids) {
       boolean isHome = id.home().equals(home);
-      var context =
-          new Segments.Context(
-              volume, health, limits, SegmentName.of(id), isHome, isHome && mendsLostStart);
+      var context = new Segments.Context(volume, health, limits, SegmentName.of(id), isHome);
       RecoveredLane found =
           RecoveredLane.of(
               context,

@@ -44,9 +44,7 @@ record FoundIndex(History history, long checkpointedThrough) {
     if (keys != null) {
       long clockMillis = committed.map(Entry::clockMillis).orElse(0L);
       var recent = runs.since(clockMillis - keys.lifeMillis());
-      // The only copy must not wait for keys in entries that may never come back.
-      long keysFrom = laneFiles.isOnlyCopy() ? log.afterLostStart() : 0;
-      from = Math.min(from, Math.max(keysFrom, recent.firstPosition()));
+      from = Math.min(from, recent.firstPosition());
       keys.expect(recent.postings());
     }
     long headsThrough = Math.max(runsThrough, checkpoint.fromPosition());

@@ -38,8 +38,7 @@ final class Machine {
     volume.closeFiles();
     try {
       store =
-          new Store(
-              volume, marker, new DiskHealth(), LIMITS, wakes, random, HOME, LANES, isCopy, false);
+          new Store(volume, marker, new DiskHealth(), LIMITS, wakes, random, HOME, LANES, isCopy);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
