@@ -7,7 +7,7 @@ import lantern.base.peer.WireWriter;
  * On whose behalf a replica speaks for a lane of its home.
  *
  * @param listed how many replicas its config file lists in the home
- * @param voters how many its log gives the lane
+ * @param voters how many its log gives the lane or, if more hold that log, how many do
  * @param lineage the end of its own, if the voters are not most of those listed. Otherwise none.
  */
 public record Mandate(int listed, int voters, Lineage lineage) {
