@@ -1,17 +1,19 @@
-# Two clusters with no name take each other's events (open)
+# Two clusters with no name took each other's events
 
 **Found by** a model testing lost histories, from a caveat in the manual. An address passed from production to a staging cluster with the same replica ids, and production stored staging's events.
 
-**Cause.** With no `cluster` name, a peer is known only by its id. The replica at the shared address takes calls from both clusters.
+**Cause.** With no `cluster` name, a peer was known only by its id. The replica at the shared address took calls from both clusters.
 
-**Considered, and not built.**
+**Fix.** In a cluster with no name, a caller must be the process at the address that the config file lists for its id. Its greeting says where its own file puts it, after DNS. If that differs, it is refused, and the listed address is called. It passes on its next call if the same process answered there.
 
-| Idea | Why not |
+| Also considered | Why not |
 |---|---|
 | A random id, drawn when the cluster forms | Regions form apart, so there is no one moment. And the shared machine is empty: it would take the id of whichever cluster called first |
-| Compare the addresses in both config files | Addresses may differ between files, and change in a rolling restart. A name that resolves to a reused address shows no difference |
-| Call back the address in one's own file, and compare a number drawn at each start | It is sound only if a caller that cannot be called back is refused, which would cut off replicas that can only call out |
+| Only compare addresses | They differ between files behind NAT or proxies |
+| Only call back | That cuts off replicas that take no calls |
 
-[Lineages](../ranking-histories.md) keep either cluster from replacing the other's log on a majority. They do not stop the shared replica from passing a publish to the wrong leader.
+**Cost.** Only clusters with no name pay. Where files differ, a process's first call to each peer is refused. A replica that has moved to another address is refused by those whose files still list the old one, and so is one that takes no calls and whose address differs between files.
 
-**Test.** `UnnamedClustersTest`, marked as a known bug.
+**Still open.** A gateway has no listed address, so one of an unnamed cluster still takes slices from a namesake. So does a replica that takes another column's. Callers of the last release do not say where they are, and are let in.
+
+**Test.** `UnnamedClustersTest`. Its case for gateways is marked as the known bug `unnamed-gateway-takes-a-stranger`.

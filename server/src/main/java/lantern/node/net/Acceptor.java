@@ -42,16 +42,18 @@ final class Acceptor {
   private final Topology topology;
   private final ReplicaId self;
   private final Channels channels;
+  private final Callers callers;
   private final Sink sink;
   private final Queue<Acceptor> forGateways = new ArrayDeque<>();
   private final Map<ReplicaId, Refusal> refusals = new ConcurrentHashMap<>();
   private int ungreeted;
 
-  Acceptor(EventLoop loop, Topology topology, ReplicaId self, Channels channels, Sink sink) {
+  Acceptor(EventLoop loop, Topology topology, ReplicaId self, Channels channels, Callers callers, Sink sink) {
     this.loop = loop;
     this.topology = topology;
     this.self = self;
     this.channels = channels;
+    this.callers = callers;
     this.sink = sink;
   }
 
@@ -136,13 +138,17 @@ final class Acceptor {
           var greeting = Greeting.decode(Receiver.copyOf(frame));
           checkFormat(channel, greeting);
           String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
-          if (!channels.isOfCluster(greeting, host)) {
-            // It hangs up once it has read why. A close from here could overtake the answer.
+          if (!channels.isOfCluster(greeting, host) || greeting.purpose() == Greeting.CALL_BACK) {
+            // It hangs up once it has read this. A close from here could overtake the answer.
             answer(channel, greeting, _ -> _ -> {});
           } else if (!greeting.isForKnownPurpose()) {
             channel.close();
           } else {
             admit(channel, greeting, isGateway);
+            if (!isGateway && !callers.admits(greeting, host)) {
+              channel.close();
+              return;
+            }
             deadline.cancel(false);
             sink.opened(
                 answer(channel, greeting, opened -> sink.framesOf(opened, greeting)), greeting);
@@ -156,7 +162,7 @@ final class Acceptor {
     var connection = channels.newConnection(greeting.from());
     channels.attach(channel, connection, framesOf.apply(connection));
     connection.connected(channel);
-    connection.send(greeting.answer(self, channels.cluster).encode(), new byte[0]);
+    connection.send(greeting.answer(self, channels.cluster, channels.process).encode(), new byte[0]);
     connection.flush();
     return connection;
   }

@@ -73,6 +73,14 @@ final class Addresses {
     return name(peer).last;
   }
 
+  /** The same as text, for comparing with another process's. Empty if there is none. */
+  String text(ReplicaId id) {
+    return Optional.ofNullable(names.get(id))
+        .flatMap(name -> name.last)
+        .map(address -> NetUtil.toAddressString(address.getAddress()) + ":" + address.getPort())
+        .orElse("");
+  }
+
   /** Call it now and then, so that even a replica that was never dialled has an address. */
   void lookUpMissing() {
     for (var name : names.values()) if (name.last.isEmpty() || name.isFailing()) name.lookUp();

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,7 @@ final class Channels {
 
   final Optional<PeerTls> tls;
   final String cluster;
+  final long process = new SecureRandom().nextLong() | 1;
   final Strangers strangers = new Strangers();
   private final List<Connection> unflushed = new ArrayList<>();
   private long complainAtNanos = System.nanoTime();

@@ -10,6 +10,8 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import lantern.base.cluster.ReplicaId;
@@ -25,6 +27,10 @@ final class Dialler {
   private final Addresses addresses;
   private final ReplicaId self;
   private final Channels channels;
+
+  /** The process that last answered at each replica's listed address. */
+  private final Map<ReplicaId, Long> reached = new HashMap<>();
+
   private boolean hasDialled;
 
   Dialler(EventLoop loop, Addresses addresses, ReplicaId self, Channels channels) {
@@ -43,8 +49,23 @@ final class Dialler {
       @Nullable Service service,
       Consumer<ByteBuffer> frames,
       Runnable greeted) {
-    var greeting =
-        new Greeting(self, connection.peer(), channels.cluster, Optional.ofNullable(service));
+    dial(connection, Greeting.purposeOf(Optional.ofNullable(service)), frames, greeted);
+  }
+
+  /** Finds out who is at a replica's listed address. The connection closes once that is over. */
+  Connection callBack(ReplicaId peer) {
+    var connection = channels.newConnection(peer);
+    dial(connection, Greeting.CALL_BACK, _ -> {}, () -> {});
+    loop.schedule(connection::close, 2 * Pipes.ANSWER_NANOS, NANOSECONDS);
+    return connection;
+  }
+
+  boolean hasReached(ReplicaId peer, long process) {
+    return Long.valueOf(process).equals(reached.get(peer));
+  }
+
+  private void dial(
+      Connection connection, long purpose, Consumer<ByteBuffer> frames, Runnable greeted) {
     if (!hasDialled) {
       hasDialled = true;
       loop.scheduleWithFixedDelay(addresses::lookUpMissing, 0, LOOK_UP_AGAIN_SECONDS, SECONDS);
@@ -57,7 +78,7 @@ final class Dialler {
               loop.execute(
                   () ->
                       found.ifPresentOrElse(
-                          address -> connect(address, connection, greeting, frames, greeted),
+                          address -> connect(address, connection, purpose, frames, greeted),
                           connection::close));
             });
   }
@@ -65,10 +86,14 @@ final class Dialler {
   private void connect(
       InetSocketAddress address,
       Connection connection,
-      Greeting greeting,
+      long purpose,
       Consumer<ByteBuffer> frames,
       Runnable greeted) {
     if (connection.isClosed()) return;
+    var sender = new Greeting.Sender(channels.process, addresses.text(self));
+    var greeting =
+        new Greeting(
+            Greeting.PEER_FORMAT, self, connection.peer(), channels.cluster, purpose, sender);
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
     client.option(
         ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(Pipes.ANSWER_NANOS));
@@ -111,8 +136,10 @@ final class Dialler {
         }
         isAnswered = true;
         String where = address.getHostString() + ":" + address.getPort();
-        if (!channels.isOfCluster(Greeting.decode(Receiver.copyOf(frame)), where))
-          connection.close();
+        var answer = Greeting.decode(Receiver.copyOf(frame));
+        boolean isOfCluster = channels.isOfCluster(answer, where);
+        if (isOfCluster) reached.put(connection.peer(), answer.sender().process());
+        if (!isOfCluster || answer.purpose() == Greeting.CALL_BACK) connection.close();
       }
     };
   }

@@ -11,13 +11,29 @@ import lantern.base.peer.WireWriter;
  * same in every format, so that a process can say whom it refuses and why.
  *
  * @param cluster the sender's {@code cluster} setting, or empty if it has none
- * @param purpose {@link #DATAGRAMS}, or one more than the place of a {@link Service}
+ * @param purpose {@link #DATAGRAMS}, {@link #CALL_BACK}, or one more than the place of a {@link
+ *     Service}
  */
-record Greeting(long format, ReplicaId from, ReplicaId to, String cluster, long purpose) {
+record Greeting(
+    long format, ReplicaId from, ReplicaId to, String cluster, long purpose, Sender sender) {
+  /**
+   * See {@link Callers}.
+   *
+   * @param process drawn at each start
+   * @param address where its own config file puts it, or empty if that is not known
+   */
+  record Sender(long process, String address) {
+    /** An older release does not say. */
+    static final Sender UNKNOWN = new Sender(0, "");
+  }
+
   static final int MAX_BYTES = 1024;
 
   /** Covers every message between processes. Adding a message or a field does not change it. */
   static final int PEER_FORMAT = 3;
+
+  /** The caller only wants to know who answers. */
+  static final long CALL_BACK = 127;
 
   private static final long DATAGRAMS = 0;
   private static final String PRODUCT = "lantern";
@@ -26,8 +42,8 @@ record Greeting(long format, ReplicaId from, ReplicaId to, String cluster, long 
    * @param service empty if the connection is for a session of datagrams
    */
   @SuppressWarnings("EnumOrdinal")
-  Greeting(ReplicaId from, ReplicaId to, String cluster, Optional<Service> service) {
-    this(PEER_FORMAT, from, to, cluster, service.map(one -> one.ordinal() + 1L).orElse(DATAGRAMS));
+  static long purposeOf(Optional<Service> service) {
+    return service.map(one -> one.ordinal() + 1L).orElse(DATAGRAMS);
   }
 
   /** Empty for a session of datagrams, and for a service that this release does not have. */
@@ -49,13 +65,13 @@ record Greeting(long format, ReplicaId from, ReplicaId to, String cluster, long 
     return service().equals(Optional.of(Service.GATEWAY));
   }
 
-  Greeting answer(ReplicaId self, String ownCluster) {
-    return new Greeting(PEER_FORMAT, self, from, ownCluster, purpose);
+  Greeting answer(ReplicaId self, String ownCluster, long process) {
+    return new Greeting(PEER_FORMAT, self, from, ownCluster, purpose, new Sender(process, ""));
   }
 
   byte[] encode() {
     var out = new WireWriter().text(PRODUCT).number(format).text(from.name()).text(to.name());
-    return out.text(cluster).number(purpose).toBytes();
+    return out.text(cluster).number(purpose).int64(sender.process).text(sender.address).toBytes();
   }
 
   static Greeting decode(byte[] frame) {
@@ -65,8 +81,12 @@ record Greeting(long format, ReplicaId from, ReplicaId to, String cluster, long 
     var from = new ReplicaId(name(in));
     var to = new ReplicaId(name(in));
     return format == PEER_FORMAT
-        ? new Greeting(format, from, to, name(in), in.count())
-        : new Greeting(format, from, to, "", DATAGRAMS);
+        ? new Greeting(format, from, to, name(in), in.count(), sender(in))
+        : new Greeting(format, from, to, "", DATAGRAMS, Sender.UNKNOWN);
+  }
+
+  private static Sender sender(WireReader in) {
+    return in.hasMore() ? new Sender(in.int64(), name(in)) : Sender.UNKNOWN;
   }
 
   /** A name ends up in logs and on operators' terminals. */

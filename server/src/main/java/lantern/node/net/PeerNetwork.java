@@ -41,7 +41,8 @@ public final class PeerNetwork implements Network, Datagrams {
     this.channels = new Channels(tls, config.cluster().orElse(""));
     this.addresses = new Addresses(config.replicas(), InetAddress::getByName, System::nanoTime);
     this.dialler = new Dialler(loop, addresses, self, channels);
-    this.acceptor = new Acceptor(loop, config.topology(), self, channels, new Accepted());
+    var callers = new Callers(addresses, dialler, channels);
+    this.acceptor = new Acceptor(loop, config.topology(), self, channels, callers, new Accepted());
     this.datagrams = new DatagramNetwork(loop, self, addresses, dialler, channels, inbox);
   }
 
