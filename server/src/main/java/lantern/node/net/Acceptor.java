@@ -48,7 +48,13 @@ final class Acceptor {
   private final Map<ReplicaId, Refusal> refusals = new ConcurrentHashMap<>();
   private int ungreeted;
 
-  Acceptor(EventLoop loop, Topology topology, ReplicaId self, Channels channels, Callers callers, Sink sink) {
+  Acceptor(
+      EventLoop loop,
+      Topology topology,
+      ReplicaId self,
+      Channels channels,
+      Callers callers,
+      Sink sink) {
     this.loop = loop;
     this.topology = topology;
     this.self = self;
@@ -162,7 +168,8 @@ final class Acceptor {
     var connection = channels.newConnection(greeting.from());
     channels.attach(channel, connection, framesOf.apply(connection));
     connection.connected(channel);
-    connection.send(greeting.answer(self, channels.cluster, channels.process).encode(), new byte[0]);
+    connection.send(
+        greeting.answer(self, channels.cluster, channels.process).encode(), new byte[0]);
     connection.flush();
     return connection;
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import lantern.base.cluster.ReplicaId;
 
@@ -38,6 +39,14 @@ interface Marker extends Closeable {
    * asked or set. It is cheap enough to ask before each sync.
    */
   default boolean noticesRevert() throws IOException {
+    return false;
+  }
+
+  /**
+   * Notes the frames that end a log which lacks the marked one, or has no marker. Returns whether
+   * it held the marked one when it was opened elsewhere, before.
+   */
+  default boolean noteArrival(List<Long> lastTokens) {
     return false;
   }
 

@@ -94,7 +94,7 @@ final class Store {
     health.attempt("write the write-ahead log", wal::settle);
     recover(home, ids, isCopy);
     if (marker.noticesRevert()) suspect(REVERTED);
-    else if (marker.token() != Marker.NO_TOKEN && !wal.isProven()) {
+    else if (wal.hasGoneBack()) {
       suspect("its write-ahead log lacks what was last synced");
     }
     syncWal();

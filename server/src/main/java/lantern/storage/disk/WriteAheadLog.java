@@ -36,7 +36,9 @@ final class WriteAheadLog {
   private long token = Marker.NO_TOKEN;
   private long offset;
   private long firstFrameBytes;
+  private List<Long> lastTokens = List.of();
   private boolean isProven;
+  private final boolean hasGoneBack;
   private boolean mustRotate = true;
   private boolean isCurrentFileSure = true;
   private boolean areFilesNamed;
@@ -62,6 +64,8 @@ final class WriteAheadLog {
     for (String file : FILES) erasedFrom.put(file, present.contains(file) ? volume.size(file) : 0);
     longestFileBytes = Collections.max(erasedFrom.values());
     isCurrentFileSure = offset == 0;
+    boolean hasMoved = !isProven && offset > 0 && marker.noteArrival(lastTokens);
+    hasGoneBack = !isProven && !hasMoved && marker.token() != Marker.NO_TOKEN;
     // The next frame names the marker's token, and so stays proven if the process dies before the
     // marker is set. A log that was not proven must not become so in that way.
     token = isProven ? marker.token() : Marker.NO_TOKEN;
@@ -70,6 +74,11 @@ final class WriteAheadLog {
   /** Whether it held, on opening, every frame that was ever reported as synced. */
   boolean isProven() {
     return isProven;
+  }
+
+  /** Whether it is known to have lacked a frame that was reported as synced. */
+  boolean hasGoneBack() {
+    return hasGoneBack;
   }
 
   /** Hands over, once, all that was found on opening, by lane number. */
@@ -223,6 +232,7 @@ final class WriteAheadLog {
       rotation = frameRotation;
       token = frame.getLong();
       offset = file.position();
+      lastTokens = List.of(token, previousToken);
       isProven |= marked != Marker.NO_TOKEN && (marked == token || marked == previousToken);
       while (frame.hasRemaining()) {
         var change = WalRecord.decode(frame);

@@ -112,7 +112,8 @@ class PeerNetworkTest {
   void aCallForAServiceOfALaterReleaseIsClosedAndOthersGoOn() throws Exception {
     try (var a = new Loopback(config, A, _ -> {});
         var b = new Loopback(config, B, atB::add)) {
-      assertHangsUp(new Greeting(Greeting.PEER_FORMAT, A, B, "", 99, Greeting.Sender.UNKNOWN).encode());
+      assertHangsUp(
+          new Greeting(Greeting.PEER_FORMAT, A, B, "", 99, Greeting.Sender.UNKNOWN).encode());
       knockUntilHeard(a);
       assertEquals(new NetworkReport(Map.of(), Map.of(), List.of(), List.of()), b.network.report());
     }

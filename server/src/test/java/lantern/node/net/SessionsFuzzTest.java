@@ -14,7 +14,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SessionsFuzzTest {
   static Stream<byte[]> samples() {
-    var greeting = new Greeting(Greeting.PEER_FORMAT, new ReplicaId("a"), new ReplicaId("b"), "boards", Greeting.purposeOf(Optional.empty()), new Greeting.Sender(1, "127.0.0.1:1"));
+    var greeting =
+        new Greeting(
+            Greeting.PEER_FORMAT,
+            new ReplicaId("a"),
+            new ReplicaId("b"),
+            "boards",
+            Greeting.purposeOf(Optional.empty()),
+            new Greeting.Sender(1, "127.0.0.1:1"));
     var report = new Signal.Report(5, 7, 4, new PathMtu.Expectation(4, 1168));
     return Stream.concat(
         Stream.of(greeting.encode(), new byte[24]),

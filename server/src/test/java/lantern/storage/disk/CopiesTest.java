@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -126,6 +127,36 @@ class CopiesTest {
     boot = new Boot(2, 1_000, Duration.ofHours(1));
     try (var marker = marker(original)) {
       assertEquals(Marker.NO_TOKEN, marker.token());
+    }
+  }
+
+  @Test
+  void norDoesOneThatABackupWasWrittenOver() throws Exception {
+    Path path = temporary.resolve("marker");
+    byte[] backedUp;
+    try (var marker = marker(path)) {
+      marker.set(7);
+      backedUp = Files.readAllBytes(path);
+      marker.set(9);
+    }
+    var before = Files.getAttribute(path, "unix:ctime");
+    do Files.write(path, backedUp);
+    while (Files.getAttribute(path, "unix:ctime").equals(before));
+
+    try (var marker = marker(path)) {
+      assertEquals(Marker.NO_TOKEN, marker.token());
+    }
+  }
+
+  @Test
+  void theLastReleasesMarkerStillProves() throws IOException {
+    Path path = Files.createFile(temporary.resolve("marker"));
+    long inode = (long) Files.getAttribute(path, "unix:ino");
+    var old = ByteBuffer.allocate(32).putLong(7).putLong(inode).putLong(boot.id());
+    Files.write(path, old.putLong(boot.atSeconds()).array());
+
+    try (var marker = marker(path)) {
+      assertEquals(7, marker.token());
     }
   }
 

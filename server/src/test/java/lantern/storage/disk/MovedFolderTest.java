@@ -1,15 +1,17 @@
 package lantern.storage.disk;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.HardState;
@@ -22,7 +24,6 @@ class MovedFolderTest {
       new Topology(new LinkedHashMap<>(Map.of(Machine.HOME, List.of(SELF))), 1);
 
   @Test
-  @KnownBug("moved-back-changes-epoch")
   void aFolderThatIsMovedAwayAndBackIsNoCopy(@TempDir Path temporary) throws IOException {
     Path folder = temporary.resolve("new");
     var markers = new ArrayList<Path>();
@@ -40,6 +41,37 @@ class MovedFolderTest {
       }
     } finally {
       for (Path marker : markers) Files.deleteIfExists(marker);
+    }
+  }
+
+  @Test
+  void butOneWhoseLogGoesBackAfterTheMoveIsSuspect(@TempDir Path temporary) throws IOException {
+    assumeTrue(Files.isDirectory(Disk.MEMORY), "needs memory-backed storage");
+    Path folder = Files.createDirectory(temporary.resolve("data"));
+    Path marker = Marker.path(Disk.MEMORY, folder, SELF);
+    try {
+      acknowledgeAnEntry(folder);
+      var earlier = new HashMap<Path, byte[]>();
+      for (String name : WriteAheadLog.FILES) {
+        Path file = folder.resolve("lanes").resolve(name);
+        earlier.put(file, Files.readAllBytes(file));
+      }
+      Files.delete(marker);
+      acknowledgeAnEntry(folder);
+      for (var file : earlier.entrySet()) Files.write(file.getKey(), file.getValue());
+
+      try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
+        assertTrue(disk.log(Machine.FIRST).hardState().isSuspect());
+      }
+    } finally {
+      Files.deleteIfExists(marker);
+    }
+  }
+
+  private static void acknowledgeAnEntry(Path folder) throws IOException {
+    try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
+      disk.log(Machine.FIRST).store(new HardState(3, 11, 5));
+      Entries.add(disk.log(Machine.FIRST), 1, 10);
     }
   }
 }
