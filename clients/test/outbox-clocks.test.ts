@@ -2,11 +2,14 @@
 
 import { equal, ok } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { range } from '../typescript/test/fakes.ts';
 import { end, freePort, until } from './cluster.ts';
-import { Rig, soon } from './outbox-rig.ts';
+import { Rig } from './outbox-rig.ts';
 
-/** The number of a generation that starts this many seconds from now. */
-const numberIn = (seconds: number) => (Date.now() + seconds * 1000 - Date.UTC(2025, 0)) * 64;
+/** The number of a generation that starts at this time. */
+const numberAt = (ms: number) => (ms - Date.UTC(2025, 0)) * 64;
+const numberIn = (seconds: number) => numberAt(Date.now() + seconds * 1000);
 const BEATS = 'public_lantern.lantern_generations';
 
 let rig: Rig;
@@ -67,9 +70,7 @@ test('starts no generation until the clock has passed the last one', async (t) =
   ok((await generationIn(rig.postgres.pool)).number > near);
 });
 
-test('a standby whose clock is ahead is vouched for', {
-  todo: 'known bug standby-clock-keeps-page-live',
-}, async (t) => {
+test('a page goes live from a standby whose clock is ahead, unless that has stopped', async (t) => {
   await query(`create function slow_clock() returns trigger language plpgsql
       as $$ begin new.stored_at := new.stored_at - interval '20 s'; return new; end $$;
     create trigger slow_clock before update of key on ${BEATS} for each row execute function slow_clock()`);
@@ -77,12 +78,25 @@ test('a standby whose clock is ahead is vouched for', {
   rig.startRelay(t);
   await rig.heartbeat();
   const standby = await startStandby(t);
-  await soon('it is vouched for', async () => (await generationIn(standby)).run);
+  const lantern = rig.connect(t, 'lisbon');
+  const open = () => {
+    const page = { states: [] as string[], loads: 0 };
+    const load = (topic: string) => rig.docs.fetchBoard(standby, topic).finally(() => page.loads++);
+    const onState = (state: string) => page.states.push(state);
+    rig.docs.openBoard(lantern, 'lisbon/clocks/standby', load, () => {}, onState);
+    return page;
+  };
+  const early = open();
+  await until('it is live', () => early.states.includes('live'));
+
+  await standby.query('select pg_wal_replay_pause()');
+  for (const _ of range(3)) await rig.heartbeat();
+  const late = open();
+  await until('it has loaded again', () => late.loads > 1);
+  ok(!late.states.includes('live'));
 });
 
-test('a backup from before a fast clock starts a generation above the numbers since', {
-  todo: 'known bug known-clocks-behind',
-}, async (t) => {
+test('a backup from before a fast clock starts no generation below the numbers since', async (t) => {
   const fast = numberIn(600);
   const { number } = await generationIn(rig.postgres.pool);
   await query(`update ${BEATS} set generation = ${fast}`);
@@ -92,6 +106,13 @@ test('a backup from before a fast clock starts a generation above the numbers si
   await end(first);
 
   await query(`update ${BEATS} set generation = ${number}; truncate boards`);
-  rig.startRelay(t);
-  await soon('it is above them', async () => (await generationIn(rig.postgres.pool)).number > fast);
+  const relay = rig.startRelay(t);
+  await until('it says why it waits', () => /must wait until .*Z/.test(relay.log));
+  const waitsUntilMs = Date.parse(`${/must wait until (.*Z)/.exec(relay.log)?.[1]}`);
+  equal(numberAt(waitsUntilMs), fast + 60_000 * 64);
+  await rig.edit('lisbon/clocks/board');
+  const pages = await rig.open(t, 'lisbon', ['lisbon/clocks/other'], 'lagging');
+  await sleep(6_000); // A heartbeat would have come.
+  equal(pages[0]?.lives, 0);
+  equal(await rig.waiting(), 1);
 });

@@ -26,13 +26,14 @@ async function relayStuckInScan(t: TestContext) {
   return { gate, readyz: `http://${admin}/readyz` };
 }
 
-test('finds a row that an ORM gave no txid, with no scan of the whole outbox', async (t) => {
+test('finds a row that an ORM gave no txid or an old one, with no scan of the whole outbox', async (t) => {
   const topic = 'lisbon/undated/board';
   await relayStuckInScan(t);
   const pages = await rig.open(t, 'sydney', [topic]);
   for (const [seq, txid] of [
     [1, null],
     [2, 0],
+    [3, 42],
   ]) {
     await query(`insert into boards values ('${topic}', ${seq}, '{"a": "${seq}"}')
       on conflict (topic) do update set seq = excluded.seq, cards = excluded.cards;

@@ -124,6 +124,34 @@ test("refuses to use another outbox's functions, and works once they are off its
   deepEqual(rows, [{ schema: 'second' }]);
 });
 
+test("mends the docs' functions if they were made in another schema than they name", async (t) => {
+  const { postgres } = rig;
+  await query(`create role shop login superuser; create schema shop authorization shop;
+    alter role shop set search_path = shop`);
+  const url = postgres.url.replace('app@', 'shop@');
+  const original = postgres.pool;
+  const shop = postgres.connect(url);
+  postgres.pool = shop;
+  t.after(() => {
+    postgres.pool = original;
+    return shop.end();
+  });
+  await query(rig.cluster.example('outbox.md', 'outbox.sql'));
+  rig.startRelay(t, { url, flags: ['--name', 'shop'] });
+  const topic = 'lisbon/shop/board';
+  await until('it has started', () => generationIn(shop, topic).catch(() => false));
+  await rig.edit(topic);
+  await rig.drained();
+  const pages = await rig.open(t, 'sydney', [topic]);
+  await query(`update boards set cards = '{"by hand": "done"}'`);
+  await rig.agree(pages);
+
+  // The change is made while the function ignores it.
+  await query(`alter function board_changed set search_path = public;
+    update boards set cards = '{"unseen": "done"}'`);
+  await rig.agree(pages);
+});
+
 test("the application's columns may have the names that the relay's queries use", async (t) => {
   await query(`alter table boards add head text;
     alter table outbox add writer text, add from_seq text`);
@@ -146,6 +174,70 @@ test('a generation starts when a value of an enum is renamed', async (t) => {
     await query(`alter type ${type} rename value 'draft' to 'review'`);
     await until('it has', async () => (await generation()) > before);
   }
+});
+
+test('a generation starts when part of a composite type changes, at any depth', async (t) => {
+  await query(`create type mood as enum ('calm'); create type person as (name text, mood mood);
+    create domain owner as person; create type team as (owners owner[]);
+    alter table boards add team team`);
+  rig.startRelay(t);
+  const { topic } = await openEdited(t);
+  const generation = async () => (await generationIn(rig.postgres.pool, topic)).number;
+  for (const change of [
+    'team rename attribute owners to members',
+    'person rename attribute name to title',
+    `mood rename value 'calm' to 'idle'`,
+  ]) {
+    await rig.heartbeat();
+    const before = await generation();
+    await query(`alter type ${change}`);
+    await until(`it has, after ${change}`, async () => (await generation()) > before);
+  }
+});
+
+test('adds the index on txid again if only that is dropped', async (t) => {
+  rig.startRelay(t);
+  await rig.heartbeat();
+  await query('drop index outbox_txid_idx');
+  const sql = `select from pg_indexes where tablename = 'outbox' and indexdef like '%(txid)'`;
+  await until('it is back', async () => (await query(sql)).rowCount);
+});
+
+test("an idle relay fires none of the application's statement triggers", async (t) => {
+  await query(`create table fired (name text);
+    create function note() returns trigger language plpgsql
+      as $$ begin insert into fired values (tg_table_name); return null; end $$;
+    create trigger note after update on boards execute function note();
+    create trigger note after insert or delete on outbox execute function note()`);
+  rig.startRelay(t);
+  await rig.heartbeat();
+  deepEqual((await query('select name from fired')).rows, []);
+});
+
+test("pages reload after the application's schema is restored under another name", async (t) => {
+  const { postgres } = rig;
+  const relay = rig.startRelay(t);
+  const { topic, pages } = await openEdited(t);
+  pages.push(...(await openEdited(t)).pages); // This board loses nothing.
+  postgres.run('pg_dump', '-n', 'public', '-f', 'public.sql', postgres.url);
+  await rig.edit(topic);
+  await rig.agree(pages);
+  await end(relay);
+  const loads = pages.map((page) => page.loads);
+
+  await query('create database restored');
+  const url = postgres.url.replace(/postgres$/, 'restored');
+  postgres.run('psql', '-f', 'public.sql', url);
+  const original = postgres.pool;
+  const restored = postgres.connect(url);
+  postgres.pool = restored;
+  t.after(() => {
+    postgres.pool = original;
+    return restored.end();
+  });
+  rig.startRelay(t, { url });
+  await until('both have reloaded', () => pages.every((page, i) => page.loads !== loads[i]));
+  await rig.agree(pages);
 });
 
 test("a database made from another's schema sends heartbeats under its own name", async (t) => {

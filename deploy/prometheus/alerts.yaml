@@ -47,7 +47,7 @@ groups:
       - alert: LanternPublishesFail
         expr: >
           sum by (region) (rate(lantern_publishes_total{result=~"overloaded|home_unreachable|not_ready|outcome_unknown"}[2m]))
-          > 0.01 * sum by (region) (rate(lantern_publishes_total[2m]))
+          > 0.01 * sum by (region) (rate(lantern_publishes_total{result!="wrong_seq"}[2m]))
         for: 3m
         labels: {severity: page}
         annotations:

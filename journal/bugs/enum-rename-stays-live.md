@@ -8,4 +8,4 @@
 
 **Test.** `outbox-migrations.test.ts`: "a generation starts when a value of an enum is renamed".
 
-**Cost.** Adding a value starts a generation too. Types that are nested deeper, such as an enum inside a composite, are not watched.
+**Cost.** Adding a value starts a generation too. Types that are nested deeper were [added later](composite-rename-stays-live.md).

@@ -12,4 +12,10 @@
 
 **Cost.** If a generation is needed while the clock is behind the start of the last, no row is sent until it catches up.
 
-**Still open.** A backup from before that generation knows nothing of it. Only Lantern does, and a relay may not read its own heartbeats.
+## A backup from before that generation
+
+Such a backup knows nothing of it. Only Lantern does, and a relay may neither read its own heartbeats nor skip numbers on their topic. It can learn whether a topic has ever had an event. So before it uses a generation, it marks a topic for each prefix of the number's 12 hexadecimal digits (`Ledger`). One request then shows whether a higher one was ever used, and if so the relay waits until a minute past that.
+
+**Test.** The last case of `outbox-clocks.test.ts`.
+
+**Cost.** Two round trips for each generation and each start of a relay, and up to 12 topics for each generation. A backup that is restored under another `--name` is left to [the sweep](../outbox-last-resorts.md).

@@ -1,9 +1,15 @@
-# A foreign publish leaves a board's pages wrong (open)
+# A foreign publish left a board's pages wrong
 
 **Found by** a model testing pages and the outbox.
 
-**Cause.** A page cannot tell an event that the database wrote from one that it did not. A foreign reset takes a number that no snapshot reaches, so pages reload until the next edit.
+**How it showed.** After one ordinary publish to a board's topic, its pages were `live` and wrong until its next edit.
 
-**What a fix needs.** The home must refuse both on a topic that a relay has claimed. That is a new field in the protocol and a stored bit for each topic, and was not built. A relay cannot notice by itself, as it may not subscribe, and learns a topic's head only by publishing.
+**Cause.** A page cannot tell an event that the database wrote from one that it did not, and the relay met a topic's number only when it had a row for it.
 
-**Test.** `outbox-known-bugs.test.ts`, marked as expected to fail.
+**Fix.** [A sweep](../outbox-last-resorts.md) compares every board with its topic, and resets one that is behind.
+
+**Test.** "a page loses an event that something else published" in `outbox-strangers.test.ts`.
+
+**Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board reset it in turn.
+
+**What is left.** The page is wrong until the sweep comes round: 5 s, and 1 s for each 1,000 boards. Its own reload, within 10 minutes, also ends that.

@@ -12,4 +12,4 @@
 
 **Cost.** If the application always writes null, polls slow down under a long snapshot, and pages may say `lagging`.
 
-**Still open.** A row that is given some other, old `txid` still waits for a full scan.
+**An old `txid`.** No poll can find a row that was given an earlier transaction's. So the trigger on `boards` does not count it as the edit's event, and leaves a row of its own, which resets the board. Each such edit costs a reload. The same test covers it.

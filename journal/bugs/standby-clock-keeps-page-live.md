@@ -12,4 +12,8 @@
 
 **Cost.** A page that loads from a standby says `lagging` for up to 5 s.
 
-**Still open.** If the standby's clock is over 12 s ahead, its pages are never `live`.
+## A standby whose clock is ahead
+
+Over 12 s ahead, it took every heartbeat for old, and its pages were never `live`. It now also gives its run as `runIfRecent`. The page believes that if the first heartbeat that it hears is one of the two after the snapshot's, which needs no clock.
+
+**Tests.** "a page goes live from a standby whose clock is ahead" in `outbox-clocks.test.ts`, and "from a standby with a wrong clock" in `heartbeat.test.ts`.

@@ -1,6 +1,7 @@
 import { ageMs, type Moment, now, plus } from './clock.ts';
 import type { LanternError } from './error.ts';
 import type { LanternEvent, Subscribe, Subscription, TopicState } from './subscription.ts';
+import { awaitSuccessor } from './successor.ts';
 
 /** What the database knew of its outbox relays when a snapshot was read. */
 export interface Generation {
@@ -10,6 +11,8 @@ export interface Generation {
   readonly number: number;
   /** Changes when the database restarts, or the heartbeats pause; `null` if no relay reads these tables. */
   readonly run: string | null;
+  /** A standby's `run`. Its clock may be wrong, so only `beat` shows whether heartbeats reach it. */
+  readonly runIfRecent?: string | null;
   /** The last heartbeat written. */
   readonly beat: number;
   /** Since a heartbeat of this run last reached Lantern; `null` if none has. */
@@ -56,12 +59,15 @@ export class Heartbeats {
   lagMs: number | null = 0;
   readonly #boardHash: number;
   readonly #snapshot: Generation;
+  readonly #askedAt: Moment;
   readonly #source: Source;
   readonly #listener: Listener;
   readonly #subscription: Subscription;
   #state: TopicState = 'catching_up';
   #heardAt: Moment | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
+  #silenceTimer: ReturnType<typeof setTimeout> | undefined;
+  #successor: Subscription | undefined;
   /** A later heartbeat of the snapshot's run has come. Losing the snapshot would lose that too. */
   #confirmed = false;
 
@@ -74,6 +80,7 @@ export class Heartbeats {
   ) {
     this.#boardHash = hash(board);
     this.#snapshot = snapshot;
+    this.#askedAt = askedAt;
     this.#source = source;
     this.#listener = listener;
     if (snapshot.ageMs === null || snapshot.run === null) this.lagMs = null;
@@ -90,6 +97,7 @@ export class Heartbeats {
       },
       onError: listener.refused,
     });
+    this.#awaitSilence();
   }
 
   get state(): TopicState {
@@ -98,7 +106,23 @@ export class Heartbeats {
 
   close(): void {
     clearTimeout(this.#timer);
+    clearTimeout(this.#silenceTimer);
     this.#subscription.close();
+    this.#successor?.close();
+  }
+
+  /** Silence from a home that is `live` may mean that the heartbeats go elsewhere now. */
+  #awaitSilence(): void {
+    clearTimeout(this.#silenceTimer);
+    this.#successor?.close();
+    this.#successor = undefined;
+    this.#silenceTimer = setTimeout(() => {
+      if (this.#state !== 'live') return this.#awaitSilence();
+      const heartbeats = { topic: this.#snapshot.topic, everyMs: BEAT_EVERY_MS };
+      this.#successor = awaitSuccessor(this.#source.subscribe, heartbeats, this.#askedAt, () =>
+        this.#listener.doubted(false),
+      );
+    }, SILENCE_MS);
   }
 
   /**
@@ -116,9 +140,12 @@ export class Heartbeats {
   }
 
   #receive({ seq, data }: LanternEvent<Beat>): void {
+    this.#awaitSilence();
     const newGeneration = data.generation !== this.#snapshot.number;
-    const decides = this.#snapshot.run === null || (!this.#confirmed && seq > this.#snapshot.beat);
-    if (newGeneration || (decides && data.run !== this.#snapshot.run)) {
+    const { run, runIfRecent, beat } = this.#snapshot;
+    const decides = !this.#confirmed && (run === null || seq > beat);
+    const isRecent = this.#state === 'live' && (seq === beat + 1 || seq === beat + 2);
+    if (newGeneration || (decides && data.run !== (isRecent ? (run ?? runIfRecent) : run))) {
       this.#listener.doubted(newGeneration);
       return;
     }

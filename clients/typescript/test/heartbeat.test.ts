@@ -1,8 +1,8 @@
 // A board whose snapshot carries the outbox's generation.
 
-import { deepEqual, equal } from 'node:assert/strict';
+import { deepEqual, equal, ok } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
-import { event, PING, scene, subscribe, subscribed, TOPIC, UNSUBSCRIBED } from './fakes.ts';
+import { event, PING, range, scene, subscribe, subscribed, TOPIC, UNSUBSCRIBED } from './fakes.ts';
 
 const BEATS = 'lisbon/_outbox/app';
 /** `"lisbon/board".hashCode()` in Java. */
@@ -118,3 +118,48 @@ for (const [state, lag_ms, expected] of [
     deepEqual(page, expected);
   });
 }
+
+for (const [behind, state] of [
+  [0, 'live'],
+  [1, 'live'],
+  [2, 'catching_up'],
+] as const) {
+  test(`is ${state} from a standby with a wrong clock that lacks ${behind} heartbeats`, async (t) => {
+    const { page, beat } = await open(t, 5, { run: null, runIfRecent: 'a', beat: 10 - behind });
+    equal(page.state, 'lagging');
+    for (const _ of range(4)) beat();
+    equal(page.state, state);
+  });
+}
+
+test('in a silence, reloads for an outbox whose name is younger than its snapshot', async (t) => {
+  const { socket, idle, page } = await open(t, 5);
+  const names = 'lisbon/_outbox/~names';
+  await idle(socket, 13);
+  deepEqual(socket.requests(), [{ type: 'subscribe', topic: names }]);
+  socket.say({ ...subscribed(0), topic: names });
+  const announce = (seq: number, topic: string, beat: number) =>
+    socket.say({ ...event(seq), topic: names, data: { topic, beat } });
+  announce(1, 'lisbon/_outbox/neighbour', 4);
+  announce(2, BEATS, 1);
+  equal(page.state, 'lagging');
+  announce(3, 'lisbon/_outbox/restored', 3);
+  equal(page.state, 'catching_up');
+});
+
+test('stays live on one snapshot for 5 to 10 minutes', async (t) => {
+  const { socket, idle, page, beat } = await open(t, 5);
+  let seconds = 0;
+  for (; page.state === 'live' && seconds <= 600; seconds += 5) {
+    beat();
+    await idle(socket, 5);
+  }
+  equal(page.state, 'catching_up');
+  ok(seconds >= 300 && seconds <= 600, `${seconds} s`);
+});
+
+test('does not reload for its age while the heartbeats are missing', async (t) => {
+  const { socket, idle, page } = await open(t, 5);
+  await idle(socket, 601);
+  equal(page.state, 'lagging');
+});

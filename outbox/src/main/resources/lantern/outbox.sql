@@ -1,6 +1,8 @@
 -- Adds whichever of the outbox relay's parts are missing. A relay runs this every second.
 do $set_up$ declare
   missing record; mending text; refusal text; for_owner text; own text := current_schema() || '_lantern';
+  -- The functions whose search path does not lead to this outbox's tables.
+  misled text[] := nullif(current_setting('lantern.misled', true), '');
 begin
   -- Every edit queues behind a lock that this waits for.
   set local lock_timeout = '50ms';
@@ -28,6 +30,11 @@ begin
     select from pg_attribute where attrelid = 'outbox'::regclass and attname = 'txid' and atthasdef
   ) then
     alter table outbox add if not exists txid bigint, alter txid set default txid_current();
+  end if;
+  if not exists (
+    select from pg_index join pg_attribute on attrelid = indrelid and attnum = indkey[0]
+    where indrelid = 'outbox'::regclass and attname = 'txid'
+  ) then
     create index if not exists outbox_txid_idx on outbox (txid);
   end if;
 
@@ -36,6 +43,7 @@ begin
   -- one, since another login's that fitted better would be chosen. Functions that lack either are
   -- replaced. docs/outbox.md prints the first two, for a relay that does not own `boards`. If their
   -- owner loses its rights, edits go on, and a new generation stands for the changes that went unseen.
+  -- No poll would find an event with an older transaction's `txid`, so that counts as none.
   -- A row far below 0 holds a number that its board has left, which its reset must pass.
   for missing in select * from (values
     ('board_deleted', 'boards', '', $$ begin
@@ -54,7 +62,9 @@ begin
       if (old.topic::text = new.topic::text
           or old.topic is null and exists (select from outbox where topic::text = new.topic::text and seq = 1))
         and new.seq > greatest(old.seq, 0)
-        and exists (select from outbox where topic::text = new.topic::text and seq = new.seq) then return null; end if;
+        and exists (select from (select null::bigint txid) if_dropped where exists (
+          select from outbox where topic::text = new.topic::text and seq = new.seq
+            and (txid = 0 or txid >= txid_current()) is not false)) then return null; end if;
       insert into outbox (topic, seq, data)
       select topic, seq, '{"lantern": "reset"}' from (values (new.topic, -txid_current()),
         (case when old.topic::text <> new.topic::text or old.seq > new.seq or new.topic is null then old.topic end,
@@ -70,7 +80,8 @@ begin
       update lantern_incarnation set id = txid_current() where id <> txid_current()::text;
       return null;
     end $$)) wanted (name, watched, settings, body)
-    left join pg_proc on pg_proc.oid = to_regproc(name) where prosrc is null or prosrc !~ '::regclass::oid'
+    left join pg_proc on pg_proc.oid = to_regproc(name)
+    where prosrc is null or prosrc !~ '::regclass::oid' or name = any (misled)
   loop
     -- The table's owner needs the function for the triggers of new partitions.
     mending := format($$
@@ -83,8 +94,8 @@ begin
       -- Its own schema goes first, where no other login can put a table in the way.
       quote_ident(own) || ', ' || coalesce(
         (select substring(setting from '^search_path=(.*)') from unnest(missing.proconfig) setting
-         where setting ~ '^search_path='),
-        current_setting('search_path')),
+         where setting ~ '^search_path=' and (missing.name = any (misled)) is not true),
+        (select string_agg(quote_ident(schema), ', ') || ', pg_temp' from unnest(current_schemas(false)) schema)),
       missing.body, (select relowner::regrole from pg_class where oid = missing.watched::regclass));
     begin
       execute mending;
@@ -95,7 +106,7 @@ begin
   end loop;
   if for_owner is not null then
     raise insufficient_privilege using message = format(
-      'its trigger functions are missing, or open to every login (%s). Have their owner run: %s', refusal, for_owner);
+      'its trigger functions are missing, made for another schema, or open to every login (%s). Have their owner run: %s', refusal, for_owner);
   end if;
 
   if to_regproc('lantern_tables') is null then
@@ -104,37 +115,48 @@ begin
   end if;
 
   -- Functions that watch no columns are replaced. Every relay calls these, so all agree on versions.
-  if not exists (select from pg_proc where oid = to_regproc('lantern_tables') and prosrc ~ 'pg_enum') then
+  if not exists (select from pg_proc where oid = to_regproc('lantern_tables') and prosrc ~ 'typrelid') then
     -- Each table and partition, with each trigger that it needs. The version is null unless that
-    -- always fires. It changes if the table is replaced or emptied, the trigger was ever off, a
-    -- column of `boards` or a value of its enum comes, goes or is renamed, or a partition starts to
-    -- be detached. A file's path names its database, so a copy made from a template has other versions.
+    -- always fires. It changes if the table is replaced or emptied, the trigger was ever off or its
+    -- function is altered, a column of `boards` or a part or value of any type in it comes,
+    -- goes or is renamed, or a partition starts to be detached. A file's path names its database,
+    -- so a copy made from a template has other versions.
     create or replace function lantern_tables(out part oid, out watcher text, out events text, out version text)
     returns setof record language plpgsql stable as $$ begin return query
       with recursive needs (id, name, clause, type_bits, shape) as (values
           (to_regclass('boards')::oid, 'board_deleted', 'delete', 9, ''),
           (to_regclass('boards'), 'board_changed', 'insert or update', 21, (
-            select array_agg((attnum, attname, atttypid, array(
-              select enumlabel from pg_enum where enumtypid = any (array[atttypid, typelem, typbasetype])
-              order by enumsortorder)) order by attnum)::text collate "default"
-            from pg_attribute join pg_type on pg_type.oid = atttypid
-            where attrelid = to_regclass('boards') and attnum > 0 and not attisdropped)),
+            with recursive held (type) as (
+              select reltype from pg_class where oid = to_regclass('boards')
+              union select unnest((
+                select array[typelem, typbasetype, (select rngsubtype from pg_range where rngtypid = type)]
+                  || array(select atttypid from pg_attribute where attrelid = typrelid and attnum > 0)
+                from pg_type where oid = type)) from held)
+            select array_agg((type,
+              array(select (attnum, attname, atttypid) from pg_attribute
+                where attrelid = (select typrelid from pg_type where oid = type) and attnum > 0 and not attisdropped
+                order by attnum),
+              array(select enumlabel from pg_enum where enumtypid = type order by enumsortorder))
+              order by type)::text collate "default" from held)),
           (to_regclass('outbox'), 'lantern_purged', 'delete', 9, '')
         union all select inhrelid, name, clause, type_bits, pg_inherits.xmin::text
         from pg_inherits join needs on inhparent = id)
       select id, name, clause, (
-        select concat(id, '.', pg_relation_filepath(id), '.', shape, '.') || min(xmin::text) from pg_trigger
+        select concat(id, '.', pg_relation_filepath(id), '.', shape, '.',
+          (select xmin from pg_proc where oid = to_regproc(name)), '.') || min(xmin::text) from pg_trigger
         where tgrelid = id and tgfoid = to_regproc(name) and tgtype & type_bits = type_bits and tgenabled = 'A')
       from needs;
     end $$;
 
     -- What a snapshot carries. It has a run only if heartbeats speak for the tables that it read,
     -- as they are now. A standby cannot tell who its primary is, but only that heartbeats reach it.
-    -- Nor can it tell their age, as its clock is not the one that dated them.
+    -- Nor can it tell their age, as its clock is not the one that dated them. If they look old by
+    -- that clock, it leaves the page to judge by their numbers.
     create or replace function lantern_generation(board text, source regtype) returns text
     language plpgsql stable set search_path from current as $$ begin return (
       select json_build_object('topic', topic, 'number', generation, 'beat', beat,
-        'run', case when watched then run end,
+        'run', case when watched and (age < 12000 or not pg_is_in_recovery()) then run end,
+        'runIfRecent', case when watched and pg_is_in_recovery() then run end,
         'ageMs', case when watched and age >= 0 and not pg_is_in_recovery() then age end)
       from lantern_generations,
         round(1000 * extract(epoch from greatest(statement_timestamp(),
@@ -142,8 +164,8 @@ begin
         lateral (select source = to_regtype('boards')
           and split_part(identity, ' ', 2) =
             (select md5(array_agg(version order by part, watcher)::text) from lantern_tables())
-          and case when pg_is_in_recovery() then age < 12000
-            else stamp = extract(epoch from pg_postmaster_start_time())::text end offset 0) is_ (watched)
+          and (pg_is_in_recovery() or stamp = extract(epoch from pg_postmaster_start_time())::text)
+          offset 0) is_ (watched)
       where home = split_part(board, '/', 1));
     end $$;
     create or replace function lantern_generation(board text) returns text language sql stable

@@ -9,6 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The boards of one home that have rows waiting, and since when. Safe on any thread. */
@@ -16,10 +18,27 @@ final class Backlog {
   /** The rest wait in the database, and are offered again. */
   private static final int MAX_BOARDS = 100_000;
 
-  /** A refusal splits the request that it is in, so a refused board sits out for a while. */
+  /** A board whose row was not stored sits out for this long. */
   private static final Duration REST = Duration.ofSeconds(5);
 
   private static final long NO_ROWS = Long.MAX_VALUE;
+
+  /**
+   * A refusal splits the request that it is in, down to one for each refused board. So boards that
+   * are likely to be refused queue apart, and are sent apart.
+   */
+  enum Line {
+    USUAL(1_000, 4 << 20),
+    DOUBTFUL(100, 256 << 10);
+
+    final int roundMaxBoards;
+    final int roundMaxBytes;
+
+    Line(int roundMaxBoards, int roundMaxBytes) {
+      this.roundMaxBoards = roundMaxBoards;
+      this.roundMaxBytes = roundMaxBytes;
+    }
+  }
 
   /**
    * A board that has been taken, and must be given back.
@@ -50,12 +69,23 @@ final class Backlog {
     long offeredNanos;
     long restsUntilNanos;
     boolean taken;
+    boolean wasRefused;
   }
 
   private final Map<String, Board> boards = new HashMap<>();
-  private final SequencedSet<String> ready = new LinkedHashSet<>();
+  private final SequencedSet<String> usual = new LinkedHashSet<>();
+  private final SequencedSet<String> doubtful = new LinkedHashSet<>();
+
+  /** In the order in which their rests end. */
+  private final SequencedSet<String> resting = new LinkedHashSet<>();
+
   private final Coverage coverage = new Coverage();
   private final long madeNanos = System.nanoTime();
+  private final Predicate<String> isPermitted;
+
+  Backlog(Predicate<String> isPermitted) {
+    this.isPermitted = isPermitted;
+  }
 
   /** Says that the board has a row with this number. */
   synchronized void offer(String topic, long seq) {
@@ -75,7 +105,9 @@ final class Backlog {
     long beganNanos = nanos - madeNanos;
     coverage.scanned(beganNanos);
     boards.values().removeIf(board -> !board.taken && board.offeredNanos < beganNanos);
-    ready.removeIf(topic -> !boards.containsKey(topic));
+    for (var topics : List.of(usual, doubtful, resting)) {
+      topics.removeIf(topic -> !boards.containsKey(topic));
+    }
   }
 
   /** A poll began at this time. If it was whole, it has offered every row that was new. */
@@ -93,10 +125,13 @@ final class Backlog {
   }
 
   /** Waits for at least one board. */
-  synchronized List<Turn> take(int max) throws InterruptedException {
-    while (ready.isEmpty()) wait();
+  synchronized List<Turn> take(Line line) throws InterruptedException {
+    var ready = line == Line.USUAL ? usual : doubtful;
+    for (long nanos = endRests(); ready.isEmpty(); nanos = endRests()) {
+      TimeUnit.NANOSECONDS.timedWait(this, nanos);
+    }
     var turns = new ArrayList<Turn>();
-    while (turns.size() < max && !ready.isEmpty()) {
+    while (turns.size() < line.roundMaxBoards && !ready.isEmpty()) {
       var topic = ready.removeFirst();
       var board = board(topic);
       turns.add(new Turn(topic, board.fromSeq));
@@ -118,20 +153,28 @@ final class Backlog {
   synchronized void again(Turn turn, long fromSeq) {
     var board = board(turn.topic());
     board.taken = false;
+    board.wasRefused = false;
     queue(turn.topic(), board, fromSeq);
   }
 
-  /** It is queued by the first offer after its rest, or by {@link #wake}. */
-  synchronized void rest(Turn turn) {
-    board(turn.topic()).restsUntilNanos = now() + REST.toNanos();
+  /** It is queued again after its rest, or by {@link #wake}. */
+  synchronized void rest(Turn turn, boolean wasRefused) {
+    var board = board(turn.topic());
+    board.restsUntilNanos = now() + REST.toNanos();
+    resting.add(turn.topic());
     again(turn, turn.fromSeq());
+    board.wasRefused = wasRefused;
   }
 
   synchronized void wake(String topic) {
     var board = boards.get(topic);
     if (board == null) return;
-    board.restsUntilNanos = now();
+    resting.remove(topic);
     queue(topic, board, 0);
+  }
+
+  synchronized boolean has(String topic) {
+    return boards.containsKey(topic);
   }
 
   synchronized int size() {
@@ -183,9 +226,21 @@ final class Backlog {
 
   private void queue(String topic, Board board, long seq) {
     board.fromSeq = Math.min(board.fromSeq, seq);
-    if (board.taken || now() < board.restsUntilNanos) return;
-    ready.add(topic);
+    if (board.taken || resting.contains(topic)) return;
+    if (usual.contains(topic) || doubtful.contains(topic)) return;
+    (board.wasRefused || !isPermitted.test(topic) ? doubtful : usual).add(topic);
     notifyAll();
+  }
+
+  /** Queues the boards whose rest is over. Returns how long it is before another's can be. */
+  private long endRests() {
+    while (!resting.isEmpty()) {
+      var board = board(resting.getFirst());
+      long leftNanos = board.restsUntilNanos - now();
+      if (leftNanos > 0) return leftNanos;
+      queue(resting.removeFirst(), board, NO_ROWS);
+    }
+    return REST.toNanos();
   }
 
   private Board board(String topic) {

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import lantern.client.Event;
 import lantern.client.PublishException;
-import lantern.client.Publisher;
 import lantern.outbox.Schema.Incarnation;
 import org.jspecify.annotations.Nullable;
 
@@ -52,25 +51,35 @@ final class Heartbeat {
       exists (select from boards where starts_with(topic, ?)
         and not exists (select from outbox where topic = boards.topic and seq = 1))""";
 
-  final Backlog backlog = new Backlog();
+  final Backlog backlog;
   final AtomicLong generationsStarted = new AtomicLong();
 
   private final String home;
   private final @Nullable String name;
+  private final Permits permits;
   private final Database database;
-  private final Publisher publisher;
+  private final Publishers publishers;
 
   /** The last one that Lantern has answered. */
   private volatile @Nullable Beat answered;
 
+  private String lastEntry = "";
+
   /**
    * @param name the last segment of the topic, or null to keep the one in use
    */
-  Heartbeat(String home, @Nullable String name, Database database, Publisher publisher) {
+  Heartbeat(
+      String home,
+      @Nullable String name,
+      Permits permits,
+      Database database,
+      Publishers publishers) {
+    this.backlog = new Backlog(permits::cover);
+    this.permits = permits;
     this.home = home;
     this.name = name;
     this.database = database;
-    this.publisher = publisher;
+    this.publishers = publishers;
   }
 
   /** Empty until Lantern has judged this incarnation. No row may be published before that. */
@@ -86,12 +95,15 @@ final class Heartbeat {
       throw new IOException("the outbox has not been read lately");
     }
     var beat = database.transaction(this::writeIfDue);
+    if (!enterInLedger(beat)) return Duration.ZERO;
     if (beat.key() == null) {
       answered = beat;
       return LOOK_EVERY;
     }
     try {
-      publisher.publish(new Event(beat.topic(), data(beat), beat.key(), beat.seq())).join();
+      var event = new Event(beat.topic(), data(beat), beat.key(), beat.seq());
+      publishers.heartbeats().publish(event).join();
+      announce(beat);
       database.change(beat::markStored);
     } catch (CompletionException failure) {
       if (!(failure.getCause() instanceof PublishException e)) throw failure;
@@ -99,6 +111,42 @@ final class Heartbeat {
       database.change(sql -> refused(sql, beat, e.head().getAsLong()));
     }
     return Duration.ZERO;
+  }
+
+  /**
+   * Comes before any use of a generation. One that is below an earlier one, which a restored
+   * database does not know of, is replaced instead.
+   */
+  private boolean enterInLedger(Beat beat) throws SQLException, IOException {
+    var ledger = new Ledger(beat.topic(), publishers.heartbeats());
+    var entry = ledger.topicOf(beat.generation());
+    if (beat.generation() == 0 || entry.equals(lastEntry) || !permits.cover(entry)) return true;
+    var highest = ledger.highestAbove(beat.generation());
+    if (highest.isEmpty()) {
+      ledger.add(beat.generation());
+      lastEntry = entry;
+      return true;
+    }
+    long used = highest.getAsLong() + EDITS_MARGIN;
+    var passed = new Beat(beat.topic(), used, beat.incarnation(), beat.seq());
+    database.change(
+        sql -> {
+          if (isLatest(sql, beat))
+            startGeneration(sql, passed, beat.seq(), "Lantern knows of a later one");
+        });
+    return false;
+  }
+
+  /**
+   * Tells the pages of a name that has fallen silent how young this one is. Nothing waits for it:
+   * the next says the same, and a token need not cover its topic.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void announce(Beat beat) {
+    var topic = home + "/_outbox/~names";
+    if (!permits.cover(topic)) return;
+    var data = "{\"topic\":\"%s\",\"beat\":%s}".formatted(beat.topic(), beat.seq());
+    publishers.doubtfulRows().publish(new Event(topic, data, beat.key(), null));
   }
 
   private Beat writeIfDue(Sql sql) throws SQLException {
@@ -128,11 +176,15 @@ final class Heartbeat {
   }
 
   private void refused(Sql sql, Beat beat, long head) throws SQLException {
-    // Otherwise another relay has dealt with it.
-    if (Beat.lock(sql, home).filter(saved -> saved.beat().equals(beat)).isEmpty()) return;
     var cause =
         "%s is at %d, not %d. One of the two lost history, or another database uses this --name";
-    startGeneration(sql, beat, head + 1, cause.formatted(beat.topic(), head, beat.seq() - 1));
+    if (isLatest(sql, beat))
+      startGeneration(sql, beat, head + 1, cause.formatted(beat.topic(), head, beat.seq() - 1));
+  }
+
+  /** If it is not, another relay has dealt with it. */
+  private boolean isLatest(Sql sql, Beat beat) throws SQLException {
+    return Beat.lock(sql, home).filter(saved -> saved.beat().equals(beat)).isPresent();
   }
 
   private Beat startGeneration(Sql sql, Beat last, long seq, String cause) throws SQLException {

@@ -19,51 +19,67 @@ import java.util.concurrent.atomic.AtomicLong;
 import lantern.client.PublishException;
 import lantern.client.Publisher;
 import lantern.client.Receipt;
+import lantern.outbox.Backlog.Line;
 import lantern.outbox.Backlog.Turn;
 import lantern.outbox.Resets.Request;
 
-/**
- * Publishes one home's rows on a thread of its own, so that a home that is down delays no other.
- */
+/** Publishes one home's rows on threads of its own, so that a home that is down delays no other. */
 final class HomePublisher {
   private static final System.Logger LOG = System.getLogger(HomePublisher.class.getName());
-  private static final int ROUND_MAX_BOARDS = 1_000;
   private static final Duration AWAIT_HEARTBEAT = Duration.ofMillis(100);
   private static final Set<String> BAD_DATA = Set.of("too_large", "bad_request");
+  private static final Set<String> REFUSED = Set.of("forbidden", "bad_topic", "bad_request");
   private static final Set<String> BUSY = Set.of("overloaded", "outcome_unknown", "timeout");
 
   final Backlog backlog;
 
   private final String name;
   private final Database database;
-  private final Publisher publisher;
   private final Resets resets;
   private final Heartbeat heartbeat;
   private final Loop beats;
-  private final Loop rounds;
+  private final List<Loop> others;
   private final AtomicLong published = new AtomicLong();
   private volatile String lastRefusal = "none was refused";
 
   HomePublisher(
-      String name, Heartbeat heartbeat, Database database, Publisher publisher, Resets resets) {
+      String name,
+      Heartbeat heartbeat,
+      Database database,
+      Publishers publishers,
+      Permits permits,
+      Resets resets) {
     this.name = name;
     this.heartbeat = heartbeat;
     this.backlog = heartbeat.backlog;
     this.database = database;
-    this.publisher = publisher;
     this.resets = resets;
     this.beats = new Loop("send heartbeats to " + name, heartbeat::beat);
-    this.rounds = new Loop("relay rows to " + name, this::round);
+    var sweep =
+        new Sweep(
+            heartbeat,
+            database,
+            publishers.sweeps(),
+            topic -> topic.startsWith(name + "/") && permits.cover(topic));
+    this.others =
+        List.of(
+            new Loop("relay rows to " + name, () -> round(Line.USUAL, publishers.rows())),
+            new Loop(
+                "retry refused rows in " + name,
+                () -> round(Line.DOUBTFUL, publishers.doubtfulRows())),
+            new Loop(
+                "compare boards with " + name,
+                () -> failsHeartbeats() ? Heartbeat.EVERY : sweep.step()));
   }
 
   void start() {
     beats.start();
-    rounds.start();
+    others.forEach(Loop::start);
   }
 
   void stop() {
     beats.stop();
-    rounds.stop();
+    others.forEach(Loop::stop);
   }
 
   boolean failsHeartbeats() {
@@ -74,19 +90,19 @@ final class HomePublisher {
     var troubles = new ArrayList<String>();
     // A relay need not be allowed to publish to a home where it has no boards.
     if (backlog.size() > 0 || published.get() > 0) beats.trouble().ifPresent(troubles::add);
-    rounds.trouble().ifPresent(troubles::add);
+    others.forEach(loop -> loop.trouble().ifPresent(troubles::add));
     return Report.Home.of(
         name, backlog, lastRefusal, published.get(), heartbeat.generationsStarted.get(), troubles);
   }
 
-  private Duration round() throws SQLException, InterruptedException {
-    var turns = backlog.take(ROUND_MAX_BOARDS);
+  private Duration round(Line line, Publisher publisher) throws SQLException, InterruptedException {
+    var turns = backlog.take(line);
     Optional<Rows.Read> read = Optional.empty();
     Map<String, Failure> failures = Map.of();
     try {
-      var found = database.transaction(sql -> read(sql, turns));
+      var found = database.transaction(sql -> read(sql, turns, line));
       if (found.isEmpty()) return AWAIT_HEARTBEAT;
-      failures = publish(found.get().rows());
+      failures = publish(found.get().rows(), publisher);
       read = found;
     } finally {
       if (read.isEmpty()) turns.forEach(turn -> backlog.again(turn, turn.fromSeq()));
@@ -97,14 +113,14 @@ final class HomePublisher {
     return busy ? Loop.jittered(Loop.LONGEST_BACKOFF_MILLIS) : Duration.ZERO;
   }
 
-  private Optional<Rows.Read> read(Sql sql, List<Turn> turns) throws SQLException {
+  private Optional<Rows.Read> read(Sql sql, List<Turn> turns, Line line) throws SQLException {
     var generation = heartbeat.generation(sql);
     if (generation.isEmpty()) return Optional.empty();
-    return Optional.of(Rows.oldest(sql, turns, generation.getAsLong()));
+    return Optional.of(Rows.oldest(sql, turns, line.roundMaxBytes, generation.getAsLong()));
   }
 
   /** Deletes the rows that were stored, and returns each board's first that was not. */
-  private Map<String, Failure> publish(List<Row> rows) throws SQLException {
+  private Map<String, Failure> publish(List<Row> rows, Publisher publisher) throws SQLException {
     var failures = new HashMap<String, Failure>();
     var receipts = new LinkedHashMap<Row, CompletableFuture<Receipt>>();
     for (var row : rows) {
@@ -140,7 +156,7 @@ final class HomePublisher {
       } else if (failure.isEarly() && turn.fromSeq() > 0) {
         backlog.again(turn, 0); // The board may have older rows that no scan has reached yet.
       } else {
-        backlog.rest(turn);
+        backlog.rest(turn, !failure.needsReset() && REFUSED.contains(failure.code()));
         if (failure.needsReset()) resets.request(failure.reset());
         else refusals.putIfAbsent(failure.code(), failure.message());
       }

@@ -79,11 +79,13 @@ public final class OutboxCommand implements Subcommand, Callable<Void> {
     // After a failover, the database's name leads to another server.
     Security.setProperty("networkaddress.cache.ttl", "1");
     var builder = client.publisher().timeout(RETRY_FOR).maxPendingBytes(MAX_PENDING_BYTES);
+    var permits = new Permits();
+    permits.noting(System.getenv().getOrDefault("LANTERN_TOKEN", ""));
     if (tokenFile instanceof Path file) {
       read(file); // A missing file is reported now, and by name.
-      builder.token(() -> read(file));
+      builder.token(() -> permits.noting(read(file)));
     }
-    var relay = new OutboxPoller(new Database(database), name, builder);
+    var relay = new OutboxPoller(new Database(database), name, builder, permits);
     if (admin != null) new OutboxAdmin(relay::report).listen(admin);
     relay.run();
     return null;

@@ -34,17 +34,14 @@ public final class OutboxPoller {
 
   private final Database database;
   private final @Nullable String name;
-  private final Publisher publisher;
-
-  /** Heartbeats neither wait behind rows nor, if they are refused, split the rows' requests. */
-  private final Publisher heartbeats;
-
+  private final Publishers publishers;
+  private final Permits permits;
   private final String setUpScript;
   private final Resets resets;
   private final Map<String, HomePublisher> homes = new ConcurrentHashMap<>();
 
   /** The boards that no home can take. Their rows stay where they are. */
-  private final Backlog strays = new Backlog();
+  private final Backlog strays = new Backlog(_ -> false);
 
   private final List<Loop> loops;
   private @Nullable String snapshot;
@@ -54,7 +51,8 @@ public final class OutboxPoller {
   /**
    * @param name tells this database's heartbeats from others'; by default it is the database's own
    */
-  public OutboxPoller(Database database, @Nullable String name, Publisher.Builder publishers)
+  public OutboxPoller(
+      Database database, @Nullable String name, Publisher.Builder builder, Permits permits)
       throws IOException {
     try (var script =
         requireNonNull(OutboxPoller.class.getResourceAsStream("/lantern/outbox.sql"))) {
@@ -62,8 +60,8 @@ public final class OutboxPoller {
     }
     this.database = database;
     this.name = name;
-    this.publisher = publishers.build();
-    this.heartbeats = publishers.build();
+    this.publishers = Publishers.of(builder);
+    this.permits = permits;
     this.resets = new Resets(database, topic -> backlogOf(topic).wake(topic));
     this.loops =
         List.of(
@@ -102,7 +100,7 @@ public final class OutboxPoller {
 
   /** A home needs heartbeats even with no board in the database, which may have lost them all. */
   private Duration findHomes() throws IOException, InterruptedException {
-    var regions = publisher.homes();
+    var regions = publishers.rows().homes();
     for (var known : List.copyOf(homes.keySet())) {
       // While a region is being added, some replicas do not list it yet.
       if (regions.contains(known) || !requireNonNull(homes.get(known)).failsHeartbeats()) continue;
@@ -111,8 +109,8 @@ public final class OutboxPoller {
     }
     for (var region : regions) {
       if (homes.containsKey(region)) continue;
-      var heartbeat = new Heartbeat(region, name, database, heartbeats);
-      var home = new HomePublisher(region, heartbeat, database, publisher, resets);
+      var heartbeat = new Heartbeat(region, name, permits, database, publishers);
+      var home = new HomePublisher(region, heartbeat, database, publishers, permits, resets);
       homes.put(region, home);
       home.start();
     }
@@ -141,7 +139,7 @@ public final class OutboxPoller {
     return POLL_EVERY;
   }
 
-  /** Finds the rows that are not new: those of before it started, restored, or once refused. */
+  /** Finds the rows that are not new: those of before it started, or restored. */
   private Duration scanAll() throws SQLException {
     long startNanos = System.nanoTime();
     boolean isWanted = homes.values().stream().anyMatch(home -> home.backlog.wantsScan());

@@ -25,7 +25,8 @@ record Row(String topic, long seq, String data, String writer, long generation) 
 
   /**
    * A board that is deleted, renamed or numbered back leaves a row at this less its old number. A
-   * snapshot may have that number, though no event ever had it.
+   * snapshot may have that number, though no event ever had it. {@link Sweep} leaves one for a
+   * number that only Lantern has.
    */
   static final long LEFT = -1_000_000_000_000_000_000L;
 

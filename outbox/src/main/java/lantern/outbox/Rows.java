@@ -20,7 +20,6 @@ final class Rows {
   static final int TOPIC_MAX_CHARS = 255;
 
   private static final int READ_MAX_ROWS = 4_000;
-  private static final int READ_MAX_BYTES = 4 << 20;
   private static final int FIRST_FETCH_ROWS = 16;
   private static final int SCAN_FETCH_ROWS = 2_000;
 
@@ -94,7 +93,7 @@ final class Rows {
    * Boards take turns, so that each has its share within the limits. The server stops sending data
    * at the limit in bytes, and it measures only the rows that are fetched.
    */
-  static Read oldest(Sql sql, List<Turn> turns, long generation) throws SQLException {
+  static Read oldest(Sql sql, List<Turn> turns, int maxBytes, long generation) throws SQLException {
     var query =
         """
         select topic, seq, writer, case
@@ -114,7 +113,7 @@ final class Rows {
     int limit = READ_MAX_ROWS / turns.size();
     var topics = textArray(turns, Turn::topic);
     try (var statement =
-        sql.prepare(query, READ_MAX_BYTES, topics, numberArray(turns, Turn::fromSeq), limit)) {
+        sql.prepare(query, maxBytes, topics, numberArray(turns, Turn::fromSeq), limit)) {
       statement.setFetchSize(FIRST_FETCH_ROWS);
       var rows = new ArrayList<Row>();
       for (var row = statement.executeQuery(); row.next(); ) {

@@ -12,12 +12,15 @@ final class Schema {
         select from unnest(array['boards', 'outbox', to_regclass('lantern_generations')]::regclass[]) t
         where t is not null and not exists (select from pg_index where indrelid = t and indisunique))""";
 
-  /** These change nothing, and fail without the right to, or if row-level security hides rows. */
+  /**
+   * These fail without the right to run them, or if row-level security hides rows. They are only
+   * planned, since running them would fire the application's statement triggers.
+   */
   private static final String RIGHTS =
       """
-      update boards set seq = seq where false and topic is null;
-      insert into outbox (topic, seq, data) select topic, seq, data from outbox limit 0;
-      delete from outbox where false; select from outbox where false for update""";
+      explain update boards set seq = seq where false and topic is null;
+      explain insert into outbox (topic, seq, data) select topic, seq, data from outbox limit 0;
+      explain delete from outbox where false; select from outbox where false for update""";
 
   private static final String MISTAKES =
       """
@@ -39,6 +42,17 @@ final class Schema {
         where oid in ('outbox'::regclass, to_regclass('lantern_generations'))
         union all select pronamespace from pg_proc where oid in (to_regproc('board_deleted'),
           to_regproc('board_changed'), to_regproc('lantern_purged'), to_regproc('lantern_tables')))""";
+
+  /** The trigger functions whose own search path leads to other tables, or to none. */
+  private static final String MISLED =
+      """
+      select distinct proname::text from pg_proc, unnest(array['boards', 'outbox']) wanted
+      where oid in (to_regproc('board_deleted'), to_regproc('board_changed'), to_regproc('lantern_purged'))
+        and to_regclass(wanted) is distinct from (
+          select pg_class.oid from unnest(proconfig) setting, unnest(string_to_array(
+            replace(substring(setting from '^search_path=(.*)'), '"$user"', proowner::regrole::text), ', '))
+            with ordinality path (name, place), pg_class
+          where relname = wanted and relnamespace::regnamespace::text = path.name order by place limit 1)""";
 
   private static final String MISSING_TRIGGERS =
       """
@@ -75,6 +89,7 @@ final class Schema {
     sql.execute("select pg_advisory_xact_lock(hashtext('lantern_outbox'))");
     checkTables(sql);
     if (!sql.holds(WHOLE)) throw new SQLException("boards or outbox has no primary key yet");
+    sql.execute("select set_config('lantern.misled', array(%s)::text, true)".formatted(MISLED));
     sql.execute(script);
     prove(sql, name);
   }
@@ -83,6 +98,9 @@ final class Schema {
   static Incarnation prove(Sql sql, @Nullable String name) throws SQLException {
     checkTables(sql);
     sql.refuseAny(MISSING_TRIGGERS);
+    sql.refuseAny(
+        "select proname || ' looks for its tables in another schema' from (%s) misled"
+            .formatted(MISLED));
     var now = incarnation(sql);
     sql.refuseAny(OTHER_NAME, name, now.identity());
     return now;

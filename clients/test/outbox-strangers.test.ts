@@ -1,0 +1,92 @@
+// Numbers on a board's topic that did not come from its database, and topics that are refused.
+
+import { equal, ok } from 'node:assert/strict';
+import { writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { after, before, type TestContext, test } from 'node:test';
+import { Publisher } from 'lantern-client';
+import { until } from './cluster.ts';
+import { FULL_SCAN, Gate } from './outbox-gate.ts';
+import { type RelayOptions, Rig } from './outbox-rig.ts';
+
+let rig: Rig;
+let count = 0;
+const query = (sql: string) => rig.postgres.pool.query(sql);
+const foreigner = () =>
+  new Publisher({ addresses: rig.cluster.addresses('lisbon'), token: rig.cluster.token(600) });
+const grant = (...topics: string[]) =>
+  writeFileSync(
+    join(rig.cluster.folder, 'narrow'),
+    rig.cluster.token(3_600, ['lisbon/_outbox/*', 'lisbon/strangers/*', ...topics]),
+  );
+
+before(async () => {
+  rig = await Rig.start();
+});
+after(() => rig.stop());
+
+async function openEdited(t: TestContext, options?: RelayOptions) {
+  const topic = `lisbon/strangers/${++count}`;
+  const relay = rig.startRelay(t, options);
+  await rig.heartbeat();
+  await rig.edit(topic);
+  await rig.drained(topic);
+  return { topic, relay, pages: await rig.open(t, 'sydney', [topic]) };
+}
+
+test('a page loses an event that something else published, and other boards are left alone', async (t) => {
+  const { topic, pages } = await openEdited(t);
+  // It takes the relay more than one step to reach the page's board.
+  await query(`with made as (
+      insert into boards select 'lisbon/early/' || n, 1, '{}' from generate_series(1, 1500) n returning topic)
+    insert into outbox select topic, 1, '1' from made`);
+  await rig.drained();
+  const loads = pages[0]?.loads;
+  await foreigner().publish(topic, { card: 'foreign', column: 'done' });
+  await until('the page reloads', () => pages[0]?.loads !== loads);
+  await rig.agree(pages);
+  equal((await query(`select from boards where topic like '%/early/%' and seq > 1`)).rowCount, 0);
+});
+
+for (const seq of [undefined, 2 ** 47 + 5]) {
+  test(`a page goes live again after a reset that something else sent, as ${seq ?? 'the next number'}`, async (t) => {
+    const { topic, pages } = await openEdited(t);
+    const loads = pages[0]?.loads;
+    await foreigner().reset(topic, { seq });
+    await until('the page reloads', () => pages[0]?.loads !== loads);
+    await rig.agree(pages);
+  });
+}
+
+for (const [flaw, refused] of [
+  ['malformed', 'lisbon/strangers//refused'],
+  ['forbidden', 'lisbon/others/refused'],
+] as const) {
+  test(`a board's edits do not wait for the answer about a ${flaw} one`, async (t) => {
+    grant();
+    const gate = await Gate.before(t, `${rig.cluster.addresses('lisbon')[0]}`);
+    const { topic, relay, pages } = await openEdited(t, {
+      replicas: gate.url,
+      tokenFile: 'narrow',
+    });
+    t.after(() => query('delete from outbox'));
+    gate.hold(refused);
+    await rig.edit(refused);
+    await until('it is tried', () => gate.isHolding);
+    await rig.edit(topic);
+    await until('the edit arrives', () => Object.keys({ ...pages[0]?.cards }).length === 2);
+    ok(!/rows wait/.test(relay.log), 'the relay had not yet given up on the answer');
+  });
+}
+
+test('a refused board is tried again with no edit and no scan of the whole outbox', async (t) => {
+  grant();
+  const gate = await Gate.before(t, rig.postgres.url);
+  const { relay } = await openEdited(t, { url: gate.url, tokenFile: 'narrow' });
+  gate.hold(FULL_SCAN);
+  await until('a scan is held', () => gate.isHolding);
+  await rig.edit('lisbon/later/board');
+  await until('it is refused', () => /rows wait/.test(relay.log));
+  grant('lisbon/later/*');
+  await rig.drained();
+});
