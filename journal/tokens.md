@@ -40,8 +40,8 @@ that they had just left. An entry counts only while the keys that checked it are
 - RFC 7518, 3.2 and 3.3: secrets under 32 bytes and RSA keys under 2048 bits are refused.
 - RFC 7517, 5: a key that is malformed or of an unknown kind is passed over. So the set is parsed a
   key at a time, and one bad key cannot shut everyone out.
-- RFC 7519, 4.1.3 would refuse a token that has an `aud` when no audience is set. We accept it: the
-  `lantern` claim, which is required, already says who the token is for.
+- RFC 7519, 4.1.3 would refuse a token that has an `aud` when no audience is set. We accepted it,
+  since the `lantern` claim is required, until [that was found wanting](bugs/foreign-audience-passes.md).
 
 Saving the secret file as other editors would showed that a Windows line end left a carriage return
 in the secret, silently. A text secret now loses both bytes.
@@ -60,7 +60,8 @@ With one secret, a change refused every publisher until it had a new token.
 ## A key set with no usable key
 
 It used to replace the good keys, and so took every replica out of its load balancer within a minute. It now counts as
-an outage of the key server. The price: emptying the set no longer withdraws the last key. Listing another does.
+an outage of the key server. The price: emptying the set no longer withdraws the last key. Listing another does, and
+since [a later fix](bugs/emptied-key-set-keeps-key.md), so does leaving it empty for five minutes.
 
 ## Who may skip numbers
 

@@ -54,6 +54,9 @@ final class Claims {
     if (!parties.audience().map(name -> names(claims.get("aud"), name)).orElse(true)) {
       return new Refused("the token's aud does not name this cluster's auth.audience");
     }
+    if (parties.audience().isEmpty() && claims.get("aud") != null) {
+      return new Refused("the token has an aud, and this cluster has no auth.audience to match it");
+    }
     if (!(claims.get("exp") instanceof Number expiry)) {
       return new Refused("the token needs an exp, as a number of seconds since 1970");
     }

@@ -24,10 +24,17 @@ final class KeyServer extends KeySource<Verifiers> {
   /** For the whole answer. A limit on each read would let one that trickles stop all refreshes. */
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
+  /**
+   * A set with no usable key is likelier a fault than a wish to shut every user out, until it has
+   * been the answer this often. That takes five minutes, in which an outage counts for nothing.
+   */
+  private static final int EMPTY_ANSWERS_BELIEVED = 60;
+
   private final URI url;
   private final Clock clock;
   private Instant askedAt = Instant.EPOCH;
   private @Nullable String lastAnswer;
+  private int emptyAnswers;
   private volatile boolean missedKey;
 
   KeyServer(URI url, Clock clock) {
@@ -57,18 +64,25 @@ final class KeyServer extends KeySource<Verifiers> {
       String answer = fetch();
       if (!answer.equals(lastAnswer)) {
         Verifiers keys = Verifiers.ofKeySet(answer);
-        // Far likelier a fault of the server than a wish to shut every user out.
         if (keys.isEmpty()) {
-          failed("auth.jwks_url lists no key for RS256 or ES256");
+          noteEmpty();
           return;
         }
         replace(keys, "auth.jwks_url");
         lastAnswer = answer;
       }
+      emptyAnswers = 0;
       succeeded();
     } catch (IOException | ParseException | RuntimeException e) {
       failed("auth.jwks_url: " + (e instanceof CompletionException ? e.getCause() : e));
     }
+  }
+
+  private void noteEmpty() {
+    failed("auth.jwks_url lists no key for RS256 or ES256");
+    if (!hasKeys() || ++emptyAnswers < EMPTY_ANSWERS_BELIEVED) return;
+    replace(Verifiers.none(), "auth.jwks_url, which has listed none for 5 minutes");
+    lastAnswer = null;
   }
 
   private String fetch() throws IOException {

@@ -3,14 +3,12 @@ package lantern.base.access;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.nio.file.Path;
-import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AudienceTest {
   /** RFC 7519, section 4.1.3: whoever is not named in a token's audience must reject it. */
   @Test
-  @KnownBug("foreign-audience-passes")
   void withNoAudienceSetATokenForAnotherServiceIsRefused(@TempDir Path dir) throws Exception {
     var folder = new KeyFolder(dir);
     String secret = "s".repeat(32);

@@ -21,7 +21,6 @@ import java.security.interfaces.ECPublicKey;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import lantern.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,15 +90,37 @@ class KeyServerTest {
   }
 
   @Test
-  @KnownBug("emptied-key-set-keeps-key")
-  void alsoIfItWasTheLast() throws Exception {
+  void dropsTheLastKeyOnceTheSetHasBeenEmptyForFiveMinutesAndTakesItBack() throws Exception {
     publish(jwk(first, "one", KeyUse.SIGNATURE));
     Security security = open();
 
     publish();
-    wait(security, Duration.ofMinutes(1));
-
+    keepAsking(security, Duration.ofMinutes(5));
+    assertTrue(accepts(security, first, "one"));
+    keepAsking(security, Duration.ofMinutes(1));
     assertFalse(accepts(security, first, "one"));
+
+    publish(jwk(first, "one", KeyUse.SIGNATURE));
+    wait(security, Duration.ofSeconds(5));
+    assertTrue(accepts(security, first, "one"));
+  }
+
+  @Test
+  void neitherALongOutageNorSpellsOfEmptyAnswersDropAKey() throws Exception {
+    Security security = open();
+
+    for (int spell = 0; spell < 2; spell++) {
+      publish(jwk(first, "one", KeyUse.SIGNATURE));
+      wait(security, Duration.ofSeconds(5));
+      publish();
+      keepAsking(security, Duration.ofMinutes(4));
+      answer = "out of order";
+      keepAsking(security, Duration.ofMinutes(6));
+      publish();
+      wait(security, Duration.ofSeconds(5));
+
+      assertTrue(accepts(security, first, "one"));
+    }
   }
 
   @Test
@@ -180,6 +201,10 @@ class KeyServerTest {
   private void wait(Security security, Duration time) {
     folder.pass(time);
     security.refresh();
+  }
+
+  private void keepAsking(Security security, Duration time) {
+    for (long s = 0; s < time.toSeconds(); s += 5) wait(security, Duration.ofSeconds(5));
   }
 
   private void publish(String... keys) {

@@ -211,7 +211,7 @@ class TokensTest {
     KeyPair ec = keyPair("EC", 256);
     String file = pem(rsa.getPublic()) + pem(ec.getPublic());
     folder.write("keys.pem", file);
-    open("{public_key_file: keys.pem}");
+    open("{public_key_file: keys.pem, audience: boards}");
 
     assertTrue(accepts(signed(rsa, "any", CLAIMS)));
     assertTrue(accepts(signed(ec, "any", CLAIMS)));
