@@ -48,7 +48,9 @@ final class Inbound {
       var inUse = Collections.max(openers, Comparator.comparingLong(Opener::heardAtNanos));
       retire(openers.get(openers.getFirst().equals(inUse) ? 1 : 0)::equals);
     }
-    var opener = new Opener(peer, DatagramKey.generate(random), nowNanos);
+    var key = DatagramKey.generate(random);
+    while (openersById.containsKey(key.id())) key = DatagramKey.generate(random);
+    var opener = new Opener(peer, key, nowNanos);
     openers.add(opener);
     openersById.put(opener.key.id(), opener);
     new Signal.Key(opener.key.id(), opener.key.secret(), isRenewal).sendOn(pipe);

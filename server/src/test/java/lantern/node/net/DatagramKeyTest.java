@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,30 @@ class DatagramKeyTest {
       assertArrayEquals(payload, receiver.open(packet));
       assertNull(stranger.open(packet));
     }
+  }
+
+  @Test
+  void aReceiverThatReadsNoSaltsGetsItsWholeIdAndAnUnsaltedNonce() {
+    var older = new DatagramKey(7L << 32 | 9, new byte[DatagramKey.SECRET_BYTES]);
+    var newer = new DatagramKey(7L << 32, older.secret());
+    byte[] payload = {1, 2, 3};
+
+    byte[] packet = older.seal(2, payload);
+
+    assertEquals(older.id(), ByteBuffer.wrap(packet).getLong());
+    // So it is also what a sender that makes no salts would seal under the other id.
+    ByteBuffer.wrap(packet).putLong(newer.id());
+    assertArrayEquals(payload, newer.open(packet));
+  }
+
+  @Test
+  void aPacketWhoseSaltWasAlteredIsRefused() {
+    var key = DatagramKey.generate(random);
+    byte[] packet = key.seal(2, new byte[] {1, 2, 3});
+
+    packet[Long.BYTES - 1] ^= 1;
+
+    assertNull(key.open(packet));
   }
 
   @Test

@@ -4,13 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.Arrays;
 import java.util.Random;
-import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class RevertedSenderTest {
   /** Under one key and nonce, AES-GCM encrypts equal stretches of two payloads alike. */
   @Test
-  @KnownBug("revert-repeats-nonces")
   void aSenderThatGoesBackToASnapshotOfItsMemoryUsesNoKeystreamTwice() {
     var key = DatagramKey.generate(new Random(1));
     byte[] first = new byte[200];
