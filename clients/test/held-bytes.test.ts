@@ -148,16 +148,10 @@ test('a replica outlives a mixture of them all', () => {
   return survives((n) => ways[draw(ways.length)]?.(n) ?? '');
 });
 
-test(
-  'a replica outlives viewers that fill every budget at once',
-  {
-    todo: 'known bug free-bytes-oom',
-  },
-  () =>
-    survives(
-      (n) =>
-        upgrade(bearer(n < 600 ? manyPatterns(n) : token(`${n}`, wildcards))) +
-        [0, 1, 2, 3, 4].map((i) => subscription(5 * n + i)).join('') +
-        frame(0x01, 'x'.repeat(400)),
-    ),
-);
+test('a replica outlives viewers that fill every budget at once', () =>
+  survives(
+    (n) =>
+      upgrade(bearer(n < 600 ? manyPatterns(n) : token(`${n}`, wildcards))) +
+      [0, 1, 2, 3, 4].map((i) => subscription(5 * n + i)).join('') +
+      frame(0x01, 'x'.repeat(400)),
+  ));

@@ -162,6 +162,10 @@ final class ColumnSource {
     return !reads.isReading(topic) && filter.tryDrop(topic);
   }
 
+  long roomForTopics() {
+    return failover.active() instanceof Contact it ? it.status().roomForTopics() : Long.MAX_VALUE;
+  }
+
   int readsWaiting() {
     return pages.size();
   }

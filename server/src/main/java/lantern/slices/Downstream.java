@@ -37,6 +37,9 @@ final class Downstream {
   /** Its number in the watch tables. */
   final int slot;
 
+  /** In its filter, over all lanes. */
+  int topics;
+
   private final String name;
   private final Link link;
   private final FrameBatcher<Reply> batcher;
@@ -115,8 +118,8 @@ final class Downstream {
   }
 
   /** Takes up watches and reads for about that many topics. Returns whether more wait. */
-  boolean work(int topics, long nowNanos) {
-    for (int done = 0; done < topics && hasChores(); ) {
+  boolean work(int atMost, long nowNanos) {
+    for (int done = 0; done < atMost && hasChores(); ) {
       switch ((deferredRequests.isEmpty() ? reads : deferredRequests).removeFirst()) {
         case Request.Filter filter -> {
           filter(filter, nowNanos);
@@ -174,7 +177,6 @@ final class Downstream {
 
   Optional<GatewayService.Attached> attached() {
     if (census == null) return Optional.empty();
-    int topics = slicers.values().stream().mapToInt(lane -> lane.topicsOf(this)).sum();
     return Optional.of(new GatewayService.Attached(name, taker, census, topics));
   }
 

@@ -205,7 +205,8 @@ public final class GatewayService implements Endpoint {
             : new Reply.Status(Fitness.NOT_READY, load, homes);
     for (var slicer : rotation) slicer.tell(nowNanos);
     for (var gateway : gateways.values()) {
-      gateway.send(gateway.takesAllLanes() ? toTakersOfAll : status, nowNanos);
+      long room = source.watches.roomFor(gateway.topics);
+      gateway.send((gateway.takesAllLanes() ? toTakersOfAll : status).withRoomFor(room), nowNanos);
     }
     reportAtNanos = nowNanos + (gateways.isEmpty() ? IDLE_NANOS : REPORT_EVERY_NANOS);
   }

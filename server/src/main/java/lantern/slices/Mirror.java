@@ -39,6 +39,10 @@ final class Mirror {
   /** The thread that owns the links alone sets its head, so that one may read it with no lock. */
   static final class Item {
     final Topic topic;
+
+    /** Who first asked for it, if that is known. */
+    private final @Nullable String user;
+
     private final List<Tap> taps = new ArrayList<>(1);
 
     /** Null until a replica has given the head. */
@@ -57,7 +61,8 @@ final class Mirror {
 
     private int sweeps;
 
-    private Item(Topic topic) {
+    private Item(Topic topic, @Nullable String user) {
+      this.user = user;
       this.topic = topic;
     }
 
@@ -74,7 +79,7 @@ final class Mirror {
     }
   }
 
-  private final long maxTopics;
+  private final TopicShares shares;
   private final Predicate<Topic> isReachable;
   private final Runnable wake;
   private final Map<Topic, Item> items = new Object2ObjectOpenHashMap<>();
@@ -84,23 +89,25 @@ final class Mirror {
   private final Set<Item> idle = new LinkedHashSet<>();
 
   private List<Item> added = new ArrayList<>();
+  private int unanswered;
 
   /**
    * @param isReachable while it is not, a topic's watchers stay and no new client is given its head
    */
   Mirror(long maxTopics, Predicate<Topic> isReachable, Runnable wake) {
     this.isReachable = isReachable;
-    this.maxTopics = maxTopics;
+    this.shares = new TopicShares(maxTopics);
     this.wake = wake;
   }
 
   // For the client port, on any thread.
 
-  synchronized boolean fetch(Topic topic, Runnable then) {
+  synchronized boolean fetch(@Nullable String user, Topic topic, Runnable then) {
     var item = items.get(topic);
     if (item == null) {
-      if (items.size() >= maxTopics) return true;
-      item = new Item(topic);
+      if (!shares.tryTake(user, topic.project())) return true;
+      item = new Item(topic, user);
+      unanswered++;
       items.put(topic, item);
       idle.add(item);
       if (added.isEmpty()) wake.run();
@@ -137,6 +144,11 @@ final class Mirror {
   }
 
   // For the thread that owns the links.
+
+  /** Takes the replicas' last word on how many more topics they have room for. */
+  synchronized void noteRoom(long moreTopics) {
+    shares.noteRoomAtSource(moreTopics - unanswered);
+  }
 
   /** The topics that clients have asked for since the last call. */
   synchronized List<Item> takeAdded() {
@@ -176,6 +188,7 @@ final class Mirror {
     if (item.waiting == null) return;
     item.waiting.forEach(Runnable::run);
     item.waiting = null;
+    unanswered--;
   }
 
   /** Whether every tap has taken nearly all that it was given. */
@@ -203,6 +216,7 @@ final class Mirror {
         if (++item.sweeps >= PATIENCE_SWEEPS) release(item);
       } else if (!item.isUsed && tryDrop.test(item.topic)) {
         items.remove(item.topic);
+        shares.giveBack(item.user, item.topic.project());
         all.remove();
       } else {
         item.isUsed = false;

@@ -25,8 +25,19 @@ sealed interface Reply extends Message {
    * The replica's own state, by which gateways choose among replicas.
    *
    * @param gateways how many use it, with neighbours that take slices, and its {@link Desertions}
+   * @param roomForTopics about how many more this gateway may watch
    */
-  record Status(Fitness fitness, int gateways, Map<Region, Home> homes) implements Reply {
+  record Status(Fitness fitness, int gateways, Map<Region, Home> homes, int roomForTopics)
+      implements Reply {
+    /** As from a replica that does not say how much room it has. */
+    Status(Fitness fitness, int gateways, Map<Region, Home> homes) {
+      this(fitness, gateways, homes, Integer.MAX_VALUE);
+    }
+
+    Status withRoomFor(long topics) {
+      return new Status(fitness, gateways, homes, Math.clamp(topics, 0, Integer.MAX_VALUE));
+    }
+
     /** A taker with a newer config file may know of more homes, which nobody serves yet. */
     boolean serves(List<LaneId> lanes) {
       for (var lane : lanes) {
@@ -113,11 +124,12 @@ sealed interface Reply extends Message {
       case Paged(long id, Topics.Answer page) -> write(page, out.number(4).number(id), parts);
       case Outcomes(long id, List<Outcome> outcomes) ->
           out.number(5).number(id).list(outcomes, outcome -> PublishCodec.write(outcome, out));
-      case Status(Fitness fitness, int gateways, Map<Region, Home> homes) ->
+      case Status(Fitness fitness, int gateways, Map<Region, Home> homes, int roomForTopics) ->
           out.number(6)
               .choice(fitness)
               .number(gateways)
-              .list(homes.entrySet(), it -> write(it, out));
+              .list(homes.entrySet(), it -> write(it, out))
+              .number(roomForTopics);
     }
   }
 
@@ -175,7 +187,8 @@ sealed interface Reply extends Message {
     var homes = new LinkedHashMap<Region, Home>();
     in.list(() -> Map.entry(new Region(in.text()), readHome(in, fitness)))
         .forEach(named -> homes.put(named.getKey(), named.getValue()));
-    return new Status(fitness, gateways, homes);
+    var status = new Status(fitness, gateways, homes);
+    return in.hasMore() ? status.withRoomFor(in.count()) : status;
   }
 
   /** A replica that names no lanes knows of no columns, and serves them all while it is ready. */

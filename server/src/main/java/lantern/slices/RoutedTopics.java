@@ -8,6 +8,7 @@ import lantern.base.topic.Cursor;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the client port of a replica in a column sees: the lanes that it keeps, from its own index,
@@ -30,6 +31,11 @@ public record RoutedTopics(Topics kept, Freshness keptFreshness, Upstream taken)
   @Override
   public boolean fetch(Topic topic, Runnable then) {
     return routeOf(topic).fetch(topic, then);
+  }
+
+  @Override
+  public boolean fetchFor(@Nullable String user, Topic topic, Runnable then) {
+    return routeOf(topic).fetchFor(user, topic, then);
   }
 
   @Override

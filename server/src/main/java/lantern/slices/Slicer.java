@@ -72,7 +72,7 @@ final class Slicer {
           if (add(follower, topic, false)) answer(follower, topic, nowNanos);
           else gateway.send(new Reply.NoHead(topic), nowNanos);
         }
-        case UNWATCH -> follower.topics -= table.remove(topic, gateway.slot) ? 1 : 0;
+        case UNWATCH -> follower.countTopics(table.remove(topic, gateway.slot) ? -1 : 0);
       }
       count();
     }
@@ -83,6 +83,7 @@ final class Slicer {
     takers[gateway.slot] = null;
     if (follower == null || follower.topics == 0) return;
     table.removeAll(gateway.slot);
+    follower.countTopics(-follower.topics);
     count();
   }
 
@@ -137,8 +138,10 @@ final class Slicer {
   }
 
   private boolean add(TakerCursor follower, TopicDigest topic, boolean isResumed) {
-    if (!source.watches().hasRoom(isResumed) && !table.contains(topic)) return false;
-    if (table.add(topic, follower.gateway.slot)) follower.topics++;
+    var limit = source.watches();
+    boolean hasRoom = isResumed ? limit.hasRoom(true) : limit.roomFor(follower.gateway.topics) > 0;
+    if (!hasRoom && !table.contains(topic)) return false;
+    if (table.add(topic, follower.gateway.slot)) follower.countTopics(1);
     return true;
   }
 

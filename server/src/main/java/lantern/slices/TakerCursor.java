@@ -39,6 +39,11 @@ final class TakerCursor {
     epochBeganByNanos = nowNanos - request.epochAgeNanos();
   }
 
+  void countTopics(int more) {
+    topics += more;
+    gateway.topics += more;
+  }
+
   boolean isFollowing() {
     return isFollowing;
   }

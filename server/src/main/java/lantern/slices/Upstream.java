@@ -178,7 +178,12 @@ public final class Upstream implements Endpoint, Topics, Freshness {
 
   @Override
   public boolean fetch(Topic topic, Runnable then) {
-    return !sourceOf(topic).isReachable() || mirror.fetch(topic, then);
+    return fetchFor(null, topic, then);
+  }
+
+  @Override
+  public boolean fetchFor(@Nullable String user, Topic topic, Runnable then) {
+    return !sourceOf(topic).isReachable() || mirror.fetch(user, topic, then);
   }
 
   @Override
@@ -292,6 +297,8 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     for (var source : sources) {
       source.review(nowNanos).ifPresent(reason -> moves.merge(reason.label, 1L, Long::sum));
     }
+    mirror.noteRoom(
+        sources.stream().mapToLong(ColumnSource::roomForTopics).min().orElse(Long.MAX_VALUE));
     hasEverySource = sources.stream().allMatch(source -> source.isSettled(nowNanos));
     if (!taker.isReplica()) choosePublisher(nowNanos);
     forwarder.expire(publisher, nowNanos);

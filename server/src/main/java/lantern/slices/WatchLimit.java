@@ -1,6 +1,7 @@
 package lantern.slices;
 
 import java.util.concurrent.atomic.AtomicLong;
+import lantern.base.fairness.Shares;
 
 /**
  * Bounds the topics in a replica's watch tables. New topics may fill only a third of the room. The
@@ -16,7 +17,12 @@ public final class WatchLimit {
   }
 
   boolean hasRoom(boolean isResumed) {
-    return topics.get() < (isResumed ? maxTopics : maxTopics / 3);
+    return isResumed ? topics.get() < maxTopics : roomFor(0) > 0;
+  }
+
+  /** For new topics of a gateway that has so many. Whichever has most runs out first. */
+  long roomFor(int ownTopics) {
+    return Shares.leftFor(ownTopics, maxTopics / 3 - topics.get());
   }
 
   void count(long moreTopics) {

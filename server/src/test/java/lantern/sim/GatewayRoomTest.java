@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import lantern.KnownBug;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.Start;
 import org.junit.jupiter.api.AutoClose;
@@ -16,7 +15,6 @@ class GatewayRoomTest {
   @AutoClose private final World world = World.running(Settings.of(1), 1);
 
   @Test
-  @KnownBug("gateway-topics-one-user")
   void oneProjectsTopicsLeaveRoomForAnothers() {
     var region = world.topology.regions().getFirst();
     for (int i = 0; i < 3; i++) world.addGateway(region);

@@ -23,7 +23,7 @@ class MirrorThreadsTest {
 
   @Test
   void aWatcherGetsTheEventAfterTheHeadThatItWasGiven() {
-    mirror.fetch(BOARD, () -> {});
+    mirror.fetch(null, BOARD, () -> {});
     var item = mirror.takeAdded().getFirst();
     mirror.jump(item, new Cursor(EPOCH, 0));
     Race.during(

@@ -68,7 +68,12 @@ public record Grant(
 
   /** The most heap that it takes beyond a usual one. Whoever keeps it must count this. */
   public int extraBytes() {
-    return Math.max(0, heapBytes(subscribe) + heapBytes(publish) + heapBytes(reset) - USUAL_BYTES);
+    return Math.max(0, heapBytes() - USUAL_BYTES);
+  }
+
+  /** The most heap that its patterns take. */
+  public int heapBytes() {
+    return heapBytes(subscribe) + heapBytes(publish) + heapBytes(reset);
   }
 
   private static int heapBytes(List<String> patterns) {

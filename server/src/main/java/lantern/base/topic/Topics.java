@@ -30,6 +30,11 @@ public interface Topics {
     return true;
   }
 
+  /** The same for a client, so that a source whose room for topics is short can share it out. */
+  default boolean fetchFor(@Nullable String user, Topic topic, Runnable then) {
+    return fetch(topic, then);
+  }
+
   /**
    * Says that pages of this many more bytes, or fewer, wait only for the reader to send them. While
    * many do, further answers may be held back.

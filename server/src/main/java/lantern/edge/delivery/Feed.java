@@ -22,6 +22,9 @@ final class Feed extends Bag.Member {
   /** See {@link Frame.Published#opening}. */
   byte @Nullable [] opening;
 
+  /** See {@link Outlet#tryTakeFeed}. */
+  Runnable giveBack = () -> {};
+
   private final Tails tails;
   private Epoch epoch;
   private long head;

@@ -14,6 +14,7 @@ import lantern.base.topic.Freshness;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Change;
+import org.jspecify.annotations.Nullable;
 
 /** The topics that this thread's sessions follow, kept at their heads by one tap. */
 final class Feeds {
@@ -39,8 +40,12 @@ final class Feeds {
   record Joined(Feed feed, Cursor head) {}
 
   /** Whether {@link #join} can answer now. If not, {@code then} is run later, on this thread. */
-  boolean fetch(Topic topic, Runnable then) {
-    return topics.fetch(topic, () -> inbox.add(_ -> then.run()));
+  boolean fetch(@Nullable String user, Topic topic, Runnable then) {
+    return topics.fetchFor(user, topic, () -> inbox.add(_ -> then.run()));
+  }
+
+  boolean has(Topic topic) {
+    return feeds.containsKey(topic);
   }
 
   /** Empty while the replica cannot answer for the topic. The caller adds a subscription. */
@@ -64,6 +69,7 @@ final class Feeds {
     if (feed.subscriptions.size() > 0) return;
     feeds.remove(feed.topic);
     tap.unwatch(feed.topic);
+    feed.giveBack.run();
   }
 
   /**

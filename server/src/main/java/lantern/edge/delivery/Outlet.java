@@ -1,6 +1,7 @@
 package lantern.edge.delivery;
 
 import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
 
 /** Where one session's frames go. A turn is any number of sends and then one flush. */
 public interface Outlet {
@@ -44,6 +45,14 @@ public interface Outlet {
   }
 
   default void giveBackSubscription(Topic topic) {}
+
+  /**
+   * Takes room for a topic that nobody on this thread follows yet, or returns null. The result
+   * gives it back. That may be long after this client has left, so it must not keep the connection.
+   */
+  default @Nullable Runnable tryTakeFeed(Topic topic) {
+    return () -> {};
+  }
 
   /** For metrics: that many live events were sent, of which the first had waited so long. */
   default void timeLiveEvents(long waitedNanos, long events) {}

@@ -48,14 +48,14 @@ final class Requests {
   /**
    * Whether that topic's head is still being fetched. If so, {@code then} runs when it has been.
    */
-  boolean awaitsHead(Topic topic, Feeds feeds, Runnable then) {
+  boolean awaitsHead(@Nullable String user, Topic topic, Feeds feeds, Runnable then) {
     if (awaitsHead) return true;
     Runnable fetched =
         () -> {
           awaitsHead = false;
           then.run();
         };
-    awaitsHead = !feeds.fetch(topic, fetched);
+    awaitsHead = !feeds.fetch(user, topic, fetched);
     return awaitsHead;
   }
 

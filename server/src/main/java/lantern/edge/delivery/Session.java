@@ -241,6 +241,10 @@ public final class Session extends Bag.Member {
     return outlet.hasRoomFor(data);
   }
 
+  @Nullable String userName() {
+    return user instanceof String name ? name : null;
+  }
+
   Topics.Asker asker() {
     return new Topics.Asker(user, this);
   }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The topics that one session follows. It opens and ends them as the session's requests say. */
 final class Subscriptions {
+  private static final String NO_ROOM =
+      "no room for more subscriptions of this user or project; retry later, or on another replica";
+
   private final Session session;
   private final Requests requests;
   private final Delivery delivery;
@@ -55,7 +58,7 @@ final class Subscriptions {
   }
 
   void fetchHead(Topic topic) {
-    if (permitted.test(topic)) delivery.feeds.fetch(topic, () -> {});
+    if (permitted.test(topic)) delivery.feeds.fetch(session.userName(), topic, () -> {});
   }
 
   void answerRequests(long nowNanos) {
@@ -87,7 +90,8 @@ final class Subscriptions {
   }
 
   private boolean lacksHead(Topic topic) {
-    return permitted.test(topic) && requests.awaitsHead(topic, delivery.feeds, session::askForTurn);
+    return permitted.test(topic)
+        && requests.awaitsHead(session.userName(), topic, delivery.feeds, session::askForTurn);
   }
 
   /** A topic's requests are answered in order, and the one before may be waiting for a read. */
@@ -106,20 +110,32 @@ final class Subscriptions {
     } else if (byTopic.size() >= Session.MAX_TOPICS) {
       refuse(topic, ErrorCode.TOO_MANY_TOPICS, "a connection holds 1000 topics; open another");
     } else if (!session.outlet().tryTakeSubscription(topic)) {
-      refuse(
-          topic,
-          ErrorCode.OVERLOADED,
-          "no room for more subscriptions of this user or project; retry later, or on another replica");
-    } else if (delivery.feeds.join(topic).orElse(null)
-        instanceof Feeds.Joined(var feed, var head)) {
-      add(feed, request, head, nowNanos);
-    } else {
+      refuse(topic, ErrorCode.OVERLOADED, NO_ROOM);
+    } else if (!tryJoin(request, nowNanos)) {
       session.outlet().giveBackSubscription(topic);
-      refuse(
-          topic,
-          ErrorCode.NOT_READY,
-          "that home is not yet heard here, or no replica that keeps the topic is reached; retry");
     }
+  }
+
+  /** False if it has been refused. */
+  private boolean tryJoin(Requests.Subscribe request, long nowNanos) {
+    Topic topic = request.topic();
+    boolean isFirst = !delivery.feeds.has(topic);
+    Runnable giveBack = isFirst ? session.outlet().tryTakeFeed(topic) : () -> {};
+    if (giveBack == null) {
+      refuse(topic, ErrorCode.OVERLOADED, NO_ROOM);
+      return false;
+    }
+    if (delivery.feeds.join(topic).orElse(null) instanceof Feeds.Joined(var feed, var head)) {
+      if (isFirst) feed.giveBack = giveBack;
+      add(feed, request, head, nowNanos);
+      return true;
+    }
+    giveBack.run();
+    refuse(
+        topic,
+        ErrorCode.NOT_READY,
+        "that home is not yet heard here, or no replica that keeps the topic is reached; retry");
+    return false;
   }
 
   private void add(Feed feed, Requests.Subscribe request, Cursor head, long nowNanos) {

@@ -44,6 +44,7 @@ final class Admission {
   /** The heap that WebSockets' large tokens take. */
   final Allowance grantBytes;
 
+  final ClientHeap heap;
   final Meters meters;
   final AtomicLong subscribers = new AtomicLong();
 
@@ -62,11 +63,14 @@ final class Admission {
   private volatile boolean takesPublishes = true;
 
   Admission(PortLimits limits, BooleanSupplier ready, Meters meters) {
-    this.sockets = new OpenSockets(limits.sockets());
     this.turnstile = new Turnstile(limits.shards(), System.nanoTime());
     this.connections = new Allowance(limits.sockets());
     this.subscriptions = new Allowance(limits.subscriptions());
     this.grantBytes = new Allowance(limits.grantBytes());
+    this.heap = new ClientHeap(limits.clientBytes());
+    this.sockets =
+        new OpenSockets(
+            limits.sockets(), () -> connections.used() + heap.roomForUncountedSockets());
     this.meters = meters;
     this.publishBytes = new InFlight(limits.publishBytes());
     this.historyPages = new HeldPages(limits.historyBytes());
@@ -75,6 +79,7 @@ final class Admission {
     meters.watch(() -> new Usage("sockets_without_token", strangers.sum(), limits.sockets()));
     meters.watch(() -> subscriptions.usage("subscriptions"));
     meters.watch(() -> grantBytes.usage("token_bytes"));
+    meters.watch(heap::usage);
     meters.watch(publishBytes::usage);
     meters.watch(historyPages::usage);
   }

@@ -6,8 +6,8 @@ import lantern.base.meter.Usage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sockets or subscriptions, shared out so that the user or project that holds most is refused
- * first. Safe on any thread.
+ * Sockets, subscriptions or bytes, shared out so that the user or project that holds most is
+ * refused first. Safe on any thread.
  */
 final class Allowance {
   private final long limit;
@@ -45,6 +45,10 @@ final class Allowance {
   private void giveBackShares(@Nullable String user, @Nullable String project, long amount) {
     if (user != null) byUser.giveBack(user, amount);
     if (project != null) byProject.giveBack(project, amount);
+  }
+
+  long used() {
+    return used.get();
   }
 
   Usage usage(String name) {

@@ -32,6 +32,9 @@ abstract class Client extends ChannelInboundHandlerAdapter {
 
   private int grantBytes;
 
+  /** What it has taken of the {@link ClientHeap}, less its subscriptions. */
+  private int keptBytes;
+
   Client(Shard shard, Wire wire) {
     this.shard = shard;
     this.wire = wire;
@@ -48,7 +51,7 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   /** About how much memory it holds with plain input that has not been dealt with. */
   abstract int inputBytes();
 
-  /** So much of that is part of a socket's own cost, which the limit on sockets covers. */
+  /** So much of that is counted as part of the socket, whether it is used or not. */
   abstract int freeBytes();
 
   /** Lets go of that input now, and tells the client to come back later. */
@@ -64,10 +67,31 @@ abstract class Client extends ChannelInboundHandlerAdapter {
       user = token.user();
       project = token.grant().project().orElse(null);
     }
-    hasShare = shard.admission.connections.tryTake(user, project, 1);
-    if (hasShare) shard.evictions.remove(this);
-    else countRefusal("sockets");
+    if (!shard.admission.connections.tryTake(user, project, 1)) {
+      countRefusal("sockets");
+    } else if (!tryKeepBeyondSocket(0)) {
+      shard.admission.connections.giveBack(user, project, 1);
+    } else {
+      hasShare = true;
+      shard.evictions.remove(this);
+    }
     return hasShare;
+  }
+
+  /**
+   * Counts its socket and so much more, in place of what was counted before. False if its user or
+   * project has had its share of the heap.
+   */
+  final boolean tryKeepBeyondSocket(int bytes) {
+    int moreBytes = ClientHeap.SOCKET_BYTES + freeBytes() + bytes - keptBytes;
+    if (moreBytes < 0) {
+      shard.admission.heap.giveBack(user, project, -moreBytes);
+    } else if (moreBytes > 0 && !shard.admission.heap.tryTake(user, project, moreBytes)) {
+      countRefusal("client_bytes");
+      return false;
+    }
+    keptBytes += moreBytes;
+    return true;
   }
 
   /**
@@ -75,7 +99,11 @@ abstract class Client extends ChannelInboundHandlerAdapter {
    * its share of the room for those.
    */
   final boolean tryKeep(Grant grant) {
-    int moreBytes = grant.extraBytes() - grantBytes;
+    return tryKeepLarge(grant.extraBytes()) && tryKeepBeyondSocket(grant.heapBytes());
+  }
+
+  private boolean tryKeepLarge(int bytes) {
+    int moreBytes = bytes - grantBytes;
     if (moreBytes < 0) {
       shard.admission.grantBytes.giveBack(user, project, -moreBytes);
     } else if (moreBytes > 0 && !shard.admission.grantBytes.tryTake(user, project, moreBytes)) {
@@ -137,7 +165,9 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   public final void handlerRemoved(ChannelHandlerContext context) {
     if (hasShare) shard.admission.connections.giveBack(user, project, 1);
     hasShare = false;
-    tryKeep(Grant.NOTHING);
+    tryKeepLarge(0);
+    shard.admission.heap.giveBack(user, project, keptBytes);
+    keptBytes = 0;
     shard.evictions.remove(this);
     shard.heldInput.forget(this);
   }

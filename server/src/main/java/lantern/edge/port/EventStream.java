@@ -111,6 +111,10 @@ final class EventStream extends Subscriber {
     Verdict.Accepted token = authenticate(request, query);
     if (!admit(token, session)) return;
     List<Topic> named = topics(query, token.grant());
+    if (!tryKeepBeyondSocket(named.stream().mapToInt(ClientHeap::streamBytes).sum())) {
+      dismiss(shard.admission.count(Admission.Reason.MEMORY));
+      return;
+    }
     String joined = lastId.isEmpty() ? query.single("cursor").orElse("") : lastId;
     if (joined.isEmpty()) startAtHeads(named, session);
     else resume(named, cursors(joined, named), session);
@@ -121,10 +125,11 @@ final class EventStream extends Subscriber {
   /** Every topic needs its head before any is subscribed, since the first frame's id is whole. */
   private void startAtHeads(List<Topic> named, Session session) {
     var source = shard.parts.topics();
-    named.forEach(topic -> source.fetch(topic, () -> {}));
+    named.forEach(topic -> source.fetchFor(user(), topic, () -> {}));
     var heads = new ArrayList<Optional<Cursor>>();
     for (Topic topic : named) {
-      if (!source.fetch(topic, () -> shard.loop.execute(() -> headFetched(named)))) return;
+      Runnable again = () -> shard.loop.execute(() -> headFetched(named));
+      if (!source.fetchFor(user(), topic, again)) return;
       heads.add(source.head(topic));
     }
     if (heads.stream().allMatch(Optional::isEmpty)) {

@@ -60,7 +60,8 @@ record Histories(
   }
 
   private void fetch(Asked asked, Exchange exchange) {
-    if (!topics.fetch(asked.topic, () -> loop.execute(() -> fetch(asked, exchange)))) return;
+    Runnable again = () -> loop.execute(() -> fetch(asked, exchange));
+    if (!topics.fetchFor(asked.reader.user, asked.topic, again)) return;
     try {
       begin(asked, exchange);
     } catch (Refusal refusal) {

@@ -6,6 +6,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import lantern.base.meter.Usage;
 
 /**
@@ -23,10 +24,15 @@ final class OpenSockets {
 
   private final AtomicLong open = new AtomicLong();
   private final long plannedMax;
+  private final LongSupplier fitInHeap;
   private volatile long max;
   private long countedNanos = System.nanoTime() - COUNT_EVERY_NANOS;
 
-  OpenSockets(long max) {
+  /**
+   * @param fitInHeap how many the heap has room for, beside what their clients keep
+   */
+  OpenSockets(long max, LongSupplier fitInHeap) {
+    this.fitInHeap = fitInHeap;
     this.plannedMax = max;
     this.max = max;
   }
@@ -52,19 +58,23 @@ final class OpenSockets {
   }
 
   boolean areScarce() {
-    return open.get() >= max * 3 / 4;
+    return open.get() >= maxNow() * 3 / 4;
   }
 
   boolean areTooMany() {
-    return open.get() > max;
+    return open.get() > maxNow();
   }
 
   boolean areAtCeiling() {
-    return open.get() >= max + SURPLUS;
+    return open.get() >= maxNow() + SURPLUS;
   }
 
   Usage usage() {
     return new Usage("sockets", open.get(), max);
+  }
+
+  private long maxNow() {
+    return Math.min(max, fitInHeap.getAsLong());
   }
 
   private void countFiles() {

@@ -17,6 +17,7 @@ import lantern.base.cluster.Topology;
  * @param spillBytes for each shard, of large frames that are half sent. The rest go to disk.
  * @param tailsBytes for each shard, of recent events that await their subscribers' turns
  * @param grantBytes of the patterns that WebSockets keep from large tokens
+ * @param clientBytes of what clients keep for as long as they stay: see {@link ClientHeap}
  */
 record PortLimits(
     int shards,
@@ -28,9 +29,11 @@ record PortLimits(
     long unsentBytes,
     long spillBytes,
     long tailsBytes,
-    long grantBytes) {
+    long grantBytes,
+    long clientBytes) {
   private static final int FILES_RESERVED = 1000;
   private static final int FILES_PER_PEER = 4;
+  private static final int HEAP_BYTES_AT_REST = 8 << 20;
   private static final int HEAP_BYTES_PER_SOCKET = 8 * 1024;
 
   /** A TLS session's buffers are outside the heap, whose size stands for the machine's here. */
@@ -67,6 +70,7 @@ record PortLimits(
         heapBytes / 8 / shards,
         Math.min(heapBytes / 32, 32L << 20) / shards,
         Math.min(heapBytes / 16, 64L << 20) / shards,
-        heapBytes / 4);
+        heapBytes / 4,
+        (heapBytes - HEAP_BYTES_AT_REST) / 2);
   }
 }

@@ -104,14 +104,34 @@ abstract class Subscriber extends Client implements Outlet {
   @Override
   public boolean tryTakeSubscription(Topic topic) {
     String project = topic.project();
-    if (shard.admission.subscriptions.tryTake(user(), project, 1)) return true;
-    shard.admission.meters.refusals.add(project, "subscriptions", 1, System.nanoTime());
+    if (!shard.admission.subscriptions.tryTake(user(), project, 1)) {
+      shard.admission.meters.refusals.add(project, "subscriptions", 1, System.nanoTime());
+      return false;
+    }
+    if (tryTakeHeap(project, ClientHeap.SUBSCRIPTION_BYTES)) return true;
+    shard.admission.subscriptions.giveBack(user(), project, 1);
     return false;
   }
 
   @Override
   public void giveBackSubscription(Topic topic) {
     shard.admission.subscriptions.giveBack(user(), topic.project(), 1);
+    shard.admission.heap.giveBack(user(), topic.project(), ClientHeap.SUBSCRIPTION_BYTES);
+  }
+
+  @Override
+  public @Nullable Runnable tryTakeFeed(Topic topic) {
+    ClientHeap heap = shard.admission.heap;
+    String user = user();
+    int bytes = ClientHeap.feedBytes(topic);
+    if (!tryTakeHeap(topic.project(), bytes)) return null;
+    return () -> heap.giveBack(user, topic.project(), bytes);
+  }
+
+  private boolean tryTakeHeap(String project, int bytes) {
+    if (shard.admission.heap.tryTake(user(), project, bytes)) return true;
+    shard.admission.meters.refusals.add(project, "client_bytes", 1, System.nanoTime());
+    return false;
   }
 
   @Override

@@ -22,7 +22,11 @@ final class GatewayThreads {
   private static final int HEAP_BYTES_PER_TOPIC = 256;
 
   /** Of one gateway's pages, those that have been read and wait for its link. */
-  private static final int PAGE_BUDGET_BYTES = 8 << 20;
+  private static final int MAX_PAGE_BYTES = 8 << 20;
+
+  private static final int MIN_PAGE_BYTES = 256 << 10;
+
+  private volatile long pageBudgetBytes = pageBudgetBytes(Runtime.getRuntime().maxMemory(), 1);
 
   private final List<LinkThread<GatewayService>> threads = new ArrayList<>();
   private boolean hasTakersOfAll;
@@ -38,14 +42,14 @@ final class GatewayThreads {
         new GatewayService.Source(
             config.topology(),
             indexes::applied,
-            () -> indexes.packedReader(PAGE_BUDGET_BYTES),
+            () -> indexes.packedReader(() -> pageBudgetBytes),
             new WatchLimit(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC),
             replica,
             publishBytes.bound(replica)::publish,
             replica::canPublish,
             replica::fitness,
             replica::serves,
-            this::takers,
+            this::countTakers,
             isAny -> noteTakersOfAll(isAny, replica));
     // Each thread reads every batch, so more of them cost more when all is calm.
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
@@ -85,6 +89,18 @@ final class GatewayThreads {
 
   private List<GatewayService.Attached> takers() {
     return threads.stream().flatMap(thread -> thread.core.attached().stream()).toList();
+  }
+
+  /** Each thread asks as it reports, so this is also when the budget for pages is shared anew. */
+  private List<GatewayService.Attached> countTakers() {
+    var takers = takers();
+    pageBudgetBytes = pageBudgetBytes(Runtime.getRuntime().maxMemory(), takers.size());
+    return takers;
+  }
+
+  /** All takers together get an eighth of the heap. */
+  static long pageBudgetBytes(long heapBytes, int takers) {
+    return Math.clamp(heapBytes / 8 / Math.max(1, takers), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
   }
 
   private synchronized void noteTakersOfAll(boolean isAny, RunningReplica replica) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Topology;
@@ -50,7 +51,7 @@ record AllTopics(
     replayer.backlog(moreBytes);
   }
 
-  Reader packedReader(long budgetBytes) {
+  Reader packedReader(LongSupplier budgetBytes) {
     var reader = replayer.packedReader(budgetBytes);
     return new Reader() {
       @Override

@@ -14,7 +14,8 @@ import lantern.storage.disk.SerialExecutor;
  * share a read. Safe on any thread.
  */
 final class HeadFetcher {
-  static final int MAX_WAITING = 250_000;
+  /** One that waits may keep a connection that has closed, which takes over 2 KiB. */
+  static final int MAX_WAITING = (int) Math.min(250_000, Runtime.getRuntime().maxMemory() / 8192);
 
   /** After a read has failed for want of a file descriptor, say, and not because of damage. */
   private static final Duration REST = Duration.ofSeconds(1);

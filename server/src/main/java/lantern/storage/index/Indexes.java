@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import lantern.base.batch.AppliedLane;
 import lantern.base.batch.Unpacker;
 import lantern.base.cluster.LaneId;
@@ -160,8 +161,13 @@ public final class Indexes implements AutoCloseable {
   }
 
   /** For one gateway, whose reads wait while it has that many bytes of pages unreleased. */
-  public Topics.Reader packedReader(long budgetBytes) {
+  public Topics.Reader packedReader(LongSupplier budgetBytes) {
     return topics.packedReader(budgetBytes);
+  }
+
+  /** The same with a budget that never changes. */
+  public Topics.Reader packedReader(long budgetBytes) {
+    return packedReader(() -> budgetBytes);
   }
 
   /** Starts the work that was asked for in this turn. The core calls it at the end of each. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import lantern.base.fairness.Shares;
 import lantern.base.topic.Topics.Read;
 
@@ -39,7 +40,7 @@ final class Account {
   /** Whether it is given events as they are stored. */
   final boolean isPacked;
 
-  private final long budgetBytes;
+  private final LongSupplier budgetBytes;
   private final AtomicLong unreleasedBytes = new AtomicLong();
   private final Object2IntOpenHashMap<Object> readsByUser = new Object2IntOpenHashMap<>();
   private final Object2IntOpenHashMap<Object> readsByProject = new Object2IntOpenHashMap<>();
@@ -53,7 +54,7 @@ final class Account {
   private volatile int window = MAX_WINDOW;
   private volatile boolean isClosed;
 
-  Account(boolean isPacked, long budgetBytes) {
+  Account(boolean isPacked, LongSupplier budgetBytes) {
     this.isPacked = isPacked;
     this.budgetBytes = budgetBytes;
   }
@@ -93,22 +94,26 @@ final class Account {
     if (arrivals[rank] + arrivalsBefore[rank] > LONE_READS) return false;
     if (!isFirstPage || rank / PROJECT_RANKS % CONNECTION_RANKS != 0) return isReady();
     boolean isProjectQuiet = rank % PROJECT_RANKS == 0;
-    return unreleasedBytes.get() < (isProjectQuiet ? 3 : 2) * budgetBytes;
+    return unreleasedBytes.get() < (isProjectQuiet ? 3 : 2) * budgetBytes.getAsLong();
   }
 
-  /** Counts bytes as given or, if negative, as released. True if it has just become ready. */
+  /**
+   * Counts bytes as given or, if negative, as released. True if it has just become ready, or may
+   * have done so unseen, as a gateway's does when its budget grows.
+   */
   boolean charge(long bytes) {
     long after = unreleasedBytes.addAndGet(bytes);
-    return after <= budgetBytes / 2 && after - bytes > budgetBytes / 2;
+    long half = budgetBytes.getAsLong() / 2;
+    return (after <= half && after - bytes > half) || (after == 0 && isPacked);
   }
 
   /** Whether it has room enough to make a pass worth while. */
   boolean isReady() {
-    return unreleasedBytes.get() <= budgetBytes / 2;
+    return unreleasedBytes.get() <= budgetBytes.getAsLong() / 2;
   }
 
   boolean isFull() {
-    return unreleasedBytes.get() >= budgetBytes;
+    return unreleasedBytes.get() >= budgetBytes.getAsLong();
   }
 
   /** About how many reads fit its budget. Looking up more in one pass would be wasted. */

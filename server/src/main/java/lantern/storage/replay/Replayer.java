@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Topology;
@@ -63,7 +64,7 @@ public final class Replayer implements AutoCloseable {
   private final Workers workers;
   private final Topology topology;
   private final Function<Topic, Optional<View>> views;
-  private final Account own = new Account(false, OWN_BUDGET_BYTES);
+  private final Account own = new Account(false, () -> OWN_BUDGET_BYTES);
   private final AtomicLong waiting = new AtomicLong();
 
   /** One for each sweeper, so that a lane's newest files are mapped only once. */
@@ -109,7 +110,7 @@ public final class Replayer implements AutoCloseable {
     charge(own, moreBytes);
   }
 
-  public PackedReader packedReader(long budgetBytes) {
+  public PackedReader packedReader(LongSupplier budgetBytes) {
     return new PackedReader(new Account(true, budgetBytes));
   }
 

@@ -317,11 +317,22 @@ class AdmissionTest {
         1 << 20,
         1 << 20,
         Port.ROOMY.tailsBytes(),
-        1 << 20);
+        1 << 20,
+        Port.ROOMY.clientBytes());
   }
 
   private static PortLimits withInputBytes(int bytes) {
     return new PortLimits(
-        1, 1000, 1000, 1 << 20, 1 << 20, bytes, 1 << 20, 1 << 20, Port.ROOMY.tailsBytes(), 1 << 20);
+        1,
+        1000,
+        1000,
+        1 << 20,
+        1 << 20,
+        bytes,
+        1 << 20,
+        1 << 20,
+        Port.ROOMY.tailsBytes(),
+        1 << 20,
+        Port.ROOMY.clientBytes());
   }
 }

@@ -34,7 +34,8 @@ class GreedyClientsTest {
             1 << 20,
             1 << 20,
             Port.ROOMY.tailsBytes(),
-            1 << 20);
+            1 << 20,
+            Port.ROOMY.clientBytes());
     var port = new Port(limits, Transport.best());
     for (String user : users) port.grants.put(user, Grant.EVERYTHING);
     return port;

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,17 @@ class KeptBytesTest {
     int plenty = 4 << 20;
     return new Port(
         new PortLimits(
-            1, 1000, 9000, plenty, plenty, inputBytes, plenty, plenty, plenty, grantBytes),
+            1,
+            1000,
+            9000,
+            plenty,
+            plenty,
+            inputBytes,
+            plenty,
+            plenty,
+            plenty,
+            grantBytes,
+            Port.ROOMY.clientBytes()),
         Transport.best());
   }
 
@@ -80,6 +91,36 @@ class KeptBytesTest {
       served.removeFirst().say("{'type':'auth','token':'small'}").expectFrame("authed");
       for (Caller viewer : served) viewer.close();
       Port.await(() -> usage(port, "token_bytes") == 0);
+    }
+  }
+
+  @Test
+  void socketsTokensAndTopicsShareOneBudgetWhichIsAllGivenBack() throws Exception {
+    int plenty = 4 << 20;
+    var limits =
+        new PortLimits(
+            1, 1000, 9000, plenty, plenty, plenty, plenty, plenty, plenty, plenty, 99_000);
+    try (var port = new Port(limits, Transport.best())) {
+      port.grants.put("wide", listing("lisbon/wide", 300));
+      port.grants.put("quiet", listing("lisbon/quiet", 3));
+      Caller greedy = port.webSocket().say("{'type':'auth','token':'wide'}").expectFrame("authed");
+      int topics = 0;
+      for (String answer = ""; !answer.contains("overloaded"); topics++) {
+        assertTrue(topics < 150, "its token takes a quarter, and each topic 600 bytes");
+        greedy.say("{'type':'subscribe','topic':'lisbon/wide/" + topics + "'}");
+        do answer = new String(greedy.message().payload(), StandardCharsets.UTF_8);
+        while (answer.contains("status"));
+      }
+
+      port.webSocket(TOKEN + "wide").expectClose(1013);
+      Caller quiet = port.webSocket(TOKEN + "quiet");
+      quiet.say("{'type':'subscribe','topic':'lisbon/quiet/0'}").expectFrame("subscribed");
+      Caller stream =
+          port.connect().request("GET /v1/events?topic=lisbon/quiet/1", TOKEN + "quiet");
+      while (!stream.line().contains("subscribed")) {}
+
+      for (Caller viewer : List.of(greedy, quiet, stream)) viewer.close();
+      Port.await(() -> usage(port, "client_bytes") == 0);
     }
   }
 

@@ -184,7 +184,17 @@ class PastCapacityTest {
   private Port holding(int publishBytes) throws Exception {
     var limits =
         new PortLimits(
-            1, 100, 100, publishBytes, 1 << 20, 8 << 20, 1 << 20, 1 << 20, 1 << 20, 1 << 20);
+            1,
+            100,
+            100,
+            publishBytes,
+            1 << 20,
+            8 << 20,
+            1 << 20,
+            1 << 20,
+            1 << 20,
+            1 << 20,
+            Port.ROOMY.clientBytes());
     var port = new Port(limits, Transport.best());
     port.publisher = (drafts, _, answer) -> answers.add(() -> answer.accept(port.store(drafts)));
     return port;

@@ -44,7 +44,8 @@ class StalledReadersTest {
           50_000,
           SPILL_BYTES,
           Port.ROOMY.tailsBytes(),
-          1 << 20);
+          1 << 20,
+          Port.ROOMY.clientBytes());
 
   static Stream<Arguments> ports() {
     return Stream.of(Transport.best(), Transport.NIO)
@@ -112,7 +113,8 @@ class StalledReadersTest {
             1 << 20,
             700_000,
             Port.ROOMY.tailsBytes(),
-            1 << 20);
+            1 << 20,
+            Port.ROOMY.clientBytes());
     try (var port = new Port(limits, Transport.best())) {
       port.diskHasRoom = () -> false;
       var readers = new ArrayList<Caller>();
