@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,13 +19,14 @@ import lantern.base.admission.Outcome;
 import lantern.replication.consensus.GroupReport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A home whose own network or disks are slow, but quick enough for what it is offered. */
 class ModestHomeTest {
   @AutoClose private World world;
 
   @Test
-  @KnownBug("one-large-array-deposes-leaders")
   void theLargestRequestIsStoredWithNoElectionAtAHundredMegabits() {
     begin(5);
     for (var host : world.machines) {
@@ -39,7 +42,6 @@ class ModestHomeTest {
   }
 
   @Test
-  @KnownBug("slow-disks-elect-nobody")
   void leadersAreElectedThoughEachSyncTakesOverHalfASecond() {
     begin(3);
     world.machines.forEach(machine -> machine.syncNanos = ofMillis(600).toNanos());
@@ -51,6 +53,71 @@ class ModestHomeTest {
 
     for (var topic : world.topics)
       assertInstanceOf(Outcome.Stored.class, world.publish(world.machines.getLast(), topic));
+  }
+
+  @Test
+  void aLeaderThatDiesInTheMiddleOfALargeEntryIsReplacedAsSoonAsAnyOther() {
+    begin(3);
+    var lane = world.topics.getFirst().lane(world.topology);
+    var leader = world.leaders(lane).getFirst();
+    var others = world.machines.stream().filter(other -> !other.equals(leader)).toList();
+    Bottleneck.cap(world, List.of(leader), others, 2_500_000);
+    world.author.publish(leader, fourMegabytes(), _ -> {});
+    world.runFor(ofSeconds(1));
+    assertEquals(List.of(leader), world.leaders(lane));
+
+    leader.cutPower();
+    world.runFor(ofMillis(600));
+
+    assertEquals(1, world.leaders(lane).size());
+  }
+
+  /** Past 600 ms, a commit that meets a rotation of the write-ahead log looks like a lost home. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, 0, 600, 100",
+    "5, 2, 600, 100",
+    "3, 2, 600, 100",
+    "3, 2, 900, 90",
+    "3, 0, 800, 90"
+  })
+  void leadersAreElectedWhereAMajorityNeedsSlowDisks(
+      int replicas, int quick, int syncMillis, int storedAtLeast) {
+    begin(replicas);
+    var slow = world.machines.subList(quick, replicas);
+    slow.forEach(machine -> machine.syncNanos = ofMillis(syncMillis).toNanos());
+    world.runFor(ofSeconds(10));
+
+    world.machines.getFirst().kill();
+    world.runFor(ofSeconds(15));
+
+    long elections = elections();
+    int stored = 0;
+    for (int i = 0; i < 100; i++) {
+      var topic = world.topics.get(i % world.topics.size());
+      if (world.publish(world.machines.getLast(), topic) instanceof Outcome.Stored) stored++;
+      else world.runFor(ofSeconds(1));
+    }
+    assertEquals(elections, elections(), "elections");
+    assertTrue(stored >= storedAtLeast, stored + " of 100 were stored");
+  }
+
+  @Test
+  void aLeaderWithSlowDisksHandsOverWithNoElection() {
+    begin(3);
+    world.machines.forEach(machine -> machine.syncNanos = ofMillis(600).toNanos());
+    world.runFor(ofSeconds(10));
+    long elections = elections();
+    var leaving = world.machines.getFirst();
+
+    leaving.process.input(() -> leaving.process.replica.drain(leaving.process.nowNanos()));
+    world.runFor(ofSeconds(8));
+
+    for (var lane : world.topology.lanes()) {
+      assertEquals(1, world.leaders(lane).size());
+      assertNotEquals(leaving, world.leaders(lane).getFirst());
+    }
+    assertEquals(elections, elections(), "elections");
   }
 
   @Test
@@ -102,6 +169,7 @@ class ModestHomeTest {
 
   private long elections() {
     return world.machines.stream()
+        .filter(Machine::isUp)
         .flatMap(machine -> machine.process.report().groups().stream())
         .mapToLong(GroupReport::elections)
         .sum();

@@ -20,6 +20,7 @@ import lantern.base.peer.Service;
  */
 final class Wires {
   private static final long BACK_OFF_NANOS = MILLISECONDS.toNanos(200);
+  private static final long TRICKLE_NANOS = MILLISECONDS.toNanos(50);
   private static final int KERNEL_BUFFER_BYTES = 64 << 10;
 
   /** One direction between two machines. */
@@ -97,6 +98,7 @@ final class Wires {
     private End other;
     private long outgoingBytes;
     private long heardAtNanos;
+    private long trickleUntilNanos = Long.MIN_VALUE;
     private long backOffNanos = BACK_OFF_NANOS;
     private boolean hasDialled;
     private boolean closed;
@@ -149,8 +151,30 @@ final class Wires {
     private void transmit(byte[] bytes) {
       outgoingBytes += bytes.length;
       var bottleneck = path(process.host, remote).bottleneck;
-      if (bottleneck == null) travel(bytes);
-      else world.time.after(bottleneck.enqueue(bytes.length), () -> travel(bytes));
+      if (bottleneck == null) {
+        travel(bytes);
+        return;
+      }
+      long waitNanos = bottleneck.enqueue(bytes.length);
+      world.time.after(waitNanos, () -> travel(bytes));
+      if (bytes.length > KERNEL_BUFFER_BYTES) trickleUntil(world.time.nowNanos() + waitNanos);
+    }
+
+    /** Connections share a cap packet by packet, so a large frame is heard long before it ends. */
+    private void trickleUntil(long endNanos) {
+      boolean isTrickling = trickleUntilNanos > world.time.nowNanos();
+      trickleUntilNanos = endNanos;
+      if (!isTrickling)
+        world.time.after(path(process.host, remote).delayNanos + TRICKLE_NANOS, this::trickle);
+    }
+
+    private void trickle() {
+      if (closed || other == null || other.closed || world.time.nowNanos() > trickleUntilNanos)
+        return;
+      if (path(process.host, remote).cuts == 0 && !remote.isOff()) {
+        other.process.input(() -> other.heardAtNanos = other.process.nowNanos());
+      }
+      world.time.after(TRICKLE_NANOS, this::trickle);
     }
 
     private void travel(byte[] bytes) {

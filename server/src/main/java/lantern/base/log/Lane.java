@@ -40,6 +40,7 @@ public final class Lane {
   private final LaneIndex index;
   private OptionalLong asOfNanos = OptionalLong.empty();
   private long asOfPosition;
+  private long workingAtNanos = Long.MIN_VALUE;
   private @Nullable Vouch latestVouch;
 
   /** An earlier one whose entries are here, so that a lane which is never level still gains. */
@@ -260,6 +261,17 @@ public final class Lane {
   public OptionalLong asOfNanos() {
     // An index that has started over has applied less than it had.
     return index.isWhole() ? asOfNanos : OptionalLong.empty();
+  }
+
+  /** Takes word that a slow commit was still under way, with a majority, at this time. */
+  public void noteWorking(long atNanos) {
+    workingAtNanos = Math.max(workingAtNanos, atNanos);
+  }
+
+  /** When the home last worked. {@link #asOfNanos} is older by the time that a commit takes. */
+  public OptionalLong workingAtNanos() {
+    var asOf = asOfNanos();
+    return asOf.isEmpty() ? asOf : OptionalLong.of(Math.max(asOf.getAsLong(), workingAtNanos));
   }
 
   /** All that the home had committed before {@link #asOfNanos} lies at or before this position. */

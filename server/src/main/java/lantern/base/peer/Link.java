@@ -1,5 +1,7 @@
 package lantern.base.peer;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.nio.ByteBuffer;
 import lantern.base.cluster.ReplicaId;
 
@@ -9,6 +11,9 @@ import lantern.base.cluster.ReplicaId;
  */
 public final class Link {
   public static final int MAX_FRAME_BYTES = 16 << 20;
+
+  /** No publish waits longer for its answer, so a link that is further behind is of no use. */
+  private static final long MAX_QUEUED_NANOS = SECONDS.toNanos(5);
 
   private static final int HEAD_BYTES = 16;
   private static final byte[] NOTHING = {};
@@ -79,6 +84,18 @@ public final class Link {
   /** How long no bytes have arrived. */
   public long silenceNanos(long nowNanos) {
     return nowNanos - pipe.heardAtNanos();
+  }
+
+  /**
+   * Whether a message that the peer repeats, and that last came at that time, is overdue. The time
+   * for which it may be queued behind bytes that are still arriving does not count, up to a limit.
+   */
+  public boolean isOverdue(long cameAtNanos, long patienceNanos, long nowNanos) {
+    long overNanos = nowNanos - cameAtNanos - patienceNanos;
+    if (overNanos <= 0) return false;
+    long midFrameNanos = Math.max(0, pipe.heardAtNanos() - clock.receivedAtNanos());
+    return silenceNanos(nowNanos) > patienceNanos
+        || overNanos > Math.min(midFrameNanos + queueDelayNanos(), MAX_QUEUED_NANOS);
   }
 
   /** The round trip when nothing queues. */

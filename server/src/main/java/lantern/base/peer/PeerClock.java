@@ -37,6 +37,10 @@ public final class PeerClock {
     return toldAtNanos;
   }
 
+  public long receivedAtNanos() {
+    return receivedAtNanos;
+  }
+
   public void learn(long sentAtNanos, long peersBoundNanos, long nowNanos) {
     long seen = sentAtNanos - nowNanos;
     aheadAtLeastNanos =

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Candidate implements Role {
   /**
-   * Time for two slow fsyncs in a row. A round that cannot be won ends as soon as that is known.
+   * For its own term to be synced, and as long again for the votes. {@link Tempo} lengthens it. A
+   * round that cannot be won ends as soon as that is known.
    */
   static final long ROUND_NANOS = MILLISECONDS.toNanos(1500);
 
@@ -36,7 +37,7 @@ final class Candidate implements Role {
   private final Stage stage;
   private final Map<ReplicaId, Incarnation> granted = new TreeMap<>();
   private final Map<ReplicaId, Link> awaited = new TreeMap<>();
-  private final long giveUpAtNanos;
+  private long giveUpAtNanos;
   private long highestTerm;
   private boolean refused;
 
@@ -64,7 +65,7 @@ final class Candidate implements Role {
             last.term(),
             last.position(),
             turn);
-    this.giveUpAtNanos = nowNanos + ROUND_NANOS;
+    this.giveUpAtNanos = nowNanos + roundNanos();
     this.highestTerm = group.term();
   }
 
@@ -92,6 +93,15 @@ final class Candidate implements Role {
   @Override
   public boolean isSpare(long nowNanos) {
     return false;
+  }
+
+  private long roundNanos() {
+    return stage instanceof Stage.PreVote ? ROUND_NANOS : group.tempo.patienceNanos(ROUND_NANOS);
+  }
+
+  /** It has entered a term, and asks for votes as soon as that is on its disk. */
+  boolean isAboutToAsk() {
+    return granted.isEmpty() && !(stage instanceof Stage.PreVote);
   }
 
   /** Of two pre-candidates, the one with the older log or the later turn gives way. */
@@ -130,6 +140,7 @@ final class Candidate implements Role {
       group.send(id, request, nowNanos);
     }
     granted.put(group.host.self, group.incarnation());
+    giveUpAtNanos = nowNanos + roundNanos();
     decide(nowNanos);
   }
 

@@ -39,8 +39,15 @@ final class Follower implements Role {
   private long staggerNanos = -1;
   private @Nullable Vote unsentVote;
 
-  /** Until then the candidate that it voted for may still win, so it helps no other. */
-  private long votedUntilNanos;
+  /** The candidate that it voted for. While that may still win, it helps no other. */
+  private @Nullable ReplicaId votedFor;
+
+  private long votedAtNanos;
+
+  /** Likewise it does not stand while one whose pre-vote it granted may be syncing its term. */
+  private @Nullable ReplicaId preVotedFor;
+
+  private long preVotedAtNanos;
 
   /** Our log is known to be the leader's through here. */
   private long matchedThrough;
@@ -62,14 +69,13 @@ final class Follower implements Role {
     this.log = group.log;
     this.preVotes = new PreVotes(group);
     this.standAtNanos = nowNanos + RETRY_NANOS;
-    this.votedUntilNanos = nowNanos;
   }
 
   @Override
   public @Nullable ReplicaId leader(long nowNanos) {
     if (leader == null || leader.isClosed()) return null;
     long patienceNanos = LEADER_SILENT_NANOS + group.host.health.graceNanos(nowNanos);
-    return nowNanos - heardAtNanos > patienceNanos ? null : leader.peer();
+    return leader.isOverdue(heardAtNanos, patienceNanos, nowNanos) ? null : leader.peer();
   }
 
   @Override
@@ -198,6 +204,7 @@ final class Follower implements Role {
   }
 
   void preVoteAskedBy(ReplicaId candidate, RequestVote request, long nowNanos) {
+    if (candidate.equals(votedFor)) votedFor = null;
     preVotes.add(candidate, request, nowNanos);
   }
 
@@ -206,16 +213,35 @@ final class Follower implements Role {
     if (leader != null && leader(nowNanos) == null) {
       leader = null;
       standAtNanos = nowNanos;
-      votedUntilNanos = nowNanos;
+      votedFor = null;
+      preVotedFor = null;
     }
     if (group.lane.isStuck() && doOthersStore() && isSpare(nowNanos)) group.lane.giveUpIfStuck();
-    if (unsentVote != null) votedUntilNanos = nowNanos + LEADER_SILENT_NANOS;
-    if (leader != null || nowNanos < votedUntilNanos) return;
-    if (preVotes.answer(nowNanos)) standAtNanos = nowNanos + LEADER_SILENT_NANOS;
+    if (unsentVote != null) {
+      votedFor = unsentVote.candidate;
+      votedAtNanos = nowNanos;
+    }
+    if (leader != null || mayStillWin(votedFor, votedAtNanos, nowNanos)) return;
+    if (preVotes.answer(nowNanos)) {
+      preVotedFor = preVotes.grantedTo();
+      preVotedAtNanos = nowNanos;
+      standAtNanos = nowNanos + LEADER_SILENT_NANOS;
+    }
+    if (nowNanos > standAtNanos && mayStillWin(preVotedFor, preVotedAtNanos, nowNanos))
+      standAtNanos = nowNanos;
     if (staggerNanos < 0) staggerNanos = drawStaggerNanos(nowNanos);
-    if (nowNanos < standAtNanos + staggerNanos) return;
+    if (nowNanos <= standAtNanos + staggerNanos) return;
     if (Candidate.mayStand(group)) group.become(Candidate.preVoting(group, nowNanos));
     else standAtNanos = nowNanos + RETRY_NANOS;
+  }
+
+  /** Only a candidate that is heard is given the time that slow disks need. */
+  private boolean mayStillWin(@Nullable ReplicaId candidate, long sinceNanos, long nowNanos) {
+    if (candidate == null) return false;
+    long waitedNanos = nowNanos - sinceNanos;
+    return waitedNanos < LEADER_SILENT_NANOS
+        || (waitedNanos < group.tempo.patienceNanos(LEADER_SILENT_NANOS)
+            && group.host.health.isHeard(candidate, nowNanos));
   }
 
   /** The first few stand in turn, which saves messages. Ranks settle it when more stand at once. */
@@ -236,7 +262,11 @@ final class Follower implements Role {
     staggerNanos = -1;
     long synced = log.isHardStateSynced() ? Math.min(matchedThrough, log.syncedThrough()) : 0;
     boolean news = acked == null || acked.inStep() != inStep || acked.syncedThrough() != synced;
-    boolean overdue = unanswered && nowNanos - ackedAtNanos >= ACK_EVERY_NANOS;
+    boolean isAppendQueued =
+        leader.silenceNanos(nowNanos) < ACK_EVERY_NANOS
+            && nowNanos - heardAtNanos > 2 * ACK_EVERY_NANOS;
+    boolean overdue =
+        (unanswered || (isAppendQueued && inStep)) && nowNanos - ackedAtNanos >= ACK_EVERY_NANOS;
     boolean nearlyThere = unanswered && !inStep && !mustCatchUp && mayAppend();
     if (!news && !overdue && !nearlyThere) return;
     long next =

@@ -27,7 +27,7 @@ final class FollowerStream {
 
   private static final int APPEND_BYTES = 512 << 10;
 
-  /** Past this a slow follower is left behind, and costs the leader nothing. */
+  /** Past this a slow follower is left behind, and is sent only signs of life. */
   static final int QUEUED_MAX_BYTES = 2 << 20;
 
   private final Group group;
@@ -104,7 +104,10 @@ final class FollowerStream {
   }
 
   boolean isHeard(long nowNanos) {
-    return nowNanos - heardAtNanos < SILENT_NANOS + group.host.health.graceNanos(nowNanos);
+    long patienceNanos = SILENT_NANOS + group.host.health.graceNanos(nowNanos);
+    return (link == null || !link.isUp())
+        ? nowNanos - heardAtNanos < patienceNanos
+        : !link.isOverdue(heardAtNanos, patienceNanos, nowNanos);
   }
 
   /** It is heard, and its disk follows the log. A new leader assumes so until it can know. */
@@ -187,12 +190,14 @@ final class FollowerStream {
     boolean commitDue = flowing && tellCommit && toldCommitted < log.committedThrough();
     if (!entriesDue && !commitDue && nowNanos < sendAtNanos) return;
     link = group.host.mesh.link(follower);
-    if (link == null || link.queuedBytes() > QUEUED_MAX_BYTES) return;
+    if (link == null) return;
+    boolean isBackedUp = link.queuedBytes() > QUEUED_MAX_BYTES;
+    if (isBackedUp && nowNanos < sendAtNanos) return;
 
     var inMemory = log.recent(nextPosition - 1).filter(_ -> nextPosition > 1 || mayStartAtOne());
     flowing &= inMemory.isPresent();
     var previous = inMemory.orElse(log.last());
-    var entries = flowing ? entriesFrom(nextPosition) : List.<Entry>of();
+    var entries = flowing && !isBackedUp ? entriesFrom(nextPosition) : List.<Entry>of();
     var append =
         new Append(
             group.term(),

@@ -32,6 +32,7 @@ final class Group {
   final Lane lane;
   final LaneLog log;
   final Rivals rivals;
+  final Tempo tempo = new Tempo(this);
 
   private final Encoder<Message> encoder;
   private Role role;
@@ -65,7 +66,11 @@ final class Group {
       case History history -> rivals.hear(link, history);
       case Append append when isFromRival(link.peer(), append) ->
           meetRivalLeader(link.peer(), append, nowNanos);
-      case Append append when append.term() < term() -> send(link.peer(), refusal(), nowNanos);
+      case Append append when append.term() < term() -> {
+        // A leader that learnt the term before it is asked for its vote would have spent that.
+        if (!(role instanceof Candidate candidate && candidate.isAboutToAsk()))
+          send(link.peer(), refusal(), nowNanos);
+      }
       case Append append ->
           follow(append.term(), nowNanos)
               .receive(link, append.translated(link::toLocalNanos), nowNanos);
@@ -161,6 +166,7 @@ final class Group {
 
   void advance(long nowNanos) {
     refresh(nowNanos);
+    tempo.watch(nowNanos);
     if (rivals.isStray()) resign(nowNanos);
     role.advance(nowNanos);
   }
@@ -251,8 +257,9 @@ final class Group {
   }
 
   void enter(long term) {
-    if (term > term())
-      lane.store(new HardState(term, log.hardState().incarnation(), log.hardState().joinToken()));
+    if (term <= term()) return;
+    lane.store(new HardState(term, log.hardState().incarnation(), log.hardState().joinToken()));
+    tempo.noteNewTerm();
   }
 
   void countElection() {

@@ -44,15 +44,23 @@ final class LeadershipTransfer {
   }
 
   void review(long nowNanos) {
-    if (target != null && nowNanos - sinceNanos > GIVE_UP_NANOS) {
+    if (target != null && nowNanos - sinceNanos > patienceNanos(target, nowNanos)) {
       target = null;
       retryAtNanos = nowNanos + RETRY_NANOS;
     }
-    if (!host.willingToLead) retryAtNanos = Math.min(retryAtNanos, sinceNanos + 2 * GIVE_UP_NANOS);
+    if (!host.willingToLead) {
+      retryAtNanos = Math.min(retryAtNanos, sinceNanos + 2 * group.tempo.stretched(GIVE_UP_NANOS));
+    }
     if (target != null || nowNanos < retryAtNanos) return;
     target = chooseTarget(nowNanos);
     told = false;
     sinceNanos = nowNanos;
+  }
+
+  private long patienceNanos(ReplicaId target, long nowNanos) {
+    return host.health.isHeard(target, nowNanos)
+        ? group.tempo.stretched(GIVE_UP_NANOS)
+        : GIVE_UP_NANOS;
   }
 
   /** Call it when all that was written has committed. */
@@ -60,11 +68,15 @@ final class LeadershipTransfer {
     var stream = target == null ? null : streams.get(target);
     if (target == null || stream == null || told) return;
     told = stream.ack().syncedThrough() == group.log.last().position();
-    if (told) group.send(target, new TimeoutNow(group.term()), nowNanos);
+    if (!told) return;
+    group.send(target, new TimeoutNow(group.term()), nowNanos);
+    if (group.tempo.isSlow()) sinceNanos = nowNanos;
   }
 
   private @Nullable ReplicaId chooseTarget(long nowNanos) {
     boolean staying = host.willingToLead && group.configuration().has(host.self);
+    // A handover takes as long as three commits, and publishes would not wait for it.
+    if (staying && group.tempo.isSlow()) return null;
     int round = group.lane.id().number() / group.configuration().ids().size();
     long steadyNanos = staying ? STEADY_NANOS + round * BETWEEN_LANES_NANOS : 0;
     ReplicaId slowHeir = null;

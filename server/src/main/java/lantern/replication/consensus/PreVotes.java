@@ -35,6 +35,11 @@ final class PreVotes {
     waiting = new Waiting(candidate, request, nowNanos + Candidate.ROUND_NANOS);
   }
 
+  /** The candidate whose pre-vote it granted last. */
+  @Nullable ReplicaId grantedTo() {
+    return grantedTo;
+  }
+
   /**
    * Call it while there is no leader. Returns whether it granted the pre-vote of a new candidate.
    */

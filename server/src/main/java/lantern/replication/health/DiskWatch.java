@@ -12,7 +12,12 @@ final class DiskWatch {
   private final List<LaneLog> synced;
   private final List<LaneLog> all;
   private final long[] awaitedThrough;
+  private final boolean[] awaitsHardState;
+  private long syncedPositions;
+  private int syncedHardStates;
   private long syncWaitNanos;
+  private long sinceSyncNanos;
+  private long lastSyncNanos;
   private long blockedPositions;
   private long writeWaitNanos;
 
@@ -20,13 +25,40 @@ final class DiskWatch {
     this.synced = homeLanes.stream().map(Lane::log).toList();
     this.all = lanes.stream().map(Lane::log).toList();
     this.awaitedThrough = new long[synced.size()];
+    this.awaitsHardState = new boolean[synced.size()];
   }
 
   /** How long the disk has kept this replica waiting, given the time since the last call. */
   long waitNanos(long elapsedNanos) {
     syncWaitNanos = hasSynced() ? 0 : syncWaitNanos + elapsedNanos;
+    boolean hasEndedSync = hasEndedSync();
+    if (hasEndedSync) lastSyncNanos = sinceSyncNanos;
+    sinceSyncNanos = syncWaitNanos == 0 || hasEndedSync ? 0 : sinceSyncNanos + elapsedNanos;
     writeWaitNanos = hasWritten() ? 0 : writeWaitNanos + elapsedNanos;
     return Math.max(syncWaitNanos, writeWaitNanos);
+  }
+
+  /** How much of that wait has passed with no fsync ending. One wait may span several. */
+  long stillNanos() {
+    return Math.max(sinceSyncNanos, writeWaitNanos);
+  }
+
+  /** About how long the latest fsync took. */
+  long lastSyncNanos() {
+    return lastSyncNanos;
+  }
+
+  private boolean hasEndedSync() {
+    long positions = 0;
+    int hardStates = 0;
+    for (var log : synced) {
+      positions += log.syncedThrough();
+      if (log.isHardStateSynced()) hardStates++;
+    }
+    boolean hasGrown = positions > syncedPositions || hardStates > syncedHardStates;
+    syncedPositions = positions;
+    syncedHardStates = hardStates;
+    return hasGrown;
   }
 
   /** Once all that was awaited is durable, it awaits what has been appended since. */
@@ -34,10 +66,12 @@ final class DiskWatch {
     for (int lane = 0; lane < awaitedThrough.length; lane++) {
       var log = synced.get(lane);
       long through = Math.min(awaitedThrough[lane], log.last().position());
-      if (log.syncedThrough() < through || !log.isHardStateSynced()) return false;
+      awaitsHardState[lane] &= !log.isHardStateSynced();
+      if (log.syncedThrough() < through || awaitsHardState[lane]) return false;
     }
     for (int lane = 0; lane < awaitedThrough.length; lane++) {
       awaitedThrough[lane] = synced.get(lane).last().position();
+      awaitsHardState[lane] = !synced.get(lane).isHardStateSynced();
     }
     return true;
   }

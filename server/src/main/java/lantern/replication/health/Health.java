@@ -287,8 +287,8 @@ public final class Health implements Endpoint {
     version++;
   }
 
-  /** The largest number if there is no connection. */
-  private long silenceNanos(ReplicaId id, long nowNanos) {
+  /** How long no bytes have come from it. The largest number if there is no connection. */
+  public long silenceNanos(ReplicaId id, long nowNanos) {
     var link = heartbeats.link(id);
     var other = copies.link(id);
     if (link == null) return Long.MAX_VALUE;

@@ -16,6 +16,7 @@ final class Vitals {
   private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long CALM_NANOS = MILLISECONDS.toNanos(5);
+  private static final long SLOW_SYNC_NANOS = MILLISECONDS.toNanos(200);
   private static final long HUNG_NANOS = MILLISECONDS.toNanos(1500);
   private static final long STAYS_HUNG_NANOS = SECONDS.toNanos(2);
 
@@ -63,9 +64,8 @@ final class Vitals {
   void tick(long nowNanos) {
     // While the process stood still, the disk's threads did too.
     long elapsedNanos = Math.min(nowNanos - tickedAtNanos, Pauses.USUAL_GAP_NANOS);
-    long diskWaitNanos = diskWatch.waitNanos(elapsedNanos);
-    disk.note(diskWaitNanos, elapsedNanos);
-    if (diskWaitNanos > HUNG_NANOS) hungUntilNanos = nowNanos + STAYS_HUNG_NANOS;
+    disk.note(diskWatch.waitNanos(elapsedNanos), elapsedNanos);
+    if (diskWatch.stillNanos() > HUNG_NANOS) hungUntilNanos = nowNanos + STAYS_HUNG_NANOS;
     tickedAtNanos = nowNanos;
     isSampleDue = true;
   }
@@ -106,6 +106,9 @@ final class Vitals {
   Waits toTell() {
     var means = new LinkedHashMap<String, Long>();
     meanLags.forEach((home, meter) -> means.put(home, meter.nanos()));
-    return new Waits(processor.nanos(), isDiskHung() ? 0 : disk.nanos(), means);
+    // The average rises and falls with each slow fsync, and its trough is no standard either.
+    long syncNanos = diskWatch.lastSyncNanos();
+    long diskNanos = Math.max(disk.nanos(), syncNanos > SLOW_SYNC_NANOS ? syncNanos : 0);
+    return new Waits(processor.nanos(), isDiskHung() ? 0 : diskNanos, means);
   }
 }

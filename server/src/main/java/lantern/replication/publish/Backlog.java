@@ -12,13 +12,18 @@ final class Backlog {
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(300);
   private static final long SWEEP_EVERY_NANOS = MILLISECONDS.toNanos(50);
 
+  /** One large batch may take all that time, and be followed by a small one. */
+  private static final int STANDING_SERVINGS = 3;
+
   private long sweepAtNanos = Long.MAX_VALUE;
+  private int servings;
 
   /** Call it after serving from the queue. If true, refuse those that are {@link #isOverdue}. */
   boolean needsSweep(boolean isEmpty, long nowNanos) {
-    if (isEmpty) sweepAtNanos = Long.MAX_VALUE;
+    servings = Math.min(servings + 1, STANDING_SERVINGS);
+    if (isEmpty) clear();
     else if (sweepAtNanos == Long.MAX_VALUE) sweepAtNanos = nowNanos + STANDING_NANOS;
-    if (nowNanos < sweepAtNanos) return false;
+    if (nowNanos < sweepAtNanos || servings < STANDING_SERVINGS) return false;
     sweepAtNanos = nowNanos + SWEEP_EVERY_NANOS;
     return true;
   }
@@ -26,6 +31,7 @@ final class Backlog {
   /** The queue has been emptied without being served. */
   void clear() {
     sweepAtNanos = Long.MAX_VALUE;
+    servings = 0;
   }
 
   static boolean isOverdue(Parcel parcel, long nowNanos) {

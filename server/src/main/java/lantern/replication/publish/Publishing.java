@@ -248,7 +248,7 @@ public final class Publishing implements Endpoint {
 
   private void tick(long nowNanos) {
     tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
-    homeLanes.forEach(lane -> lane.asOfNanos().ifPresent(paths::sightedOwnHome));
+    homeLanes.forEach(lane -> lane.workingAtNanos().ifPresent(paths::sightedOwnHome));
     givenUpTicks = isHomeSilent(region, nowNanos) ? Math.min(givenUpTicks + 1, HOME_LOST_TICKS) : 0;
     partners.tick(
         leaving,

@@ -138,7 +138,7 @@ final class LocalLane {
     if (newest != null && (asOf.isEmpty() || newest.position() > position())) timeline.clear();
     if (asOf.isEmpty()) return;
     timeline.add(new LagHistory.Point(lane.asOfPosition(), asOf.getAsLong()));
-    fedAt(asOf.getAsLong());
+    lane.workingAtNanos().ifPresent(this::fedAt);
   }
 
   void vouch(LagHistory.Point point) {
