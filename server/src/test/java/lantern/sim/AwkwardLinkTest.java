@@ -30,7 +30,6 @@ class AwkwardLinkTest {
   }
 
   @Test
-  @KnownBug("hot-topic-outruns-window")
   void oneBusyTopicCrossesALongLinkAsFastAsItIsWritten() {
     begin(1, 0, 1, 2, 3, 4);
     feeds.loadLanes(LISBON, 8_000_000, 1000, 1, 1, 1, 1, 1, 1, 1);
@@ -66,7 +65,6 @@ class AwkwardLinkTest {
   }
 
   @Test
-  @KnownBug("slowed-link")
   void lanesThatLeftALinkWhichGrewSlowStayOnTheDetour() {
     begin(1, LISBON, VIRGINIA, SYDNEY);
     long movesBefore = feeds.load(FEED).routeChanges(1);

@@ -1,10 +1,16 @@
 package lantern.sim;
 
 import static java.time.Duration.ofSeconds;
+import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.SYDNEY;
+import static lantern.sim.Feeds.VIRGINIA;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import lantern.KnownBug;
+import lantern.base.cluster.ReplicaId;
+import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +27,6 @@ class ThinHostTest {
   }
 
   @Test
-  @KnownBug("one-thin-host")
   void aFeedLeavesItsHomeThroughTheOtherReplicas() {
     begin(Settings.of(3, 1).withLanes(8));
     Bottleneck.cap(world, world.in(0).subList(0, 1), world.in(1), FEED / 6);
@@ -30,12 +35,41 @@ class ThinHostTest {
   }
 
   @Test
-  @KnownBug("choked-puller-holds-region-back")
   void aFeedEntersARegionThroughTheOtherReplicas() {
     begin(Settings.of(1, 3).withLanes(8));
     Bottleneck.cap(world, world.in(0), world.in(1).subList(0, 1), FEED / 6);
 
     assertLiveInTheEnd(world.in(1).subList(1, 3));
+  }
+
+  @Test
+  void aFeedLeavesARegionOnADetourThroughTheOtherReplicas() {
+    feeds = new Feeds(Settings.of(1, 3, 1).withLanes(8), LISBON, VIRGINIA, SYDNEY).load(FEED);
+    world = feeds.world;
+    feeds.cut(0, 2);
+    Bottleneck.cap(world, world.in(1).subList(0, 1), world.in(2), FEED / 6);
+
+    assertLiveInTheEnd(world.in(2));
+  }
+
+  @Test
+  void aThinLinkIsBlamedOnNoReplica() {
+    begin(Settings.of(3, 3).withLanes(8));
+    var before = pulls();
+    Bottleneck.cap(world, world.in(0), world.in(1), FEED / 2);
+
+    for (int second = 0; second < 20; second++) {
+      feeds.run(1);
+      assertEquals(before, pulls());
+    }
+  }
+
+  /** Each lane's parent, for each replica of the second region. */
+  private List<ReplicaId> pulls() {
+    return world.in(1).stream()
+        .map(RelayJudge::relay)
+        .flatMap(it -> world.topology.lanes().stream().map(lane -> Inspection.parent(it, lane)))
+        .toList();
   }
 
   @Test

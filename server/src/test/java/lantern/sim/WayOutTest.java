@@ -3,10 +3,10 @@ package lantern.sim;
 import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.SYDNEY;
 import static lantern.sim.Feeds.VIRGINIA;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Comparator;
 import java.util.List;
-import lantern.KnownBug;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +15,6 @@ class WayOutTest {
   @AutoClose private World world;
 
   @Test
-  @KnownBug("detour-needs-the-puller")
   void aDetourWorksThoughOneReplicaOnItIsOutOfReach() {
     var feeds = new Feeds(Settings.of(1, 3, 1).withLanes(4), LISBON, VIRGINIA, SYDNEY);
     world = feeds.world;
@@ -26,7 +25,26 @@ class WayOutTest {
   }
 
   @Test
-  @KnownBug("search-never-reaches-a-way-out")
+  void itOutlivesThePullerAndThenReturnsToIt() {
+    var feeds = new Feeds(Settings.of(1, 3, 1).withLanes(4), LISBON, VIRGINIA, SYDNEY);
+    world = feeds.world;
+    feeds.load(100_000).cut(0, 2);
+    var mend = world.cut(world.in(1).subList(0, 1), world.in(2));
+    feeds.run(5);
+
+    for (var machine : world.in(1)) {
+      machine.kill();
+      feeds.run(5);
+      assertTrue(feeds.worstLagMillis(world.in(2), 1) < 1000, "live without " + machine);
+      machine.start();
+      feeds.run(5);
+    }
+    mend.run();
+
+    assertTrue(feeds.worstLagMillis(world.in(2), 5) < 2000, "live as it is mended");
+  }
+
+  @Test
   void theLastFourOfTwelveFeedTheirRegion() {
     var feeds = new Feeds(Settings.of(1, 12).withLanes(8));
     world = feeds.world;

@@ -63,6 +63,8 @@ public final class Routing implements Endpoint, Wan.Listener {
   private @Nullable Planner planner;
   private Plan plan = Plan.NONE;
   private List<Region> heard = List.of();
+  private boolean hasPlan;
+  private boolean isSurveyOwed;
   private long planAtNanos;
   private long surveyedAtNanos;
   private long floodedAtNanos;
@@ -106,6 +108,13 @@ public final class Routing implements Endpoint, Wan.Listener {
     return true;
   }
 
+  /** Whether there is a plan, and it finds nothing full on the way here from a region. */
+  public boolean isKnownClear(Region from) {
+    return hasPlan
+        && plan.bottlenecks().stream()
+            .noneMatch(it -> it.full() && it.from().equals(from) && leadsHere(it));
+  }
+
   public boolean isPlanner() {
     return planner != null;
   }
@@ -127,11 +136,16 @@ public final class Routing implements Endpoint, Wan.Listener {
    */
   public void tend(
       @Nullable ReplicaId designated, Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
+    // A new speaker would otherwise hear the congested first, and take them for the region.
+    if (!Objects.equals(this.designated, designated)) isSurveyOwed = true;
     this.designated = designated;
-    if (nowNanos - planAtNanos > 2 * STALE_NANOS) adopt(Plan.NONE, nowNanos);
+    if (nowNanos - planAtNanos > 2 * STALE_NANOS) {
+      adopt(Plan.NONE, nowNanos);
+      hasPlan = false;
+    }
     if (nowNanos - surveyedAtNanos >= ROUND_NANOS) survey(feeds, nowNanos);
     if (!self.equals(designated)) planner = null;
-    else if (nowNanos - floodedAtNanos >= ROUND_NANOS) speak(nowNanos);
+    else if (!isSurveyOwed && nowNanos - floodedAtNanos >= ROUND_NANOS) speak(nowNanos);
   }
 
   @Override
@@ -173,7 +187,8 @@ public final class Routing implements Endpoint, Wan.Listener {
     long shedRate = wan.egress().isShedding() ? Survey.homeRate(pulled) : 0;
     var survey = new Survey(meter.read(nowNanos), pulled, shedRate, prober.delayMicros());
     heard = List.copyOf(survey.inflows().keySet());
-    if (!isDue(survey.isCongested(), surveyedAtNanos, nowNanos)) return;
+    if (!isDue(isSurveyOwed || survey.isCongested(), surveyedAtNanos, nowNanos)) return;
+    isSurveyOwed = false;
     surveyedAtNanos = nowNanos;
     meter.restart(nowNanos);
     if (self.equals(designated)) surveys.put(self, new Dated(survey, nowNanos));
@@ -298,6 +313,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private void adopt(Plan next, long nowNanos) {
     if (nowNanos - planAtNanos < STALE_NANOS) liftLimits(next, nowNanos);
     plan = next;
+    hasPlan = true;
     wan.setCrowded(crowdedRegions());
     planAtNanos = nowNanos;
     routes.clear();

@@ -37,6 +37,7 @@ final class Candidacy {
   private static final long STAND_ASIDE_NANOS = SECONDS.toNanos(10);
 
   private final Neighbourhood neighbourhood;
+  private final ThinEnd thinEnd;
   private final LocalLane localLane;
   private final Copier copier;
   private final Streak unwritable = new Streak();
@@ -48,8 +49,9 @@ final class Candidacy {
   private long standAsideUntilNanos;
   private boolean isLeaving;
 
-  Candidacy(Neighbourhood neighbourhood, LocalLane localLane, Copier copier, long nowNanos) {
-    this.neighbourhood = neighbourhood;
+  Candidacy(Context context, LocalLane localLane, Copier copier, long nowNanos) {
+    this.neighbourhood = context.neighbourhood();
+    this.thinEnd = context.thinEnd();
     this.localLane = localLane;
     this.copier = copier;
     this.standAsideUntilNanos = nowNanos;
@@ -93,15 +95,20 @@ final class Candidacy {
     if (hasSource) standAsideUntilNanos = nowNanos;
     if (stranded.hasLasted(STRANDED_NANOS, nowNanos)
         || strandedAlone.hasLasted(STRANDED_ALONE_NANOS, nowNanos)) {
-      standAsideUntilNanos = nowNanos + STAND_ASIDE_NANOS;
+      // Until all the others have tried too, or the search would never get past the first few.
+      long roundNanos = (peers.all().size() + 1) * STRANDED_NANOS;
+      standAsideUntilNanos = nowNanos + Math.max(STAND_ASIDE_NANOS, roundNanos);
     }
-    fitness = assess(nowNanos);
+    fitness = assess(peers, nowNanos);
   }
 
-  private Fitness assess(long nowNanos) {
+  private Fitness assess(Peers peers, long nowNanos) {
     if (isLeaving) return Fitness.LEAVING;
     if (!copier.isLevel() || cannotWrite(nowNanos)) return Fitness.BEHIND;
-    boolean isUnfed = localLane.isHome() ? !hasSource() : nowNanos < standAsideUntilNanos;
+    boolean isUnfed =
+        localLane.isHome()
+            ? !hasSource()
+            : thinEnd.yieldsTo(peers, nowNanos) || nowNanos < standAsideUntilNanos;
     if (isUnfed || isDiskFull()) return Fitness.UNFED;
     return neighbourhood.health().sickness() == Stall.NONE ? Fitness.FIT : Fitness.SICK;
   }

@@ -38,6 +38,7 @@ final class Child {
   private long beatAtNanos;
   private long demand;
   private boolean wantsHeads;
+  private boolean wantsStandIn;
   private boolean promisedHead;
   private long promisedBeatNanos;
 
@@ -61,6 +62,10 @@ final class Child {
 
   long silenceNanos(long nowNanos) {
     return nowNanos - heardAtNanos;
+  }
+
+  boolean wantsStandIn() {
+    return wantsStandIn;
   }
 
   boolean isSubscribed() {
@@ -105,6 +110,7 @@ final class Child {
     switch (message) {
       case Report report -> {
         wantsHeads = report.wantsHeads();
+        wantsStandIn = report.wantsStandIn();
         if (outflow == null || outflow.isOver()) break;
         if (outflow.id() == report.subscription()) outflow.renewLease(nowNanos);
         else outflow.end();

@@ -14,8 +14,11 @@ import lantern.replication.wan.WanLink;
 final class Children {
   /** What the lane's relay knows. */
   interface Host {
-    /** Only a region's puller serves other regions, and only the side of each that is to be fed. */
-    boolean serves(ReplicaId puller, long nowNanos);
+    /**
+     * A region's puller serves other regions, and only the side of each that is to be fed. Another
+     * keeper does only when it is asked to stand in.
+     */
+    boolean serves(ReplicaId puller, boolean wantsStandIn, long nowNanos);
 
     Advert advert(boolean serves, Head head, long rate, long nowNanos);
   }
@@ -41,6 +44,11 @@ final class Children {
 
   boolean isEmpty() {
     return children.isEmpty();
+  }
+
+  boolean isAnyWantingStandIn() {
+    for (var child : children.values()) if (child.wantsStandIn()) return true;
+    return false;
   }
 
   LaneRate rate() {
@@ -118,7 +126,11 @@ final class Children {
     long unawareNanos = child.link().roundTripNanos() - Beats.FAST_NANOS / 5;
     return !hasJustWoken(nowNanos)
         && nowNanos >= wokeAtNanos + unawareNanos
-        && host.serves(child.link().peer(), nowNanos);
+        && isServed(child, nowNanos);
+  }
+
+  private boolean isServed(Child child, long nowNanos) {
+    return host.serves(child.link().peer(), child.wantsStandIn(), nowNanos);
   }
 
   private void notePause(long nowNanos) {
@@ -132,7 +144,7 @@ final class Children {
 
   /** One that is not heard must not wait for this replica, although it hears it. */
   private void advertise(Child child, long nowNanos) {
-    boolean serves = isHeard(child, nowNanos) && host.serves(child.link().peer(), nowNanos);
+    boolean serves = isHeard(child, nowNanos) && isServed(child, nowNanos);
     codec.send(
         child.link(), host.advert(serves, child.head(), rate.bytesPerSecond(), nowNanos), nowNanos);
   }

@@ -22,4 +22,6 @@ record Context(
     Routing routing,
     Scheduler scheduler,
     DiskThrottle throttle,
+    ThinEnd thinEnd,
+    Window.Reserve reserve,
     Encoder<Message> encoder) {}

@@ -197,8 +197,11 @@ final class GapRequests {
     for (var source : sources.all()) {
       var advert = sources.offer(source, nowNanos);
       if (advert == null || !advert.epoch().equals(epoch)) continue;
-      if (source.equals(parent)) helpers.put(source.region(), source);
-      else helpers.putIfAbsent(source.region(), source);
+      var other = helpers.get(source.region());
+      if (other == null
+          || source.equals(parent)
+          || (!other.equals(parent) && sources.isAvoided(other)))
+        helpers.put(source.region(), source);
     }
     return new ArrayList<>(helpers.values());
   }

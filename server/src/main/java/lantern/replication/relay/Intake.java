@@ -75,7 +75,7 @@ final class Intake {
     this.duty = duty;
     this.bulletins = bulletins;
     this.tally = tally;
-    this.reassembly = new Reassembly(localLane, tally, 3 * Puller.windowBytes(context));
+    this.reassembly = new Reassembly(localLane, tally, new Window(context));
     this.handoff = new Handoff(context, reassembly);
     this.reunitedAtNanos = nowNanos;
   }
@@ -137,12 +137,16 @@ final class Intake {
       }
       puller.tend(obstacle(isInCharge, neighbour, nowNanos) == Obstacle.NONE, nowNanos);
     }
+    reassembly
+        .window()
+        .fit(puller == null ? 0 : puller.bytesPerRoundTrip(), reassembly.heldBytes());
     copier.follow(isPulling() ? null : neighbour, nowNanos);
     handoff.give(duty.claim(), peers, nowNanos);
   }
 
   void stop(long nowNanos) {
     closePuller(nowNanos);
+    reassembly.window().repay();
     copier.stop(nowNanos);
   }
 

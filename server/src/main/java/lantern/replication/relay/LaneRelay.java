@@ -46,6 +46,7 @@ final class LaneRelay implements Children.Host {
   private final Children children;
   private final DamageRepair repair;
   private final Reclaimer reclaimer;
+  private final StandIn standIn = new StandIn();
 
   private Peers peers;
   private @Nullable Region parentRegion;
@@ -57,7 +58,7 @@ final class LaneRelay implements Children.Host {
     this.context = context;
     this.localLane = new LocalLane(lane, context.region(), nowNanos);
     this.copier = new Copier(localLane, nowNanos);
-    this.candidacy = new Candidacy(context.neighbourhood(), localLane, copier, nowNanos);
+    this.candidacy = new Candidacy(context, localLane, copier, nowNanos);
     this.succession = new Succession(context, lane, candidacy, copier);
     this.intake =
         new Intake(
@@ -263,6 +264,7 @@ final class LaneRelay implements Children.Host {
     if (!isKept()) succession.observe(peers);
     else if (neighbourhood.isSettled()) reviewDuty(nowNanos);
     if (!Objects.equals(formerPuller, succession.puller())) children.announce();
+    standIn.review(isTakenIn() && !hasDuty() ? peers.puller() : null, localLane.position());
     if (localLane.isHome()) {
       boolean wanted = context.home().wantsCatchUp(localLane.id());
       copier.follow(wanted ? copier.aheadOrPresent(donors()) : null, nowNanos);
@@ -280,7 +282,7 @@ final class LaneRelay implements Children.Host {
   }
 
   LaneStatus status(long nowNanos) {
-    boolean hasNews = localLane.isHome() && !children.isEmpty();
+    boolean hasNews = localLane.isHome() ? !children.isEmpty() : children.isAnyWantingStandIn();
     var standing = succession.standing();
     return new LaneStatus(
         localLane.id(),
@@ -294,7 +296,12 @@ final class LaneRelay implements Children.Host {
         hasNews ? bulletins.all(nowNanos) : List.of(),
         intake.piecesWith(),
         !localLane.lane().index().isWhole(),
-        reclaimer.expiredThrough());
+        reclaimer.expiredThrough(),
+        ownPath());
+  }
+
+  private Path ownPath() {
+    return intake.puller() instanceof Puller puller ? puller.path() : Path.NONE;
   }
 
   private void reviewDuty(long nowNanos) {
@@ -323,9 +330,11 @@ final class LaneRelay implements Children.Host {
   }
 
   @Override
-  public boolean serves(ReplicaId otherPuller, long nowNanos) {
+  public boolean serves(ReplicaId otherPuller, boolean wantsStandIn, long nowNanos) {
     boolean offers =
-        localLane.isHome() ? !context.home().withholds(localLane.id(), nowNanos) : hasDuty();
+        localLane.isHome()
+            ? !context.home().withholds(localLane.id(), nowNanos)
+            : hasDuty() || (wantsStandIn && standIn.isAble());
     return offers && !bulletins.isOutranked(otherPuller, nowNanos);
   }
 
@@ -339,7 +348,7 @@ final class LaneRelay implements Children.Host {
         head,
         rate,
         localLane.unfedNanos(nowNanos),
-        intake.puller() instanceof Puller puller ? puller.path() : Path.NONE,
+        serves && standIn.isAble() ? standIn.path() : ownPath(),
         bulletins.contested(nowNanos),
         context.neighbourhood().justLost(),
         reclaimer.expiredThrough(),

@@ -4,6 +4,7 @@ import java.util.List;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.LogId;
+import lantern.replication.relay.WanMessage.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param turn its place in the succession, by its own config file
  * @param puller the fit puller that it hears directly, if any
  * @param disputed its mark is not in the home's history
- * @param bulletins in the lane's home, news of the other regions
+ * @param bulletins in the lane's home or from a stand-in, news of the other regions
  * @param piecesWith if it holds pieces that it has not stored, the neighbour that it has sent them
  *     to, or else itself
  * @param isRefilling its copy began with a snapshot and is not yet whole, so it can give none
  * @param expiredThrough how far its copy has expired, for a neighbour with no room for entries
+ * @param path how the lane reaches it from other regions, for a neighbour that stands in for it
  */
 record LaneStatus(
     LaneId lane,
@@ -31,14 +33,15 @@ record LaneStatus(
     List<Bulletin> bulletins,
     @Nullable ReplicaId piecesWith,
     boolean isRefilling,
-    long expiredThrough) {
+    long expiredThrough,
+    Path path) {
 
   /** How good a puller it would make, best first. The order is part of the peer format. */
   enum Fitness {
     FIT,
     /** It keeps stalling. */
     SICK,
-    /** It has found no way to a working home, or its disk is full. */
+    /** It has found no way to a working home, or only a thin one, or its disk is full. */
     UNFED,
     /** It is behind its neighbours, or cannot write. */
     BEHIND,

@@ -24,6 +24,7 @@ import lantern.replication.relay.Message.Install;
 import lantern.replication.relay.Message.Pull;
 import lantern.replication.relay.Message.Status;
 import lantern.replication.relay.Message.Stop;
+import lantern.replication.relay.WanMessage.Path;
 import org.jspecify.annotations.Nullable;
 
 /** The format of the relay's messages over streams. */
@@ -134,6 +135,7 @@ final class MessageCodec {
     out.number(status.turn()).choice(status.claim());
     write(write(out, status.puller()).flag(status.disputed()), status.bulletins());
     write(out, status.piecesWith()).flag(status.isRefilling()).number(status.expiredThrough());
+    if (!status.path().equals(Path.NONE)) write(out, status.path());
   }
 
   private static LaneStatus laneStatus(WireReader in) {
@@ -149,7 +151,16 @@ final class MessageCodec {
         bulletins(in),
         in.hasMore() ? optionalReplica(in) : null,
         in.hasMore() && in.flag(),
-        in.hasMore() ? in.count() : 0);
+        in.hasMore() ? in.count() : 0,
+        in.hasMore() ? path(in) : Path.NONE);
+  }
+
+  static void write(WireWriter out, Path path) {
+    out.list(path.upstream(), region -> out.text(region.name())).number(path.delayNanos());
+  }
+
+  static Path path(WireReader in) {
+    return new Path(in.list(() -> new Region(in.text())), span(in));
   }
 
   static WireWriter write(WireWriter out, List<Bulletin> bulletins) {

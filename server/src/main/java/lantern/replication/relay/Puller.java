@@ -44,14 +44,6 @@ final class Puller {
 
   private record Snapshotting(SnapshotPull pull) implements State {}
 
-  /**
-   * What a replica's pullers may hold out of order or for a slow disk, if each has its usual lanes.
-   */
-  private static final long BUDGET_BYTES = 64 << 20;
-
-  private static final long MIN_WINDOW_BYTES = 2 << 20;
-  private static final long MAX_WINDOW_BYTES = 8 << 20;
-
   private final Context context;
   private final LocalLane localLane;
   private final Bulletins bulletins;
@@ -62,7 +54,7 @@ final class Puller {
   private final GapRequests repairs;
   private final Reassembly reassembly;
   private final RouteChanges changes;
-  private final long windowBytes;
+  private final Choke choke;
 
   private State state = new Unattached();
 
@@ -89,16 +81,15 @@ final class Puller {
     this.policy = new RoutePolicy(context, localLane, sources);
     this.repairs = new GapRequests(context.routing(), localLane, sources, nowNanos);
     this.changes = new RouteChanges(localLane.id(), tally);
-    this.windowBytes = windowBytes(context);
+    this.choke = new Choke(context, localLane, sources);
     this.reportedAtNanos = nowNanos;
   }
 
-  /** How far one lane's parent may be ahead of its log. */
-  static long windowBytes(Context context) {
-    var topology = context.topology();
-    long lanes = Math.max(1, topology.regions().size() - 1L) * topology.lanesPerHome();
-    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / lanes;
-    return Math.clamp(share, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  /** How much the lane grows in a round trip to its parent. */
+  long bytesPerRoundTrip() {
+    if (!(nextParent() instanceof Source parent && parent.advert() instanceof Advert advert))
+      return 0;
+    return (long) (advert.rate() * 2e-9 * parent.link().steadyDelayNanos());
   }
 
   /** Whether another region still owes it anything. */
@@ -204,6 +195,7 @@ final class Puller {
     startOverIfNeeded(nowNanos);
     sources.allowFor(context.neighbourhood().health().graceNanos(nowNanos));
     policy.observe(nowNanos);
+    choke.watch(mayPull ? presentParent() : null, nowNanos);
     repairs.chooseFallback(nowNanos);
     steer(nowNanos);
   }
@@ -347,7 +339,7 @@ final class Puller {
   }
 
   private void order(Source source, Subscription subscription, long nowNanos) {
-    long roomBytes = windowBytes - reassembly.heldBytesBefore(subscription.next());
+    long roomBytes = reassembly.window().bytes() - reassembly.heldBytesBefore(subscription.next());
     long skipRate = repairs.skipRate(source, nowNanos);
     var order =
         subscription.order(
@@ -398,7 +390,12 @@ final class Puller {
         parent != null
             && !parent.equals(source)
             && !(parent.region().equals(source.region()) && parent.link().inbound().limited());
-    var report = new Report(subscription == null ? 0 : subscription.id(), wantsHeads, news);
+    var report =
+        new Report(
+            subscription == null ? 0 : subscription.id(),
+            wantsHeads,
+            news,
+            sources.wantsStandIn(source, nowNanos));
     codec.send(source.link(), report, nowNanos);
   }
 }

@@ -27,7 +27,7 @@ final class Reassembly {
 
   private final LocalLane localLane;
   private final RelayCounters tally;
-  private final long maxBytes;
+  private final Window window;
   private final Ranges held = new Ranges();
   private final Ranges wanted = new Ranges();
   private final TreeMap<Long, byte[]> entries = new TreeMap<>();
@@ -44,10 +44,10 @@ final class Reassembly {
    */
   private long guard;
 
-  Reassembly(LocalLane localLane, RelayCounters tally, long maxBytes) {
+  Reassembly(LocalLane localLane, RelayCounters tally, Window window) {
     this.localLane = localLane;
     this.tally = tally;
-    this.maxBytes = maxBytes;
+    this.window = window;
     this.mark = localLane.mark();
     clear();
   }
@@ -85,6 +85,14 @@ final class Reassembly {
     return !broken && mark.equals(present);
   }
 
+  Window window() {
+    return window;
+  }
+
+  long heldBytes() {
+    return bytes;
+  }
+
   boolean isEmpty() {
     return entries.isEmpty();
   }
@@ -116,7 +124,7 @@ final class Reassembly {
     if (!isEitherEmpty && !given.epoch().equals(mark.epoch())) return false;
     // Under an open subscription, only its parent may raise the guard.
     if (wantsTail()) reached(given.guard());
-    return freshBytes(given.piece()) > 0 && put(given.piece());
+    return freshBytes(given.piece()) > 0 && put(given.piece(), window.mostInheritedBytes());
   }
 
   /** Leaves out the entry that is next and not yet whole, so that no size of entry can block it. */
@@ -136,7 +144,7 @@ final class Reassembly {
     if (fresh == 0 && Offsets.inEntry(piece.offset()) == 0) {
       tally.receivedAgain(Entry.eventCountOf(piece.source()));
     }
-    return fresh > 0 && put(piece);
+    return fresh > 0 && put(piece, window.mostHeldBytes());
   }
 
   private int freshBytes(Piece piece) {
@@ -147,7 +155,7 @@ final class Reassembly {
     return fresh;
   }
 
-  private boolean put(Piece piece) {
+  private boolean put(Piece piece, long maxBytes) {
     long position = Offsets.position(piece.offset());
     byte[] entry = entries.get(position);
     if (entry == null) {

@@ -94,6 +94,8 @@ public final class Relay implements Endpoint, Wan.Listener {
             new Routing(self, topology, wan, health.routing(), nowNanos),
             new Scheduler(),
             new DiskThrottle(nowNanos),
+            new ThinEnd(),
+            new Window.Reserve(Runtime.getRuntime().maxMemory()),
             new Encoder<>(MessageCodec::write));
     this.tendAtNanos = nowNanos;
     this.spreadAtNanos = nowNanos;

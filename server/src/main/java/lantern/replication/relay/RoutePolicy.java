@@ -21,6 +21,7 @@ final class RoutePolicy {
   enum Reason {
     SILENT("the link went silent"),
     SLOW("the link had grown slow"),
+    THIN("its own way here was too thin"),
     BEHIND("it had fallen behind"),
     GONE("it stopped serving the lane"),
     PLANNED("the plan has a better way");
@@ -96,6 +97,11 @@ final class RoutePolicy {
       var quick = hasMore.and(it -> queueNanos(it) < MAX_QUEUE_NANOS / 2);
       if (move(quick, Reason.SLOW, nowNanos) instanceof Move away) return away;
     }
+    if (sources.isAvoided(parent)) {
+      Predicate<Source> better =
+          it -> it.region().equals(parent.region()) && !sources.isAvoided(it);
+      if (move(better, Reason.THIN, nowNanos) instanceof Move away) return away;
+    }
     if (isStuck(parent, nowNanos)) {
       return new Move(best(it -> !it.region().equals(parent.region()), nowNanos), Reason.BEHIND);
     }
@@ -112,7 +118,20 @@ final class RoutePolicy {
       if (isPuller(parent)) return null;
       return move(it -> it.region().equals(wanted) && isPuller(it), Reason.PLANNED, nowNanos);
     }
-    return move(it -> it.region().equals(wanted), Reason.PLANNED, nowNanos);
+    return move(
+        it -> it.region().equals(wanted) && !hasSlowed(it, parent), Reason.PLANNED, nowNanos);
+  }
+
+  /** The plan takes a longer delay for a passing queue until it has lasted for seconds. */
+  private static boolean hasSlowed(Source source, Source parent) {
+    return source.link().inbound().extraDelayNanos() > MAX_QUEUE_NANOS
+        && !parent.isFull()
+        && presentDelayNanos(source) > presentDelayNanos(parent);
+  }
+
+  private static long presentDelayNanos(Source source) {
+    var advert = source.advert();
+    return advert == null ? Long.MAX_VALUE : delayNanos(source, advert) + queueNanos(source);
   }
 
   boolean isUsable(Source source, long nowNanos) {
@@ -157,6 +176,7 @@ final class RoutePolicy {
     return delayNanos(source, advert)
         + sources.behindNanos(source, nowNanos)
         + (isPuller(source) ? 0 : HOP_NANOS)
+        + (sources.isAvoided(source) ? FAR_NANOS / 2 : 0)
         + (isAdvised(source) ? -FAR_NANOS : hasRoom ? 0 : FAR_NANOS / 2)
         + (hasWayHome ? 0 : FAR_NANOS);
   }
@@ -180,9 +200,12 @@ final class RoutePolicy {
     return source.link().congestion().queueNanos();
   }
 
-  private static boolean isPuller(Source source) {
+  /** Whether it is the one to use in its region. */
+  private boolean isPuller(Source source) {
     var advert = source.advert();
-    return advert != null && source.link().peer().equals(advert.puller());
+    return advert != null
+        && source.link().peer().equals(advert.puller())
+        && !sources.isAvoided(source);
   }
 
   private static boolean isFed(Source source) {

@@ -1,9 +1,11 @@
 package lantern.replication.relay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +30,21 @@ final class Sources {
   /** How long past its promise a source must be quiet to be overdue. */
   private static final long PATIENCE_NANOS = Beats.SLOW_NANOS;
 
+  /** Longer than a region takes to replace a puller that has died, and to say so. */
+  private static final long OUT_OF_REACH_NANOS = 6 * Beats.POLL_NANOS;
+
+  /** Trying a thin replica again makes the lane seconds late, and leaving it alone costs little. */
+  private static final long AVOID_NANOS = MINUTES.toNanos(10);
+
   /** Who is polled in one region. */
   private static final class Search {
     final List<ReplicaId> preference;
     ReplicaId puller;
     @Nullable ReplicaId scout;
     long scoutUntilNanos;
+
+    /** The puller is not heard, though a neighbour that names it has been. */
+    final Streak outOfReach = new Streak();
 
     Search(List<ReplicaId> preference) {
       this.preference = preference;
@@ -46,6 +57,7 @@ final class Sources {
   private final WanCodec codec;
   private final Map<Region, Search> searches = new LinkedHashMap<>();
   private final Map<ReplicaId, Source> polled = new LinkedHashMap<>();
+  private final Map<ReplicaId, Long> avoidedUntilNanos = new HashMap<>();
   private long graceNanos;
 
   Sources(Context context, LaneId lane, WanCodec codec) {
@@ -167,7 +179,26 @@ final class Sources {
             || link.peer().equals(search.puller)
             || advert.side().beats(known.side())
             || (LocalLane.isFed(advert.unfedNanos()) && !LocalLane.isFed(known.unfedNanos()));
-    if (knowsBetter) search.puller = named;
+    if (!knowsBetter) return;
+    if (!named.equals(search.puller)) search.outOfReach.reset();
+    search.puller = named;
+  }
+
+  /** Its own way here is too thin for the lane, so its neighbours are preferred for a while. */
+  void avoid(Source source, long nowNanos) {
+    avoidedUntilNanos.put(source.link().peer(), nowNanos + AVOID_NANOS);
+  }
+
+  boolean isAvoided(Source source) {
+    return avoidedUntilNanos.containsKey(source.link().peer());
+  }
+
+  /** Whether to ask it to serve though it is not its region's puller. In the home all do. */
+  boolean wantsStandIn(Source source, long nowNanos) {
+    var search = search(source.region());
+    return !source.isHome()
+        && (search.outOfReach.hasLasted(OUT_OF_REACH_NANOS, nowNanos)
+            || avoidedUntilNanos.containsKey(search.puller));
   }
 
   /** Silence proves little while this replica is itself paused or busy. */
@@ -178,10 +209,12 @@ final class Sources {
   /** Chooses whom to poll, and returns those that are new. */
   List<Source> tend(boolean isPulling, long nowNanos) {
     var ids = new ArrayList<ReplicaId>();
+    avoidedUntilNanos.values().removeIf(untilNanos -> nowNanos > untilNanos);
     searches.forEach(
         (region, search) -> {
           boolean wantsSecond = (isPulling && region.equals(lane.home())) || hasParentIn(region);
           choose(search, wantsSecond, ids, nowNanos);
+          search.outOfReach.note(isOutOfReach(search, nowNanos), nowNanos);
         });
     polled.entrySet().removeIf(it -> !ids.contains(it.getKey()) && !it.getValue().owesAnything());
     var added = new ArrayList<Source>(0);
@@ -192,6 +225,18 @@ final class Sources {
       polled.put(id, added.getLast());
     }
     return added;
+  }
+
+  private boolean isOutOfReach(Search search, long nowNanos) {
+    var puller = search.puller;
+    if (isHeard(puller, nowNanos)) return false;
+    if (search.outOfReach.holds()) return true; // The scout that told of it may have moved on.
+    for (var other : polled.values()) {
+      if (other.advert() instanceof Advert advert
+          && puller.equals(advert.puller())
+          && isHeard(other, nowNanos)) return true;
+    }
+    return false;
   }
 
   private boolean hasParentIn(Region region) {
@@ -215,7 +260,7 @@ final class Sources {
         scout != null
             && (found
                 ? !scout.equals(search.puller) && isHeard(scout, nowNanos)
-                : isSound(scout, nowNanos));
+                : isSound(scout, nowNanos) && !isParent(scout));
     if (scout == null || (nowNanos >= search.scoutUntilNanos && !isOfUse)) {
       scout = preference.get(context.random().nextInt(preference.size()));
       search.scout = scout;
@@ -229,10 +274,17 @@ final class Sources {
     return polled.get(id) instanceof Source source && isHeard(source, nowNanos);
   }
 
+  private boolean isParent(ReplicaId id) {
+    return polled.get(id) instanceof Source source && source.subscription() != null;
+  }
+
   private boolean isSound(ReplicaId id, long nowNanos) {
     var source = polled.get(id);
     var advert = source == null ? null : offer(source, nowNanos);
-    return advert != null && advert.side().isMajority() && LocalLane.isFed(advert.unfedNanos());
+    return advert != null
+        && advert.side().isMajority()
+        && LocalLane.isFed(advert.unfedNanos())
+        && !avoidedUntilNanos.containsKey(id);
   }
 
   private Search search(Region region) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import lantern.base.cluster.LaneId;
-import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Checksum;
 import lantern.base.log.Entry;
@@ -17,7 +16,6 @@ import lantern.replication.relay.Ranges.Range;
 import lantern.replication.relay.WanMessage.Advert;
 import lantern.replication.relay.WanMessage.Head;
 import lantern.replication.relay.WanMessage.Order;
-import lantern.replication.relay.WanMessage.Path;
 import lantern.replication.relay.WanMessage.Piece;
 import lantern.replication.relay.WanMessage.Progress;
 import lantern.replication.relay.WanMessage.Report;
@@ -74,10 +72,7 @@ final class WanCodec {
     int size = message instanceof Piece piece ? PIECE_OVERHEAD_BYTES + piece.length() : 0;
     var out = new WireWriter(size + 96).int32(laneKey);
     return (switch (message) {
-          case Report m ->
-              MessageCodec.write(
-                  out.choice(Tag.REPORT).number(m.subscription()).flag(m.wantsHeads()),
-                  m.bulletins());
+          case Report m -> write(out.choice(Tag.REPORT), m);
           case Order m -> write(out.choice(Tag.ORDER), m);
           case Request m ->
               write(out.choice(Tag.REQUEST).number(m.series()).number(m.number()), m.ranges());
@@ -93,7 +88,8 @@ final class WanCodec {
   /** Reads what follows the lane's key. */
   static WanMessage read(WireReader in) {
     return switch (in.choice(TAGS)) {
-      case REPORT -> new Report(id(in), in.flag(), MessageCodec.bulletins(in));
+      case REPORT ->
+          new Report(id(in), in.flag(), MessageCodec.bulletins(in), in.hasMore() && in.flag());
       case ORDER ->
           new Order(
               id(in),
@@ -113,7 +109,7 @@ final class WanCodec {
               head(in),
               rate(in),
               span(in),
-              new Path(in.list(() -> new Region(in.text())), span(in)),
+              MessageCodec.path(in),
               MessageCodec.bulletins(in),
               in.hasMore() ? in.list(() -> new ReplicaId(in.text())) : List.of(),
               in.hasMore() ? in.count() : 0,
@@ -135,6 +131,11 @@ final class WanCodec {
     };
   }
 
+  private static WireWriter write(WireWriter out, Report m) {
+    MessageCodec.write(out.number(m.subscription()).flag(m.wantsHeads()), m.bulletins());
+    return m.wantsStandIn() ? out.flag(true) : out;
+  }
+
   private static WireWriter write(WireWriter out, Order m) {
     out.number(m.subscription()).logId(m.mark()).number(m.from()).choice(m.stop());
     out.number(m.creditBytes()).number(m.skipRate());
@@ -144,9 +145,7 @@ final class WanCodec {
   private static WireWriter write(WireWriter out, Advert m) {
     MessageCodec.write(MessageCodec.write(out, m.puller()).flag(m.serves()), m.side());
     write(out.int64(m.epoch().value()), m.head()).number(m.rate()).number(m.unfedNanos());
-    var path = m.path();
-    out.list(path.upstream(), region -> out.text(region.name()));
-    out.number(path.delayNanos());
+    MessageCodec.write(out, m.path());
     MessageCodec.write(out, m.bulletins());
     if (m.lost().isEmpty() && m.expiredThrough() == 0 && m.mandate() == null) return out;
     out.list(m.lost(), id -> out.text(id.name())).number(m.expiredThrough());

@@ -25,8 +25,10 @@ sealed interface WanMessage {
    *
    * @param subscription the one that it holds here, or zero. Any other is to end
    * @param wantsHeads it may request lost bytes here
+   * @param wantsStandIn the replica that serves the lane there is of no use to it
    */
-  record Report(int subscription, boolean wantsHeads, List<Bulletin> bulletins)
+  record Report(
+      int subscription, boolean wantsHeads, List<Bulletin> bulletins, boolean wantsStandIn)
       implements Upstream {}
 
   /**

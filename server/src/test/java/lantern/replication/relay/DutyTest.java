@@ -57,7 +57,8 @@ class DutyTest {
             List.of(),
             null,
             false,
-            0);
+            0,
+            WanMessage.Path.NONE);
     var neighbour =
         new Peer(null, new Peer.Rank(true, Fitness.FIT, 1, new ReplicaId("sydney-2")), status);
     duty.review(

@@ -30,7 +30,7 @@ class WanCodecTest {
 
   private static final List<WanMessage> MESSAGES =
       List.of(
-          new WanMessage.Report(7, true, List.of()),
+          new WanMessage.Report(7, true, List.of(), false),
           new WanMessage.Order(7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4, false),
           new WanMessage.Request(5, 6, List.of(new Range(10, 20), new Range(1L << 40, 1L << 41))),
           new WanMessage.Advert(
@@ -127,11 +127,12 @@ class WanCodecTest {
   }
 
   @Test
-  void whatIsSaidOfSheddingFollowsAllThatAnOlderPeerReads() {
+  void whatIsSaidOfSheddingAndStandInsFollowsAllThatAnOlderPeerReads() {
     var shed = WanMessage.Shedding.THIS_PULLER;
     var order = new WanMessage.Order(7, MARK, Offsets.startOf(2), WanMessage.Stop.SOON, 3, 4, true);
     var progress = new WanMessage.Progress(7, Verdict.PARKED, 1, Offsets.END, 3, null, 5, 6, shed);
-    for (var message : List.of(order, progress)) {
+    var report = new WanMessage.Report(7, true, List.of(), true);
+    for (var message : List.of(order, progress, report)) {
       byte[] bytes = CODEC.write(message);
 
       assertEquals(message, read(new WireReader(bytes)));

@@ -1,0 +1,95 @@
+package lantern.replication.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices a lane that falls behind on a flow with no room, where the plan knows of no full link.
+ * Then one of the flow's two machines is too thin, which no route between regions would mend. It is
+ * the sender if what its neighbour sends here does not queue, and otherwise this replica.
+ */
+final class Choke {
+  /** Time for the plan to name a full link, and for rate control to find what there is. */
+  private static final long ROUND_NANOS = SECONDS.toNanos(3);
+
+  /** A flow needs this much over its feeds' rate for headers and repairs. */
+  private static final double NEEDED_SHARE = 1.25;
+
+  private static final long MIN_BACKLOG_MILLIS = 1000;
+
+  /** A backlog that shrinks by this much in a round is left to end by itself. */
+  private static final long SHRINKING_MILLIS = 300;
+
+  private static final long NO_QUEUE_NANOS = MILLISECONDS.toNanos(10);
+
+  /** What has been seen of one parent since a moment. */
+  private static final class Round {
+    final Source parent;
+    final long sinceNanos;
+    final long backlogMillis;
+    int looks;
+    int unexplained;
+    int neighbourClear;
+
+    Round(Source parent, long backlogMillis, long nowNanos) {
+      this.parent = parent;
+      this.backlogMillis = backlogMillis;
+      this.sinceNanos = nowNanos;
+    }
+  }
+
+  private final Context context;
+  private final LocalLane localLane;
+  private final Sources sources;
+  private @Nullable Round round;
+
+  Choke(Context context, LocalLane localLane, Sources sources) {
+    this.context = context;
+    this.localLane = localLane;
+    this.sources = sources;
+  }
+
+  /** Call it whenever the lane is tended. */
+  void watch(@Nullable Source parent, long nowNanos) {
+    if (parent == null
+        || !parent.link().inbound().limited()
+        || !sources.isHeard(parent, nowNanos)) {
+      round = null;
+      return;
+    }
+    long backlogMillis = parent.clockMillis() - localLane.lane().committed().clockMillis();
+    if (round == null || !round.parent.equals(parent))
+      round = new Round(parent, backlogMillis, nowNanos);
+    round.looks++;
+    if (lacksRoom(parent) && context.routing().isKnownClear(parent.region())) round.unexplained++;
+    if (hasClearNeighbour(parent, nowNanos)) round.neighbourClear++;
+    if (nowNanos - round.sinceNanos < ROUND_NANOS) return;
+
+    boolean fallsBehind =
+        backlogMillis > Math.max(MIN_BACKLOG_MILLIS, round.backlogMillis - SHRINKING_MILLIS);
+    if (fallsBehind && 4 * round.unexplained > 3 * round.looks) {
+      if (2 * round.neighbourClear > round.looks) sources.avoid(parent, nowNanos);
+      else context.thinEnd().found(nowNanos);
+    }
+    round = null;
+  }
+
+  private static boolean lacksRoom(Source source) {
+    var link = source.link();
+    return link.inbound().isFull((long) (NEEDED_SHARE * link.peerDemand()));
+  }
+
+  private boolean hasClearNeighbour(Source parent, long nowNanos) {
+    for (var other : sources.all()) {
+      if (!other.equals(parent)
+          && other.region().equals(parent.region())
+          && !sources.isAvoided(other)
+          && sources.isHeard(other, nowNanos)
+          && !lacksRoom(other)
+          && other.link().congestion().queueNanos() < NO_QUEUE_NANOS) return true;
+    }
+    return false;
+  }
+}

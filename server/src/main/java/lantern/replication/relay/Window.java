@@ -1,0 +1,76 @@
+package lantern.replication.relay;
+
+/**
+ * How far one lane's parent may be ahead of its log. That bounds what is in flight as well as what
+ * is held out of order or for a slow disk, so a lane carries at most one window in a round trip. A
+ * lane that is too busy for its share therefore borrows from a reserve.
+ */
+final class Window {
+  /** What all of a replica's lanes may borrow together. */
+  static final class Reserve {
+    private static final long MAX_BYTES = 64 << 20;
+
+    private final long sizeBytes;
+    private long lentBytes;
+
+    Reserve(long heapBytes) {
+      this.sizeBytes = Math.min(MAX_BYTES, heapBytes / 8);
+    }
+  }
+
+  /** The shares of a replica's pullers together, if each has its usual lanes. */
+  private static final long BUDGET_BYTES = 64 << 20;
+
+  private static final long MIN_SHARE_BYTES = 2 << 20;
+  private static final long MAX_SHARE_BYTES = 8 << 20;
+
+  /** One in flight, one behind a hole that is being repaired, and one to catch up with. */
+  private static final int ROUND_TRIPS = 3;
+
+  /** Credit that has been given is still used, so a loan goes back by this part at a time. */
+  private static final int REPAID_PART = 64;
+
+  private final Reserve reserve;
+  private final long shareBytes;
+  private long loanBytes;
+
+  Window(Context context) {
+    var topology = context.topology();
+    long lanes = Math.max(1, topology.regions().size() - 1L) * topology.lanesPerHome();
+    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / lanes;
+    this.reserve = context.reserve();
+    this.shareBytes = Math.clamp(share, MIN_SHARE_BYTES, MAX_SHARE_BYTES);
+  }
+
+  long bytes() {
+    return shareBytes + loanBytes;
+  }
+
+  /** Credit counts only what has arrived, so the holes that are then filled come on top of it. */
+  long mostHeldBytes() {
+    return 3 * shareBytes + 2 * loanBytes;
+  }
+
+  /** The last puller may have borrowed all that it could. */
+  long mostInheritedBytes() {
+    return 3 * shareBytes + 2 * reserve.sizeBytes;
+  }
+
+  /** Call it whenever the lane is tended. */
+  void fit(long bytesPerRoundTrip, long heldBytes) {
+    long inUseBytes = Math.min(loanBytes, heldBytes - shareBytes);
+    long keptBytes = Math.max(inUseBytes, loanBytes - Math.ceilDiv(loanBytes, REPAID_PART));
+    long freeBytes = reserve.sizeBytes - reserve.lentBytes;
+    borrow(
+        Math.clamp(ROUND_TRIPS * bytesPerRoundTrip - shareBytes, keptBytes, loanBytes + freeBytes));
+  }
+
+  void repay() {
+    borrow(0);
+  }
+
+  private void borrow(long bytes) {
+    reserve.lentBytes += bytes - loanBytes;
+    loanBytes = bytes;
+  }
+}
