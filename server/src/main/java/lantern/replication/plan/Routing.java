@@ -60,6 +60,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   private final Map<LaneId, Route> routes = new HashMap<>();
 
   private @Nullable ReplicaId designated;
+  private @Nullable ReplicaId surveyedFor;
   private @Nullable Planner planner;
   private Plan plan = Plan.NONE;
   private List<Region> heard = List.of();
@@ -137,7 +138,10 @@ public final class Routing implements Endpoint, Wan.Listener {
   public void tend(
       @Nullable ReplicaId designated, Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
     // A new speaker would otherwise hear the congested first, and take them for the region.
-    if (!Objects.equals(this.designated, designated)) isSurveyOwed = true;
+    if (designated != null) {
+      isSurveyOwed |= surveyedFor != null && !surveyedFor.equals(designated);
+      surveyedFor = designated;
+    }
     this.designated = designated;
     if (nowNanos - planAtNanos > 2 * STALE_NANOS) {
       adopt(Plan.NONE, nowNanos);
