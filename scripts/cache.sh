@@ -4,7 +4,8 @@
 
 cache_of() {
   local sum _
-  read -r sum _ < <(cksum <"$JAVA_HOME/release")
+  # The JVM knows a jar by its size and time, so unpacking the same build again can outdate it too.
+  read -r sum _ < <({ cat "$JAVA_HOME/release" "$1/lantern.jar" && date -r "$1/lantern.jar" +%s; } | cksum)
   echo "$1/lantern-$sum.aot"
 }
 
@@ -29,4 +30,5 @@ prepare() (
   fi
   chmod a+r "$work/new.aot"
   mv "$work/new.aot" "$file"
+  for old in "$1"/lantern-*.aot; do [[ $old == "$file" ]] || rm -f "$old"; done
 )
