@@ -130,8 +130,20 @@ class KeepersTest {
 
   @Test
   void theLastThreeWholeKeepersAreNeitherStoppedNorRemoved() {
-    begin(Settings.of(1, 8).with(COLUMNS).changingVoters());
-    var keepers = column(1);
+    begin(Settings.of(1, 10).with(COLUMNS).changingVoters());
+    var keepers = column(1).subList(0, 4);
+    var fifth = column(1).getLast();
+    world.runUntil(
+        "it is removed",
+        () -> {
+          remove(fifth);
+          return region.getFirst().process.report().groups().stream()
+              .noneMatch(group -> group.voters().contains(fifth.id));
+        });
+    // It still runs, but is about to be switched off.
+    assertTrue(remove(keepers.get(1)).orElseThrow().contains("whole keepers"));
+    fifth.kill();
+    world.runFor(ofSeconds(1));
     assertEquals(Optional.empty(), keepers.getFirst().process.report().whyNeeded());
 
     keepers.getLast().kill();
@@ -143,16 +155,8 @@ class KeepersTest {
     keepers.getLast().wipe().start();
     world.runUntil("it is whole", () -> !report(keepers.getFirst()).isNeeded());
     assertTrue(holdsItsLane(keepers.getLast()));
-    world.settle().runFor(ofSeconds(3));
-    world.runUntil(
-        "it is removed",
-        () -> {
-          remove(keepers.getFirst());
-          return region.getFirst().process.report().groups().stream()
-              .noneMatch(group -> group.voters().contains(keepers.getFirst().id));
-        });
-    // It still runs, but is about to be switched off.
-    assertTrue(remove(keepers.get(1)).orElseThrow().contains("whole keepers"));
+    fifth.start();
+    world.settle();
   }
 
   /** The columns lose each other too, so that only a lane's own keepers know where it ends. */

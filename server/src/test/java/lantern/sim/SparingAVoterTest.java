@@ -57,7 +57,6 @@ class SparingAVoterTest {
 
   /** Only a restart changes the number of columns, so the refusal must leave room for one. */
   @Test
-  @KnownBug("shrink-cannot-restart")
   void aRegionThatHasShrunkAsFarAsItMayCanStillBeRestarted() {
     world = World.running(Settings.of(1, 16).changingVoters(), 1).runFor(ofSeconds(3));
     var left = new ArrayList<>(world.in(1));

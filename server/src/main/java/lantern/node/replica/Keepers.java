@@ -132,27 +132,33 @@ final class Keepers implements Endpoint {
         >= layout.wholeKeepers();
   }
 
-  /** Why the voters cannot do without this one, if so. */
+  /**
+   * Why the voters cannot do without this one, if so. A column must be left with one to spare,
+   * since only restarts can merge it with another.
+   */
   Optional<String> objectToRemoving(ReplicaId id, List<ReplicaId> voters) {
-    if (!voters.contains(id) || !isNeeded(id, voters::contains)) return Optional.empty();
+    if (!voters.contains(id) || !isNeeded(id, voters::contains, 1)) return Optional.empty();
     return Optional.of(
         ("without %s, its column would have fewer than %d whole keepers; bring the others back, or"
                 + " first roll out a config file that lacks the replicas already removed")
-            .formatted(id, layout.wholeKeepers()));
+            .formatted(id, layout.wholeKeepers() + 1));
   }
 
   ColumnReport report(int surplusLanes) {
     var counts = Column.all(own.column.count()).stream().map(this::wholeKeepers).toList();
     boolean isWhole = laneNumbers(own.column).allMatch(own::isWhole);
-    return new ColumnReport(own.column, isWhole, surplusLanes, counts, isNeeded(self, _ -> true));
+    return new ColumnReport(
+        own.column, isWhole, surplusLanes, counts, isNeeded(self, _ -> true, 0));
   }
 
-  private boolean isNeeded(ReplicaId id, Predicate<ReplicaId> counts) {
+  private boolean isNeeded(ReplicaId id, Predicate<ReplicaId> counts, int spares) {
     return heard.get(id) instanceof Announcement said
         && said.column.count() > 1
         && laneNumbers(said.column)
             .anyMatch(
-                lane -> said.isWhole(lane) && wholeKeepers(lane, counts) <= layout.wholeKeepers());
+                lane ->
+                    said.isWhole(lane)
+                        && wholeKeepers(lane, counts) <= layout.wholeKeepers() + spares);
   }
 
   /** Those of its scarcest lane. Lanes differ while a column splits in two, or two merge. */
