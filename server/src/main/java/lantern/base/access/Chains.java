@@ -35,19 +35,25 @@ final class Chains {
     return chain;
   }
 
-  static List<X509Certificate> forPeers(KeyBytes file, List<X509Certificate> authorities) {
+  static List<X509Certificate> forPeers(KeyBytes file) {
     List<X509Certificate> chain = forServers(file);
     requireUse(file, chain.getFirst(), CLIENT_AUTH, "clientAuth, which a peer needs to dial");
     if (!suitsPeers(chain.getFirst())) {
       throw file.mistake("is the certificate for browsers, which peers refuse; use peer-cert.pem");
     }
-    try {
-      var trust = (X509TrustManager) trusting(authorities).getTrustManagers()[0];
-      trust.checkClientTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
-    } catch (GeneralSecurityException | IOException e) {
-      warn(file, "is not accepted under peer_tls.ca, so peers will refuse it: " + e.getMessage());
-    }
     return chain;
+  }
+
+  /** Peers share the file of authorities, so what it refuses here they refuse too. */
+  static void requireAccepted(KeyBytes file, KeyBytes authorities) {
+    var chain = file.certificates().stream().distinct().toArray(X509Certificate[]::new);
+    try {
+      var trust = (X509TrustManager) trusting(authorities.certificates()).getTrustManagers()[0];
+      trust.checkClientTrusted(chain, "UNKNOWN");
+    } catch (GeneralSecurityException | IOException e) {
+      throw file.mistake(
+          "is not accepted under peer_tls.ca, so peers would refuse it: " + e.getMessage());
+    }
   }
 
   /**

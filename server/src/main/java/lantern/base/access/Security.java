@@ -117,7 +117,8 @@ public final class Security implements AutoCloseable {
         follow(
             new KeyFiles<>(
                 List.of(tls.ca(), tls.identity().cert(), tls.identity().key()),
-                read -> TlsContexts.forPeers(read.get(0), read.get(1), read.get(2))));
+                read -> TlsContexts.forPeers(read.get(0), read.get(1), read.get(2)),
+                read -> Chains.requireAccepted(read.get(1), read.get(0))));
     expiries.put("peer_tls", () -> files.get().expiry());
     return new CertifiedPeers(files::get, replicas);
   }

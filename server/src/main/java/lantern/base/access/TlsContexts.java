@@ -29,7 +29,7 @@ final class TlsContexts {
 
   static ForPeers forPeers(KeyBytes ca, KeyBytes cert, KeyBytes key) {
     List<X509Certificate> authorities = ca.certificates();
-    List<X509Certificate> chain = Chains.forPeers(cert, authorities);
+    List<X509Certificate> chain = Chains.forPeers(cert);
     PrivateKey privateKey = key.privateKeyOf(chain.getFirst());
     var accepting = SslContextBuilder.forServer(privateKey, chain).clientAuth(ClientAuth.REQUIRE);
     // A certificate may name the replica and not its host, so CertifiedPeers checks the name.

@@ -4,14 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Path;
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.config.Config.KeyFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PeerAuthorityTest {
   @Test
-  @KnownBug("wrong-ca-file-goes-unseen")
   void aNewFileOfAuthoritiesThatRefusesItsOwnCertificateIsATrouble(@TempDir Path dir)
       throws Exception {
     var folder = new KeyFolder(dir);
@@ -30,6 +28,10 @@ class PeerAuthorityTest {
       KeyFolder.settle(security);
 
       assertEquals(1, security.troubles().size());
+
+      folder.write("ca.pem", root.cert());
+      KeyFolder.settle(security);
+      assertEquals(List.of(), security.troubles());
     }
   }
 }
