@@ -83,13 +83,15 @@ class SmallDiskTest {
     world.settle();
   }
 
-  /** As releases did that took entries to the last byte: they did not ask what was free. */
+  /** As releases did that took entries to the last byte: they asked nothing, and held none back. */
   private Runnable ignoreRoom(List<Machine> machines) {
     machines.forEach(machine -> machine.disk.volume.claimedFree = _ -> 1L << 40);
+    machines.forEach(machine -> machine.disk.setReserve(0));
     return () ->
         machines.forEach(
             machine -> {
               machine.disk.volume.claimedFree = free -> free;
+              machine.disk.setReserve(MIB / 4);
               machine.kill().start();
             });
   }

@@ -45,6 +45,9 @@ public final class Replica {
   /** A leader with no heir cannot hand over, and should not wait long for one. */
   private static final long HANDOVER_MAX_NANOS = MILLISECONDS.toNanos(1500);
 
+  /** Few enough for one neighbour to take, since no more may have room. */
+  private static final int DISMISSALS_FOR_ROOM_PER_SECOND = 500;
+
   private sealed interface Phase {
     record Starting() implements Phase {}
 
@@ -67,6 +70,7 @@ public final class Replica {
   private final Keepers keepers;
   private final ForeignLanes foreignLanes;
   private Phase phase = new Phase.Starting();
+  private boolean wasOvertaken;
 
   /**
    * @param lanes every lane of the topology, in its order
@@ -160,6 +164,7 @@ public final class Replica {
     next = Math.min(next, consensus.turn(nowNanos));
     next = Math.min(next, witnesses.turn(nowNanos));
     next = Math.min(next, relay.turn(nowNanos));
+    wasOvertaken = isOvertaken(nowNanos);
     foreignLanes.turn(isStaying(), health.isAnyServing(), nowNanos);
     next = Math.min(next, wan.flush(nowNanos));
     return moreToApply ? nowNanos : next;
@@ -211,14 +216,22 @@ public final class Replica {
 
   /** How many viewers it should send away in each second, because it cannot keep up. */
   public int dismissalsPerSecond() {
-    return health.dismissalsPerSecond();
+    int forLag = health.dismissalsPerSecond();
+    return wasOvertaken ? Math.max(forLag, DISMISSALS_FOR_ROOM_PER_SECOND) : forLag;
+  }
+
+  /** A lane has stopped here for want of room, and goes on at a neighbour. */
+  private boolean isOvertaken(long nowNanos) {
+    return room.get() == Room.FULL
+        && (consensus.isLeftBehind(nowNanos)
+            || lanes.stream().anyMatch(it -> it.isKept() && relay.isOvertaken(it.id(), nowNanos)));
   }
 
   private Optional<String> trouble(long nowNanos) {
     var stall = health.unreadiness();
     if (room.get() != Room.FULL) return unless(stall == Stall.NONE, stall.advice());
     return unless(
-        stall != Stall.BEHIND && !consensus.isLeftBehind(nowNanos),
+        stall != Stall.BEHIND && !isOvertaken(nowNanos),
         "its disk is full, and the region has gone on without it; make room");
   }
 

@@ -15,6 +15,9 @@ final class FreeSpace {
   private static final long MIB = 1 << 20;
   private static final int RESERVE_RETRY_CHECKS = 100;
 
+  /** About a minute. */
+  private static final int FIRST_RELEASE_CHECKS = 600;
+
   private final Volume volume;
   private final DiskHealth health;
   private final int reserveBytes;
@@ -22,14 +25,16 @@ final class FreeSpace {
   private volatile long freeBytes;
   private volatile long fullBelowBytes;
   private volatile long walBytes;
-  private boolean hasReserve;
+  private volatile long reservedBytes;
   private int checksUntilRetry;
+  private long checksWhileFull;
+  private long releaseAtCheck;
 
   FreeSpace(Volume volume, DiskHealth health, int reserveBytes) throws IOException {
     this.volume = volume;
     this.health = health;
     this.reserveBytes = reserveBytes;
-    hasReserve = volume.read(RESERVE_FILE, reserveBytes - 1L, 1).hasRemaining();
+    reservedBytes = volume.list().contains(RESERVE_FILE) ? volume.size(RESERVE_FILE) : 0;
   }
 
   /** A level is left only with half as much again as it is entered at, so it does not flap. */
@@ -48,6 +53,10 @@ final class FreeSpace {
   /** A disk that refuses writes is full whatever it says of itself, as under a quota. */
   Room room() {
     return health.isFailing() ? Room.FULL : measured;
+  }
+
+  boolean hasAnyReserve() {
+    return reservedBytes > 0;
   }
 
   long freeBytes() {
@@ -87,10 +96,21 @@ final class FreeSpace {
     }
     measured = now;
     if (room() == Room.FULL) {
-      if (hasReserve) releaseReserve();
-    } else if (!hasReserve && --checksUntilRetry < 0) {
-      takeReserve();
+      if (checksWhileFull++ >= releaseAtCheck) releaseHalf();
+    } else {
+      checksWhileFull = 0;
+      releaseAtCheck = 0;
+      if (reservedBytes < reserveBytes && --checksUntilRetry < 0) takeReserve();
     }
+  }
+
+  /**
+   * A program that is filling the disk takes whatever is given up. So the reserve goes by halves,
+   * ever more slowly, and some is left when that program stops.
+   */
+  private void releaseHalf() throws IOException {
+    releaseAtCheck = 2 * releaseAtCheck + FIRST_RELEASE_CHECKS;
+    if (hasAnyReserve()) cutReserve(reservedBytes / 2);
   }
 
   private void takeReserve() throws IOException {
@@ -100,15 +120,16 @@ final class FreeSpace {
         volume.write(RESERVE_FILE, at, zeros);
       }
       volume.release(RESERVE_FILE);
-      hasReserve = true;
+      reservedBytes = reserveBytes;
     } catch (IOException noRoom) {
-      releaseReserve();
+      cutReserve(reservedBytes);
     }
   }
 
-  private void releaseReserve() throws IOException {
-    volume.delete(RESERVE_FILE);
-    hasReserve = false;
+  private void cutReserve(long bytes) throws IOException {
+    if (bytes == 0) volume.delete(RESERVE_FILE);
+    else volume.truncate(RESERVE_FILE, bytes);
+    reservedBytes = bytes;
     checksUntilRetry = RESERVE_RETRY_CHECKS;
     freeBytes = volume.freeBytes();
   }

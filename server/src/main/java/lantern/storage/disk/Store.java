@@ -59,7 +59,7 @@ final class Store {
   /** Set from time to time, so that a quiet home's events leave the write-ahead log too. */
   private volatile boolean isCheckpointOwed;
 
-  /** The disk has had no room since it was opened, so the write-ahead log keeps none to spare. */
+  /** With no room and no reserve since it was opened, the write-ahead log keeps none to spare. */
   private boolean isWalLean = true;
 
   /** The write-ahead log syncs nothing until the core has acted on this. */
@@ -177,7 +177,7 @@ final class Store {
    */
   private void shrinkWalIfDue(boolean hasWorked) {
     boolean isFull = !space.hasRoom(true, 0);
-    isWalLean &= isFull;
+    isWalLean &= isFull && !space.hasAnyReserve();
     space.keepForWal(isWalLean ? wal.liveBytes() : 0);
     try {
       if (isWalLean || (isFull && !hasWorked) || (room() != Room.PLENTY && wal.isSwollen()))

@@ -48,6 +48,18 @@ public final class SimulatedDisk {
     sizeBytes = volume.capacityBytes = capacityBytes;
   }
 
+  /** From its next start on. */
+  public void setReserve(int bytes) {
+    limits =
+        new DiskLimits(
+            limits.segmentBytes(),
+            limits.checkpointBytes(),
+            limits.backlogBytes(),
+            limits.recentBytes(),
+            limits.loadedBytes(),
+            bytes);
+  }
+
   /** Its capacity when no fault has taken some of that. */
   public long sizeBytes() {
     return sizeBytes;

@@ -1,0 +1,82 @@
+package lantern.sim;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import lantern.base.log.Room;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Disks that another program fills. */
+class CrowdedDiskTest {
+  private static final int MIB = 1 << 20;
+  private static final int RESERVE = MIB / 4;
+
+  @AutoClose private World world;
+
+  private void homeWithEvents() {
+    world = new World(Settings.of(3).withRetention(ofSeconds(60), ofMinutes(30)), 1);
+    world.machines.forEach(machine -> machine.disk.staySmall(16L * MIB, RESERVE));
+    var via = world.settle().machines.getFirst();
+    for (int i = 0; i < 50; i++)
+      world.publish(via, List.of(world.author.noise(world.any(world.topics), 100_000)));
+    world.runFor(ofSeconds(5));
+  }
+
+  /** Its file takes every byte that is free, or becomes so. */
+  private void crowdFor(Duration time) {
+    for (long millis = 0; millis < time.toMillis(); millis += 5) {
+      for (var machine : world.machines)
+        machine.disk.volume.capacityBytes = machine.disk.volume.usedBytes();
+      world.runFor(ofMillis(5));
+    }
+  }
+
+  @Test
+  void aProgramThatGoesOnWritingDoesNotGetAllOfTheReserve() {
+    homeWithEvents();
+    crowdFor(ofSeconds(5));
+
+    world.runFor(ofMinutes(5));
+
+    for (var machine : world.machines) assertEquals(Room.PLENTY, machine.process.disk.room());
+    world.settle();
+  }
+
+  @Test
+  void aRestartKeepsTheRoomOfTheWriteAheadLog() {
+    homeWithEvents();
+    crowdFor(ofMillis(500));
+    var machine = world.machines.getFirst();
+    long before = machine.disk.volume.usedBytes();
+
+    machine.kill().start();
+    crowdFor(ofSeconds(2));
+
+    long givenUp = before - machine.disk.volume.usedBytes();
+    assertTrue(givenUp < RESERVE / 2, "it gave up " + givenUp + " bytes");
+  }
+
+  @Test
+  void aReplicaWithNoRoomSendsItsViewersToANeighbourThatHasSome() {
+    world = World.running(Settings.of(1, 3), 1).runFor(ofSeconds(3));
+    var full = world.in(1).subList(0, 2);
+    var well = world.in(1).getLast();
+    full.forEach(machine -> machine.room = Room.FULL);
+    world.runFor(ofSeconds(5));
+
+    for (var machine : full) {
+      assertTrue(String.valueOf(machine.process.report().notReady()).contains("disk is full"));
+      assertTrue(machine.process.replica.dismissalsPerSecond() > 0);
+    }
+
+    well.room = Room.FULL;
+    world.runFor(ofSeconds(5));
+    assertEquals(null, well.process.report().notReady(), "stale is better than none");
+  }
+}
