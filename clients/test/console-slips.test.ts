@@ -42,9 +42,7 @@ async function openBoard(t: TestContext, topic: string) {
   return page;
 }
 
-test('a double click moves no other card', {
-  todo: 'known bug console-double-click',
-}, async (t) => {
+test('a double click moves no other card', async (t) => {
   const page = await openBoard(t, 'lisbon/clicks');
   await card(page, 'lisbon', 'To do').click();
   await card(page, 'lisbon', 'Doing').waitFor();
@@ -59,7 +57,7 @@ test('a double click moves no other card', {
   deepEqual([...new Set(events.map(({ data }) => data.card))], [0]);
 });
 
-test('the topic outlasts a reload', { todo: 'known bug console-forgets-topic' }, async (t) => {
+test('the topic outlasts a reload', async (t) => {
   const page = await openBoard(t, 'lisbon/mine');
 
   await page.reload();
@@ -67,7 +65,7 @@ test('the topic outlasts a reload', { todo: 'known bug console-forgets-topic' },
   equal(await page.getByLabel('Topic').inputValue(), 'lisbon/mine');
 });
 
-test('a huge delay is quoted as typed', { todo: 'known bug console-huge-delay' }, async (t) => {
+test('a huge delay is quoted as typed', async (t) => {
   const page = await openBoard(t, 'lisbon/delay');
 
   await enter(page, 'delay lisbon sydney', '1000000000000');
@@ -75,9 +73,7 @@ test('a huge delay is quoted as typed', { todo: 'known bug console-huge-delay' }
   match(await page.getByRole('alert').innerText(), /not 1000000000000/);
 });
 
-test('while it waits for a token, it does not blame the cluster', {
-  todo: 'known bug console-no-answer-at-login',
-}, async (t) => {
+test('while it waits for a token, it does not blame the cluster', async (t) => {
   const page = await newPage(t);
   await page.clock.install();
   await page.goto(cluster.replicas[0]?.admin ?? '');
@@ -88,9 +84,7 @@ test('while it waits for a token, it does not blame the cluster', {
   doesNotMatch(await page.locator('header').innerText(), /no answer/);
 });
 
-test('after a reload, a region that is cut off shows no move that it lacks', {
-  todo: 'known bug console-shows-unreceived-move',
-}, async (t) => {
+test('after a reload, a region that is cut off shows no move that it lacks', async (t) => {
   const page = await openBoard(t, 'lisbon/demo');
   await cluster.control('cut', 'sydney');
   t.after(() => cluster.control('heal'));
@@ -105,9 +99,7 @@ test('after a reload, a region that is cut off shows no move that it lacks', {
   equal(await card(page, 'sydney', 'Doing').count(), 0);
 });
 
-test("stopping a region's only gateway is a problem", {
-  todo: 'known bug console-last-gateway-stopped',
-}, async (t) => {
+test("stopping a region's only gateway is a problem", async (t) => {
   const page = await openBoard(t, 'lisbon/gateway');
   const allIsWell = page.locator('header .pill.good');
   await allIsWell.waitFor();

@@ -46,6 +46,8 @@ export async function clusterView(isDev) {
   }
 }
 
+export const isAskingForToken = () => byId('login').hasAttribute('open');
+
 /** @param {boolean} isDev */
 export const changeToken = (isDev) => askForToken(tokenAdvice(isDev), true);
 

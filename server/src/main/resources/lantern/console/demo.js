@@ -7,6 +7,7 @@ import { CARDS, Viewer } from './viewer.js';
 /** @import { DevState } from './api.js' */
 
 const MOVE_EVERY_MS = 900;
+const TOPIC_KEY = 'lantern-demo-topic';
 
 export class Demo {
   /** @type {Viewer[]} */
@@ -21,7 +22,7 @@ export class Demo {
   constructor(dev, changed) {
     this.#dev = dev;
     this.#changed = changed;
-    this.#open(`${dev.replicas[0]?.region}/demo`);
+    this.#open(sessionStorage.getItem(TOPIC_KEY) ?? `${dev.replicas[0]?.region}/demo`);
     setInterval(() => {
       if (this.#moving) this.#viewers[0]?.advance(Math.floor(Math.random() * CARDS.length));
     }, MOVE_EVERY_MS);
@@ -68,6 +69,7 @@ export class Demo {
     const { replicas } = this.#dev;
     for (const viewer of this.#viewers) viewer.close();
     this.#topic = topic;
+    sessionStorage.setItem(TOPIC_KEY, topic);
     this.#token = token();
     this.#viewers = [replicas[0], replicas.at(-1)].map((end) => {
       const all = replicas.filter(({ region }) => region === end?.region);

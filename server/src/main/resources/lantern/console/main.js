@@ -1,6 +1,6 @@
 // Polls the server, and redraws the page when anything changes.
 
-import { changeToken, clusterView, devState, order, token } from './api.js';
+import { changeToken, clusterView, devState, isAskingForToken, order, token } from './api.js';
 import { bottlenecksPanel } from './bottlenecks.js';
 import { Demo } from './demo.js';
 import { h, show } from './dom.js';
@@ -30,6 +30,8 @@ const page = {
   demo: undefined,
 };
 let drawPending = false;
+/** That one may be hurried. @type {string | null | undefined} */
+let clickedCard;
 
 /** @param {Partial<typeof page>} [changes] */
 function update(changes) {
@@ -76,10 +78,12 @@ function choose(chosenId) {
   );
 }
 
-/** A button often turns into its opposite, so a double click would undo itself. Cards may be hurried. @param {MouseEvent} click */
+/** By the second click, a button has often turned into its opposite, or another card has slid into place. @param {MouseEvent} click */
 function ignoreSecondClick(click) {
-  const isCard = click.target instanceof Element && click.target.closest('.board');
-  if (click.detail > 1 && !isCard) click.stopPropagation();
+  const card = click.target instanceof Element && click.target.closest('.board button');
+  const name = card ? card.firstChild?.textContent : undefined;
+  if (click.detail <= 1) clickedCard = name;
+  else if (!name || name !== clickedCard) click.stopPropagation();
 }
 
 /** @param {string[]} words */
@@ -100,7 +104,10 @@ function loseView(cause) {
 }
 
 async function poll() {
-  const late = setTimeout(loseView, LATE_MS, 'no answer yet');
+  const late = setTimeout(
+    () => loseView(isAskingForToken() ? 'it needs a token' : 'no answer yet'),
+    LATE_MS,
+  );
   try {
     if (page.dev !== null) update({ dev: await devState() });
     timeline.add(await clusterView(!!page.dev), Date.now(), page.dev?.replicas ?? []);

@@ -64,7 +64,9 @@ function verdict(regions, problems) {
   const dark = regions.find(({ replicas }) => !replicas.some(isReady));
   if (dark) return ['bad', `${dark.name} has no ready replica · ${count}`];
   const shut = regions.find(
-    ({ gateways }) => gateways.some(isLost) && !gateways.some((one) => one.health === 'ready'),
+    ({ gateways }) =>
+      gateways.some((one) => isLost(one) || one.health === 'stopped') &&
+      !gateways.some((one) => one.health === 'ready'),
   );
   if (shut) return ['bad', `${shut.name} has no gateway left · ${count}`];
   if (states.includes('cut_off')) return ['bad', `Some feeds are cut off · ${count}`];

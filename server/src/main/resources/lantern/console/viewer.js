@@ -3,7 +3,7 @@ import { demoBoard, token } from './api.js';
 import { h } from './dom.js';
 import { duration } from './format.js';
 
-/** @import { LanternEvent, Position, TopicState } from '../client.js' */
+/** @import { LanternEvent, Position, Subscription, TopicState } from '../client.js' */
 /** @typedef {{card: number, column: number, sent_ms?: number}} Move */
 
 const COLUMNS = ['To do', 'Doing', 'Done'];
@@ -35,6 +35,8 @@ export class Viewer {
   /** Newest first. @type {{seq: number, json: string, tookMs: number | null}[]} */
   #events = [];
   #lastMoved = -1;
+  /** Open while a snapshot, which comes from the home, holds moves that have yet to reach this region. @type {Subscription | undefined} */
+  #awaited;
   /** @type {TopicState} */
   #state = 'connecting';
   #refusal = '';
@@ -100,7 +102,8 @@ export class Viewer {
         'div',
         { role: 'group', 'aria-label': name },
         h('h4', {}, name),
-        this.#columnOfCard.map((place, card) => place === index && this.#card(card)),
+        !this.#awaited &&
+          this.#columnOfCard.map((place, card) => place === index && this.#card(card)),
       );
     const events = this.#events.map(({ seq, json, tookMs }) =>
       h(
@@ -122,6 +125,7 @@ export class Viewer {
         h('span', { class: `pill ${state}` }, state.replace('_', ' ')),
       ),
       h('div', { class: 'board' }, COLUMNS.map(column)),
+      this.#awaited && h('p', {}, 'The latest moves have not reached this region.'),
       h('ol', { class: 'events' }, events),
       h('div', { class: 'switches' }, controls),
       this.#refusal && h('p', { class: 'refusal', role: 'alert' }, this.#refusal),
@@ -146,8 +150,26 @@ export class Viewer {
     const [epoch, seq] = cursor.split('-');
     if (!latest.cursor.startsWith(`${epoch}-`)) throw new Error('the snapshot is of another epoch');
     this.#columnOfCard = columns;
+    this.#await(latest, Number(seq));
     this.#changed();
     return Number(seq);
+  }
+
+  /** @param {Position} latest @param {number} through */
+  #await(latest, through) {
+    const end = () => {
+      this.#awaited?.close();
+      this.#awaited = undefined;
+      this.#changed();
+    };
+    end();
+    if (latest.seq >= through) return;
+    this.#awaited = this.#lantern.subscribe(this.#topic, {
+      cursor: latest.cursor,
+      onEvent: ({ seq }) => seq >= through && end(),
+      onReset: end,
+      onError: end,
+    });
   }
 
   /** Anyone may publish anything to the topic. @param {LanternEvent} event */

@@ -40,12 +40,12 @@ final class Faults {
     switch (verb) {
       case "heal" -> heal(words);
       case "cut" -> eachLink(words, 1, wan::cut);
-      case "delay" -> set(words, (now, ms) -> now.withDelay((int) Math.round(ms)));
+      case "delay" -> set(words, (now, ms) -> now.withDelay(Conditions.millis(ms)));
       case "cap" -> set(words, Conditions::withCap);
-      case "queue" -> set(words, (now, ms) -> now.withQueue((int) Math.round(ms)));
+      case "queue" -> set(words, (now, ms) -> now.withQueue(Conditions.millis(ms)));
       case "loss" -> set(words, Conditions::withLoss);
       case "reorder" -> set(words, Conditions::withReordering);
-      case "jitter" -> set(words, (now, ms) -> now.withJitter((int) Math.round(ms)));
+      case "jitter" -> set(words, (now, ms) -> now.withJitter(Conditions.millis(ms)));
       case "egress" -> {
         if (words.size() != 2) throw new DevException("name one region, and a rate");
         wan.capEgress(cluster.region(words.getFirst()), amount(words));

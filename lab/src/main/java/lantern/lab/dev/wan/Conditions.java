@@ -66,7 +66,14 @@ public record Conditions(
           "a cap is 0.01 to 100000 Mbit/s, or 0 for none, not " + mbit);
   }
 
-  private static void checkMillis(String what, int millis) {
+  /** Checked before it is narrowed, so that a refusal quotes the number that was given. */
+  public static int millis(double given) {
+    long millis = Math.round(given);
+    if (millis != (int) millis) checkMillis("a time", millis);
+    return (int) millis;
+  }
+
+  private static void checkMillis(String what, long millis) {
     if (millis < 0 || millis > 60_000)
       throw new IllegalArgumentException(what + " is 0 to 60000 ms, not " + millis);
   }
