@@ -1,12 +1,11 @@
 // What an operator runs beside the replicas: `status`, `prepare` and the alert rules.
 
-import { equal, match } from 'node:assert/strict';
+import { equal } from 'node:assert/strict';
 import { spawn, spawnSync } from 'node:child_process';
 import { copyFileSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { type TestContext, test } from 'node:test';
-import { setTimeout as sleep } from 'node:timers/promises';
 import { answers, Cluster, end, freePort, LAUNCHER, ROOT, until } from './cluster.ts';
 import { output } from './programs.ts';
 
@@ -16,9 +15,7 @@ function temporaryFolder(t: TestContext): string {
   return folder;
 }
 
-test("status names a gateway's bad key file", {
-  todo: 'known bug status-misses-gateway-keys',
-}, async (t) => {
+test("status names a gateway's bad key file", async (t) => {
   const cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '1', '--auth');
   t.after(() => cluster.stop());
   const own = temporaryFolder(t);
@@ -38,16 +35,16 @@ test("status names a gateway's bad key file", {
   await until('the gateway has noticed', async () =>
     /^lantern_key_troubles 1/m.test(await (await fetch(`http://${admin}/metrics`)).text()),
   );
-  await sleep(3000); // For its next report to the replica.
 
   const config = join(cluster.folder, 'dev', 'lisbon.yaml');
-  const { stdout } = spawnSync(LAUNCHER, ['status', '--config', config], { encoding: 'utf8' });
-  match(stdout, /jwt\.key/);
+  await until('status names it', () =>
+    /jwt\.key/.test(
+      spawnSync(LAUNCHER, ['status', '--config', config], { encoding: 'utf8' }).stdout,
+    ),
+  );
 });
 
-test('prepare trains again after an upgrade in the same folder', {
-  todo: 'known bug prepare-keeps-stale-cache',
-}, async (t) => {
+test('prepare trains again after an upgrade in the same folder', async (t) => {
   const folder = temporaryFolder(t);
   mkdirSync(join(folder, 'bin'));
   writeFileSync(join(folder, 'release'), 'JAVA_VERSION="25"');
@@ -64,16 +61,13 @@ test('prepare trains again after an upgrade in the same folder', {
   }
 });
 
-test('a region of three pages when one voter is cut off from the others', {
-  todo: 'known bug one-failure-alert-silent',
-  skip: spawnSync('promtool', ['--version']).status !== 0 && 'needs promtool',
-}, (t) => {
-  const gauges = { voters: [3, 3, 3], lanes_stalled: [8, 0, 0], silent_neighbours: [2, 1, 1] };
+/** Whether the shipped rules page once these answers to a scrape have stood for eight minutes. */
+function pagesForOneFailure(t: TestContext, scrapes: string[]): boolean {
   const scene = {
     interval: '1m',
-    input_series: Object.entries(gauges).flatMap(([name, values]) =>
-      values.map((value, replica) => ({
-        series: `lantern_${name}{region="lisbon",instance="${replica}"}`,
+    input_series: scrapes.flatMap((text, replica) =>
+      [...text.matchAll(/^(lantern_\w+) ([\d.]+)$/gm)].map(([, name, value]) => ({
+        series: `${name}{region="lisbon",instance="${replica}"}`,
         values: `${value}x10`,
       })),
     ),
@@ -88,7 +82,30 @@ test('a region of three pages when one voter is cut off from the others', {
   const file = join(temporaryFolder(t), 'scene.json');
   const rules = join(ROOT, 'deploy/prometheus/alerts.yaml');
   writeFileSync(file, JSON.stringify({ rule_files: [rules], tests: [scene] }));
+  return spawnSync('promtool', ['test', 'rules', file]).status === 0;
+}
 
-  const { status, stderr } = spawnSync('promtool', ['test', 'rules', file], { encoding: 'utf8' });
-  equal(status, 0, stderr);
+test('a region of three pages when one voter answers scrapes, but not its neighbours', {
+  skip: spawnSync('promtool', ['--version']).status !== 0 && 'needs promtool',
+}, async (t) => {
+  const cluster = await Cluster.start('--regions', 'lisbon', '--replicas', '3');
+  t.after(() => cluster.stop());
+  const scrape = (count: number) =>
+    Promise.all(
+      cluster.replicas
+        .slice(0, count)
+        .map(async ({ admin }) => (await fetch(`${admin}/metrics`)).text()),
+    );
+  let well: string[] = [];
+  await until('nothing pages', async () => {
+    well = await scrape(3);
+    return !pagesForOneFailure(t, well);
+  });
+
+  await cluster.control('pause', 'lisbon-3');
+
+  await until('it pages', async () =>
+    pagesForOneFailure(t, [...(await scrape(2)), ...well.slice(2)]),
+  );
+  await cluster.control('resume', 'lisbon-3');
 });

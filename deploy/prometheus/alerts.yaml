@@ -20,10 +20,12 @@ groups:
         annotations:
           summary: "{{ $labels.region }} has lanes with no leader, and refuses their publishes"
 
+      # Leaders know which voters store. The count is for regions of two, and those with no leader.
       - alert: LanternOneFailureFromOutage
         expr: >
-          count by (region) (lantern_voters) < max by (region) (lantern_voters)
-          and count by (region) (lantern_voters) <= floor(max by (region) (lantern_voters) / 2) + 1
+          max by (region) (lantern_lanes_at_risk) > 0
+          or (count by (region) (lantern_voters) < max by (region) (lantern_voters)
+          and count by (region) (lantern_voters) <= floor(max by (region) (lantern_voters) / 2) + 1)
         for: 5m
         labels: {severity: page}
         annotations:

@@ -1,7 +1,9 @@
 package lantern.slices;
 
 import java.util.List;
+import java.util.Map;
 import lantern.base.meter.Refusals.Refused;
+import lantern.base.meter.Usage;
 
 /**
  * What a gateway tells its replica about itself, for operators. Totals count from its start.
@@ -22,6 +24,17 @@ public record Census(
     long resets,
     long atEpochMillis,
     boolean stopping,
-    List<Refused> refused) {
-  public static final Census NONE = new Census("", "", 0, 0, 0, 0, 0, 0, 0, false, List.of());
+    List<Refused> refused,
+    Warnings warnings) {
+  public static final Census NONE =
+      new Census("", "", 0, 0, 0, 0, 0, 0, 0, false, List.of(), Warnings.NONE);
+
+  /**
+   * @param certificateExpiries in seconds since 1970, by setting
+   * @param shortLimits those that it has nearly used up
+   */
+  public record Warnings(
+      List<String> keyTroubles, Map<String, Long> certificateExpiries, List<Usage> shortLimits) {
+    public static final Warnings NONE = new Warnings(List.of(), Map.of(), List.of());
+  }
 }

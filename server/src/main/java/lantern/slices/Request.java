@@ -1,14 +1,18 @@
 package lantern.slices;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import lantern.base.admission.Draft;
 import lantern.base.admission.PublishCodec;
 import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.log.LogId;
 import lantern.base.meter.Refusals.Refused;
+import lantern.base.meter.Usage;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.topic.Cursor;
@@ -109,6 +113,7 @@ sealed interface Request extends Message {
         out.int64(c.atEpochMillis()).flag(c.stopping());
         taker.writeTo(out);
         out.list(c.refused(), it -> out.text(it.project()).text(it.limit()).number(it.count()));
+        if (!c.warnings().equals(Census.Warnings.NONE)) write(c.warnings(), out);
       }
       case StandBy(Taker taker, boolean wasCrowded) -> {
         taker.writeTo(out.number(1));
@@ -187,13 +192,35 @@ sealed interface Request extends Message {
             resets,
             atEpochMillis,
             stopping,
-            refused),
+            refused,
+            in.hasMore() ? readWarnings(in) : Census.Warnings.NONE),
         taker);
+  }
+
+  private static void write(Census.Warnings warnings, WireWriter out) {
+    out.list(warnings.keyTroubles(), out::text);
+    out.list(
+        new TreeMap<>(warnings.certificateExpiries()).entrySet(),
+        it -> out.text(it.getKey()).number(it.getValue()));
+    out.list(warnings.shortLimits(), it -> out.text(it.limit()).number(it.used()).number(it.max()));
+  }
+
+  private static Census.Warnings readWarnings(WireReader in) {
+    var keyTroubles = in.list(() -> printable(in.text()));
+    var expiries = new TreeMap<String, Long>();
+    for (var it : in.list(() -> Map.entry(label(in.text()), in.count())))
+      expiries.put(it.getKey(), Math.min(it.getValue(), Instant.MAX.getEpochSecond()));
+    return new Census.Warnings(
+        keyTroubles, expiries, in.list(() -> new Usage(label(in.text()), in.count(), in.count())));
+  }
+
+  private static String printable(String text) {
+    return text.replaceAll("\\p{Cc}", "?");
   }
 
   /** A project's name is a client's text, which is not always fit for a terminal. */
   private static Refused readRefused(WireReader in) {
-    return new Refused(in.text().replaceAll("\\p{Cc}", "?"), label(in.text()), in.count());
+    return new Refused(printable(in.text()), label(in.text()), in.count());
   }
 
   private static Read readRead(WireReader in) {

@@ -15,6 +15,7 @@ import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.log.LogId;
 import lantern.base.meter.Refusals;
+import lantern.base.meter.Usage;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.topic.Cursor;
@@ -46,7 +47,11 @@ class MessageFuzzTest {
                     6,
                     7,
                     true,
-                    List.of(new Refusals.Refused("lisbon/é", "keys", 8))),
+                    List.of(new Refusals.Refused("lisbon/é", "keys", 8)),
+                    new Census.Warnings(
+                        List.of("é.key is empty"),
+                        Map.of("client_tls", 9L),
+                        List.of(new Usage("sockets", 9, 10)))),
                 new Taker(true, 4)),
             new Request.Filter(Request.Verb.WATCH, lane, List.of(digest)),
             new Request.Follow(lane, position, 4),

@@ -19,6 +19,8 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.base.cluster.Layout;
+import lantern.base.meter.Refusals.Refused;
+import lantern.base.meter.Usage;
 import lantern.node.admin.ClusterView.Answer;
 import lantern.node.admin.ClusterView.Problem;
 import lantern.node.admin.ClusterView.RegionView;
@@ -48,6 +50,7 @@ final class Diagnosis {
     regions.forEach(diagnosis::checkColumns);
     regions.forEach(diagnosis::checkAnswers);
     regions.forEach(diagnosis::checkLostGateways);
+    regions.forEach(diagnosis::checkLastGateway);
     everyone.forEach(diagnosis::checkHealth);
     everyone.forEach(diagnosis::checkRefusedPeers);
     everyone.forEach(diagnosis::checkDisk);
@@ -115,6 +118,21 @@ final class Diagnosis {
       if (gateway.standing() != Standing.LOST) continue;
       note(region.region(), gateway.state().gateway(), what.formatted(region.region()));
     }
+  }
+
+  /** No file lists gateways, so a region that goes without for long is taken to want none. */
+  private void checkLastGateway(RegionView region) {
+    if (!region.gateways().isEmpty()) return;
+    boolean hadOne =
+        region.states().stream()
+            .flatMap(state -> state.departedGateways().stream())
+            .map(ReplicaState.Gateway::goneMs)
+            .anyMatch(goneMs -> goneMs != null && goneMs < GatewayView.LOST_FOR.toMillis());
+    if (!hadOne) return;
+    note(
+        region.region(),
+        region.region(),
+        "has had its last gateway stopped; start one, unless its clients have moved");
   }
 
   private void checkBottleneck(BottleneckView it) {
@@ -194,15 +212,19 @@ final class Diagnosis {
   }
 
   private void checkLimits(ReplicaState state) {
-    Refusing.describe(state.refused()).forEach(what -> note(state, what));
+    limits(state.refused(), state.limits()).forEach(what -> note(state, what));
     for (var gateway : state.gateways()) {
-      Refusing.describe(gateway.refused())
+      limits(gateway.refused(), gateway.warnings().shortLimits())
           .forEach(what -> note(state.region(), gateway.gateway(), what));
     }
-    for (var usage : state.limits()) {
-      if (usage.runsShort())
-        note(state, "has used 80%% or more of its limit on %s".formatted(usage.limit()));
-    }
+  }
+
+  private static Stream<String> limits(List<Refused> refused, List<Usage> limits) {
+    return Stream.concat(
+        Refusing.describe(refused).stream(),
+        limits.stream()
+            .filter(Usage::runsShort)
+            .map(usage -> "has used 80% or more of its limit on " + usage.limit()));
   }
 
   private void checkRefusedPeers(ReplicaState state) {
@@ -291,18 +313,23 @@ final class Diagnosis {
   }
 
   private void checkKeys(ReplicaState state, Instant now) {
-    state.keyTroubles().forEach(cause -> note(state, "cannot load new keys: " + cause));
-    state
-        .certificateExpiries()
-        .forEach(
-            (setting, epochSeconds) -> {
-              Instant expiry = Instant.ofEpochSecond(epochSeconds);
-              if (expiry.isAfter(now.plus(CERTIFICATE_NOTICE))) return;
-              note(
-                  state,
-                  "the %s certificate is good only until %s; replace its files"
-                      .formatted(setting, expiry));
-            });
+    keys(state.keyTroubles(), state.certificateExpiries(), now).forEach(what -> note(state, what));
+    for (var gateway : state.gateways()) {
+      keys(gateway.warnings().keyTroubles(), gateway.warnings().certificateExpiries(), now)
+          .forEach(what -> note(state.region(), gateway.gateway(), what));
+    }
+  }
+
+  private static Stream<String> keys(
+      List<String> troubles, Map<String, Long> expiries, Instant now) {
+    return Stream.concat(
+        troubles.stream().map(cause -> "cannot load new keys: " + cause),
+        expiries.entrySet().stream()
+            .filter(it -> it.getValue() <= now.plus(CERTIFICATE_NOTICE).getEpochSecond())
+            .map(
+                it ->
+                    "the %s certificate is good only until %s; replace its files"
+                        .formatted(it.getKey(), Instant.ofEpochSecond(it.getValue()))));
   }
 
   private void checkGateways(ReplicaState state) {
@@ -312,7 +339,7 @@ final class Diagnosis {
       note(
           state.region(),
           gateway.gateway(),
-          "this gateway has another config file or version than its replica; restart it with theirs");
+          "this gateway has another config file or version than its replica; finish the rolling restart");
     }
   }
 

@@ -14,6 +14,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 import lantern.base.meter.Meters;
+import lantern.base.meter.Usage;
 import lantern.base.topic.Freshness;
 import lantern.edge.port.PortReport;
 import lantern.slices.Census;
@@ -54,6 +55,7 @@ public final class GatewayAdmin {
   /** Safe on any thread. */
   public Census census(boolean stopping) {
     var clients = Reading.clients(parts.port.get());
+    var meters = parts.meters.snapshot(System.nanoTime());
     return new Census(
         Reading.VERSION,
         configId,
@@ -65,7 +67,11 @@ public final class GatewayAdmin {
         clients.resets(),
         System.currentTimeMillis(),
         stopping,
-        parts.meters.refusals.recent(System.nanoTime()));
+        meters.refused(),
+        new Census.Warnings(
+            parts.security.troubles(),
+            Reading.inSeconds(parts.security.certificateExpiries()),
+            meters.limits().stream().filter(Usage::runsShort).toList()));
   }
 
   private long uptimeMillis() {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  */
 public record GatewayView(Standing standing, String replica, ReplicaState.Gateway state) {
   /** Its replacement may have another name, so a lost gateway cannot be awaited for ever. */
-  private static final Duration LOST_FOR = Duration.ofMinutes(15);
+  static final Duration LOST_FOR = Duration.ofMinutes(15);
 
   public enum Standing {
     @JsonProperty("ready")

@@ -51,6 +51,10 @@ final class Metrics {
     out.gauge(
         "lanes_stalled", "Home lanes that it sees no leader of.", count(g -> g.leader() == null));
     out.gauge(
+        "lanes_at_risk",
+        "Home lanes that work, but would lose their majority without it.",
+        count(g -> g.leader() != null && g.isNeeded()));
+    out.gauge(
         "lanes_unconfirmed",
         "Home lanes where its vote does not count.",
         count(g -> !g.confirmed()));

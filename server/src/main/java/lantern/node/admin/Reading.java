@@ -95,8 +95,6 @@ record Reading(
   }
 
   ReplicaState state() {
-    var expiries = new TreeMap<String, Long>();
-    certificateExpiries.forEach((setting, at) -> expiries.put(setting, at.getEpochSecond()));
     return new ReplicaState(
         replica.id().name(),
         leads(),
@@ -118,7 +116,7 @@ record Reading(
             disk.freeBytes(),
             disk.refusesWrites()),
         keyTroubles,
-        expiries,
+        inSeconds(certificateExpiries),
         replica.sickness() == Stall.NONE ? null : replica.sickness().advice(),
         meters.limits(),
         meters.refused(),
@@ -196,7 +194,14 @@ record Reading(
         its.atEpochMillis(),
         its.stopping(),
         its.refused(),
+        its.warnings(),
         goneMs);
+  }
+
+  static Map<String, Long> inSeconds(Map<String, Instant> times) {
+    var seconds = new TreeMap<String, Long>();
+    times.forEach((name, at) -> seconds.put(name, at.getEpochSecond()));
+    return seconds;
   }
 
   static ReplicaState.Clients clients(PortReport gateway) {

@@ -6,6 +6,7 @@ import java.util.Objects;
 import lantern.base.meter.Refusals;
 import lantern.base.meter.Usage;
 import lantern.node.net.NetworkReport;
+import lantern.slices.Census;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,8 +84,10 @@ public record ReplicaState(
       long atEpochMs,
       boolean stopping,
       List<Refusals.Refused> refused,
+      Census.Warnings warnings,
       @Nullable Long goneMs) {
     public Gateway {
+      warnings = Objects.requireNonNullElse(warnings, Census.Warnings.NONE);
       refused = Objects.requireNonNullElse(refused, List.of());
     }
   }

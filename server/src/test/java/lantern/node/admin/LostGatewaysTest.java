@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.time.Instant;
 import java.util.List;
 import lantern.node.admin.ReplicaState.Gateway;
+import lantern.slices.Census;
 import org.junit.jupiter.api.Test;
 
 class LostGatewaysTest {
@@ -19,6 +20,18 @@ class LostGatewaysTest {
 
     assertEquals(
         List.of("[b] is a lost gateway of lisbon; start it or another" + ADVICE), problems());
+  }
+
+  @Test
+  void stoppingTheLastOneIsAProblemForAWhile() {
+    lisbon.departedFromSecond = List.of(gateway("a", 5, true, 14L));
+    assertEquals(
+        List.of(
+            "[lisbon] has had its last gateway stopped; start one, unless its clients have moved"),
+        problems());
+
+    lisbon.departedFromSecond = List.of(gateway("a", 5, true, 15L));
+    assertEquals(List.of(), problems());
   }
 
   @Test
@@ -61,6 +74,17 @@ class LostGatewaysTest {
   private static Gateway gateway(String name, long atEpochMs, boolean stopping, Long goneMinutes) {
     var clients = new ReplicaState.Clients(0, 0, 0, 0, 0);
     Long goneMs = goneMinutes == null ? null : (Long) MINUTES.toMillis(goneMinutes);
-    return new Gateway(name, "1.0", "same", 0, 0, clients, atEpochMs, stopping, List.of(), goneMs);
+    return new Gateway(
+        name,
+        "1.0",
+        "same",
+        0,
+        0,
+        clients,
+        atEpochMs,
+        stopping,
+        List.of(),
+        Census.Warnings.NONE,
+        goneMs);
   }
 }
