@@ -1,6 +1,10 @@
 // What people do to a database that would leave a page wrong.
 
 const add = (card: string) => `cards = cards || '{"${card}": "done"}'`;
+const edit = (topic: string, card: string, txid: string) => `
+  with board as (update boards set seq = seq + 1, ${add(card)} where topic = '${topic}' returning *)
+  insert into outbox select topic, seq, '{"card": "${card}", "column": "done"}', ${txid} from board
+  on conflict do nothing`;
 
 /** Changes to a board that come with no event for it. Any that writes a card writes this one. */
 export const UNANNOUNCED: Record<string, (topic: string, card: string) => string> = {
@@ -15,6 +19,10 @@ export const UNANNOUNCED: Record<string, (topic: string, card: string) => string
     insert into boards values ('${topic}', 1, '{"${card}": "done"}')`,
   'another topic': (topic, card) =>
     `update boards set topic = topic || '/${card}' where topic = '${topic}'`,
+  'a change beside an edit': (topic, card) => `
+    update boards set ${add(`${card}, unsaid`)} where topic = '${topic}';
+    ${edit(topic, card, 'txid_current()')}`,
+  "an edit with an old transaction's txid": (topic, card) => edit(topic, card, '42'),
   'a script that skips triggers': (topic, card) => `
     set local session_replication_role = replica;
     update boards set ${add(card)} where topic = '${topic}'`,
@@ -31,6 +39,9 @@ export const UNANNOUNCED: Record<string, (topic: string, card: string) => string
   'a truncated outbox': (topic, card) => `
     update boards set ${add(card)} where topic = '${topic}';
     set constraints all immediate; truncate outbox`,
+  'a swapped column': (_, card) => `
+    alter table boards add next jsonb not null default '{"${card}": "done"}';
+    alter table boards drop cards; alter table boards rename next to cards`,
   'truncated boards': () => 'truncate boards',
 };
 

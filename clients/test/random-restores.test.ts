@@ -4,7 +4,8 @@
 import { deepEqual, equal, ok } from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
-import type { TopicState } from 'lantern-client';
+import { isDeepStrictEqual } from 'node:util';
+import { Publisher, type TopicState } from 'lantern-client';
 import { range } from '../typescript/test/fakes.ts';
 import { BACKUPS } from './backups.ts';
 import { end } from './cluster.ts';
@@ -14,6 +15,9 @@ import { type Page, Rig } from './outbox-rig.ts';
 const SEEDS = (process.env.SEEDS ?? '1').split(',').map(Number);
 const STEPS = Number(process.env.STEPS ?? 160);
 const CHECK_EVERY_STEPS = 40;
+const LOOK_EVERY_MS = 250;
+/** Heartbeats may be missing for 12 s, and a page may be 7 s behind. The rest is slack. */
+const WRONG_FOR_MS = 30_000;
 const TOPICS = range(10).map((n) => `${n % 2 ? 'lisbon' : 'sydney'}/random/${n}`);
 
 function randomFrom(seed: number) {
@@ -24,7 +28,41 @@ function randomFrom(seed: number) {
   };
 }
 
-const named = (cards: object = {}) => Object.keys(cards).sort().join();
+/** A page may show this card until the relay's sweep comes round. */
+const FOREIGN = 'foreign';
+const named = (cards: object = {}) =>
+  Object.keys(cards)
+    .filter((card) => card !== FOREIGN)
+    .sort()
+    .join();
+
+/** Looks at the pages until it is stopped, and then gives the longest that one stayed live and wrong. */
+function watch(rig: Rig, pages: Page[]) {
+  let isOver = false;
+  const longest = (async () => {
+    const wrongMs = new Map<Page, number>();
+    let longestMs = 0;
+    while (!isOver) {
+      await sleep(LOOK_EVERY_MS);
+      const found = await rig.postgres.pool
+        .query('select topic, cards from boards')
+        .catch(() => {});
+      for (const page of found ? pages : []) {
+        const cards = found?.rows.find(({ topic }) => topic === page.topic)?.cards ?? {};
+        const isWrong = page.state === 'live' && !isDeepStrictEqual(page.cards, cards);
+        // Looks are counted, so that a stall of this process adds nothing.
+        const ms = isWrong ? (wrongMs.get(page) ?? 0) + LOOK_EVERY_MS : 0;
+        wrongMs.set(page, ms);
+        longestMs = Math.max(longestMs, ms);
+      }
+    }
+    return longestMs;
+  })();
+  return () => {
+    isOver = true;
+    return longest;
+  };
+}
 
 for (const seed of SEEDS) {
   test(`a page that says live shows a board that existed, and ends on the last, seed ${seed}`, async (t) => {
@@ -104,11 +142,29 @@ for (const seed of SEEDS) {
       await postgres.pool.query(mend);
     }
 
+    async function publishPastTheOutbox(isReset: boolean) {
+      const topic = pick(TOPICS);
+      await edit(topic);
+      const addresses = rig.cluster.addresses(topic.split('/')[0] as string);
+      const publisher = new Publisher({ addresses, token: rig.cluster.token(600) });
+      await (isReset
+        ? publisher.reset(topic)
+        : publisher.publish(topic, { card: FOREIGN, column: 'done' }));
+    }
+
+    /** Their rows stay. */
+    const addRefusedTopics = () =>
+      postgres.pool.query(`insert into outbox
+        select 'lisbon//' || n, 1, '1' from generate_series(1, 20) n on conflict do nothing`);
+
     const restart = (signal: 'SIGINT' | 'SIGQUIT') =>
       postgres.stop(signal).then(() => postgres.start());
     const actions: [weight: number, name: string, act: () => unknown][] = [
       [14, 'edit', () => edit()],
       [4, 'change unannounced', changeUnannounced],
+      [1, 'foreign event', () => publishPastTheOutbox(false)],
+      [1, 'foreign reset', () => publishPastTheOutbox(true)],
+      [1, 'refused topics', addRefusedTopics],
       [1, 'blind the relays', blind],
       [1, 'fail over', () => postgres.failOver()],
       [4, 'open', () => openPage()],
@@ -130,6 +186,8 @@ for (const seed of SEEDS) {
     for (const topic of TOPICS) openPage(topic);
     await rig.agree(pages);
     t.after(() => t.diagnostic(story.join(', ')));
+    const stopWatching = watch(rig, pages);
+    t.after(stopWatching);
     for (const step of range(STEPS)) {
       const [, name, act] = pick(deck);
       story.push(name);
@@ -144,13 +202,16 @@ for (const seed of SEEDS) {
       await rig.cluster.control('heal');
       relays[0]?.kill('SIGCONT');
       if (relays.length === 0) relays.push(rig.startRelay(t, { url }));
-      await rig.drained();
+      await rig.drained('%/random/%');
       await rig.honest(pages);
       // The page of a board that was deleted need not be `live` until it exists again.
       const sql = 'select unnest($1::text[]) topic except select topic from boards';
       for (const { topic } of (await postgres.pool.query(sql, [TOPICS])).rows) await edit(topic);
       await rig.agree(pages);
     }
+    const wrongMs = await stopWatching();
+    t.diagnostic(`a page was live and wrong for up to ${wrongMs} ms`);
+    ok(wrongMs < WRONG_FOR_MS);
     ok(shownLive.size > TOPICS.length, 'pages were live on many boards');
     deepEqual(
       [...shownLive].filter((board) => !existed.has(board)),
