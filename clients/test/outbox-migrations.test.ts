@@ -3,6 +3,7 @@
 import { deepEqual, equal, match, notEqual, ok } from 'node:assert/strict';
 import { after, before, beforeEach, type TestContext, test } from 'node:test';
 import { end, until } from './cluster.ts';
+import { Gate, READ } from './outbox-gate.ts';
 import { Rig } from './outbox-rig.ts';
 
 const BOARDS = 'create table boards (topic text primary key, seq bigint not null, cards jsonb)';
@@ -193,6 +194,23 @@ test('a generation starts when part of a composite type changes, at any depth', 
     await query(`alter type ${change}`);
     await until(`it has, after ${change}`, async () => (await generation()) > before);
   }
+});
+
+test('an edit that comes after a generation is not sent under the one before', async (t) => {
+  const gate = await Gate.before(t, rig.postgres.url);
+  rig.startRelay(t, { url: gate.url });
+  const { topic } = await openEdited(t);
+  const generation = () => generationIn(rig.postgres.pool, topic);
+  const before = (await generation()).number;
+  gate.hold(READ);
+  await rig.edit(topic);
+  await until('the read is held', () => gate.isHolding);
+  await query('alter table boards add note text');
+  await until('a generation starts', async () => (await generation()).number > before);
+  await rig.edit(topic);
+  gate.release(READ);
+  await rig.drained();
+  ok((await rig.fetchBoard(topic)).seq > (await generation()).number, 'it was sent as a reset');
 });
 
 test('adds the index on txid again if only that is dropped', async (t) => {

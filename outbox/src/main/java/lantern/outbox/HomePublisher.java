@@ -116,7 +116,10 @@ final class HomePublisher {
   private Optional<Rows.Read> read(Sql sql, List<Turn> turns, Line line) throws SQLException {
     var generation = heartbeat.generation(sql);
     if (generation.isEmpty()) return Optional.empty();
-    return Optional.of(Rows.oldest(sql, turns, line.roundMaxBytes, generation.getAsLong()));
+    var read = Rows.oldest(sql, turns, line.roundMaxBytes, generation.getAsLong());
+    // Each statement sees later commits, and pages ignore a new generation's row under an old
+    // number.
+    return heartbeat.generation(sql).equals(generation) ? Optional.of(read) : Optional.empty();
   }
 
   /** Deletes the rows that were stored, and returns each board's first that was not. */
