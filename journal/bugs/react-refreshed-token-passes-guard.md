@@ -9,7 +9,7 @@
 **Fix.** `TokenOwners` keeps, for the whole page, whose each token is:
 
 - A `sub` that is the user's id is that user's.
-- So is the first unknown `sub` after the user came. A second is taken for the next user's, come early.
+- So is the first unknown `sub` after the user came. A second is [at first](react-second-sub-passes-guard.md) taken for the next user's, come early.
 - A token with no `sub` belongs to the user with whom it was first seen. Text is noted as it is rendered, whether or not a client asks for it.
 
 **What cannot be told apart.** With no `sub`, Bob's token before his id looks exactly like a refresh of Ann's, so it is refused until he has another. A token of Ann's that is first seen after she has left looks exactly like Bob's, and passes.

@@ -1,16 +1,18 @@
-# On Cloudflare's runtime, a publisher that requests share fails or jams
+# On Cloudflare's runtime, a publisher that requests share failed or jammed
 
-**Still open.** Found by a model testing faults that users of similar systems have reported.
+**Found by** a model testing faults that users of similar systems have reported.
 
-**How it shows.** With ten requests at a time on one topic, nearly all get 500. After one request leaves its publish behind, that topic never moves again.
+**How it showed.** With ten requests at a time on one topic, nearly all got 500. After one request left its publish behind, that topic never moved again.
 
-**Cause.** workerd ties each `fetch` and timer to the request that began it. It cancels a request that waits with none of its own as hung, which is what its log says here: the event is queued behind another request's. And it drops a request's `fetch` and timers once that has answered, so the publisher's attempt neither ends nor times out.
+**Cause.** workerd ties each `fetch` and timer to the request that began it. It cancels a request that waits with none of its own as hung: its event was queued behind another request's. And it drops a request's `fetch` and timers once that has answered, so the publisher's attempt neither ended nor timed out.
 
-**Options.** Neither was built.
+**Fix.** There alone, callers take turns (`turns.ts`). Each keeps a timer while it waits, and gets its answers from that. One at a time sends a topic's waiting events, whoever published them. If its timer has not run for a second, the next sends them again under the same keys, as events in doubt. So a caller that was only slow does no harm.
 
-- Keep a separate queue for each request. Telling requests apart rests on which objects throw when another touches them, which is not documented, and a topic would silently lose the order of calls.
-- Have each waiting caller keep a timer, send its own events, and take over attempts and token fetches that were dropped. That rewrites the publisher's scheduling for every runtime.
+**Options passed over.**
 
-**Meanwhile,** make a `Publisher` for each request.
+- A separate queue for each request: a topic would silently lose the order of calls.
+- Each caller sends all earlier events with its own, and never waits. But one could then be told that its event is not stored, while another stores it.
 
-**Test.** "goes on when the runtime drops the request and timers of an earlier caller" in `publisher.test.ts`, marked as expected to fail.
+**Tests.** `publisher-turns.test.ts`.
+
+**Cost.** On workerd: up to 5 ms for each turn, and a second after a dropped request. Requests share a batch only within a topic, and the `token` function is called for each that sends.

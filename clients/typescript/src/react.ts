@@ -56,13 +56,14 @@ export function useLantern(options: ClientOptions): Lantern | undefined {
   const latest = useLatest(options);
   // No client may ever ask for this text. This kind of effect runs even in a hidden `Activity`.
   useInsertionEffect(() => {
-    const mayUse = owners.guardFor(user);
+    const mayUse = owners.guardFor(user, latest);
     if (text) mayUse(text);
-  }, [user, text]);
+  }, [user, text, latest]);
+  useInsertionEffect(() => () => owners.unmounted(latest), [latest]);
   const identity = [JSON.stringify(addresses), user, isSignedOut, Boolean(token)];
   const lantern = useOwned<Lantern | undefined>(identity, undefined, (show) => {
     if (isSignedOut) return;
-    const mayUse = owners.guardFor(user);
+    const mayUse = owners.guardFor(user, latest);
     const ownToken = async () => {
       const source = latest.current.token ?? '';
       const fresh = typeof source === 'function' ? await source() : source;

@@ -1,12 +1,25 @@
+import { steadyMs } from './clock.ts';
 import { subOf } from './tokens.ts';
 
 /** The most tokens and subjects to remember. The one unused for longest goes first. */
 const MAX_REMEMBERED = 100;
+/** How far apart a user and a token may come, where nothing else shows whose that is. */
+const APART_MS = 10_000;
 
 /** One user's time on the page, which lasts through remounts and through moments with no token. */
 interface Visit {
   readonly user: string | undefined;
   hasSub: boolean;
+  /** The mounted hooks that have had a `sub` of this user. */
+  readonly hooks: Set<unknown>;
+}
+
+interface Claim {
+  readonly user: string;
+  /** If the user leaves before this time, it was the next user's token, come early. */
+  readonly firmAtMs: number;
+  /** It came after its user had left, so it is the next user's if it is still offered by then. */
+  readonly endsAtMs?: number;
 }
 
 /**
@@ -15,37 +28,60 @@ interface Visit {
  */
 export class TokenOwners {
   /** By `sub`, or by the token's text if it has none. */
-  readonly #users = new Map<string, string>();
-  #visit: Visit = { user: undefined, hasSub: false };
+  readonly #claims = new Map<string, Claim>();
+  #visit: Visit = { user: undefined, hasSub: false, hooks: new Set() };
 
-  /** Notes who is signed in now. The result says whether a token may be used for that user. */
-  guardFor(id: string | number | null | undefined): (token: string) => boolean {
+  /** Notes who is signed in now. The result says whether this hook may use a token for that user. */
+  guardFor(id: string | number | null | undefined, hook?: unknown): (token: string) => boolean {
     const user = id == null ? undefined : String(id);
-    if (user !== this.#visit.user) this.#visit = { user, hasSub: false };
+    if (user !== this.#visit.user) {
+      this.#visit = { user, hasSub: false, hooks: new Set() };
+      for (const [name, claim] of this.#claims) {
+        if (steadyMs() < claim.firmAtMs) this.#claims.delete(name);
+      }
+    }
     // A token with this id for its `sub` may first come after the user has left.
-    if (user !== undefined) this.#remember(user, user);
+    if (user !== undefined) this.#remember(user, { user, firmAtMs: 0 });
     const visit = this.#visit;
-    return (token) => this.#admit(visit, token);
+    return (token) => this.#admit(visit, hook, token);
   }
 
-  #admit(visit: Visit, token: string): boolean {
-    const { user } = visit;
+  unmounted(hook: unknown): void {
+    this.#visit.hooks.delete(hook);
+  }
+
+  #admit(visit: Visit, hook: unknown, token: string): boolean {
+    const { user, hooks } = visit;
     if (user === undefined) return false;
     const sub = subOf(token);
     const name = sub ?? token;
-    const owner = sub === user ? user : this.#users.get(name);
-    // A second `sub` is the next user's, come early. With none, that looks just like a refresh.
-    if (owner === undefined && sub !== undefined && visit.hasSub) return true;
-    this.#remember(name, owner ?? user);
-    if (owner !== undefined && owner !== user) return false;
-    visit.hasSub ||= sub !== undefined;
+    // A `sub` that takes another's place may be the next user's. One beside it, in a second hook, is
+    // not. With no `sub`, the next user's token looks just like a refresh.
+    const mayBeEarly = sub !== undefined && visit.hasSub && (hooks.size === 0 || hooks.has(hook));
+    const known = sub === user ? { user, firmAtMs: 0 } : this.#claimOn(name);
+    if (!known && sub !== undefined && visit !== this.#visit) {
+      if (!mayBeEarly) this.#remember(name, { user, firmAtMs: 0, endsAtMs: steadyMs() + APART_MS });
+      return true;
+    }
+    const claim = known ?? { user, firmAtMs: mayBeEarly ? steadyMs() + APART_MS : 0 };
+    this.#remember(name, claim);
+    if (claim.user !== user) return false;
+    if (sub !== undefined) {
+      visit.hasSub = true;
+      hooks.add(hook);
+    }
     return true;
   }
 
-  #remember(name: string, user: string): void {
-    this.#users.delete(name);
-    this.#users.set(name, user);
-    const [oldest] = this.#users.keys();
-    if (this.#users.size > MAX_REMEMBERED) this.#users.delete(oldest as string);
+  #claimOn(name: string): Claim | undefined {
+    const claim = this.#claims.get(name);
+    return steadyMs() < (claim?.endsAtMs ?? Infinity) ? claim : undefined;
+  }
+
+  #remember(name: string, claim: Claim): void {
+    this.#claims.delete(name);
+    this.#claims.set(name, claim);
+    const [oldest] = this.#claims.keys();
+    if (this.#claims.size > MAX_REMEMBERED) this.#claims.delete(oldest as string);
   }
 }

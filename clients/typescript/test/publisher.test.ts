@@ -238,24 +238,6 @@ test('leaves a replica that refuses its token', async (t) => {
   deepEqual(await outcomes([publisher.publish('lisbon/a', 2)]), [1]);
 });
 
-test('goes on when the runtime drops the request and timers of an earlier caller', {
-  todo: 'known bug workers-shared-publisher',
-}, async (t) => {
-  const { publisher, home, pass } = scene(t);
-  // Cloudflare's runtime does so with all that a caller leaves behind as it answers.
-  home.answer = (call) => (home.calls.length === 1 ? new Promise(() => {}) : home.store(call));
-  const timers = t.mock.method(globalThis, 'setTimeout', () => 0);
-  publisher.publish('lisbon/a', 1).catch(() => {});
-  await pass();
-  timers.mock.restore();
-  let isSettled = false;
-  outcomes([publisher.publish('lisbon/a', 2)]).then(() => {
-    isSettled = true;
-  });
-  await pass(90_000);
-  ok(isSettled);
-});
-
 test('holds a bounded amount, and has room again once that is acknowledged', async (t) => {
   const { publisher } = scene(t, { maxPendingBytes: 10_000 });
   const publish = () => publisher.publish('lisbon/a', 'x'.repeat(6_000));

@@ -1,7 +1,7 @@
-import { deepEqual } from 'node:assert/strict';
+import { deepEqual, equal } from 'node:assert/strict';
 import { test } from 'node:test';
 import { TokenOwners } from '../src/token-owners.ts';
-import { range } from './fakes.ts';
+import { fakeTime, range } from './fakes.ts';
 
 const jwt = (sub?: string, nonce = 0) => `h.${btoa(JSON.stringify({ sub, nonce }))}.s`;
 
@@ -41,4 +41,47 @@ test('a sub that is her id is hers, though she left before any token came', () =
   const owners = new TokenOwners();
   owners.guardFor('ann');
   deepEqual([jwt('ann'), jwt('bob')].map(owners.guardFor('bob')), [false, true]);
+});
+
+test("a second hook's sub is the same user's, unless that hook took the first one's place", () => {
+  for (const isBeside of [true, false]) {
+    const owners = new TokenOwners();
+    owners.guardFor('ann', 'chat')(jwt('a'));
+    if (!isBeside) owners.unmounted('chat');
+    owners.guardFor('ann', 'boards')(jwt('b'));
+    equal(owners.guardFor('bob', 'boards')(jwt('b')), !isBeside);
+  }
+});
+
+test('a second sub is hers once she has had it for 10 s', async (t) => {
+  const pass = fakeTime(t);
+  for (const [heldMs, isBobs] of [
+    [9_000, true],
+    [10_000, false],
+  ] as const) {
+    const owners = new TokenOwners();
+    for (const sub of ['a', 'b']) owners.guardFor('ann')(jwt(sub));
+    await pass(heldMs);
+    equal(owners.guardFor('bob')(jwt('b')), isBobs);
+  }
+});
+
+test("a sub that first comes to her call after she has left is Bob's if he still has it after 10 s", async (t) => {
+  const pass = fakeTime(t);
+  const owners = new TokenOwners();
+  const [ann, bob] = [owners.guardFor('ann'), owners.guardFor('bob')];
+  ann(jwt('b'));
+  await pass(9_000);
+  equal(bob(jwt('b')), false);
+  await pass(1_000);
+  equal(bob(jwt('b')), true);
+  equal(owners.guardFor('ann')(jwt('b')), false);
+});
+
+test('a token of hers that is first seen after she has left is not used for Bob', {
+  todo: 'known bug guard-misses-late-token',
+}, () => {
+  const owners = new TokenOwners();
+  owners.guardFor('ann');
+  equal(owners.guardFor('bob')(jwt('login of ann')), false);
 });

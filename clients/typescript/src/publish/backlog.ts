@@ -242,6 +242,6 @@ export class Backlog {
 }
 
 /** Keys expire while this machine sleeps. Only a repeat depends on one, and heeds the wall clock. */
-function isLate({ deadline, inDoubt }: Pending, at: Moment): boolean {
+export function isLate({ deadline, inDoubt }: Pending, at: Moment): boolean {
   return at.steadyMs >= deadline.steadyMs || (inDoubt && at.wallMs >= deadline.wallMs);
 }

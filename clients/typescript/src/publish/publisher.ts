@@ -1,11 +1,13 @@
+import { Addresses } from '../addresses.ts';
 import { bind } from '../bind.ts';
 import { now, plus, steadyMs } from '../clock.ts';
 import { LanternError } from '../error.ts';
 import type { Token } from '../tokens.ts';
-import { BATCH_MAX_BYTES, Backlog, type Batch, type Receipt } from './backlog.ts';
+import { BATCH_MAX_BYTES, type Receipt } from './backlog.ts';
 import { encode } from './body.ts';
-import type { Route } from './route.ts';
+import { Dispatcher } from './dispatcher.ts';
 import { Sender } from './sender.ts';
+import { hasRequestScopes, Turns } from './turns.ts';
 
 export interface PublisherOptions {
   /** Replicas or their load balancers, in any region. All count as equal. */
@@ -27,27 +29,17 @@ export interface PublishOptions {
 
 /** Keys last 5 minutes, and the last attempt needs time to arrive. */
 const LONGEST_TIMEOUT_MS = 240_000;
-const REQUESTS_PER_HOME = 4;
 /** What an event costs beyond its text, so that the limit also holds for tiny ones. */
 const EVENT_OVERHEAD_BYTES = 256;
-
-interface Home {
-  readonly name: string;
-  readonly route: Route;
-  readonly backlog: Backlog;
-  requests: number;
-  scheduled: boolean;
-}
 
 /**
  * Publishes in batches, in each topic's order, and retries without storing anything twice. Homes
  * never share a request, so one that is far away or down delays no other.
  */
 export class Publisher {
-  readonly #sender: Sender;
+  readonly #outlet: Dispatcher | Turns;
   readonly #timeoutMs: number;
   readonly #maxPendingBytes: number;
-  readonly #homes = new Map<string, Home>();
   #pendingBytes = 0;
   #flushes: (() => void)[] = [];
 
@@ -60,7 +52,10 @@ export class Publisher {
     if (!(timeoutMs > 0 && timeoutMs <= LONGEST_TIMEOUT_MS)) {
       throw new RangeError(`timeoutMs must be from 1 to ${LONGEST_TIMEOUT_MS}: keys expire`);
     }
-    this.#sender = new Sender(addresses, token);
+    const sender = new Sender(Addresses.of(addresses, 'http', '/v1/publish'), token);
+    this.#outlet = hasRequestScopes()
+      ? new Turns(() => new Dispatcher(sender.withOwnTokens()))
+      : new Dispatcher(sender);
     this.#timeoutMs = timeoutMs;
     this.#maxPendingBytes = maxPendingBytes;
     bind(this, 'publish', 'publishJson', 'reset', 'flush');
@@ -92,12 +87,17 @@ export class Publisher {
 
   /** Resolves when no event is pending: each has been acknowledged or has failed. */
   async flush(): Promise<void> {
-    if (this.#pendingBytes > 0) await new Promise<void>((resolve) => this.#flushes.push(resolve));
+    if (this.#pendingBytes === 0) return;
+    await new Promise<void>((resolve) => this.#flushes.push(this.#inCaller<void>(resolve)));
+  }
+
+  #inCaller<T>(answer: (value: T) => void, topic?: string): (value: T) => void {
+    return this.#outlet instanceof Turns ? this.#outlet.inCaller(answer, topic) : answer;
   }
 
   #enqueue(topic: string, member: string, { key, seq }: PublishOptions = {}): Promise<Receipt> {
+    if (typeof topic !== 'string') throw new TypeError('the topic must be a string');
     if (seq !== undefined && !Number.isSafeInteger(seq)) throw new TypeError(`${seq} is not a seq`);
-    const homeName = topic.slice(0, topic.indexOf('/') + 1);
     const name = JSON.stringify(key ?? drawKey());
     const number = seq === undefined ? '' : `"seq":${seq},`;
     const text = `{"topic":${JSON.stringify(topic)},"key":${name},${number}${member}},`;
@@ -116,8 +116,11 @@ export class Publisher {
     }
     this.#pendingBytes += cost;
     return new Promise((resolve, reject) => {
-      const home = this.#home(homeName);
-      home.backlog.add(topic, {
+      const answer = this.#inCaller((outcome: Receipt | LanternError) => {
+        if (outcome instanceof LanternError) reject(outcome);
+        else resolve(outcome);
+      }, topic);
+      this.#outlet.add(topic, {
         content,
         bytes,
         seq,
@@ -125,65 +128,12 @@ export class Publisher {
         inDoubt: false,
         landsByMs: 0,
         settle: (outcome) => {
-          if (outcome instanceof LanternError) reject(outcome);
-          else resolve(outcome);
+          answer(outcome);
           this.#pendingBytes -= cost;
           if (this.#pendingBytes === 0) for (const flushed of this.#flushes.splice(0)) flushed();
         },
       });
-      this.#schedule(home);
     });
-  }
-
-  #home(name: string): Home {
-    let home = this.#homes.get(name);
-    if (!home) {
-      const route = this.#sender.routeTo(name);
-      home = { name, route, backlog: new Backlog(route.budget), requests: 0, scheduled: false };
-      this.#homes.set(name, home);
-    }
-    return home;
-  }
-
-  /** Waits for the running code to finish, so that all it publishes can share a request. */
-  #schedule(home: Home): void {
-    if (home.scheduled) return;
-    home.scheduled = true;
-    queueMicrotask(() => {
-      home.scheduled = false;
-      while (home.requests < REQUESTS_PER_HOME) {
-        const batch = home.backlog.take(now(), home.route.windowBytes);
-        if (batch.length === 0) break;
-        void this.#send(home, batch);
-      }
-      for (const givenUp of home.backlog.takeGivenUp()) {
-        setTimeout(() => {
-          home.backlog.fail(givenUp);
-          this.#schedule(home);
-        }, givenUp.untilMs - steadyMs());
-      }
-      if (home.backlog.empty && home.requests === 0) this.#homes.delete(home.name);
-    });
-  }
-
-  async #send(home: Home, batch: Batch): Promise<void> {
-    home.requests++;
-    const reply = await this.#sender.send(
-      home.route,
-      batch.flatMap(({ events }) => events),
-    );
-    let hold = home.backlog.settle(batch, reply, now());
-    // A wait for some topics holds up no others. One for the whole request also keeps its slot.
-    const keepsSlot = hold.queues.length > 0 && 'error' in reply.results;
-    if (!keepsSlot) home.requests--;
-    this.#schedule(home);
-    while (hold.queues.length > 0) {
-      await new Promise((resolve) => setTimeout(resolve, hold.waitMs));
-      hold = home.backlog.resume(hold, now());
-      if (hold.queues.length > 0) this.#schedule(home);
-    }
-    if (keepsSlot) home.requests--;
-    this.#schedule(home);
   }
 }
 

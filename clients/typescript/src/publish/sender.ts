@@ -1,4 +1,4 @@
-import { Addresses } from '../addresses.ts';
+import type { Addresses } from '../addresses.ts';
 import { steadyMs } from '../clock.ts';
 import type { LanternError } from '../error.ts';
 import { type Token, Tokens } from '../tokens.ts';
@@ -18,13 +18,27 @@ const PROXY_ERRORS: Record<number, string> = { 413: 'too_large', 429: 'overloade
 /** Makes one attempt at a request, and puts whatever happens in the replica's own terms. */
 export class Sender {
   readonly #addresses: Addresses;
+  readonly #token: Token | undefined;
   readonly #tokens: Tokens;
-  readonly #windows = new ArrivalWindows();
-  readonly #routes = new Map<string, Route>();
+  readonly #windows: ArrivalWindows;
+  readonly #routes: Map<string, Route>;
 
-  constructor(addresses: readonly string[], token: Token | undefined) {
-    this.#addresses = Addresses.of(addresses, 'http', '/v1/publish');
+  constructor(
+    addresses: Addresses,
+    token: Token | undefined,
+    windows = new ArrivalWindows(),
+    routes = new Map<string, Route>(),
+  ) {
+    this.#addresses = addresses;
+    this.#token = token;
     this.#tokens = new Tokens(token);
+    this.#windows = windows;
+    this.#routes = routes;
+  }
+
+  /** Shares all that this one knows of the replicas, but waits for no token that it is fetching. */
+  withOwnTokens(): Sender {
+    return new Sender(this.#addresses, this.#token, this.#windows, this.#routes);
   }
 
   /** Each home has its own, so that one that is down drives no other off a good replica. */
