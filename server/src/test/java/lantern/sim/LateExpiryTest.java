@@ -3,6 +3,7 @@ package lantern.sim;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -52,7 +53,6 @@ class LateExpiryTest {
   }
 
   @Test
-  @KnownBug("long-retention-late-reset")
   void aLongRetentionEndsAsPunctuallyAsAShortOne() {
     var policy = new Retention.Policy(ofDays(7), ofDays(7));
     world = World.running(new Settings(List.of(1), 1, policy, false, false, false), 1);
@@ -60,7 +60,8 @@ class LateExpiryTest {
     var aWhile = ofMinutes(3);
 
     world.runFor(aWhile);
-    world.machines.getFirst().jumpClock(policy.retention().minus(aWhile).toNanos());
+    world.machines.getFirst().jumpClock(policy.retention().minus(aWhile).minus(LEEWAY).toNanos());
+    assertFalse(world.runFor(LEEWAY).judge.hasExpired(world.topics.getFirst(), seq), "too early");
 
     assertTrue(
         world.runFor(LEEWAY).judge.hasExpired(world.topics.getFirst(), seq), "it has expired");

@@ -36,7 +36,8 @@ final class Receipts {
   private final long retentionNanos;
   private final long spacingNanos;
 
-  // Each is oldest first. A sample passes through both, and leaves when it is a retention old.
+  // Each is oldest first. Under a long retention only some samples go on to the second, where they
+  // stay until they are a retention old. The log has the rest, as what each entry says was reached.
   private final Deque<Sample> unconfirmed = new ArrayDeque<>();
   private final Deque<Sample> confirmed = new ArrayDeque<>();
 
@@ -75,12 +76,14 @@ final class Receipts {
     isShort = room.mostAreShort();
     if (isBack) unconfirmed.clear();
     if (nowNanos >= sampleAtNanos) {
-      sampleAtNanos = nowNanos + spacingNanos;
+      sampleAtNanos = nowNanos + SAMPLE_NANOS;
       unconfirmed.add(new Sample(nowNanos, position));
     }
     while (isOlderThan(CONFIRM_NANOS, unconfirmed, nowNanos)) {
-      confirmed.add(unconfirmed.removeFirst());
-      confirmedThrough = confirmed.getLast().position;
+      var sample = unconfirmed.removeFirst();
+      confirmedThrough = sample.position;
+      if (confirmed.isEmpty() || sample.atNanos - confirmed.getLast().atNanos >= spacingNanos)
+        confirmed.add(sample);
     }
     age(nowNanos);
     if (room.cannotStore()) return;

@@ -15,8 +15,11 @@ final class IndexFlusher {
 
   private static final long MIN_MILLIS_BETWEEN = 5_000;
 
-  /** However short the retention, a lane's checkpoints cost about 240 KB a second at most. */
+  /** So a lane's checkpoints cost about 240 KB a second, unless erasing needs more of them. */
   private static final long TOPICS_PER_MILLI_BETWEEN = 10;
+
+  /** With the other delays in deleting an entry, this must stay under five minutes. */
+  private static final long MAX_MILLIS_BEFORE_TRIM = 60_000;
 
   private record Saved(
       History history,
@@ -147,6 +150,7 @@ final class IndexFlusher {
     boolean slowsRestart =
         history.postingsApplied() - newest.postings > Math.max(MIN_POSTINGS_BETWEEN, topics);
     long restMillis = MIN_MILLIS_BETWEEN + topics / TOPICS_PER_MILLI_BETWEEN;
+    if (holdsBackTrimming) restMillis = Math.min(restMillis, MAX_MILLIS_BEFORE_TRIM);
     return (holdsBackTrimming || slowsRestart)
         && last.clockMillis() - newest.clockMillis >= restMillis;
   }

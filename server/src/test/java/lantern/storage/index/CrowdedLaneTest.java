@@ -7,14 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
-import lantern.KnownBug;
 import lantern.base.log.LaneIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CrowdedLaneTest {
   @Test
-  @KnownBug("many-topics-delay-erasing")
   void millionsOfTopicsDoNotKeepAnExpiredEventForOverFiveMinutes(@TempDir Path folder) {
     try (var rig = new Rig(folder, 8_000_000)) {
       for (int batch = 0; batch < 3200; batch++) {

@@ -1,0 +1,19 @@
+# Time for which a whole home is down does not count towards expiry
+
+This bug is open.
+
+**Found by** a model testing the core.
+
+**How it shows.** All of a home's processes are down for longer than `retention`. Afterwards its events live for whatever part of `retention` they had left, so an old cursor gets its events and not a reset. Nothing is lost.
+
+**Cause.** A lane's clock goes on from its last entry, since no process saw the time pass.
+
+**Not built.** Each way to measure the gap can expire events early, which would lose what cannot be replaced.
+
+| Option | |
+|---|---|
+| The wall clock | Machines that boot together may all take the same wrong time. One step forward would erase every event |
+| The kernel's uptime, stored with the lane's time | It is sound only within one boot, so it misses the outages that are long. It needs a new field on disk |
+| Another region's uptime | That region cannot tell whether a third has the events, and a cursor ages only once all do |
+
+**Test.** `LateExpiryTest#anEventAgesWhileItsWholeHomeIsDown`, marked as a known bug.
