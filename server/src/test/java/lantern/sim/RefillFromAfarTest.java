@@ -2,13 +2,14 @@ package lantern.sim;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import lantern.KnownBug;
 import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,6 @@ class RefillFromAfarTest {
   }
 
   @Test
-  @KnownBug("far-repair-never-ends")
   void damageIsRepairedOverALinkThatTakesSecondsForAMegabyte() {
     begin(ofMinutes(10));
     world.machines.forEach(machine -> machine.kill().disk.useRealSizes());
@@ -59,7 +59,6 @@ class RefillFromAfarTest {
   }
 
   @Test
-  @KnownBug("call-out-only-home")
   void anEmptyRegionIsFilledByAHomeThatTakesNoCalls() {
     begin(ofSeconds(2));
     world.runUntil("the log is trimmed", () -> home.logs.get(lane).firstPosition() > 1);
@@ -73,7 +72,23 @@ class RefillFromAfarTest {
   }
 
   @Test
-  @KnownBug("unfinished-refill-never-ready")
+  void aRegionThatTakesNoCallsIsAskedBeforeARestoredHomeAcknowledgesAnything() {
+    world = World.running(Settings.of(1, 1).withLanes(1), 1).runFor(ofSeconds(3));
+    home = world.machines.getFirst();
+    var topic = world.topics.getFirst();
+    var snapshot = home.snapshot();
+    var lost = (Outcome.Stored) world.publish(home, topic);
+    world.runFor(ofSeconds(1)).judge.historyIsLost = true;
+    world.wires.path(home, world.machines.getLast()).hasStaleName = true;
+
+    home.cutPower().restoreBlocks(snapshot).start();
+    var lane = topic.lane(world.topology);
+    world.runUntil("it leads", () -> !world.leaders(lane).isEmpty());
+
+    assertNotEquals(lost.cursor().epoch(), home.logs.get(lane).last().epoch());
+  }
+
+  @Test
   void aRestartInARefillThatCannotEndStillServesItsOwnHome() {
     var feeds = begin(ofSeconds(10)).load(100_000);
     var heal = feeds.cut(0, 1);

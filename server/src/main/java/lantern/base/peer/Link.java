@@ -18,9 +18,12 @@ public final class Link {
   private static final int HEAD_BYTES = 16;
   private static final byte[] NOTHING = {};
 
-  private final Pipe pipe;
-  private final PeerClock clock;
   private final byte[] tag;
+  private Pipe pipe;
+  private PeerClock clock;
+
+  /** The link that this one's messages are said to have come by. */
+  private Link front = this;
 
   public Link(Pipe pipe) {
     this(pipe, new PeerClock(), NOTHING);
@@ -35,6 +38,13 @@ public final class Link {
   /** The same connection, for one of several users: each message is led by this number. */
   Link tagged(int number) {
     return new Link(pipe, clock, new WireWriter().number(number).toBytes());
+  }
+
+  /** This link, which was handed out before it had a connection, takes the other's for good. */
+  public void standFor(Link connected) {
+    pipe = connected.pipe;
+    clock = connected.clock;
+    connected.front = this;
   }
 
   public ReplicaId peer() {
@@ -79,6 +89,11 @@ public final class Link {
 
   public long queuedBytes() {
     return pipe.queuedBytes();
+  }
+
+  /** See {@link Pipe#heardAtNanos}. */
+  public long heardAtNanos() {
+    return pipe.heardAtNanos();
   }
 
   /** How long no bytes have arrived. */
@@ -136,7 +151,7 @@ public final class Link {
       if (isUp() && clock.hasJumped()) close();
       if (!wasUp) ping(nowNanos);
       if (isUp() && in.hasMore())
-        in.readOrSkip(message -> endpoint.receive(this, message, nowNanos));
+        in.readOrSkip(message -> endpoint.receive(front, message, nowNanos));
     } catch (WireReader.Malformed e) {
       close();
     }

@@ -15,5 +15,8 @@ public enum Service {
   RECOVERY,
 
   /** The only one that a gateway may use, and served apart from the others. */
-  GATEWAY
+  GATEWAY,
+
+  /** A link that the other end asked for, since it cannot dial this one. */
+  CALL_BACK
 }

@@ -33,6 +33,7 @@ import lantern.replication.health.Health;
 import lantern.replication.health.Stall;
 import lantern.replication.publish.Publishing;
 import lantern.replication.relay.Relay;
+import lantern.replication.wan.CallBacks;
 import lantern.replication.wan.Wan;
 
 /**
@@ -62,6 +63,7 @@ public final class Replica {
   private final List<Lane> lanes;
   private final Health health;
   private final Wan wan;
+  private final CallBacks callBacks;
   private final Witnesses witnesses;
   private final Consensus consensus;
   private final Publishing publishing;
@@ -100,7 +102,8 @@ public final class Replica {
     health = new Health(self, topology, lanes, network, nowNanos);
     keepers = new Keepers(self, topology, column, health);
     wan = new Wan(self, topology, datagrams, random, nowNanos);
-    witnesses = new Witnesses(region, topology, lanes, this::pullersMark, network, random);
+    callBacks = new CallBacks(network, wan, this::endpoint, nowNanos);
+    witnesses = new Witnesses(region, topology, lanes, this::pullersMark, callBacks, random);
     consensus =
         new Consensus(
             self,
@@ -116,7 +119,7 @@ public final class Replica {
     publishing =
         new Publishing(self, topology, homeLanes, consensus, wan, health, room, random, nowNanos);
     relay =
-        new Relay(self, topology, byId, consensus, network, wan, health, room, random, nowNanos);
+        new Relay(self, topology, byId, consensus, callBacks, wan, health, room, random, nowNanos);
     foreignLanes = new ForeignLanes(column, foreign, keepers, relay, nowNanos);
     health.consensus().deliverTo(consensus);
     health.publishes().deliverTo(publishing);
@@ -129,6 +132,7 @@ public final class Replica {
       case BULK -> health.bulk();
       case RELAY -> relay;
       case RECOVERY -> witnesses;
+      case CALL_BACK -> callBacks;
       case GATEWAY -> throw new IllegalArgumentException("gateways have threads of their own");
     };
   }
@@ -153,6 +157,7 @@ public final class Replica {
     long next = health.turn(nowNanos);
     wan.setSlack(health.slackNanos());
     wan.advance(nowNanos);
+    callBacks.turn(nowNanos);
     if (phase instanceof Phase.Starting && notCaughtUp(nowNanos).isEmpty()) {
       phase = new Phase.Serving();
       health.setServing(true);

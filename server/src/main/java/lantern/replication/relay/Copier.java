@@ -36,6 +36,7 @@ final class Copier {
   private long reachedPosition;
   private long reachedAsOfNanos;
   private boolean level;
+  private boolean mayBeFinishedHere = true;
 
   Copier(LocalLane localLane, long nowNanos) {
     this.localLane = localLane;
@@ -62,10 +63,15 @@ final class Copier {
     return level;
   }
 
-  /** Level, and subscribers can see it. */
+  /**
+   * Level, and subscribers can see it. A copy of another home's lane that no neighbour can finish
+   * counts too: it refuses its own topics, and may wait for as long as that home is out of reach.
+   */
   boolean isCaughtUp() {
     var index = localLane.lane().index();
-    return level && index.isWhole() && index.appliedThrough() >= reachedPosition;
+    boolean waitsForOtherRegion = !localLane.isHome() && !mayBeFinishedHere;
+    return level
+        && (index.isWhole() ? index.appliedThrough() >= reachedPosition : waitsForOtherRegion);
   }
 
   /** The neighbour that a puller collects from. */
@@ -147,9 +153,11 @@ final class Copier {
     long furthest = position;
     // Only the puller is asked, so a neighbour of another epoch would look ahead for ever.
     var pulled = peers.puller() instanceof Peer puller ? puller.status().mark() : null;
+    mayBeFinishedHere = localLane.lane().index().wholeAtPosition() <= position;
     for (var peer : peers.all()) {
-      if (isOfOtherEpoch(peer, pulled)) continue;
-      if (hasMore(peer)) furthest = Math.max(furthest, peer.status().mark().position());
+      if (isOfOtherEpoch(peer, pulled) || !hasMore(peer)) continue;
+      furthest = Math.max(furthest, peer.status().mark().position());
+      mayBeFinishedHere |= !peer.status().isRefilling();
     }
     targetPosition = Math.min(targetPosition, furthest);
     if (position >= targetPosition) {

@@ -21,6 +21,9 @@ final class DamageRepair {
   private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(100);
   private static final long PATIENCE_NANOS = SECONDS.toNanos(2);
 
+  /** Enough for a connection with TLS, even if the donor has to be asked to call. */
+  private static final int PATIENCE_ROUND_TRIPS = 10;
+
   private record Asked(Link link, Fetch fetch, long untilNanos) {}
 
   private final Context context;
@@ -37,7 +40,15 @@ final class DamageRepair {
   private Epoch epoch;
 
   private boolean hasAnswered;
+
+  /** An answer is on its way. To ask again would only queue a second copy behind it. */
+  private boolean isAwaited;
+
+  /** No answer for this position has come yet, so any bytes that arrive are progress. */
+  private boolean isFirstAnswer;
+
   private long wantedPosition;
+  private long dialledAtNanos;
   private long askAtNanos;
   private long giveUpAtNanos;
 
@@ -81,8 +92,10 @@ final class DamageRepair {
   }
 
   void receive(Link from, Fetched fetched) {
+    if (!from.equals(link)) return;
+    if (fetched.entries().isEmpty() || fetched.position() == wantedPosition) isAwaited = false;
     var damaged = log.damagedPosition();
-    if (!from.equals(link) || damaged.isEmpty()) return;
+    if (damaged.isEmpty()) return;
     if (!fetched.entries().isEmpty()) {
       if (fetched.position() != damaged.getAsLong()) return;
       localLane.lane().repair(epoch, fetched.entries());
@@ -96,6 +109,10 @@ final class DamageRepair {
   /** Now and then: looks for damage, and dials the next donor if there is any. */
   void tend(long nowNanos) {
     boolean isDamaged = log.damagedPosition().isPresent();
+    if (link != null && (isFirstAnswer || !link.isUp()) && link.heardAtNanos() != dialledAtNanos) {
+      giveUpAtNanos = Math.max(giveUpAtNanos, link.heardAtNanos() + patienceNanos(link.peer()));
+    }
+    isFirstAnswer &= isAwaited;
     // Damage is found a stretch at a time, so a donor that has helped is kept for the next.
     if (link != null && (nowNanos > giveUpAtNanos || link.isClosed() || !isOurs())) {
       link.close();
@@ -108,7 +125,16 @@ final class DamageRepair {
     hasAnswered = false;
     epoch = localLane.mark().epoch();
     wantedPosition = 0;
+    isFirstAnswer = false;
+    dialledAtNanos = link.heardAtNanos();
     giveUpAtNanos = nowNanos + PATIENCE_NANOS;
+  }
+
+  /** For a donor that has shown life on this link. */
+  private long patienceNanos(ReplicaId donor) {
+    var wan = context.wan();
+    long roundTripNanos = wan.isOfOtherRegion(donor) ? wan.link(donor).roundTripNanos() : 0;
+    return PATIENCE_NANOS + PATIENCE_ROUND_TRIPS * roundTripNanos;
   }
 
   /** On every turn, so that a repair keeps pace with the disks at both ends. */
@@ -123,8 +149,10 @@ final class DamageRepair {
     boolean isNew = position != wantedPosition;
     wantedPosition = position;
     if (isNew && hasAnswered) donors.helped(link.peer());
-    if (position == 0 || (!isNew && nowNanos < askAtNanos)) return;
-    if (isNew) giveUpAtNanos = nowNanos + PATIENCE_NANOS;
+    if (position == 0 || (!isNew && (isAwaited || nowNanos < askAtNanos))) return;
+    if (isNew) giveUpAtNanos = nowNanos + patienceNanos(link.peer());
+    isFirstAnswer = isNew;
+    isAwaited = true;
     askAtNanos = nowNanos + ASK_AGAIN_NANOS + link.roundTripNanos();
     new Fetch(localLane.id(), localLane.mark(), position).sendOn(link, nowNanos);
   }

@@ -23,7 +23,8 @@ public final class Wan {
   public enum User {
     RELAY,
     PUBLISH,
-    PLAN
+    PLAN,
+    CALL_BACK
   }
 
   public interface Listener {
@@ -86,6 +87,10 @@ public final class Wan {
 
   public WanLink link(ReplicaId ofAnotherRegion) {
     return Objects.requireNonNull(links.get(ofAnotherRegion));
+  }
+
+  public boolean isOfOtherRegion(ReplicaId id) {
+    return links.containsKey(id);
   }
 
   public Egress egress() {
