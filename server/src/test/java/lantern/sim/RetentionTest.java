@@ -91,8 +91,17 @@ class RetentionTest {
     world.isolate(world.in(1));
     long seq = publish();
     assertFalse(expiresWithin(ofSeconds(20), seq));
-    world.in(0).forEach(machine -> machine.room = Room.SHORT);
+    world.in(0).forEach(machine -> machine.room = Room.FULL);
     assertTrue(expiresWithin(LASTING.plusSeconds(1), seq));
+  }
+
+  @Test
+  void butNotWhileTheyAreMerelyShort() {
+    begin(ofMinutes(20));
+    world.isolate(world.in(1));
+    long seq = publish();
+    world.in(0).forEach(machine -> machine.room = Room.SHORT);
+    assertFalse(expiresWithin(ofSeconds(60), seq));
   }
 
   @Test
@@ -104,7 +113,7 @@ class RetentionTest {
     world.in(2).get(0).kill();
     world.in(2).get(1).room = Room.FULL;
     assertFalse(expiresWithin(ofSeconds(20), seq));
-    world.in(2).get(2).room = Room.SHORT;
+    world.in(2).get(2).room = Room.FULL;
     assertTrue(expiresWithin(LASTING.plusSeconds(2), seq));
   }
 
@@ -114,7 +123,7 @@ class RetentionTest {
     world.isolate(world.in(1));
     long seq = publish();
     world.runFor(ofSeconds(20));
-    runShort(world.in(0), ofSeconds(3));
+    fill(world.in(0), ofSeconds(3));
     assertFalse(expiresWithin(ofSeconds(30), seq));
   }
 
@@ -125,7 +134,7 @@ class RetentionTest {
     long old = publish();
     world.runFor(ofSeconds(20));
     long young = publish();
-    runShort(world.in(0), LASTING.plusSeconds(2));
+    fill(world.in(0), LASTING.plusSeconds(2));
     assertTrue(world.judge.hasExpired(topic, old));
     assertFalse(expiresWithin(ofSeconds(40), young));
   }
@@ -136,9 +145,9 @@ class RetentionTest {
     topic = world.topics.getFirst();
     world.isolate(world.in(1));
     long seq = publish();
-    runShort(world.in(2), ofSeconds(30));
+    fill(world.in(2), ofSeconds(30));
     assertFalse(world.judge.hasExpired(topic, seq));
-    runShort(world.in(0), LASTING.plusSeconds(1));
+    fill(world.in(0), LASTING.plusSeconds(1));
     assertTrue(world.judge.hasExpired(topic, seq));
   }
 
@@ -153,9 +162,9 @@ class RetentionTest {
     }
     world.isolate(world.in(1));
     long seq = publish();
-    runShort(world.in(0).subList(0, shortDisks), ofSeconds(30));
+    fill(world.in(0).subList(0, shortDisks), ofSeconds(30));
     assertFalse(world.judge.hasExpired(topic, seq));
-    runShort(world.in(0), LASTING.plusSeconds(2));
+    fill(world.in(0), LASTING.plusSeconds(2));
     assertTrue(world.judge.hasExpired(topic, seq));
   }
 
@@ -173,10 +182,12 @@ class RetentionTest {
     assertTrue(expiresWithin(ofSeconds(3), seq));
   }
 
-  private void runShort(List<Machine> machines, Duration time) {
-    machines.forEach(machine -> machine.room = Room.SHORT);
+  /** The disks are full, but go on storing. */
+  private void fill(List<Machine> machines, Duration time) {
+    var usual = machines.stream().map(machine -> machine.disk.volume.claimedFree).toList();
+    machines.forEach(machine -> machine.disk.volume.claimedFree = _ -> 900L << 20);
     world.runFor(time);
-    machines.forEach(machine -> machine.room = Room.PLENTY);
+    for (int i = 0; i < usual.size(); i++) machines.get(i).disk.volume.claimedFree = usual.get(i);
   }
 
   @Test

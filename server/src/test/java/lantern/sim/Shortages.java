@@ -12,7 +12,7 @@ import lantern.base.log.Room;
 final class Shortages {
   private static final long SURVEY_NANOS = MILLISECONDS.toNanos(100);
 
-  /** How long neighbours may go on counting a disk that they last heard to be short. */
+  /** How long neighbours may go on counting a disk that they last heard to be full. */
   private static final long REMEMBERED_NANOS = SECONDS.toNanos(3);
 
   /** How long a home may go on acting on a region's last report. */
@@ -37,7 +37,7 @@ final class Shortages {
     for (var region : world.topology.regions()) {
       int areShort = 0;
       for (var machine : world.in(region)) {
-        if (machine.isUp() && machine.process.disk.room() != Room.PLENTY) {
+        if (machine.isUp() && machine.process.disk.room() == Room.FULL) {
           diskShortAtNanos.put(machine, world.time.nowNanos());
         }
         if (isWithin(REMEMBERED_NANOS, diskShortAtNanos.get(machine))) areShort++;

@@ -122,7 +122,7 @@ class SlowRegionTest {
     world.cutOneWay(world.in(0), world.in(1));
     long seq = publish();
     assertFalse(world.runFor(ofSeconds(20)).judge.hasExpired(topic, seq));
-    world.in(0).getFirst().room = Room.SHORT;
+    world.in(0).getFirst().room = Room.FULL;
     assertTrue(world.runFor(ofSeconds(7)).judge.hasExpired(topic, seq));
   }
 }

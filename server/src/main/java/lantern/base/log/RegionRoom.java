@@ -5,7 +5,8 @@ import java.util.Collection;
 /**
  * How much disk space a region has left, as one lane sees it.
  *
- * @param mostAreShort a majority of all its replicas are known to be short of room, or full
+ * @param mostAreShort a majority of all its replicas are known to be full. Those of the last
+ *     release say so once they are merely {@link Room#SHORT}.
  * @param cannotStore the best of those that keep the lane has a full disk, or one that has stopped
  */
 public record RegionRoom(boolean mostAreShort, boolean cannotStore) {
@@ -13,6 +14,6 @@ public record RegionRoom(boolean mostAreShort, boolean cannotStore) {
 
   /** A replica that is not heard says nothing about disks, so it is in the count alone. */
   public static boolean areMostShort(Collection<Room> heard, int replicaCount) {
-    return heard.stream().filter(room -> room != Room.PLENTY).count() > replicaCount / 2;
+    return heard.stream().filter(room -> room == Room.FULL).count() > replicaCount / 2;
   }
 }

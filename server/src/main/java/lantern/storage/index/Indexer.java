@@ -208,8 +208,9 @@ final class Indexer implements LaneIndex, AutoCloseable {
     long needed = history.runs.oldestNeededDictionary(expiredThrough(), last.clockMillis());
     // That hold ends by the lane's clock, which stands still while there is no room.
     if (laneFiles.log().hasRoom()) {
-      needed =
-          replayHold.oldestNeeded(last, needed, shared.isReplayBacklogged.test(laneFiles.lane()));
+      boolean isLate =
+          history.runs.takeWasExpiredRead() || shared.isReplayBacklogged.test(laneFiles.lane());
+      needed = replayHold.oldestNeeded(last, needed, isLate);
     }
     needed = Math.min(needed, transfers.oldestNeededPosition());
     // What is needed may be gone already, or may never have been copied here.

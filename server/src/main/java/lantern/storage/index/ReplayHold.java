@@ -3,10 +3,11 @@ package lantern.storage.index;
 import java.util.ArrayList;
 import java.util.List;
 import lantern.base.log.Entry;
+import lantern.base.log.Lane;
 
 /**
- * Keeps a lane's expired entries for a crowd of replays that came in time and still wait. It goes
- * by the lane's clock, and belongs to the core thread.
+ * Keeps a lane's expired entries for replays that came in time, and still wait or read. It goes by
+ * the lane's clock, and belongs to the core thread.
  */
 final class ReplayHold {
   /** With the other delays in deleting an entry, this must stay under five minutes. */
@@ -17,8 +18,8 @@ final class ReplayHold {
 
   private static final long SAMPLE_EVERY_MILLIS = 5_000;
 
-  /** A cursor that arrived then needs nothing before this position. */
-  private record Sample(long clockMillis, long position) {}
+  /** A cursor that arrived then needs nothing before this position, nor an older dictionary. */
+  private record Sample(long clockMillis, long position, long dictionary) {}
 
   private final List<Sample> samples = new ArrayList<>();
   private long untilMillis;
@@ -35,10 +36,19 @@ final class ReplayHold {
       samples.removeFirst();
     }
     if (samples.isEmpty() || nowMillis - samples.getLast().clockMillis >= SAMPLE_EVERY_MILLIS) {
-      samples.add(new Sample(nowMillis, Math.min(oldestDictionary, applied.expiredThrough() + 1)));
+      long position = Math.min(oldestDictionary, applied.expiredThrough() + 1);
+      samples.add(new Sample(nowMillis, position, oldestDictionary));
     }
     if (isBacklogged) untilMillis = nowMillis + AFTER_BACKLOG_MILLIS;
-    if (nowMillis >= untilMillis) return oldestDictionary;
+    if (nowMillis >= untilMillis) return Math.min(oldestDictionary, dictionaryInGrace(nowMillis));
     return Math.min(oldestDictionary, samples.getFirst().position);
+  }
+
+  /** Entries that have only just expired stay, and are of no use without their dictionary. */
+  private long dictionaryInGrace(long nowMillis) {
+    for (var sample : samples.reversed()) {
+      if (nowMillis - sample.clockMillis >= Lane.GRACE_MILLIS) return sample.dictionary;
+    }
+    return samples.getFirst().dictionary;
   }
 }

@@ -47,6 +47,11 @@ final class OpenPage {
     return isAnswered;
   }
 
+  /** Once the search is over: its cursor came in time, and expiry has since overtaken it. */
+  boolean needsExpiredEvents() {
+    return !steps.isEmpty() && steps.getLast().posting.position() <= view.expiredThrough();
+  }
+
   /**
    * Drops the steps after a gap in their numbers. The runs have one for a moment when the log is
    * trimmed while they are rebuilt. The next page then starts in the gap, and finds it expired.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import lantern.base.batch.Batch;
@@ -42,6 +43,7 @@ public final class Runs {
   private final LongSupplier nanoTime;
   private final Timeline timeline = new Timeline();
   private final Object identity = new Object();
+  private final AtomicBoolean wasExpiredRead = new AtomicBoolean();
   private volatile List<Run> runs = List.of();
   private volatile @Nullable OpenRun growing;
   private volatile boolean isRetired;
@@ -113,6 +115,15 @@ public final class Runs {
         first,
         recent.stream().mapToLong(Run::count).sum(),
         dictionaries.min().orElse(Run.NO_DICTIONARY));
+  }
+
+  void noteExpiredRead() {
+    wasExpiredRead.set(true);
+  }
+
+  /** Whether a replay has read expired events since this was last asked. */
+  public boolean takeWasExpiredRead() {
+    return wasExpiredRead.get() && wasExpiredRead.getAndSet(false);
   }
 
   /** The oldest position whose dictionary an unexpired batch, or one yet to come, may name. */

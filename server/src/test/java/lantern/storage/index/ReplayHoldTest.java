@@ -19,10 +19,21 @@ class ReplayHoldTest {
     assertEquals(NO_DICTIONARY, neededAt(180, false));
   }
 
-  /** One entry expires each second. */
+  @Test
+  void aDictionaryStaysThroughTheGraceOfTheLastBatchThatNeedsIt() {
+    assertEquals(5, neededAt(15, 5, false));
+    assertEquals(5, neededAt(30, 22, false));
+    assertEquals(22, neededAt(45, 39, false));
+  }
+
   private long neededAt(int second, boolean isBacklogged) {
+    return neededAt(second, NO_DICTIONARY, isBacklogged);
+  }
+
+  /** One entry expires each second. */
+  private long neededAt(int second, long oldestDictionary, boolean isBacklogged) {
     var stamp = new Entry.Stamp(new Epoch(1), 1, second * 1_000L, second, second, second);
     var applied = Entry.NONE.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]);
-    return hold.oldestNeeded(applied, NO_DICTIONARY, isBacklogged);
+    return hold.oldestNeeded(applied, oldestDictionary, isBacklogged);
   }
 }

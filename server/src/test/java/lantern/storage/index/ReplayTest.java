@@ -62,6 +62,26 @@ final class ReplayTest {
   }
 
   @Test
+  void aReplayThatGoesOnReadingFinishesTwoMinutesAfterItsEventsExpire() {
+    for (int seq = 1; seq <= 12; seq++) rig.publish(BOARD, Integer.toString(seq));
+    for (int i = 0; i < 60; i++) passTenSeconds();
+    rig.expiredThrough = rig.log.committedThrough();
+
+    for (int seq = 0; seq < 12; seq++) {
+      passTenSeconds();
+      var next = new Topics.Read(BOARD, new Cursor(rig.epoch, seq), 1, 1000, true);
+      assertInstanceOf(Page.Events.class, rig.ask(next).join(), "after " + seq);
+    }
+    for (int i = 0; i < 6; i++) passTenSeconds();
+    assertTrue(rig.log.firstPosition() > 12);
+  }
+
+  private void passTenSeconds() {
+    rig.noOpAfter(Duration.ofSeconds(10));
+    rig.indexes.tend();
+  }
+
+  @Test
   void cursorsThatCameInTimeDoNotExpireWhileTheyWait() throws InterruptedException {
     rig.publish(BOARD, "1");
     for (int i = 0; i < 2; i++) rig.noOpAfter(Duration.ofMinutes(4));
