@@ -7,6 +7,7 @@ One entry for each design decision: the problem, the options with their numbers,
 ## Consensus and recovery
 
 - [Ranking two histories](ranking-histories.md)
+- [Dated epochs](dated-epochs.md)
 - [One entry in flight](one-entry-in-flight.md)
 - [The gap between batches](the-gap-between-batches.md)
 - [Passing entries on](passing-entries-on.md)

@@ -15,9 +15,7 @@ before(async () => {
 });
 after(() => cluster.stop());
 
-test("another topic's cursor is refused", {
-  todo: 'known bug known-2-other-topics-cursor',
-}, async () => {
+test("another topic's cursor is refused", async () => {
   // There are eight lanes, so at least two of these share one.
   const topics = range(9).map((n) => `lisbon/pair/${n}`);
   const publisher = new Publisher({ addresses });

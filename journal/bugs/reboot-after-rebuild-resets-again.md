@@ -1,9 +1,11 @@
-# A dead epoch elsewhere ends the live one after a reboot (open)
+# A dead epoch elsewhere ended the live one after a reboot
 
 **Found by** a model attacking [the fix for a dead epoch's return](dead-epoch-comes-back.md), which caused it. A home was rebuilt on empty disks while another region was down with the old epoch. The home later rebooted, and when that region returned, 24 of 24 young cursors were reset with nothing lost.
 
-**Cause.** The home cannot tell an epoch from before its rebuilding from one that replaced it while it lay in a snapshot. It takes the safe side.
+**Cause.** The home could not tell an epoch from before its rebuilding from one that replaced it while it lay in a snapshot.
 
-**Why the fix stays.** Without it, cursors are given out twice in silence, which is worse than a reload. A region's news would have to carry the term in which its epoch began. That was not built.
+**Fix.** [Epochs are dated](../dated-epochs.md). An unknown epoch with an earlier date is no witness, in a recovery or later. Equal seconds, two undated epochs, and a date of the home's own that is yet to come all still end the epoch.
 
-**Test.** `OtherHistoryTest.aRegionWithAWhollyLostHistoryDoesNotEndTheEpochThatReplacedIt`, marked as a known bug.
+**Cost.** One case is missed again: a home is rebuilt under a clock that is behind its old epoch's date, and then goes back to unmarked block snapshots of that epoch.
+
+**Test.** `OtherHistoryTest.aRegionWithAWhollyLostHistoryDoesNotEndTheEpochThatReplacedIt` and `norDoesItAsAWitnessOfALaterRecovery`.

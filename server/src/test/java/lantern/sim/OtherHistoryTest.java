@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.topic.Cursor;
@@ -157,13 +156,27 @@ class OtherHistoryTest {
   }
 
   @Test
-  @KnownBug("reboot-after-rebuild-resets-again")
   void aRegionWithAWhollyLostHistoryDoesNotEndTheEpochThatReplacedIt() {
     create(Settings.of(1, 1));
     world.settle().runFor(ofSeconds(1));
     far.kill();
     var rebuilt = store(first.wipe().start());
     store(first.cutPower().start());
+
+    world.settle().runFor(ofSeconds(3));
+
+    assertEquals(rebuilt.epoch(), store(first).epoch());
+  }
+
+  @Test
+  void norDoesItAsAWitnessOfALaterRecovery() {
+    create(Settings.of(1, 1));
+    world.settle().runFor(ofSeconds(10));
+    far.kill();
+    var rebuilt = store(first.wipe().start());
+    first.cutPower();
+    far.start();
+    world.runFor(ofSeconds(1));
 
     world.settle().runFor(ofSeconds(3));
 
@@ -249,6 +262,61 @@ class OtherHistoryTest {
     home.forEach(Machine::start);
 
     assertNotEquals(lost.epoch(), store(missed).epoch());
+  }
+
+  /** Returns the second voter. The third replica runs, and has no vote. */
+  private Machine growToTwoOfThree() {
+    create(Settings.of(3));
+    first.listing(List.of(first)).start();
+    world.runFor(ofSeconds(3));
+    first.kill().ownFile = null;
+    world.settle();
+    change(new Change.Add(home.get(1).id), first, 2);
+    return home.get(1);
+  }
+
+  @Test
+  void norIfTheAddedVoterHasMetOnlyTheOneThatMissedIt() {
+    var missed = growToTwoOfThree();
+    var early = far.snapshot();
+    leaveOutOf(new Change.Add(far.id), first, missed);
+    var lost = store(first);
+
+    first.wipe();
+    far.restore(early).start();
+    missed.start();
+    world.runFor(ofSeconds(5));
+    first.start();
+
+    assertNotEquals(lost.epoch(), store(missed).epoch());
+  }
+
+  @Test
+  void norDoesItIfTheAddedVoterIsVouchedGone() {
+    var missed = growToTwoOfThree();
+    leaveOutOf(new Change.Add(far.id), first, missed);
+    var lost = store(first);
+    far.cutPower();
+    first.wipe().start();
+    missed.start();
+    world.runFor(ofSeconds(3));
+
+    assertTrue(missed.process.change(new Change.Vouch(List.of(far.id), false)).isPresent());
+
+    var acceptingLoss = new Change.Vouch(List.of(far.id), true);
+    List.of(first, missed).forEach(it -> it.process.change(acceptingLoss));
+    assertNotEquals(lost.epoch(), store(missed).epoch());
+  }
+
+  @Test
+  void butANewcomerThatHasCaughtUpIsNoLostDisk() {
+    var replaced = growToTwoOfThree();
+    var before = store(first);
+    world.runFor(ofSeconds(3));
+
+    replaced.wipe().start();
+
+    assertEquals(new Cursor(before.epoch(), before.seq() + 1), store(first));
   }
 
   @Test

@@ -1,10 +1,48 @@
 package lantern.base.topic;
 
-/** Names one unbroken history of a lane. Drawn at random, so epochs have no order. */
+/**
+ * Names one unbroken history of a lane.
+ *
+ * <p>A dated epoch is a set top bit, 33 bits of the wall clock's second, and 30 random ones. Those
+ * that earlier releases drew are positive, and all random.
+ */
 public record Epoch(long value) {
   public static final Epoch NONE = new Epoch(0);
 
   private static final int RADIX = Character.MAX_RADIX;
+  private static final int RANDOM_BITS = 30;
+  private static final long LAST_SECOND = Long.MAX_VALUE >> RANDOM_BITS;
+
+  /**
+   * @param random not negative
+   */
+  public static Epoch dated(long wallMillis, long random) {
+    long second = Math.clamp(wallMillis / 1000, 1, LAST_SECOND);
+    return new Epoch(Long.MIN_VALUE | (second << RANDOM_BITS) | (random % (1L << RANDOM_BITS)));
+  }
+
+  /** By the clocks of those who drew them, which may have been wrong. Undated ones come first. */
+  public boolean seemsLaterThan(Epoch other) {
+    return second() > other.second();
+  }
+
+  /** Whether its date is yet to come, so that one of the two clocks is wrong. */
+  public boolean isDatedAfter(long wallMillis) {
+    return second() > wallMillis / 1000;
+  }
+
+  /**
+   * The name that a topic's clients know it by, or the other way round. It differs for each topic,
+   * so that one's cursor is unknown on another. An undated epoch keeps its name, since its cursors
+   * have been given out.
+   */
+  public Epoch renamedFor(Topic topic) {
+    return value < 0 ? new Epoch(value ^ (topic.digestHigh() >>> 1)) : this;
+  }
+
+  private long second() {
+    return value < 0 ? (value >> RANDOM_BITS) & LAST_SECOND : 0;
+  }
 
   /** The letters and digits that start a cursor. */
   @Override

@@ -2,6 +2,7 @@ package lantern.edge.delivery;
 
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
 
 /** Where a client asks to begin reading a topic. */
 public sealed interface Start {
@@ -22,16 +23,20 @@ public sealed interface Start {
 
   record After(Cursor cursor) implements Start {}
 
+  /** A cursor as a client gave it. */
+  record Given(Cursor cursor) implements Start {}
+
   /** Text that breaks {@link #RULE}. */
   record Malformed() implements Start {}
 
   /** The cursor that this stands for on a topic with that head. */
-  default Cursor on(Cursor head) {
+  default Cursor on(Topic topic, Cursor head) {
     return switch (this) {
       case Latest _ -> head;
       case First _ -> new Cursor(head.epoch(), 0);
       case Unplaced _ -> head.seq() == 0 ? head : new Cursor(Epoch.NONE, 0);
       case After(Cursor cursor) -> cursor;
+      case Given(Cursor cursor) -> cursor.renamedFor(topic);
       case Malformed _ -> throw new IllegalStateException("a malformed cursor is refused first");
     };
   }
@@ -48,7 +53,7 @@ public sealed interface Start {
     }
     try {
       long seq = Long.parseLong(text, dash + 1, text.length(), 10);
-      return new After(new Cursor(epoch(text.substring(0, dash)), seq));
+      return new Given(new Cursor(epoch(text.substring(0, dash)), seq));
     } catch (NumberFormatException pastAnySeq) {
       return new Malformed();
     }

@@ -139,7 +139,7 @@ final class Subscriptions {
   }
 
   private void add(Feed feed, Requests.Subscribe request, Cursor head, long nowNanos) {
-    Cursor at = request.start().on(head);
+    Cursor at = request.start().on(feed.topic, head);
     var subscription = new Subscription(session, feed, at, request, nowNanos);
     byTopic.put(feed.topic, subscription);
     feed.subscriptions.add(subscription);

@@ -130,7 +130,7 @@ final class EventStream extends Subscriber {
     for (Topic topic : named) {
       Runnable again = () -> shard.loop.execute(() -> headFetched(named));
       if (!source.fetchFor(user(), topic, again)) return;
-      heads.add(source.head(topic));
+      heads.add(source.head(topic).map(head -> head.renamedFor(topic)));
     }
     if (heads.stream().allMatch(Optional::isEmpty)) {
       refuse(Subscriber.homeNotHeard());
@@ -140,7 +140,7 @@ final class EventStream extends Subscriber {
         named,
         heads.stream().map(head -> head.map(Cursor::toString).orElse(Start.UNPLACED)).toList(),
         heads.stream()
-            .map(head -> head.<Start>map(Start.After::new).orElse(new Start.Latest()))
+            .map(head -> head.<Start>map(Start.Given::new).orElse(new Start.Latest()))
             .toList(),
         session);
   }
@@ -283,8 +283,8 @@ final class EventStream extends Subscriber {
   private void moveTo(Topic topic, Cursor at) {
     unserved.remove(topic.name());
     int i = topics.indexOf(topic);
-    epochs[i] = at.epoch() + "-";
-    cursors[i] = at.toString().getBytes(ISO_8859_1);
+    epochs[i] = at.epoch().renamedFor(topic) + "-";
+    cursors[i] = (epochs[i] + at.seq()).getBytes(ISO_8859_1);
   }
 
   private void putId() {

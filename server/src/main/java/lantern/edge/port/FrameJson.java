@@ -98,7 +98,7 @@ record FrameJson(byte[] opening, long number, byte[] data) {
   private static JsonWriter positioned(String type, Topic topic, Cursor at) {
     return typed(type)
         .member("topic", topic.name())
-        .member("epoch", at.epoch().toString())
+        .member("epoch", at.epoch().renamedFor(topic).toString())
         .member("seq", at.seq());
   }
 

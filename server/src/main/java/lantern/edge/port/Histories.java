@@ -74,9 +74,9 @@ record Histories(
     Reader reader = asked.reader;
     Standing standing = freshness.of(topic.home());
     Cursor head = topics.head(topic).orElseThrow(Subscriber::homeNotHeard);
-    Cursor after = asked.start.on(head);
+    Cursor after = asked.start.on(topic, head);
     if (after.equals(head)) {
-      exchange.answer(page(List.of(), after, head, standing));
+      exchange.answer(page(topic, List.of(), after, head, standing));
     } else {
       var read =
           new Topics.Read(topic, after, asked.limit, PAGE_MAX_BYTES, false, reader.asker())
@@ -143,7 +143,7 @@ record Histories(
         return;
       }
     }
-    call.exchange.answer(page(events, after, head, standing));
+    call.exchange.answer(page(call.read.topic(), events, after, head, standing));
   }
 
   /** Half a reply cannot be taken back, so its connection goes with it. */
@@ -159,7 +159,8 @@ record Histories(
     return admission.refuse(Admission.Reason.MEMORY);
   }
 
-  private static Reply page(List<Event> events, Cursor after, Cursor head, Standing standing) {
+  private static Reply page(
+      Topic topic, List<Event> events, Cursor after, Cursor head, Standing standing) {
     var json =
         new JsonWriter(new Page.Events(events, head).heapBytes() + 128)
             .open('{')
@@ -169,7 +170,9 @@ record Histories(
       json.open('{').member("seq", event.seq()).rawMember("data", event.data()).close('}');
     }
     json.close(']')
-        .member("cursor", new Cursor(after.epoch(), after.seq() + events.size()).toString())
+        .member(
+            "cursor",
+            new Cursor(after.epoch(), after.seq() + events.size()).renamedFor(topic).toString())
         .member("head", head.seq())
         .member("lag_ms", lagMillis(standing));
     return Reply.json(200, json.close('}'));

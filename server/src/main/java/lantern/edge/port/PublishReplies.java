@@ -88,7 +88,7 @@ final class PublishReplies {
         + "\",\"seq\":"
         + cursor.seq()
         + ",\"cursor\":\""
-        + cursor
+        + cursor.renamedFor(topic)
         + "\",\"duplicate\":"
         + duplicate
         + "}";

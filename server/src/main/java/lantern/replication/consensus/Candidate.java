@@ -202,22 +202,18 @@ final class Candidate implements Role {
               ? "most of its disks are copies, empty or gone"
               : "another region holds entries that it lacks");
     }
-    return new Epoch(group.host.drawName());
+    return group.host.drawEpoch();
   }
 
   /** Whether an entry could have been committed by voters that have all lost it, or are gone. */
   private boolean areMostSuspect() {
     var configuration = group.configuration();
-    long suspects =
-        configuration.ids().stream()
-            .map(id -> group.rivals.has(id) ? null : granted.get(id))
-            .filter(it -> it == null || it.isSuspect())
-            .count();
-    // This log may have missed the addition of a voter, which then made a majority with these.
-    boolean isAnotherSuspect =
-        group.everyone().stream().anyMatch(id -> !configuration.has(id) && isSuspect(id));
-    if (isAnotherSuspect && 2 * suspects == configuration.voters().size()) return true;
-    return suspects >= configuration.majority();
+    return group.mayHaveLostACommit(
+        id ->
+            !granted.containsKey(id)
+                || isSuspect(id)
+                || (configuration.has(id) && group.rivals.has(id)),
+        group.host.gone);
   }
 
   private boolean isSuspect(ReplicaId id) {
@@ -225,6 +221,7 @@ final class Candidate implements Role {
   }
 
   private boolean lacks(LogId logId) {
+    if (group.hasReplaced(logId.epoch())) return false;
     return logId.position() > last.position()
         || (logId.position() > 0 && !group.knows(logId.epoch()))
         || group.log.recent(logId.position()).filter(it -> it.chain() != logId.chain()).isPresent();

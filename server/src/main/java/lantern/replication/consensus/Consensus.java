@@ -303,7 +303,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       }
       boolean mayLose =
           group.role().leader(nowNanos) == null
-              && configuration.holdsForMajority(id -> gone.contains(id) || group.isSuspect(id));
+              && group.mayHaveLostACommit(id -> gone.contains(id) || group.isSuspect(id), gone);
       if (mayLose && !acceptsLoss) {
         return Optional.of(
             "with %s gone, most disks are gone, empty or copies, so acknowledged events may be on no other. Start %<s, or add --accept-loss to give those events up for good"

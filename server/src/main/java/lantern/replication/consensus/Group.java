@@ -5,6 +5,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.HardState;
@@ -44,6 +46,10 @@ final class Group {
   private Entry configurationEntry = Entry.NONE;
   private Entry last = Entry.NONE;
   private long grewAtNanos;
+
+  /** When this process started or, if later, drew its incarnation. */
+  private long incarnatedAtNanos;
+
   private long elections;
   private boolean hasMetAll;
   private long forwardsUntilNanos = Long.MIN_VALUE;
@@ -56,6 +62,7 @@ final class Group {
     this.configuration = seed();
     this.rivals = new Rivals(this, nowNanos);
     this.grewAtNanos = nowNanos;
+    this.incarnatedAtNanos = nowNanos;
     this.role = new Follower(this, nowNanos);
     refresh(nowNanos);
   }
@@ -206,6 +213,7 @@ final class Group {
     if (log.hardState().incarnation() == 0) {
       var found = log.last().position() == 0 ? log.hardState().emptied() : log.hardState();
       lane.store(new HardState(term(), host.drawName(), found.joinToken()));
+      incarnatedAtNanos = nowNanos;
       role = new Follower(this, nowNanos);
     }
     if (log.last().chain() != last.chain()) {
@@ -215,6 +223,7 @@ final class Group {
       if (last.term() > term()) follow(last.term(), nowNanos);
     }
     takeJoinToken();
+    clearSuspicion();
     rivals.refresh(configurationEntry.chain());
   }
 
@@ -237,6 +246,19 @@ final class Group {
         || voter.joinToken() == hardState.joinToken()) return;
     if (lane.survivesRestart() && (voter.trusted() || isConfigurationCommitted())) {
       lane.store(new HardState(hardState.term(), hardState.incarnation(), voter.joinToken()));
+    }
+  }
+
+  /**
+   * A replica that is no voter gets no join token. It holds all that it can ever have acknowledged
+   * once it has caught up with a commit that the voters made in this incarnation's time.
+   */
+  private void clearSuspicion() {
+    var hardState = log.hardState();
+    if (!hardState.isSuspect() || configuration.has(host.self)) return;
+    boolean hasCaughtUp = lane.asOfNanos().orElse(incarnatedAtNanos) - incarnatedAtNanos > 0;
+    if (hasCaughtUp && lane.survivesRestart()) {
+      lane.store(new HardState(hardState.term(), hardState.incarnation(), 0));
     }
   }
 
@@ -303,17 +325,42 @@ final class Group {
     return id.equals(host.self) ? incarnation().isSuspect() : rivals.isSuspect(id);
   }
 
+  /**
+   * Whether replicas that have all lost their logs could have made a majority.
+   *
+   * @param gone those that an operator has named, which the config file may not list
+   */
+  boolean mayHaveLostACommit(Predicate<ReplicaId> isLost, List<ReplicaId> gone) {
+    long lost = configuration.ids().stream().filter(isLost).count();
+    // This log may have missed the addition of a voter, which then made a majority with these.
+    boolean isAnotherLost =
+        Stream.concat(everyone().stream(), gone.stream())
+            .anyMatch(id -> !configuration.has(id) && isLost.test(id));
+    if (isAnotherLost && 2 * lost == configuration.voters().size()) return true;
+    return lost >= configuration.majority();
+  }
+
   /** Whether this log is in that epoch, or is known to have been. */
   boolean knows(Epoch epoch) {
     return epoch.equals(last.epoch()) || configuration.lineage().knows(epoch);
   }
 
   /**
+   * Whether an epoch that this log never had is from before its own, as when the home was rebuilt.
+   * Dates are not believed while this log's own is yet to come.
+   */
+  boolean hasReplaced(Epoch theirs) {
+    return !knows(theirs)
+        && last.epoch().seemsLaterThan(theirs)
+        && !last.epoch().isDatedAfter(host.wallMillis.getAsLong());
+  }
+
+  /**
    * Whether another region's epoch may have replaced this one, which a recovery from snapshots then
-   * brought back. Epochs have no order, so an epoch that was never heard of counts as the later.
+   * brought back.
    */
   boolean mayHaveRevived(Epoch theirs) {
-    return !knows(theirs) && configuration.lineage().hasKept(last.epoch());
+    return !knows(theirs) && !hasReplaced(theirs) && configuration.lineage().hasKept(last.epoch());
   }
 
   /** The voters before the newest configuration, while that removes one and has not committed. */

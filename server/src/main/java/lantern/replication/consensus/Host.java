@@ -8,6 +8,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Room;
 import lantern.base.peer.Channel;
+import lantern.base.topic.Epoch;
 import lantern.replication.health.Health;
 
 /** What the groups of one replica share. */
@@ -22,7 +23,7 @@ final class Host {
   final Supplier<Room> room;
   final RandomGenerator random;
 
-  /** Only to raise the term of a recovery. It may be wrong by any amount. */
+  /** Only to raise the term of a recovery, and to date an epoch. It may be wrong by any amount. */
   final LongSupplier wallMillis;
 
   /**
@@ -64,7 +65,11 @@ final class Host {
     return id.equals(self) || mesh.link(id) != null;
   }
 
-  /** For incarnations, join tokens and epochs: never 0, and in practice never the same twice. */
+  Epoch drawEpoch() {
+    return Epoch.dated(wallMillis.getAsLong(), drawName());
+  }
+
+  /** For incarnations and join tokens: never 0, and in practice never the same twice. */
   long drawName() {
     return random.nextLong(1, Long.MAX_VALUE);
   }

@@ -124,7 +124,7 @@ final class Leader implements Role, Appender {
           System.Logger.Level.WARNING,
           "lane {0} lost history that others hold; it starts a new epoch",
           group.lane.id());
-      var epoch = new Epoch(host.drawName());
+      var epoch = host.drawEpoch();
       reconfigure(group.configuration().branching(written, group.term(), epoch), epoch, nowNanos);
     } else {
       membership

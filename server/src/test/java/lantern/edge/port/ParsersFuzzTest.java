@@ -102,12 +102,12 @@ class ParsersFuzzTest {
     String text = new String(bytes, UTF_8);
     switch (Start.parse(text)) {
       case Start.Unplaced _ -> assertEquals("0-0", text);
-      case Start.After(Cursor cursor) -> {
+      case Start.Given(Cursor cursor) -> {
         assertTrue(text.matches("[A-Za-z0-9]+-0*" + cursor.seq()));
         assertTrue(cursor.epoch().equals(Epoch.NONE) || text.startsWith(cursor.epoch() + "-"));
       }
       case Start.First _ -> assertEquals("0", text);
-      case Start.Malformed _, Start.Latest _ ->
+      case Start.Malformed _, Start.Latest _, Start.After _ ->
           assertTrue(!text.matches("0|[A-Za-z0-9]+-[0-9]{1,18}"));
     }
   }
