@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import lantern.base.batch.PartUnpacker;
 import lantern.base.cluster.Region;
+import lantern.base.peer.WireReader;
 import lantern.base.topic.Freshness.Standing;
 import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
@@ -96,12 +97,28 @@ final class ColumnSource {
   void takeStream(boolean portHasRoom, boolean isPortBusy, PartUnpacker unpacker, long nowNanos) {
     if (!(failover.active() instanceof Contact from)) return;
     boolean goesOn = portHasRoom && !(isPortBusy && pacing.tryWait(nowNanos));
-    inflow.takeStream(goesOn, reply -> filter.take(reply, unpacker, from.link, nowNanos));
+    try {
+      inflow.takeStream(goesOn, reply -> filter.take(reply, unpacker, from.link, nowNanos));
+    } catch (WireReader.Malformed fault) {
+      hangUp(fault);
+    }
     if (inflow.isBackedUp()) heldBackAtNanos = nowNanos;
   }
 
   void takePages(boolean portHasRoom, PartUnpacker unpacker) {
-    inflow.takePages(portHasRoom, page -> pages.take(page, unpacker));
+    try {
+      inflow.takePages(portHasRoom, page -> pages.take(page, unpacker));
+    } catch (WireReader.Malformed fault) {
+      hangUp(fault);
+    }
+  }
+
+  /** What was taken before the fault is sound, so the stream goes on from there on a new link. */
+  private void hangUp(WireReader.Malformed fault) {
+    inflow = new ReceiveWindow(windowBytes);
+    if (!(failover.active() instanceof Contact from)) return;
+    LOG.log(System.Logger.Level.WARNING, "left " + from.link.peer() + ": " + fault.getMessage());
+    from.link.close();
   }
 
   /** Whether some of what has come is yet to be taken. */

@@ -16,6 +16,7 @@ import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.peer.Link;
+import lantern.base.peer.WireReader;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 
@@ -129,9 +130,10 @@ final class Filter {
       case Reply.Position position -> take(position, from, nowNanos);
       case Reply.Head(TopicDigest topic, long seq) -> {
         var watch = answered(topic);
+        var head = new Cursor(watch.lane.epoch(), seq);
         if (watch.item.hasHead()) watch.lane.countStaleHeads(-1);
         watch.state = State.CURRENT;
-        mirror.jump(watch.item, new Cursor(watch.lane.epoch(), seq));
+        mirror.jump(watch.item, head);
       }
       case Reply.NoHead(TopicDigest topic) -> {
         var watch = answered(topic);
@@ -189,9 +191,8 @@ final class Filter {
   }
 
   private Watch answered(TopicDigest topic) {
-    var watch = requireNonNull(watches.get(topic), "a watch stays until it is answered");
-    check(watch.state == State.ASKED, "each watch is answered once");
-    return watch;
+    if (watches.get(topic) instanceof Watch watch && watch.state == State.ASKED) return watch;
+    throw new WireReader.Malformed("a watch is answered that was not waiting");
   }
 
   private OptionalLong earliest(Region home, Function<LanePosition, OptionalLong> time) {
@@ -203,7 +204,8 @@ final class Filter {
   }
 
   private LanePosition laneOf(Reply.Position position) {
-    return requireNonNull(lanes.get(position.lane()), "a replica streams only what is followed");
+    if (lanes.get(position.lane()) instanceof LanePosition lane) return lane;
+    throw new WireReader.Malformed("a lane is streamed that is not followed");
   }
 
   private void ask(Watch watch) {

@@ -1,12 +1,12 @@
 package lantern.slices;
 
-import static java.util.Objects.requireNonNull;
 import static lantern.base.cluster.Invariants.check;
 
 import java.util.OptionalLong;
 import lantern.base.cluster.LaneId;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
+import lantern.base.peer.WireReader;
 import lantern.base.topic.Epoch;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,8 @@ final class LanePosition {
   }
 
   Epoch epoch() {
-    return requireNonNull(at, "a lane's position comes before its heads").epoch();
+    if (at == null) throw new WireReader.Malformed("a head comes before its lane's position");
+    return at.epoch();
   }
 
   /** Starts on another replica. What came from the last one and was not taken is lost. */
@@ -88,7 +89,9 @@ final class LanePosition {
   void take(Reply.Position position, Link from, long nowNanos) {
     var next = position.at();
     boolean isNewEpoch = at == null || !at.epoch().equals(next.epoch());
-    check(position.isRestart() || !isNewEpoch, "only a restart changes a lane's epoch");
+    if (isNewEpoch && !position.isRestart()) {
+      throw new WireReader.Malformed("a lane's epoch changes with no restart");
+    }
     if (isNewEpoch) epochBeganByNanos = nowNanos - position.epochAgeNanos() / DRIFT * (DRIFT - 1);
     if (isSetback(position, at)) setbacks--;
     if (position.asOfNanos().isPresent()) {

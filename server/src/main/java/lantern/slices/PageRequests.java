@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import lantern.base.batch.PartUnpacker;
 import lantern.base.peer.Link;
+import lantern.base.peer.WireReader;
 import lantern.base.topic.Topics.Page;
 import lantern.base.topic.Topics.Read;
 
@@ -59,9 +60,9 @@ final class PageRequests {
     return sent.get(reply.readId()) instanceof Wanted wanted && wanted.isUrgent;
   }
 
-  /** Returns how many bytes it has unpacked. */
+  /** Returns how many bytes it has unpacked. A page that is malformed leaves its read waiting. */
   long take(Reply.Paged reply, PartUnpacker unpacker) {
-    var wanted = sent.remove(reply.readId());
+    var wanted = sent.get(reply.readId());
     if (wanted == null) return 0;
     var read = wanted.read;
     var page =
@@ -70,6 +71,12 @@ final class PageRequests {
               unpacker.unpack(packed, read.withLimits(read.maxEvents(), mostBytes(read)));
           case Page plain -> plain;
         };
+    if (page instanceof Page.Events(var events, _)
+        && !events.isEmpty()
+        && events.getFirst().seq() != read.after().seq() + 1) {
+      throw new WireReader.Malformed("a page does not start at its cursor");
+    }
+    sent.remove(reply.readId());
     answer(wanted, page);
     return page.heapBytes();
   }

@@ -44,6 +44,9 @@ final class Rig {
   /** While set, the tap takes nothing. */
   boolean isPortStuck;
 
+  /** May alter each frame, in either direction. */
+  Consumer<byte[]> inTransit = _ -> {};
+
   private final List<List<Topics.Change>> untaken = new ArrayList<>();
 
   private final Topics.Tap tap;
@@ -219,6 +222,7 @@ final class Rig {
         creditBytes -= frame.length;
         queuedBytes -= frame.length;
         if (!endpoint.equals(gateway)) replica.sentBytes += frame.length;
+        inTransit.accept(frame);
         other.link.deliver(frame, other.endpoint, nowNanos);
       }
     }

@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import lantern.base.peer.WireReader;
 import lantern.base.topic.Event;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics.Page;
 import lantern.base.topic.Topics.Page.Part;
 import lantern.base.topic.Topics.Read;
+import org.jspecify.annotations.Nullable;
 
 /** Decompresses events that have left their batch. It belongs to one thread. */
 public final class PartUnpacker {
@@ -30,11 +32,25 @@ public final class PartUnpacker {
    */
   public void unpack(
       Part part, Topic topic, long firstSeq, long fromSeq, Predicate<Event> wantsMore) {
-    var group =
-        new Batch.Group(TopicDigest.of(topic), firstSeq, part.count(), 0, part.blobs().length);
-    if (group.lastSeq() < fromSeq) return;
-    var dictionary = part.dictionary() instanceof byte[] bytes ? dictionaryOf(bytes) : null;
-    unpacker.unpack(ByteBuffer.wrap(part.blobs()), group, dictionary, topic, fromSeq, wantsMore);
+    long lastSeq = firstSeq + part.count() - 1;
+    if (lastSeq < fromSeq) return;
+    var blobs = ByteBuffer.wrap(part.blobs());
+    for (long seq = firstSeq; seq <= lastSeq; seq++) {
+      byte[] data = next(blobs, part, seq >= fromSeq);
+      if (data != null && !wantsMore.test(new Event(topic, seq, data))) return;
+    }
+  }
+
+  /** A part has no checksum, and comes from another process. */
+  private byte @Nullable [] next(ByteBuffer blobs, Part part, boolean isWanted) {
+    try {
+      var blob = Batch.blob(blobs);
+      if (!isWanted) return null;
+      return unpacker.expand(
+          blob, part.dictionary() instanceof byte[] it ? dictionaryOf(it) : null);
+    } catch (RuntimeException damage) {
+      throw new WireReader.Malformed("events cannot be unpacked: " + damage);
+    }
   }
 
   /** As many of the page's events as the read allows, and at least one if it has any. */

@@ -49,6 +49,10 @@ public final class Unpacker implements AutoCloseable {
     return new ZstdDecompressCtx().setMagicless(true);
   }
 
+  byte[] expand(Batch.Blob blob, @Nullable Dictionary dictionary) {
+    return expand(blob, dictionary == null ? plain : dictionary.context());
+  }
+
   private byte[] expand(Batch.Blob blob, ZstdDecompressCtx context) {
     if (!blob.isCompressed()) {
       return Arrays.copyOfRange(blob.entry(), blob.offset(), blob.offset() + blob.length());
