@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import lantern.KnownBug;
 import lantern.base.admission.Door;
 import lantern.base.admission.Draft;
 import lantern.base.admission.InFlight;
@@ -121,7 +120,6 @@ class ModestHomeTest {
   }
 
   @Test
-  @KnownBug("door-delays-the-503")
   void aLargeRequestThatCannotCommitDelaysNoRefusal() {
     begin(3);
     var topic = world.topics.getFirst();

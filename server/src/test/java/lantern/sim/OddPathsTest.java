@@ -19,7 +19,6 @@ class OddPathsTest {
   @AutoClose private World world;
 
   @Test
-  @KnownBug("one-way-cut-late-503")
   void twoSecondsAfterAOneWayCutPublishesAreRefusedAtOnce() {
     world = new Feeds(Settings.of(3, 3), LISBON, SYDNEY).world;
     var gateway = world.addGateway(world.topology.regions().getLast());

@@ -1,5 +1,7 @@
 package lantern.base.access;
 
+import java.util.Optional;
+
 /** Turns tokens into grants. Safe on any thread, and never blocks. */
 public interface Access {
   /** {@code auth: none}: everyone may do everything, with a token or without. */
@@ -19,4 +21,9 @@ public interface Access {
   boolean isOn();
 
   Verdict verify(String token);
+
+  /** The grant of a token that was lately found good, at no more cost than a lookup. */
+  default Optional<Grant> recall(String token) {
+    return Optional.empty();
+  }
 }

@@ -8,10 +8,12 @@ import java.security.MessageDigest;
 import java.text.ParseException;
 import java.time.Clock;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import lantern.base.access.Verdict.Accepted;
 import lantern.base.access.Verdict.Refused;
 import lantern.base.config.Config.Parties;
+import org.jspecify.annotations.Nullable;
 
 /** Checks JWTs. A publisher sends the same one with every request, so good ones are remembered. */
 final class Tokens implements Access {
@@ -47,14 +49,28 @@ final class Tokens implements Access {
     return expired ? Verdict.EXPIRED : verdict;
   }
 
+  @Override
+  public Optional<Grant> recall(String token) {
+    return Optional.ofNullable(known(slotOf(token), token.getBytes(UTF_8), source.get()))
+        .map(Accepted::grant)
+        .filter(grant -> clock.millis() < grant.expiresAtEpochMillis());
+  }
+
+  private static int slotOf(String token) {
+    return Math.floorMod(token.hashCode(), REMEMBERED_SLOTS);
+  }
+
+  private @Nullable Accepted known(int slot, byte[] token, Verifiers keys) {
+    Remembered it = remembered.get(slot);
+    if (it == null || !it.keys().equals(keys)) return null;
+    return MessageDigest.isEqual(token, it.token()) ? it.verdict() : null;
+  }
+
   private Verdict recallOrCheck(String token, long nowMillis) {
     Verifiers keys = source.get();
     byte[] bytes = token.getBytes(UTF_8);
-    int slot = Math.floorMod(token.hashCode(), REMEMBERED_SLOTS);
-    Remembered known = remembered.get(slot);
-    if (known != null && known.keys().equals(keys) && MessageDigest.isEqual(bytes, known.token())) {
-      return known.verdict();
-    }
+    int slot = slotOf(token);
+    if (known(slot, bytes, keys) instanceof Accepted known) return known;
     Verdict verdict = check(token, keys, nowMillis);
     if (verdict instanceof Accepted accepted && bytes.length <= REMEMBERED_MAX_BYTES) {
       remembered.set(slot, new Remembered(bytes, keys, accepted));

@@ -173,13 +173,13 @@ public final class Door {
         outcomes -> {
           memory.giveBack(party, bytes);
           line.noteOut(party, bytes, isLight);
-          measure(line.window, drafts, outcomes, nowNanos - waiter.cameAtNanos(), nowNanos);
+          measure(line, drafts, outcomes, nowNanos - waiter.cameAtNanos(), nowNanos);
           caller.answer(outcomes);
         });
   }
 
   private void measure(
-      Window window, List<Draft> drafts, List<Outcome> outcomes, long waitedNanos, long inAtNanos) {
+      Line line, List<Draft> drafts, List<Outcome> outcomes, long waitedNanos, long inAtNanos) {
     long stored = 0;
     long refused = 0;
     for (int i = 0; i < outcomes.size(); i++) {
@@ -187,12 +187,15 @@ public final class Door {
       else if (outcomes.get(i) == Outcome.Refused.OVERLOADED) refused += drafts.get(i).sizeBytes();
     }
     long nowNanos = clock.getAsLong();
-    if (stored > 0) window.noteStored(stored, waitedNanos, nowNanos - inAtNanos, nowNanos);
-    if (refused > 0) window.noteRefusedInside(refused, nowNanos);
+    if (stored > 0) line.noteStored(stored, waitedNanos, nowNanos - inAtNanos, nowNanos);
+    if (refused > 0) line.window.noteRefusedInside(refused, nowNanos);
   }
 
-  private static void refuseForMemory(Caller caller, Line line, long nowNanos) {
-    line.window.noteOverload(nowNanos);
+  /** A home that holds less than another is not the one that is short of time. */
+  private void refuseForMemory(Caller caller, Line line, long nowNanos) {
+    if (lines.values().stream().allMatch(other -> other.heldBytes() <= line.heldBytes())) {
+      line.window.noteOverload(nowNanos);
+    }
     caller.refuse();
   }
 

@@ -22,6 +22,9 @@ final class Line {
    */
   private static final long STALL_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** A home that has stored nothing for this long may be lost, and should be free to say so. */
+  private static final long SILENT_NANOS = MILLISECONDS.toNanos(1500);
+
   /** Retries get their turn once first attempts have all found room for this long. */
   private static final long RETRIES_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
@@ -48,6 +51,10 @@ final class Line {
   private final Demand demand;
   private long insideBytes;
   private long insideLightBytes;
+
+  /** When something was last stored, or went in while nothing was inside. */
+  private long movedAtNanos;
+
   private long sweepAtNanos;
   private long retriesFromNanos;
   private long sharedUntilNanos;
@@ -139,6 +146,7 @@ final class Line {
     boolean isLight = demand.isLight(own);
     demand.noteAdmitted(own, waiter.bytes);
     own.inside += bytes;
+    if (insideBytes == 0) movedAtNanos = nowNanos;
     insideBytes += bytes;
     if (isLight) insideLightBytes += bytes;
     return isLight;
@@ -148,6 +156,16 @@ final class Line {
     demand.of(party).inside -= bytes;
     insideBytes -= bytes;
     if (wasLight) insideLightBytes -= bytes;
+  }
+
+  void noteStored(long bytes, long waitedNanos, long insideNanos, long nowNanos) {
+    movedAtNanos = nowNanos;
+    window.noteStored(bytes, waitedNanos, insideNanos, nowNanos);
+  }
+
+  /** Waiting or inside. */
+  long heldBytes() {
+    return waiters.size() + insideBytes;
   }
 
   private boolean isOverdue(Waiter waiter, long nowNanos) {
@@ -163,6 +181,7 @@ final class Line {
   }
 
   private boolean hasRoomFor(Party party, long nowNanos) {
+    if (nowNanos - movedAtNanos > SILENT_NANOS && !window.isOverloaded(nowNanos)) return true;
     boolean mayDelayOthers = insideBytes > 0 && !party.isMixed() && nowNanos - sharedUntilNanos < 0;
     double share = mayDelayOthers ? (double) demand.of(party).inside / insideBytes : 0;
     return insideBytes < window.bytes(share, nowNanos)

@@ -38,4 +38,18 @@ public final class RecentUse<P> {
   public long of(P party) {
     return counts.get(party) instanceof long[] count ? count[0] : 0;
   }
+
+  /** Looks at every party. */
+  public long most() {
+    long most = 0;
+    for (long[] count : counts.values()) most = Math.max(most, count[0]);
+    return most;
+  }
+
+  /** What all would have used, if none could use more than that. Looks at every party. */
+  public long totalIfHeldTo(long each) {
+    long total = 0;
+    for (long[] count : counts.values()) total += Math.min(each, count[0]);
+    return total;
+  }
 }

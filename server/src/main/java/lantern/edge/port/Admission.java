@@ -58,6 +58,9 @@ final class Admission {
   /** How many subscribers each shard should send away in each of its ticks. */
   volatile LongSupplier dismissalsPerTick = () -> 0;
 
+  /** By which requests wait at the doors. A test may stop it. */
+  volatile LongSupplier doorClock = System::nanoTime;
+
   private final BooleanSupplier ready;
   private volatile boolean stopping;
   private volatile boolean takesPublishes = true;
@@ -82,6 +85,10 @@ final class Admission {
     meters.watch(heap::usage);
     meters.watch(publishBytes::usage);
     meters.watch(historyPages::usage);
+  }
+
+  long doorNanos() {
+    return doorClock.getAsLong();
   }
 
   void stop() {

@@ -27,6 +27,7 @@ abstract class Client extends ChannelInboundHandlerAdapter {
 
   // Whose share of the sockets it has taken. With auth off, neither is known.
   private boolean hasShare;
+  private boolean isKnown;
   private @Nullable String user;
   private @Nullable String project;
 
@@ -57,16 +58,31 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   /** Lets go of that input now, and tells the client to come back later. */
   abstract void shedInput();
 
+  /** Closes it, since its socket is needed. */
+  void evict() {
+    wire.channel().close();
+  }
+
+  /** Notes whose it is, unless it has a share already. */
+  final void identify(Verdict.Accepted token) {
+    isKnown = true;
+    if (hasShare || !shard.parts.access().isOn()) return;
+    user = token.user();
+    project = token.grant().project().orElse(null);
+  }
+
+  /** It has shown a valid token, or needs none. */
+  final boolean isKnown() {
+    return isKnown;
+  }
+
   /**
    * Takes a share of the sockets, which keeps this one from being evicted. The first token decides
    * whose it is. False if that user or project has had its share.
    */
   final boolean takeShare(Verdict.Accepted token) {
     if (hasShare) return true;
-    if (shard.parts.access().isOn()) {
-      user = token.user();
-      project = token.grant().project().orElse(null);
-    }
+    identify(token);
     if (!shard.admission.connections.tryTake(user, project, 1)) {
       countRefusal("sockets");
     } else if (!tryKeepBeyondSocket(0)) {

@@ -92,7 +92,7 @@ public final class ClientPort implements AutoCloseable {
   private ClientPort(Parts parts, PortLimits limits, Transport transport) {
     this.limits = limits;
     this.admission = new Admission(limits, parts.ready(), parts.meters());
-    this.screen = new Screen(admission, parts.topology().regions());
+    this.screen = new Screen(admission, parts.access(), parts.topology().regions());
     this.spill = new SpillFile(parts.spillFile(), parts.diskHasRoom());
     int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

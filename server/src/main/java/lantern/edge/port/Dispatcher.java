@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,8 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
 
   /** What has been read while the connection is on its way. */
   private final List<Object> held = new ArrayList<>();
+
+  private boolean isInputOver;
 
   Dispatcher(Shard publishers) {
     this.publishers = publishers;
@@ -34,6 +37,13 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
       context.fireChannelRead(bytes);
       context.pipeline().remove(this);
     }
+  }
+
+  /** The end of its input follows what is held. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (held.isEmpty()) context.fireUserEventTriggered(event);
+    else isInputOver |= event instanceof ChannelInputShutdownEvent;
   }
 
   /** Between loops, no handler after this one is there to take it. */
@@ -59,6 +69,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
       publishers.serve(context.channel());
       held.forEach(context::fireChannelRead);
       context.fireChannelReadComplete();
+      if (isInputOver) context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
       context.pipeline().remove(this);
     } else {
       held.forEach(ReferenceCountUtil::release);

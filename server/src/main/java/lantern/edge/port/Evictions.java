@@ -51,7 +51,7 @@ final class Evictions {
       Client oldest = line.firstEntry().getKey();
       remove(oldest);
       admission.count(Admission.Reason.EVICTED);
-      oldest.wire.channel().close();
+      oldest.evict();
     }
   }
 }

@@ -28,7 +28,7 @@ final class HeldInput {
     forget(client);
     int held = client.heldBytes();
     if (held <= client.freeBytes()) return;
-    if (client.hasShare()) known.put(client, new Owner(client.user(), client.project()), held);
+    if (client.isKnown()) known.put(client, new Owner(client.user(), client.project()), held);
     else strangers.put(client, NOBODY, held);
     while (strangers.used() + known.used() > maxBytes) {
       Client victim = (strangers.used() > 0 ? strangers : known).victim().item();

@@ -15,7 +15,10 @@ import static lantern.edge.port.Heads.requireMethod;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
@@ -38,6 +41,12 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private static final String REFUSAL_HEADER = "lantern-refusal";
 
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
+  private static final Reply CUT_SHORT =
+      Reply.of(
+          new Refusal(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "perhaps stored: the socket was needed by others; retry with the same key or seq"));
+
   private static final long FIRST_REQUEST_NANOS = SECONDS.toNanos(10);
 
   /** For a request or a reply that has stopped moving, and for others than publishers to idle. */
@@ -64,6 +73,10 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private Reading reading = new Reading.Head();
   private final long openedNanos = System.nanoTime();
   private boolean hadRequest;
+  private boolean isInputOver;
+
+  /** One that came whole on a connection that has no share, and so may be evicted. */
+  private @Nullable Exchange lastPublish;
 
   /** Only for its first request. See {@link Screen#isStale}. */
   private boolean isStale;
@@ -75,11 +88,12 @@ final class HttpConnection extends Client implements Publishes.Asker {
     super(shard, wire);
     this.decoder = new RequestDecoder(wire.valve, this::skim);
     this.isStale = Screen.isStale(wire.channel());
-    this.replies = new ReplyQueue(wire, this::hangUp, () -> shard.heldInput.forgetIfFree(this));
+    this.replies = new ReplyQueue(wire, this::end, () -> shard.heldInput.forgetIfFree(this));
   }
 
   static void install(Shard shard, Wire wire) {
     var connection = new HttpConnection(shard, wire);
+    wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     wire.channel().pipeline().addLast("http", connection.decoder);
     wire.channel().pipeline().addLast("routes", connection);
     connection.closeIfIdle();
@@ -119,6 +133,31 @@ final class HttpConnection extends Client implements Publishes.Asker {
     } else if (reading instanceof Reading.Upgrade upgrade && message instanceof LastHttpContent) {
       handOver(upgrade);
     }
+  }
+
+  /** A client that has finished sending may still want its answers, or may have left. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof ChannelInputShutdownEvent)) return;
+    isInputOver = true;
+    if (reading instanceof Reading.Publish publish) {
+      publish.upload.release();
+      refuse(publish.exchange, Refusal.badRequest("the request ended before its body did"), true);
+    }
+    reading = new Reading.Nothing();
+    replies.takeNoMore();
+  }
+
+  private void end() {
+    if (isInputOver) wire.channel().close();
+    else hangUp();
+  }
+
+  /** A publish that it has not heard the end of may yet be stored. */
+  @Override
+  void evict() {
+    if (lastPublish != null) lastPublish.answer(CUT_SHORT);
+    super.evict();
   }
 
   @Override
@@ -227,6 +266,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
       case "/v1/history" -> {
         requireGetOrHead(request);
         Verdict.Accepted token = authenticate(request);
+        identify(token);
         if (!hasShare()) shard.evictions.addReader(this);
         Admission.Reason bar = shard.admission.barToReading().orElse(null);
         if (bar != null) throw Admission.asRefusal(bar);
@@ -284,6 +324,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
       publish.upload.append(
           part.content(), whole, upload -> shard.publishes.turnsAway(upload, this));
       isStale &= !whole;
+      if (whole && !hasShare()) lastPublish = publish.exchange;
       if (whole) shard.publishes.publish(publish.upload, publish.window, publish.exchange, this);
     } catch (Refusal refusal) {
       shard.publishes.replies.countRefused(refusal);
@@ -311,7 +352,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
 
   @Override
   public boolean hasLeft() {
-    return !wire.channel().isActive();
+    return isInputOver || !wire.channel().isActive();
   }
 
   @Override
@@ -339,6 +380,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private void handOver(Reading.Upgrade upgrade) {
     reading = new Reading.Nothing();
     cancelAlarm();
+    wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     if (shard.parts.tls().isPresent()) shard.admission.turnstile.refund();
     ChannelPipeline pipeline = wire.channel().pipeline();
     upgrade.subscriber.takeOver(upgrade.request);

@@ -39,7 +39,7 @@ record Opening(Party party, long identity) {
     boolean isOneEvent = text.indexOf(TOPIC, at + 1) < 0;
     String project = isOneEvent ? projectOf(topic, home) : projectOfMany(text, at, home);
     if (project == null) return null;
-    String key = valueOf(KEY, text.indexOf(KEY), text);
+    String key = valueOf(KEY, ownKeyAt(text), text);
     long both = key == null ? 0 : (long) topic.hashCode() << 32 ^ key.hashCode();
     return new Opening(new Party(home, decoded(project)), both * 0x9e3779b97f4a7c15L);
   }
@@ -71,6 +71,35 @@ record Opening(Party party, long identity) {
     return "";
   }
 
+  /** Where the first event's member of that name is, and not one inside its data. Or -1. */
+  private static int ownKeyAt(String text) {
+    int last = text.lastIndexOf(KEY);
+    int depth = 0;
+    for (int at = text.indexOf('{'); at >= 0 && at <= last; at++) {
+      switch (text.charAt(at)) {
+        case '{' -> depth++;
+        case '}' -> {
+          if (--depth == 0) return -1;
+        }
+        case '"' -> {
+          if (depth == 1 && text.startsWith(KEY, at)) return at;
+          at = endOfString(text, at);
+        }
+        default -> {}
+      }
+    }
+    return -1;
+  }
+
+  private static int endOfString(String text, int open) {
+    for (int at = text.indexOf('"', open + 1); at >= 0; at = text.indexOf('"', at + 1)) {
+      int escapes = 0;
+      while (text.charAt(at - 1 - escapes) == '\\') escapes++;
+      if (escapes % 2 == 0) return at;
+    }
+    return text.length();
+  }
+
   private static boolean isIn(Region home, String topic) {
     return topic.startsWith(home.name()) && topic.startsWith("/", home.name().length());
   }
@@ -80,14 +109,18 @@ record Opening(Party party, long identity) {
     return end < 0 ? topic : topic.substring(0, end);
   }
 
-  /** The string of the member whose name is there. Null if it is missing, cut or has an escape. */
+  /**
+   * The string of the member whose name is there. Null if it is missing, cut or has an unusual
+   * escape.
+   */
   private static @Nullable String valueOf(String name, int at, String text) {
     if (at < 0) return null;
     int open = at + name.length();
     while (open < text.length() && (text.charAt(open) == ':' || text.charAt(open) <= ' ')) open++;
     int close = text.startsWith("\"", open) ? text.indexOf('"', open + 1) : -1;
     if (close < 0 || close - open > Topic.MAX_BYTES + 1) return null;
-    String value = text.substring(open + 1, close);
+    // PHP writes every slash so.
+    String value = text.substring(open + 1, close).replace("\\/", "/");
     return value.indexOf('\\') < 0 ? value : null;
   }
 

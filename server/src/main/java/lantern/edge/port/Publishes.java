@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Publishes {
   /** The connection that a request came on. */
   interface Asker {
+    /** Or has finished sending, which looks the same until it is answered. */
     boolean hasLeft();
 
     /** See {@link Screen#isStale}. */
@@ -70,7 +71,7 @@ final class Publishes {
     this.wallClock = parts.wallClock();
     this.replies = new PublishReplies(results, admission.meters.refusals);
     this.beat = new Beat(parts.publisher(), loop, isForPublishers, this::turn);
-    this.door = new Door(beat, admission.publishBytes, parts.region(), System::nanoTime);
+    this.door = new Door(beat, admission.publishBytes, parts.region(), admission::doorNanos);
   }
 
   /** Whether the request will be refused, whatever the rest of its text is. */
@@ -139,7 +140,7 @@ final class Publishes {
   private void turn() {
     long nowNanos = System.nanoTime();
     if (beat.isBehind()) door.noteOverload(nowNanos);
-    long nextNanos = Math.min(door.turn(nowNanos), brake.turn(nowNanos));
+    long nextNanos = Math.min(door.turn(admission.doorNanos()), brake.turn(nowNanos));
     if (door.hasWaiting() || brake.isHolding() || beat.isBehind())
       admission.turnstile.noteCrowd(nowNanos);
     if (nextNanos == Long.MAX_VALUE || (alarm != null && alarmAtNanos <= nextNanos)) return;

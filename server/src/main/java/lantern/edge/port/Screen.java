@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.util.List;
+import lantern.base.access.Access;
 import lantern.base.cluster.Region;
 import lantern.base.fairness.RecentUse;
 import lantern.edge.port.Turnstile.Toll;
@@ -33,22 +34,30 @@ final class Screen {
   /** After a crowd, TCP goes on resending what the full backlog dropped, for clients long gone. */
   private static final long STRAGGLERS_NANOS = MILLISECONDS.toNanos(30_000);
 
-  /** A project that has opened more sockets than this in about a second is one of the crowd. */
+  /** A project that has opened no more sockets than this in about a second is never refused. */
   private static final int FEW_SOCKETS = 16;
 
-  private static final int PEEK_BYTES = 16 << 10;
+  static final int PEEK_BYTES = 16 << 10;
   private static final byte[] REFUSAL = PublishReplies.TURNED_AWAY.asLastOnItsConnection();
 
+  private static final String PUBLISH = "POST /v1/publish ";
+  private static final String BEARER = ": Bearer ";
+
+  /** Anyone can name a project, so those who have not shown that it is theirs count apart. */
+  private record Claim(String project, boolean isProven) {}
+
+  private final Access access;
   private final Admission admission;
   private final Turnstile turnstile;
   private final List<Region> homes;
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(PEEK_BYTES);
-  private final RecentUse<String> sockets =
+  private final RecentUse<Claim> sockets =
       new RecentUse<>(MILLISECONDS.toNanos(500), System.nanoTime());
 
   private long stragglersUntilNanos = System.nanoTime();
 
-  Screen(Admission admission, List<Region> homes) {
+  Screen(Admission admission, Access access, List<Region> homes) {
+    this.access = access;
     this.admission = admission;
     this.turnstile = admission.turnstile;
     this.homes = homes;
@@ -65,17 +74,18 @@ final class Screen {
     if (turnstile.isSpent(nowNanos)) stragglersUntilNanos = nowNanos + STRAGGLERS_NANOS;
     if (newcomer.hasLeft() && (isLate || nowNanos - stragglersUntilNanos < 0)) {
       turnstile.charge(Toll.TURNED_AWAY, nowNanos);
+      refuseIfPublisher(channel, scratch);
       Newcomer.close(channel);
       return Verdict.NOWHERE;
     }
     String start = Newcomer.peek(channel, scratch);
-    boolean isPublisher = start.startsWith("POST /v1/publish ");
-    boolean isOverBudget =
-        isPublisher && isOfTheCrowd(start, nowNanos) && turnstile.isSpent(nowNanos);
+    boolean isPublisher = start.startsWith(PUBLISH);
+    boolean isOverBudget = isPublisher && isOfTheCrowd(start, nowNanos);
     if (isOverBudget && turnstile.isCrowded(nowNanos)) {
       turnstile.charge(Toll.TURNED_AWAY, nowNanos);
       admission.count(Admission.Reason.HANDSHAKES);
-      Newcomer.answerAndClose(channel, REFUSAL, scratch);
+      Newcomer.answer(channel, REFUSAL, scratch);
+      Newcomer.close(channel);
       return Verdict.NOWHERE;
     }
     if (!start.startsWith("GET ")) turnstile.charge(Toll.SERVED, nowNanos);
@@ -83,10 +93,33 @@ final class Screen {
     return isPublisher ? Verdict.PUBLISHERS : Verdict.ANY_SHARD;
   }
 
+  /** Before closing a socket unread. If its input has ended, it may only have finished sending. */
+  static void refuseIfPublisher(Channel channel, ByteBuffer scratch) {
+    if (Newcomer.peek(channel, scratch).startsWith(PUBLISH))
+      Newcomer.answer(channel, REFUSAL, scratch);
+  }
+
+  /**
+   * It opens nearly as many sockets as any, or so many that the budget would not do if all were
+   * held to its number.
+   */
   private boolean isOfTheCrowd(String request, long nowNanos) {
-    String project = Opening.of(request, homes) instanceof Opening it ? it.party().project() : "";
+    var opening = Opening.of(request, homes);
+    var claim = new Claim(opening == null ? "" : opening.party().project(), isProven(request));
     sockets.advanceTo(nowNanos);
-    sockets.add(project, 1);
-    return sockets.of(project) > FEW_SOCKETS;
+    sockets.add(claim, 1);
+    long own = sockets.of(claim);
+    if (own <= FEW_SOCKETS || !turnstile.isSpent(nowNanos)) return false;
+    return 2 * own > sockets.most() || sockets.totalIfHeldTo(own) > turnstile.sparedSockets();
+  }
+
+  /** Checking a signature here would cost more than the socket, so only known tokens count. */
+  private boolean isProven(String request) {
+    int at = request.indexOf(BEARER);
+    int end = at < 0 ? -1 : request.indexOf('\r', at);
+    if (end < 0) return false;
+    var grant = access.recall(request.substring(at + BEARER.length(), end));
+    return grant.isPresent()
+        && Opening.firstTopic(request).filter(grant.get()::mayPublish).isPresent();
   }
 }

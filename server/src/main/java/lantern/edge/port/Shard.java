@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,6 +47,7 @@ final class Shard {
   final Evictions evictions;
   final Freezes freezes = new Freezes(System.nanoTime());
 
+  private final ByteBuffer scratch = ByteBuffer.allocateDirect(Screen.PEEK_BYTES);
   private final WriteBuffer writeBuffer;
   private final ArrayDeque<Arrival> lobby = new ArrayDeque<>();
   private final ArrayDeque<Valve> pipelines = new ArrayDeque<>();
@@ -188,6 +190,7 @@ final class Shard {
         start(arrival);
       } else {
         admission.count(Admission.Reason.HANDSHAKES);
+        Screen.refuseIfPublisher(channel, scratch);
         loop.register(channel).addListener(_ -> channel.close());
       }
     }

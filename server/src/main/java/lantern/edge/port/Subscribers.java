@@ -54,7 +54,8 @@ final class Subscribers {
   /** Sends away that many, but only a part at a time, since the rest may then be served in time. */
   void dismissSome(long atMost) {
     long count = Math.min(atMost, Math.ceilDiv(members.size(), DISMISS_ONE_IN));
-    for (Subscriber member : members.stream().limit(count).toList()) {
+    for (Subscriber member :
+        members.stream().filter(it -> it.session() != null).limit(count).toList()) {
       member.dismiss(admission.count(Admission.Reason.BEHIND));
     }
   }

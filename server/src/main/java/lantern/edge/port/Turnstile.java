@@ -44,6 +44,13 @@ final class Turnstile {
     this.spentUntilNanos = nowNanos;
   }
 
+  /**
+   * So many sockets a second take a quarter of the budget, which light projects may always have.
+   */
+  long sparedSockets() {
+    return cores * MILLISECONDS.toNanos(250) / Toll.SERVED.nanos;
+  }
+
   /** Publishes are waiting at a door, or being refused. */
   void noteCrowd(long nowNanos) {
     crowdedUntilNanos = nowNanos + CROWDED_FOR_NANOS;

@@ -211,8 +211,20 @@ final class Paths {
           .ifPresent(offers::add);
     }
     for (var link : watchedAtNanos.keySet()) {
-      var wanted = offers.stream().filter(offer -> !offer.home().equals(link.region())).toList();
+      // A way is of no use to a watcher that cannot be heard, though it still hears us.
+      long heardAtNanos = nowNanos - link.silenceNanos(nowNanos);
+      var wanted =
+          offers.stream()
+              .filter(offer -> !offer.home().equals(link.region()))
+              .map(offer -> seenNoLaterThan(heardAtNanos, offer))
+              .toList();
       link.send(Wan.User.PUBLISH, Priority.CONTROL, new Reach(wanted).encode(), nowNanos);
     }
+  }
+
+  private static Offer seenNoLaterThan(long nanos, Offer offer) {
+    if (offer.seenAtNanos() - nanos <= 0) return offer;
+    return new Offer(
+        offer.home(), nanos, offer.transits(), offer.roundTripNanos(), offer.strained());
   }
 }

@@ -276,6 +276,22 @@ final class DoorTest {
     assertEquals(2, quiet.stored.size());
   }
 
+  @Test
+  void aFarHomeThatFillsTheMemoryMakesNoOtherOverloaded() {
+    memory = new InFlight(1 << 20);
+    door = newDoor();
+    capacity = 0;
+    for (int i = 0; i < 2000; i++) offer(draft("sydney/p" + i + "/a"), new Answers());
+    run(1100, () -> {});
+    var near = new Answers();
+
+    offer(QUIET, near);
+
+    assertEquals(1, near.refused.size());
+    run(1, () -> {});
+    assertFalse(door.isRefusing());
+  }
+
   private void flood() {
     run(
         2000,

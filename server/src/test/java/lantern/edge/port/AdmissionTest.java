@@ -68,6 +68,19 @@ class AdmissionTest {
   }
 
   @Test
+  void aPublisherPastItsShareIsAnsweredBeforeItIsEvicted() throws Exception {
+    try (var port = new Port(limits(4, 1 << 20), Transport.best())) {
+      var answers = holdAnswers(port);
+      for (int i = 0; i < 4; i++) port.viewer();
+
+      Caller publisher = port.connect().post("{'topic':'lisbon/board','data':1}");
+      answers.take();
+
+      assertEquals("", publisher.expect(504, "'outcome_unknown'").rest());
+    }
+  }
+
+  @Test
   void theUserWithMostSocketsIsRefusedFirst() throws Exception {
     try (var port = new Port(limits(36, 1 << 20), Transport.best())) {
       var grant = new Grant(List.of("lisbon/board"), List.of(), false, Long.MAX_VALUE);

@@ -12,8 +12,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
-import lantern.KnownBug;
+import lantern.base.access.Access;
+import lantern.base.access.Grant;
+import lantern.base.access.Verdict;
 import lantern.base.meter.Meters;
 import lantern.edge.port.wire.Newcomer;
 import lantern.edge.port.wire.Transport;
@@ -24,8 +27,34 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class BystandersTest {
   @Test
-  @KnownBug("turnstile-bystander")
   void aProjectWithAFiftiethOfTheNewSocketsIsLetIn() throws Exception {
+    onlyTheFloodIsTurnedAway(Access.OFF, "flood");
+  }
+
+  @Test
+  void alsoIfTheFloodHasNoTokenAndNamesThatProject() throws Exception {
+    var access =
+        new Access() {
+          @Override
+          public boolean isOn() {
+            return true;
+          }
+
+          @Override
+          public Verdict verify(String token) {
+            throw new AssertionError("the accepting thread checks no signature");
+          }
+
+          @Override
+          public Optional<Grant> recall(String token) {
+            return token.equals("quiet") ? Optional.of(Grant.EVERYTHING) : Optional.empty();
+          }
+        };
+    onlyTheFloodIsTurnedAway(access, "quiet");
+  }
+
+  private static void onlyTheFloodIsTurnedAway(Access access, String namedByTheFlood)
+      throws Exception {
     assumeTrue(Transport.best() == Transport.EPOLL);
     var accepted = new LinkedBlockingQueue<Channel>();
     var loops = new MultiThreadIoEventLoopGroup(1, Transport.EPOLL.forSubscribers());
@@ -43,7 +72,7 @@ class BystandersTest {
       loops.register(listener).sync();
       listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).sync();
       var admission = new Admission(Port.ROOMY, () -> true, new Meters());
-      var screen = new Screen(admission, Port.TOPOLOGY.regions());
+      var screen = new Screen(admission, access, Port.TOPOLOGY.regions());
       long nowNanos = System.nanoTime();
       admission.turnstile.noteCrowd(nowNanos);
       while (!admission.turnstile.isSpent(nowNanos))
@@ -51,13 +80,15 @@ class BystandersTest {
       var scratch = ByteBuffer.allocateDirect(999);
 
       for (int i = 1; i <= 1000; i++) {
-        String project = i % 50 == 0 ? "quiet" : "flood";
+        String who = i % 50 == 0 ? "quiet" : "flood";
+        String project = i % 50 == 0 ? "quiet" : namedByTheFlood;
         try (var caller = new Caller(new Socket(), listener.localAddress())) {
-          caller.post("{'topic':'lisbon/" + project + "/a','data':1}");
+          caller.post(
+              "{'topic':'lisbon/" + project + "/a','data':1}", "Authorization: Bearer " + who);
           Channel channel = accepted.take();
           Port.await(() -> Newcomer.peek(channel, scratch).endsWith("}"));
           if (screen.judge(channel, nowNanos) != Screen.Verdict.NOWHERE) Newcomer.close(channel);
-          else assertEquals("flood", project, "the project that is turned away");
+          else assertEquals("flood", who, "the client that is turned away");
         }
       }
     } finally {

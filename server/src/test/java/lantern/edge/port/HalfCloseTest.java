@@ -1,16 +1,19 @@
 package lantern.edge.port;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.net.Socket;
 import java.util.concurrent.LinkedBlockingQueue;
-import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class HalfCloseTest {
   /** RFC 9112, section 9.6: a client that has finished sending may still want its response. */
   @Test
-  @KnownBug("half-close-unanswered")
   void aPublisherThatHasFinishedSendingIsAnswered() throws Exception {
     var answers = new LinkedBlockingQueue<Runnable>();
     var socket = new Socket();
@@ -26,6 +29,30 @@ class HalfCloseTest {
       answer.run();
 
       caller.expect(200, "'seq':1");
+    }
+  }
+
+  /** The second target is not known for a publish until it has been read, as under TLS. */
+  @ParameterizedTest
+  @CsvSource({"/v1/publish, 0, 200", "/v1/publish?a, 0, 200", "/v1/publish, 1, 400"})
+  void oneThatEndsWithItsRequestIsAnsweredAndThenClosed(String target, int unsent, int status)
+      throws Exception {
+    String body = "{\"topic\":\"lisbon/board\",\"data\":1}";
+    try (var port = new Port()) {
+      for (int i = 0; i < 20; i++) {
+        var socket = new Socket();
+        try (var caller = new Caller(socket, port.gateway.address())) {
+          caller.request("POST " + target, "Content-Length: " + (body.length() + unsent));
+          caller.write(body);
+          socket.shutdownOutput();
+
+          // One that the port was slow to reach is taken to have given up.
+          int answer = caller.response().status();
+          assertTrue(answer == status || answer == 429, "it got " + answer);
+          assertEquals("", caller.rest());
+        }
+      }
+      Port.await(() -> port.gateway.admission.sockets.count() == 0);
     }
   }
 }

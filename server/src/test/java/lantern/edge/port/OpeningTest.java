@@ -25,7 +25,9 @@ final class OpeningTest {
           [{"topic":"lisbon/b/1","data":1},{"topic":"lisbon/ | lisbon/b
           [{"topic":"lisbon/b/1","data":1},{"topic":"lisbon/bc/1","data":2}] |
           {"data":{"topic":"lisbon/b/1"},"topic":"lisbon/c/1"} |
-          {"topic":"lisbon\\/b/c/1","data":1} |
+          {"topic":"lisbon\\/b/c/1","data":1} | lisbon/b
+          {"topic":"lisbon\\u002fb/c/1","data":1} |
+          {"topic":"lisbon/b\\\\/c","data":1} |
           {"data":1} |
           """)
   void namesAProjectOnlyIfNoOtherIsThere(String body, String project) {
@@ -48,6 +50,15 @@ final class OpeningTest {
     assertNotEquals(first, of(event.formatted("lisbon/b", "k2", 1)).orElseThrow().identity());
     assertNotEquals(first, of(event.formatted("lisbon/c", "k1", 1)).orElseThrow().identity());
     assertEquals(0, of(events("lisbon/b")).orElseThrow().identity());
+  }
+
+  @Test
+  void aKeyInsideTheDataIsNotTheEvents() {
+    String event = "{\"topic\":\"lisbon/b\",\"data\":{\"t\":\"}\\\"\",\"key\":\"ABC-1\"}%s}";
+    assertEquals(0, of(event.formatted("")).orElseThrow().identity());
+    assertEquals(
+        of("{\"topic\":\"lisbon/b\",\"key\":\"k1\"}").orElseThrow().identity(),
+        of(event.formatted(",\"key\":\"k1\"")).orElseThrow().identity());
   }
 
   private static String events(String... topics) {

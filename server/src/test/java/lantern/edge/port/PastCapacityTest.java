@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import lantern.base.access.Access;
 import lantern.base.meter.Meters;
 import lantern.base.meter.Refusals;
 import lantern.edge.port.Screen.Verdict;
@@ -37,23 +38,27 @@ class PastCapacityTest {
   @Test
   void aRequestWhoseClientLeavesWhileItWaitsIsNotStored() throws Exception {
     try (var port = holding(16 << 20)) {
+      // However long the test is held up, nobody is let in for having waited.
+      long stoppedNanos = System.nanoTime();
+      port.gateway.admission.doorClock = () -> stoppedNanos;
       Caller busy = port.connect();
-      for (int i = 0; i < 10; i++) busy.post(LARGE);
-      Port.await(() -> port.gateway.admission.publishes.get() == 10);
-      int sockets = (int) port.gateway.admission.sockets.count();
+      for (int i = 0; i < 25; i++) busy.post(LARGE);
+      Port.await(() -> port.gateway.admission.publishes.get() == 25);
       Caller impatient = port.connect().post(SMALL.formatted(0));
-      Port.await(() -> port.gateway.admission.publishes.get() == 11);
+      Port.await(() -> port.gateway.admission.publishes.get() == 26);
       impatient.close();
-      Port.await(() -> port.gateway.admission.sockets.count() == sockets);
-      assumeTrue(answers.size() < 10, "the test was held up for so long that all were let in");
+      // By the time that the publishers' thread has served others, it has seen that.
+      for (int i = 0; i < 2; i++) port.connect().post("{}").expect(400, "");
+      assertTrue(answers.size() < 25, "the window holds some back");
 
-      for (int seq = 1; seq <= 10; seq++) {
+      for (int seq = 1; seq <= 25; seq++) {
         answers.take().run();
         busy.expect(200, "'seq':" + seq + ",");
       }
       busy.post(SMALL.formatted(1));
       answers.take().run();
-      busy.expect(200, "'seq':11,");
+      busy.expect(200, "'seq':26,");
+      assertEquals(List.of(), List.copyOf(answers));
     }
   }
 
@@ -129,7 +134,7 @@ class PastCapacityTest {
     loops.register(listener).sync();
     listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).sync();
     var admission = new Admission(Port.ROOMY, () -> true, new Meters());
-    var screen = new Screen(admission, Port.TOPOLOGY.regions());
+    var screen = new Screen(admission, Access.OFF, Port.TOPOLOGY.regions());
     long nowNanos = System.nanoTime();
     admission.turnstile.noteCrowd(nowNanos);
     for (int i = 0; i < 2000; i++) admission.turnstile.charge(Turnstile.Toll.SERVED, nowNanos);

@@ -31,13 +31,14 @@ public record Newcomer(boolean hasLeft, long waitedNanos) {
     return new String(bytes, ISO_8859_1);
   }
 
-  /** Closing with bytes unread would reset the connection, and could wipe the answer. */
-  public static void answerAndClose(Channel channel, byte[] answer, ByteBuffer scratch) {
+  /**
+   * Its bytes are read first, since closing would otherwise reset it, and could wipe the answer.
+   */
+  public static void answer(Channel channel, byte[] answer, ByteBuffer scratch) {
     if (Transport.socketOf(channel) instanceof DirectSocket socket) {
       socket.receive(scratch.clear(), false);
       socket.send(scratch.clear().put(answer).flip());
     }
-    close(channel);
   }
 
   public static void close(Channel channel) {

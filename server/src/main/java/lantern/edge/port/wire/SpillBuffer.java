@@ -86,7 +86,7 @@ final class SpillBuffer {
     return memoryBytes + array.length <= memoryMaxBytes
         || !file.isBehind()
         || inMemory.containsKey(array)
-        || (onDisk.get(array) instanceof Item item && item.holders > 0);
+        || sharedOnDisk(array) != null;
   }
 
   /** Runs an action on the loop, after those given earlier, when it is worth asking again. */
@@ -97,8 +97,8 @@ final class SpillBuffer {
 
   /** Keeps an array until the item is released. */
   Item hold(byte[] array) {
-    Item item = onDisk.get(array);
-    if (item == null || item.holders == 0) item = inMemory.computeIfAbsent(array, Item::new);
+    Item item = sharedOnDisk(array);
+    if (item == null) item = inMemory.computeIfAbsent(array, Item::new);
     if (item.holders++ == 0) memoryBytes += item.length;
     while (memoryBytes > memoryMaxBytes) {
       var oldest = inMemory.firstEntry();
@@ -107,6 +107,12 @@ final class SpillBuffer {
       onDisk.put(oldest.getKey(), oldest.getValue());
     }
     return item;
+  }
+
+  /** A write that has failed or hangs is not passed on to further readers. */
+  private @Nullable Item sharedOnDisk(byte[] array) {
+    Item item = onDisk.get(array);
+    return item != null && item.holders > 0 && requireNonNull(item.extent).isSound() ? item : null;
   }
 
   private void wakeAll() {

@@ -80,10 +80,17 @@ public final class SpillFile implements Closeable {
     private final int[] blocks;
     private final byte[] key = new byte[KEY_BYTES];
     private int storedBlocks;
+    private volatile boolean isLost;
+    private volatile boolean isStored;
 
     private Extent(int length) {
       this.length = length;
       this.blocks = new int[Math.ceilDiv(length, BLOCK_BYTES)];
+    }
+
+    /** It has been written, or probably will be. */
+    boolean isSound() {
+      return isStored || (!isLost && System.nanoTime() - progressNanos < PATIENCE_NANOS);
     }
 
     /** Gives some bytes from an offset on, or nothing if they were lost. */
@@ -115,8 +122,10 @@ public final class SpillFile implements Closeable {
           while (bytes.hasRemaining()) file().write(bytes, startOf(i) + bytes.position());
           usedBlocks.set(blocks[storedBlocks++]);
         }
+        isStored = true;
         isFailing = false;
       } catch (IOException | GeneralSecurityException e) {
+        isLost = true;
         warn(e);
       }
     }
@@ -156,7 +165,10 @@ public final class SpillFile implements Closeable {
   Extent write(byte[] array) {
     var extent = new Extent(array.length);
     if (unwrittenBytes() == 0) progressNanos = System.nanoTime();
-    if (!roomForUnwritten.tryAcquire(array.length)) return extent;
+    if (!roomForUnwritten.tryAcquire(array.length)) {
+      extent.isLost = true;
+      return extent;
+    }
     thread.execute(
         () -> {
           extent.store(array);

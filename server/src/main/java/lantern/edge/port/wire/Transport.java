@@ -72,7 +72,7 @@ public enum Transport {
   }
 
   public static void limitUnsentBytes(Channel channel) {
-    if (channel instanceof EpollSocketChannel) {
+    if (channel instanceof EpollSocketChannel && channel.isOpen()) {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_MAX_BYTES);
     }
   }

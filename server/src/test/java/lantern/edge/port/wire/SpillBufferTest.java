@@ -1,10 +1,14 @@
 package lantern.edge.port.wire;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import lantern.base.topic.Event;
 import org.junit.jupiter.api.Test;
@@ -23,6 +27,22 @@ class SpillBufferTest {
       spillBuffer.hold(new byte[Event.MAX_DATA_BYTES]);
       assertNull(items.getFirst().array());
       assertSame(items.getFirst(), spillBuffer.hold(shared));
+    }
+  }
+
+  @Test
+  void aWriteThatFailedIsNotSharedWithLaterReaders(@TempDir Path folder) {
+    try (var file = new SpillFile(folder.resolve("spill"), () -> false)) {
+      var spillBuffer = new SpillBuffer(300_000, file, Runnable::run);
+      byte[] event = new byte[Event.MAX_DATA_BYTES];
+      var stalled = spillBuffer.hold(event);
+      var other = spillBuffer.hold(new byte[Event.MAX_DATA_BYTES]);
+      var read = new CompletableFuture<Optional<ByteBuffer>>();
+      stalled.fetch(0, 1, read::complete);
+      assertEquals(Optional.empty(), read.join());
+      other.release();
+
+      assertSame(event, spillBuffer.hold(event).array());
     }
   }
 }
