@@ -1,20 +1,19 @@
-# A follower that fell behind for room cannot catch up once it is needed
+# A follower that fell behind for room could not catch up once it was needed
 
-This bug is open.
+**Found by** a model attacking the fix of [filled-follower-never-trims](filled-follower-never-trims.md).
 
-**Found by** a model attacking the fix of [filled-follower-never-trims](filled-follower-never-trims.md). The last release has it too.
+**How it showed.** A burst filled one smaller disk of three, and another replica died before the burst had expired. Nothing expired, and every publish was refused, until the dead one was back with its data or the small disk had more room. Starting the dead one on an empty folder did not help, since joining needs a commit.
 
-**How it shows.** A burst fills one smaller disk of three, and another replica dies before the burst has expired. Nothing expires, and every publish is refused, until the dead one is back with its data or the small disk has more room. Starting the dead one on an empty folder does not help, since joining needs a commit.
+**Cause.** The follower could not store what it lacked, so nothing committed. Only a commit made events expire.
 
-**Cause.** The follower cannot store what it lacks, so nothing commits. Only a commit makes events expire.
+**Fix.** A leader that has committed nothing for 5 s works out how far its next entry would say that the lane has expired. It uses only the log's record of what had reached every region, and the lane's clock, as every entry does. It tells that where replicas already tell their expiry, and only one with no room listens. That one erases what has expired, copies more, and so passes through a backlog larger than its disk. The leader trims nothing until the expiry has committed.
 
-**Tried.** A follower that is needed first took whatever its leader sent. That spent its last room, and it could then not even vote.
-
-**Not built.**
-
-| Option | |
+| Not chosen | Why |
 |---|---|
+| A follower that is needed takes whatever its leader sends | Tried. That spent its last room, and it could then not even vote |
 | A snapshot at the leader's newest entry | The follower would vouch for unexpired events that it does not hold, so one disk would have the only copy |
-| The leader expires events by its own clock, with no commit | The next leader may not know of it, and would offer events that others have trimmed. It needs a design of its own |
+| A later leader commits the expiry that it has heard | One wrong word would then erase events everywhere, and not on one full disk |
 
-**Test.** `SmallDiskTest#aHomeThatNeedsAFollowerWhichFellBehindForRoomPublishesAgain`, marked as a known bug.
+**Cost.** Publishing still waits until enough has expired, which is up to `retention` and half a minute for each diskful. If the leader restarts meanwhile, its clock starts again from the last entry, so the full replica may call events `expired` that its neighbours still serve. They are older than `retention`.
+
+**Test.** `SmallDiskTest#aHomeThatNeedsAFollowerWhichFellBehindForRoomPublishesAgain`, and the test after it.

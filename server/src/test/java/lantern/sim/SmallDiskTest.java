@@ -224,7 +224,6 @@ class SmallDiskTest {
   }
 
   @Test
-  @KnownBug("full-follower-cannot-rejoin")
   void aHomeThatNeedsAFollowerWhichFellBehindForRoomPublishesAgain() {
     create(LONG_HOLD, 3);
     var small = world.in(0).getLast();
@@ -234,6 +233,24 @@ class SmallDiskTest {
     world.in(0).get(1).kill();
     world.runFor(RETENTION.plus(TO_ERASE));
     world.requireProgress(List.of(world.in(0).getFirst(), small));
+  }
+
+  @Test
+  void suchAFollowerErasesNothingBeforeItsTimeAndPassesThroughMoreThanItsDiskHolds() {
+    create(LONG_HOLD, 3);
+    var small = world.in(0).getLast();
+    shrink(List.of(small), 4);
+    var log = world.settle().in(0).getLast().process.lanes.getFirst().log();
+    long before = log.committedThrough();
+    long startNanos = world.time.nowNanos();
+    burst(10, world.in(0).getFirst());
+    world.in(0).get(1).wipe();
+
+    world.runFor(RETENTION.minusNanos(world.time.nowNanos() - startNanos));
+    assertTrue(small.process.lanes.getFirst().index().expiredThrough() <= before);
+
+    world.in(0).get(1).start();
+    assertAllIsWellAfter(TO_ERASE.multipliedBy(3));
   }
 
   /** Its disk is far slower than the copy, so that as much as is allowed waits in memory. */

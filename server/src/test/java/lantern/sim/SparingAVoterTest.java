@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.util.ArrayList;
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.node.replica.Controls.Change;
 import org.junit.jupiter.api.AutoClose;
@@ -45,7 +44,6 @@ class SparingAVoterTest {
   }
 
   @Test
-  @KnownBug("stopz-beside-a-drain")
   void besideADrainingReplicaBothOthersAreNeeded() {
     var region = regionOfThree();
     var leaving = region.getLast().process;

@@ -40,6 +40,7 @@ public final class Lane {
   private final LaneIndex index;
   private OptionalLong asOfNanos = OptionalLong.empty();
   private long asOfPosition;
+  private long overdueExpiry;
   private long workingAtNanos = Long.MIN_VALUE;
   private @Nullable Vouch latestVouch;
 
@@ -187,6 +188,16 @@ public final class Lane {
   /** Lets go of the entries before a position, as far as they have expired and are not needed. */
   public void trimExpired(long position) {
     log.trimBefore(Math.min(Math.min(position, index.expiredThrough()), index.durableThrough()));
+  }
+
+  /** Takes its leader's word on how far its next entry would say that it has expired. */
+  public void noteOverdueExpiry(long throughPosition) {
+    overdueExpiry = Math.min(throughPosition, log.committedThrough());
+  }
+
+  /** Expiry that no entry could commit yet, or 0. It is only for replicas that have no room. */
+  public long overdueExpiry() {
+    return overdueExpiry;
   }
 
   /** See {@link LaneLog#repair}. */
@@ -397,6 +408,7 @@ public final class Lane {
     applying = List.of();
     nextTrim = Entry.NONE;
     asOfPosition = 0;
+    overdueExpiry = 0;
     asOfNanos = OptionalLong.empty();
     latestVouch = null;
     awaitedVouch = null;

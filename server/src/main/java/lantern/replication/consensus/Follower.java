@@ -80,7 +80,12 @@ final class Follower implements Role {
 
   @Override
   public boolean isSpare(long nowNanos) {
-    return (mayStop || doOthersStore()) && leader(nowNanos) != null;
+    // A leader of an earlier release says only how many others store.
+    boolean seemsSpare =
+        doOthersStore()
+            && group.configuration().ids().stream()
+                .noneMatch(id -> !id.equals(group.host.self) && group.host.health.isAway(id));
+    return (mayStop || seemsSpare) && leader(nowNanos) != null;
   }
 
   private boolean doOthersStore() {
@@ -216,7 +221,7 @@ final class Follower implements Role {
       votedFor = null;
       preVotedFor = null;
     }
-    if (group.lane.isStuck() && doOthersStore() && isSpare(nowNanos)) group.lane.giveUpIfStuck();
+    if (group.lane.isStuck() && doOthersStore() && leader != null) group.lane.giveUpIfStuck();
     if (unsentVote != null) {
       votedFor = unsentVote.candidate;
       votedAtNanos = nowNanos;

@@ -29,6 +29,9 @@ final class Leader implements Role, Appender {
   private static final long REVIEW_NANOS = MILLISECONDS.toNanos(20);
   private static final long FIRST_REVIEW_NANOS = MILLISECONDS.toNanos(800);
 
+  /** Nothing has committed for so long that a follower's lack of room may be why. */
+  private static final long STALLED_NANOS = MILLISECONDS.toNanos(5000);
+
   private final Group group;
   private final Host host;
   private final LaneLog log;
@@ -207,6 +210,9 @@ final class Leader implements Role, Appender {
       group.stepDown(nowNanos);
       return;
     }
+    if (nowNanos - committedAtNanos > STALLED_NANOS) {
+      group.lane.noteOverdueExpiry(host.retention.expiredByClock(log, clockMillis(nowNanos)));
+    }
     room = membership.room(nowNanos);
     reviewSpares(nowNanos);
     fanout.review(nowNanos);
@@ -220,7 +226,7 @@ final class Leader implements Role, Appender {
     // A home that is full refuses publishes as it is, and must be restarted to be given room.
     var working =
         storing.size() >= configuration.majority()
-            ? storing
+            ? storing.stream().filter(id -> !host.health.isAway(id)).toList()
             : configuration.ids().stream()
                 .filter(id -> membership.isCommitting(id, nowNanos))
                 .toList();

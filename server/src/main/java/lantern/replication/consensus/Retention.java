@@ -132,11 +132,15 @@ public final class Retention {
           !holds && isAway && (absence != null || lags(receipts, log, clockMillis, nowNanos));
       if (!givesWay) expired = Math.min(expired, had);
     }
-    long readBackMillis = clockMillis - policy.retention.toMillis() + REACHED_AGE_MILLIS;
     var last = log.last();
     return new Limits(
         Math.max(reached, last.reachedThrough()),
-        Math.max(Math.max(expired, log.reachedAsOf(readBackMillis)), last.expiredThrough()));
+        Math.max(Math.max(expired, expiredByClock(log, clockMillis)), last.expiredThrough()));
+  }
+
+  /** What had reached every counted region a retention before this lane time, by the log alone. */
+  long expiredByClock(LaneLog log, long clockMillis) {
+    return log.reachedAsOf(clockMillis - policy.retention.toMillis() + REACHED_AGE_MILLIS);
   }
 
   private static boolean lags(Receipts receipts, LaneLog log, long clockMillis, long nowNanos) {

@@ -44,6 +44,7 @@ public final class Health implements Endpoint {
   /** How many more viewers a well neighbour can take in each second, and hardly notice. */
   private static final int ARRIVALS_PER_SECOND = 500;
 
+  private final ReplicaId self;
   private final Mesh control;
   private final Mesh bulk;
   private final Channel heartbeats;
@@ -72,6 +73,7 @@ public final class Health implements Endpoint {
 
   public Health(
       ReplicaId self, Topology topology, List<Lane> lanes, Network network, long nowNanos) {
+    this.self = self;
     var ids = topology.neighbours(self);
     neighbours = new Neighbours(self, ids);
     control = new Mesh(self, ids, network, Service.CONTROL, this::graceNanos, nowNanos);
@@ -121,6 +123,11 @@ public final class Health implements Endpoint {
   /** One that is starting or stopping is not judged, and no neighbour counts on it. */
   public void setServing(boolean isServing) {
     this.isServing = isServing;
+  }
+
+  /** Whether this replica, or a neighbour that is heard, is starting or stopping. */
+  public boolean isAway(ReplicaId id) {
+    return id.equals(self) ? !isServing : neighbours.isAway(id);
   }
 
   /** Whether this replica or some neighbour is known to take clients. */

@@ -59,6 +59,10 @@ final class Neighbours {
     return heard.values().stream().anyMatch(it -> it.state() == State.WELL);
   }
 
+  boolean isAway(ReplicaId id) {
+    return heard.get(id) instanceof Heartbeat it && it.state() == State.AWAY;
+  }
+
   boolean mostAreBusy() {
     return 2 * busy > heard.size();
   }

@@ -24,7 +24,9 @@ final class Reclaimer {
 
   /** What to tell others. A neighbour may hear nobody else, so what was heard is passed on. */
   long expiredThrough() {
-    return lane.log().hasRoom() ? lane.committed().expiredThrough() : lane.index().expiredThrough();
+    long known =
+        lane.log().hasRoom() ? lane.committed().expiredThrough() : lane.index().expiredThrough();
+    return Math.max(known, lane.overdueExpiry());
   }
 
   /** Takes another replica's word on how far its copy has expired. */
