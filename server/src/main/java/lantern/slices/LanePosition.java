@@ -21,6 +21,9 @@ final class LanePosition {
   /** By the word of the replica that brought the epoch, which may have been in it for long. */
   private long epochBeganByNanos;
 
+  /** Some position in this epoch has come with a lag. */
+  private boolean wasHeardInEpoch;
+
   /** The newest position that has come, whether or not it has been taken. */
   private @Nullable LogId received;
 
@@ -64,7 +67,8 @@ final class LanePosition {
     received = at;
     receivedAsOfNanos = asOfNanos;
     setbacks = 0;
-    return new Request.Follow(lane, at, at == null ? 0 : nowNanos - epochBeganByNanos);
+    if (at == null) return new Request.Follow(lane, null, 0, false);
+    return new Request.Follow(lane, at, nowNanos - epochBeganByNanos, !wasHeardInEpoch);
   }
 
   void receive(Reply.Position position, Link from) {
@@ -99,6 +103,7 @@ final class LanePosition {
     } else if (isNewEpoch || (at != null && next.position() < at.position())) {
       positionAsOfNanos = OptionalLong.empty();
     }
+    wasHeardInEpoch = position.asOfNanos().isPresent() || (wasHeardInEpoch && !isNewEpoch);
     at = next;
     asOfNanos = staleHeads == 0 ? positionAsOfNanos : earlier(asOfNanos, positionAsOfNanos);
   }

@@ -51,8 +51,9 @@ sealed interface Request extends Message {
    *
    * @param after the gateway's position. Null to start at the replica's.
    * @param epochAgeNanos that position's epoch began at least this long ago
+   * @param isUnheard nothing says that the home was ever heard in that epoch
    */
-  record Follow(LaneId lane, @Nullable LogId after, long epochAgeNanos) implements Request {}
+  record Follow(LaneId lane, @Nullable LogId after, long epochAgeNanos, boolean isUnheard) implements Request {}
 
   /**
    * The gateway has room for this many more bytes: at first, and as it unpacks what it was sent.
@@ -122,10 +123,11 @@ sealed interface Request extends Message {
       case Filter(Verb verb, LaneId lane, List<TopicDigest> topics) ->
           Message.write(lane, out.number(2).choice(verb))
               .packed(topics, it -> Message.write(it, out));
-      case Follow(LaneId lane, LogId after, long epochAgeNanos) -> {
+      case Follow(LaneId lane, LogId after, long epochAgeNanos, boolean isUnheard) -> {
         Message.write(lane, out.number(3)).flag(after != null);
         if (after != null) out.logId(after);
         out.number(epochAgeNanos);
+        if (isUnheard) out.flag(true);
       }
       case Credit(long sliceBytes, long pageBytes) ->
           out.number(4).number(sliceBytes).number(pageBytes);
@@ -152,7 +154,7 @@ sealed interface Request extends Message {
               in.choice(Verb.values()),
               Message.readLane(in),
               in.packed(() -> Message.readDigest(in)));
-      case 3 -> new Follow(Message.readLane(in), in.flag() ? in.logId() : null, in.count());
+      case 3 -> new Follow(Message.readLane(in), in.flag() ? in.logId() : null, in.count(), in.hasMore() && in.flag());
       case 4 -> new Credit(in.count(), in.count());
       case 5 -> readRead(in);
       default -> new Publish(in.count(), in.int64(), in.list(() -> PublishCodec.readDraft(in)));

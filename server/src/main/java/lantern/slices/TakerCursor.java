@@ -23,6 +23,9 @@ final class TakerCursor {
   /** The epoch of {@link #at} had begun by then. */
   private long epochBeganByNanos;
 
+  /** See {@link Request.Follow}. */
+  private boolean isUnheard;
+
   /** It cannot be sent all that follows its position. */
   private boolean isLost;
 
@@ -36,6 +39,7 @@ final class TakerCursor {
     if (isFollowing) throw new WireReader.Malformed("a lane is followed twice");
     isFollowing = true;
     at = request.after();
+    isUnheard = request.isUnheard();
     epochBeganByNanos = nowNanos - request.epochAgeNanos();
   }
 
@@ -73,9 +77,9 @@ final class TakerCursor {
    * Restarts it at the tip if its own position is of no use here. The gateway then asks for its
    * heads again.
    *
-   * <p>Epochs have no order, and a replica that is behind, or is fetching a lane again, may be in
-   * an older one. So a gateway is taken to another epoch only by a replica that has heard the home
-   * since the gateway's own began.
+   * <p>A replica that is behind, or is fetching a lane again, may be in an older epoch, and dates
+   * may be wrong. So a gateway is taken to another epoch only by a replica that has heard the home
+   * since the gateway's own began. Dates decide only if the home was never heard in that one.
    */
   void restartIfLost(LaneId lane, AppliedLane.Tip tip, Watermarks marks, long nowNanos) {
     if (!isFollowing) return;
@@ -83,8 +87,10 @@ final class TakerCursor {
       boolean isForeign = at.position() == tip.id().position() && !at.equals(tip.id());
       if (!isLost && !isForeign && at.position() >= tip.expiredThrough()) return;
     } else if (at == null
+        || (isUnheard && tip.id().epoch().seemsLaterThan(at.epoch()))
         || marks.asOfNanos(tip.id()).orElse(epochBeganByNanos) - epochBeganByNanos > 0) {
       epochBeganByNanos = tip.epochBeganByNanos();
+      isUnheard = false;
     } else {
       return;
     }

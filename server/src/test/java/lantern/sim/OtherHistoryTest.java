@@ -315,6 +315,7 @@ class OtherHistoryTest {
     world.runFor(ofSeconds(3));
 
     replaced.wipe().start();
+    world.runFor(ofSeconds(5));
 
     assertEquals(new Cursor(before.epoch(), before.seq() + 1), store(first));
   }

@@ -168,7 +168,6 @@ class RollbackTest {
   }
 
   @Test
-  @KnownBug("gateway-stays-in-dead-epoch")
   void aGatewayLeavesADeadEpochThoughTheHomeIsUnheard() {
     begin(1, 3);
     var far = world.in(1);

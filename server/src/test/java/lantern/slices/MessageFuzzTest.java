@@ -54,7 +54,7 @@ class MessageFuzzTest {
                         List.of(new Usage("sockets", 9, 10)))),
                 new Taker(true, 4)),
             new Request.Filter(Request.Verb.WATCH, lane, List.of(digest)),
-            new Request.Follow(lane, position, 4),
+            new Request.Follow(lane, position, 4, true),
             new Request.Read(1, new Topics.Read(topic, cursor, 10, 100, true).arrivedAt(-4), true),
             new Request.Publish(1, -4, List.of(Draft.reset(topic, null, OptionalLong.of(7)))),
             new Reply.Status(
