@@ -53,7 +53,8 @@ sealed interface Request extends Message {
    * @param epochAgeNanos that position's epoch began at least this long ago
    * @param isUnheard nothing says that the home was ever heard in that epoch
    */
-  record Follow(LaneId lane, @Nullable LogId after, long epochAgeNanos, boolean isUnheard) implements Request {}
+  record Follow(LaneId lane, @Nullable LogId after, long epochAgeNanos, boolean isUnheard)
+      implements Request {}
 
   /**
    * The gateway has room for this many more bytes: at first, and as it unpacks what it was sent.
@@ -154,7 +155,12 @@ sealed interface Request extends Message {
               in.choice(Verb.values()),
               Message.readLane(in),
               in.packed(() -> Message.readDigest(in)));
-      case 3 -> new Follow(Message.readLane(in), in.flag() ? in.logId() : null, in.count(), in.hasMore() && in.flag());
+      case 3 ->
+          new Follow(
+              Message.readLane(in),
+              in.flag() ? in.logId() : null,
+              in.count(),
+              in.hasMore() && in.flag());
       case 4 -> new Credit(in.count(), in.count());
       case 5 -> readRead(in);
       default -> new Publish(in.count(), in.int64(), in.list(() -> PublishCodec.readDraft(in)));

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Layout;
@@ -62,6 +63,29 @@ class GatewaySourcesTest {
   /** Lanes of the same number are taken together, whichever homes they are of. */
   @Test
   void aQuietLaneIsHeldWhileABusyOneIsRefilled() {
+    assertNoResetInARefill(
+        keepers -> {
+          keepers.forEach(Machine::start);
+          for (var keeper : keepers) {
+            world.runFor(ofSeconds(4));
+            keeper.kill().start();
+          }
+        });
+  }
+
+  @Test
+  void alsoIfItsKeepersStartEmptyWhileTheHomeIsOutOfReach() {
+    assertNoResetInARefill(
+        keepers -> {
+          Runnable mend = world.isolate(region);
+          keepers.forEach(Machine::start);
+          world.runFor(ofSeconds(6));
+          mend.run();
+          world.runFor(ofSeconds(4));
+        });
+  }
+
+  private void assertNoResetInARefill(Consumer<List<Machine>> startKeepers) {
     begin(TWO_COLUMNS, 1, 1, 5);
     var busy = world.topics.getFirst();
     var quiet = world.topicsOf(world.topology.lanes(world.in(1).getFirst().region).getFirst());
@@ -78,12 +102,7 @@ class GatewaySourcesTest {
     }
     Runnable lift = Bottleneck.cap(world, world.in(0), region, 50_000);
     Runnable liftDetour = Bottleneck.cap(world, world.in(1), region, 50_000);
-    // Keepers that start beside one that is being refilled never take their empty lanes for whole.
-    keepers.forEach(Machine::start);
-    for (var keeper : keepers) {
-      world.runFor(ofSeconds(4));
-      keeper.kill().start();
-    }
+    startKeepers.accept(keepers);
     publish(quiet.getFirst());
 
     world.runFor(ofSeconds(45));

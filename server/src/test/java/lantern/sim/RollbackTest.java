@@ -145,6 +145,65 @@ class RollbackTest {
   }
 
   @Test
+  void soDoesOneThatAnotherRegionIsAheadOf() {
+    begin(3, 1);
+    writeSegmentsFor(12);
+    var snapshots = snapshots();
+    writeSegmentsFor(30);
+
+    world.judge.excuseLoss(topic.home());
+    for (var machine : home) {
+      machine.restore(snapshots.get(machine.number).over(machine.kill().snapshot()));
+    }
+
+    Auditor.readEverything(world.settle());
+  }
+
+  @Test
+  void aNeighbourThatRefillsBesideASplicedFolderEndsWithTheLiveHistory() {
+    begin(1, 3);
+    var far = world.in(1);
+    writeSegmentsFor(20);
+    var dead = far.getFirst().snapshot();
+    world.judge.excuseLoss(topic.home());
+    home.getFirst().wipe();
+    world.settle();
+    writeSegmentsFor(40);
+
+    world.judge.excuseLoss(far.getFirst().region);
+    Runnable mend = world.isolate(far);
+    far.getLast().kill();
+    far.getFirst().restore(dead.over(far.getFirst().kill().snapshot())).start();
+    far.get(1).wipe().start();
+    world.runFor(ofSeconds(20));
+    mend.run();
+
+    Auditor.readEverything(world.settle());
+  }
+
+  @Test
+  void aReplicaThatTakesSlicesAheadOfARolledBackHomeGoesOn() {
+    world = World.running(Settings.of(1, 5).withLanes(4).inColumns(), 1).runFor(ofSeconds(3));
+    home = world.in(0);
+    var topics = world.topics.stream().filter(it -> it.home().equals(home.getFirst().region));
+    var boards = topics.toList();
+    world.in(1).forEach(machine -> world.view(boards, List.of(machine)));
+    var snapshot = home.getFirst().snapshot();
+    boards.forEach(board -> world.publish(home.getFirst(), board));
+    world.runFor(ofSeconds(25)).judge.historyIsLost = true;
+    Runnable mend = world.isolate(home);
+    home.getFirst().cutPower().restoreBlocks(snapshot);
+    startHome();
+    boards.forEach(board -> world.publish(home.getFirst(), board));
+    mend.run();
+
+    world.settle();
+    boards.forEach(board -> world.publish(home.getFirst(), board));
+
+    assertTrue(world.runFor(ofSeconds(3)).in(1).stream().allMatch(it -> it.process.isReady()));
+  }
+
+  @Test
   void aNeighbourWithADeadEpochKeepsNobodyFromBeingReady() {
     begin(1, 3);
     var far = world.in(1);

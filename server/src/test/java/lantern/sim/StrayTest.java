@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Entry;
 import lantern.base.topic.Cursor;
@@ -63,6 +64,21 @@ class StrayTest {
     assertTrue(world.isWell(stray));
     stray.kill().ownFile = null;
     mend.run();
+  }
+
+  @Test
+  @KnownBug("stray-before-it-meets-a-neighbour")
+  void itAcknowledgesNothingBeforeItHasMetANeighbour() {
+    create(Settings.of(3));
+    world.settle();
+    stray.wipe();
+    runAlone(ofSeconds(3));
+    world.isolate(List.of(stray));
+
+    stray.start();
+    world.runFor(ofSeconds(10));
+
+    assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
   }
 
   /** Runs the region on snapshots for a while, goes back to its own disks, and gives one's copy. */

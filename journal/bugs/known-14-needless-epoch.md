@@ -1,0 +1,17 @@
+# Copied folders or a stepped clock reset young cursors (open)
+
+**Found by** a model testing lost histories, from a caveat in the manual. Two folders of three were moved by copying, or their clocks were stepped, and 24 of 24 young cursors were reset with nothing lost.
+
+**Cause.** Two of three look restored, and could have committed an event that the third never saw. The third cannot rule that out: to it, being cut off from both for a moment looks the same as their stopping. So the epoch must change, as the promises say.
+
+**Considered.**
+
+| Idea | Why not |
+|---|---|
+| Prove a copy current by the original's marker | Only on the same machine. And the original, or a second copy, could run on with the same proof |
+| Ignore a leap of the clock if a neighbour's link stayed up | In the case shown both had stopped. A reverted machine that restarts looks the same |
+| Honour the old epoch's cursors up to each topic's head | It is the real fix, and [needs new clients and a new disk format](known-1-rollback-unseen.md). The API also says that another epoch's cursor gets `unknown_cursor` |
+
+[Moving folders away and back](moved-back-changes-epoch.md) had another cause, and is fixed.
+
+**Test.** `RollbackTest.copyingMostOfTheFoldersResetsNobody`, marked as a known bug.

@@ -1,0 +1,55 @@
+package lantern.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import lantern.base.admission.Outcome;
+import lantern.base.topic.Cursor;
+import lantern.node.replica.Controls.Change;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The only disks that survive are of voters that missed a change of members. */
+class MissedChangeTest {
+  @AutoClose private World world;
+
+  @ParameterizedTest
+  @CsvSource({"4, 5, 2", "3, 4, 1", "4, 3, 1", "5, 4, 1"})
+  void noCursorIsGivenTwice(int before, int after, int survivors) {
+    var settings = Settings.of(Math.max(before, after)).withLanes(1).changingVoters();
+    world = World.running(settings, 1);
+    world.judge.historyIsLost = true;
+    var last = world.machines.getLast();
+    if (before < after) FailoverTest.order(world, new Change.Remove(last.id), before);
+    var lane = world.topology.lanes().getFirst();
+    var leader = world.settle().leaders(lane).getFirst();
+    var others =
+        world.machines.stream().filter(it -> !it.equals(leader) && !it.equals(last)).toList();
+    List<Machine> missed = others.subList(0, survivors);
+    var log = leader.logs.get(lane);
+    world.runUntil("all has committed", () -> log.committedThrough() == log.last().position());
+    var removed = others.getLast();
+    leader.process.change(before < after ? new Change.Add(last.id) : new Change.Remove(removed.id));
+    missed.forEach(Machine::kill);
+    world.runUntil("it changes", () -> world.group(leader, lane).voters().size() == after);
+    var acknowledged = store(leader);
+
+    world.machines.stream().filter(it -> !missed.contains(it)).forEach(Machine::wipe);
+    world.machines.forEach(Machine::start);
+    world.runFor(ofSeconds(5));
+
+    var next = store(missed.getFirst());
+    assertTrue(!next.epoch().equals(acknowledged.epoch()) || next.seq() > acknowledged.seq());
+  }
+
+  private Cursor store(Machine via) {
+    var outcome = new Outcome[1];
+    var topic = world.topics.getLast();
+    world.runUntil(
+        "it is stored", () -> (outcome[0] = world.publish(via, topic)) instanceof Outcome.Stored);
+    return assertInstanceOf(Outcome.Stored.class, outcome[0]).cursor();
+  }
+}
