@@ -19,12 +19,12 @@ class CrowdedDiskTest {
 
   @AutoClose private World world;
 
-  private void homeWithEvents() {
+  private void homeWithEvents(int count, int bytes) {
     world = new World(Settings.of(3).withRetention(ofSeconds(60), ofMinutes(30)), 1);
     world.machines.forEach(machine -> machine.disk.staySmall(16L * MIB, RESERVE));
     var via = world.settle().machines.getFirst();
-    for (int i = 0; i < 50; i++)
-      world.publish(via, List.of(world.author.noise(world.any(world.topics), 100_000)));
+    for (int i = 0; i < count; i++)
+      world.publish(via, List.of(world.author.noise(world.any(world.topics), bytes)));
     world.runFor(ofSeconds(5));
   }
 
@@ -37,9 +37,14 @@ class CrowdedDiskTest {
     }
   }
 
+  private static long journalBytes(Machine machine) {
+    var volume = machine.disk.volume;
+    return volume.bytesOf("lanes/journal-a").length + volume.bytesOf("lanes/journal-b").length;
+  }
+
   @Test
   void aProgramThatGoesOnWritingDoesNotGetAllOfTheReserve() {
-    homeWithEvents();
+    homeWithEvents(50, 100_000);
     crowdFor(ofSeconds(5));
 
     world.runFor(ofMinutes(5));
@@ -50,16 +55,15 @@ class CrowdedDiskTest {
 
   @Test
   void aRestartKeepsTheRoomOfTheWriteAheadLog() {
-    homeWithEvents();
+    homeWithEvents(100, 2000);
     crowdFor(ofMillis(500));
     var machine = world.machines.getFirst();
-    long before = machine.disk.volume.usedBytes();
+    long before = journalBytes(machine);
 
     machine.kill().start();
     crowdFor(ofSeconds(2));
 
-    long givenUp = before - machine.disk.volume.usedBytes();
-    assertTrue(givenUp < RESERVE / 2, "it gave up " + givenUp + " bytes");
+    assertTrue(journalBytes(machine) >= before, journalBytes(machine) + " of " + before);
   }
 
   @Test
