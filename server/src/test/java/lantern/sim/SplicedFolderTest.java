@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
 import java.time.Duration;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Backups that are copied over other files. The auditor reads every event back from all. */
@@ -48,6 +49,30 @@ class SplicedFolderTest {
       world.topology.regions().forEach(world.judge::excuseLoss);
       for (var machine : world.machines) {
         machine.restore(backups.get(machine.number).over(machine.kill().snapshot()));
+      }
+
+      Auditor.readEverything(world.settle());
+    }
+  }
+
+  /**
+   * A slow copy of a running replica reads its segments before a checkpoint, and the rest after.
+   */
+  @Test
+  void allOfAClustersThatWereMadeWhileItRan() {
+    try (var world = World.running(SETTINGS, 1)) {
+      work(world, ofSeconds(5), world.machines.getFirst());
+      var early = world.machines.stream().map(Machine::snapshot).toList();
+      work(world, ofSeconds(40), world.machines.getFirst());
+
+      world.topology.regions().forEach(world.judge::excuseLoss);
+      for (var machine : world.machines) {
+        var late = machine.kill().snapshot();
+        var journals = new TreeMap<>(late.files());
+        journals.keySet().removeIf(file -> !file.startsWith("lanes/journal-"));
+        var before = early.get(machine.number);
+        machine.restore(
+            new Machine.Snapshot(journals, before.births(), before.markedToken()).over(before));
       }
 
       Auditor.readEverything(world.settle());

@@ -49,7 +49,9 @@ record RecoveredLane(
         if (!segment.isSealed()) context.volume().sync(segment.name().logFile());
       }
     }
-    if (current.isPresent() && covers(current.get(), scan)) {
+    if (current.isPresent()
+        && covers(current.get(), scan)
+        && !(isCopy && skips(current.get(), scan))) {
       return fromWal(context, scan, current.get(), isProven);
     }
     return fromSegments(
@@ -83,6 +85,15 @@ record RecoveredLane(
     }
     Entry same = logged.entries().get((int) (scan.lastPosition() - logged.fromPosition()));
     return scan.last().orElseThrow().chain() == same.chain();
+  }
+
+  /**
+   * A copy of a running replica may have its segments from before a checkpoint, and its write-ahead
+   * log from after. Copies that were made together share that hole, so nobody could fill it.
+   */
+  private static boolean skips(WalRecord logged, SegmentScan scan) {
+    return !scan.segments().isEmpty()
+        && Math.max(scan.lastPosition() + 1, logged.firstPosition()) < logged.fromPosition();
   }
 
   private static RecoveredLane fromWal(

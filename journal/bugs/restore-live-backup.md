@@ -1,0 +1,13 @@
+# A home that was restored from backups of running replicas never served again
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** `tar` copied each running replica over 8 to 35 s, and the whole home was later restored as the manual says. No replica became ready, and 4 to 10 of 24 topics took no publish.
+
+**Cause.** A lane's segments were read before a checkpoint, and the write-ahead log after it. The entries between them were in neither, on every copy, and each replica waited for another to repair them.
+
+**Fix.** In a folder that is a copy, a write-ahead log that starts past the end of a lane's segments is not used for that lane. It opens as an earlier backup would.
+
+**Cost.** The backup's last half minute of that lane is given up, even where another region could have filled the hole. A neighbour that has the entries still passes them on. Folders that are not copies keep everything, and wait for a repair.
+
+**Test.** `SplicedFolderTest#allOfAClustersThatWereMadeWhileItRan`.
