@@ -37,7 +37,7 @@ class CrowdedDiskTest {
     }
   }
 
-  private static long journalBytes(Machine machine) {
+  private static int journalBytes(Machine machine) {
     var volume = machine.disk.volume;
     return volume.bytesOf("lanes/journal-a").length + volume.bytesOf("lanes/journal-b").length;
   }
@@ -58,7 +58,7 @@ class CrowdedDiskTest {
     homeWithEvents(100, 2000);
     crowdFor(ofMillis(500));
     var machine = world.machines.getFirst();
-    long before = journalBytes(machine);
+    int before = journalBytes(machine);
 
     machine.kill().start();
     crowdFor(ofSeconds(2));

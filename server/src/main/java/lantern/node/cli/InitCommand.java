@@ -203,6 +203,9 @@ final class InitCommand implements Callable<Void> {
     for (String shared : List.of(CONFIG, "jwt.key", "ca.pem")) {
       write(folder.resolve(shared), Files.readAllBytes(dir.resolve(shared)));
     }
+    Path nextSecret = dir.resolve("jwt.key.next");
+    if (Files.exists(nextSecret))
+      write(folder.resolve(nextSecret.getFileName()), Files.readAllBytes(nextSecret));
     Path peerCert = folder.resolve("peer-cert.pem");
     Path peerKey = folder.resolve("peer-key.pem");
     if (renew || lacksPair(peerCert, peerKey)) {

@@ -165,7 +165,9 @@ final class PrepareCommand implements Callable<Void> {
   private static int launch(String... arguments) throws IOException, InterruptedException {
     var command = new ArrayList<>(List.of(System.getProperty("lantern.launcher")));
     command.addAll(List.of(arguments));
-    return new ProcessBuilder(command).inheritIO().start().waitFor();
+    var generator = new ProcessBuilder(command).inheritIO();
+    generator.environment().put("JAVA_OPTS", "-Xmx512m"); // The operator's are for replicas.
+    return generator.start().waitFor();
   }
 
   private static int run(String... arguments) {

@@ -58,6 +58,16 @@ class InitCommandTest {
     assertTrue(read("local-1/lantern.yaml").contains("local-4"));
   }
 
+  @Test
+  void aSecretThatIsBeingRotatedInReachesEveryFolder() throws IOException {
+    init();
+    Files.writeString(dir.resolve("jwt.key.next"), "n".repeat(43));
+
+    assertEquals(0, init());
+
+    assertEquals(read("jwt.key.next"), read("local-3/jwt.key.next"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"jwt.key", "ca.pem"})
   void aMissingFileThatReplicasHoldIsNotMadeAnew(String name) throws IOException {
