@@ -13,7 +13,7 @@ as long as DNS stayed away, and nothing named it.
 
 Every name is looked up at the first dial, and those that fail again every 10 s. Look-ups moved from virtual threads to
 platform ones, one for each name at most: they block in native code, and the admin port runs on virtual threads.
-Addresses are not stored, so a process that starts during the outage still waits for DNS.
+A replica also [stores the addresses](bugs/start-while-dns-is-down.md), for a start during the outage.
 
 ## A machine's own name is loopback
 

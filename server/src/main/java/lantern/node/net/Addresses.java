@@ -47,9 +47,11 @@ final class Addresses {
 
   private final Map<ReplicaId, Name> names = new LinkedHashMap<>();
   private final Dns dns;
+  private final AddressBook book;
   private final LongSupplier clockNanos;
 
-  Addresses(List<Config.Replica> replicas, Dns dns, LongSupplier clockNanos) {
+  Addresses(List<Config.Replica> replicas, Dns dns, AddressBook book, LongSupplier clockNanos) {
+    this.book = book;
     this.dns = dns;
     this.clockNanos = clockNanos;
     replicas.forEach(replica -> names.put(replica.id(), new Name(replica.peer())));
@@ -128,10 +130,16 @@ final class Addresses {
 
     private void ask() {
       try {
-        last =
-            Optional.of(new InetSocketAddress(dns.find(listed.getHostString()), listed.getPort()));
+        var found = dns.find(listed.getHostString());
+        last = Optional.of(new InetSocketAddress(found, listed.getPort()));
         hasFailed = false;
+        book.note(listed.getHostString(), found);
       } catch (UnknownHostException e) {
+        if (last.isEmpty()) {
+          last =
+              book.last(listed.getHostString())
+                  .map(it -> new InetSocketAddress(it, listed.getPort()));
+        }
         String effect = last.isPresent() ? "its last one stays in use" : "it cannot be dialled";
         if (!hasFailed) {
           LOG.log(

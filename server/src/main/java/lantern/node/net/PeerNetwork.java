@@ -37,9 +37,20 @@ public final class PeerNetwork implements Network, Datagrams {
 
   public PeerNetwork(
       EventLoop loop, Config config, ReplicaId self, Optional<PeerTls> tls, Inbox inbox) {
+    this(loop, config, self, tls, AddressBook.none(), inbox);
+  }
+
+  public PeerNetwork(
+      EventLoop loop,
+      Config config,
+      ReplicaId self,
+      Optional<PeerTls> tls,
+      AddressBook book,
+      Inbox inbox) {
     this.inbox = inbox;
     this.channels = new Channels(tls, config.cluster().orElse(""));
-    this.addresses = new Addresses(config.replicas(), InetAddress::getByName, System::nanoTime);
+    this.addresses =
+        new Addresses(config.replicas(), InetAddress::getByName, book, System::nanoTime);
     this.dialler = new Dialler(loop, addresses, self, channels);
     var callers = new Callers(addresses, dialler, channels);
     this.acceptor = new Acceptor(loop, config.topology(), self, channels, callers, new Accepted());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import lantern.base.config.Config;
+import lantern.node.net.AddressBook;
 
 /**
  * Turns an address in the config into one to listen on. Debian and Ubuntu map a machine's own name
@@ -19,10 +20,20 @@ import lantern.base.config.Config;
 record Binding(Optional<String> bindHost, UnaryOperator<InetSocketAddress> resolver) {
   private static final System.Logger LOG = System.getLogger(Binding.class.getName());
 
-  static final Binding AS_LISTED = new Binding(Optional.empty());
+  static final Binding AS_LISTED = new Binding(Optional.empty(), AddressBook.none());
 
-  Binding(Optional<String> bindHost) {
-    this(bindHost, named -> new InetSocketAddress(named.getHostString(), named.getPort()));
+  Binding(Optional<String> bindHost, AddressBook book) {
+    this(bindHost, named -> resolve(named, book));
+  }
+
+  private static InetSocketAddress resolve(InetSocketAddress named, AddressBook book) {
+    String host = named.getHostString();
+    var address = new InetSocketAddress(host, named.getPort());
+    if (address.isUnresolved()) {
+      return book.last(host).map(it -> new InetSocketAddress(it, named.getPort())).orElse(address);
+    }
+    book.note(host, address.getAddress());
+    return address;
   }
 
   InetSocketAddress of(InetSocketAddress listed) throws IOException {

@@ -16,6 +16,7 @@ import lantern.base.config.Notation;
 import lantern.base.meter.Meters;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.GatewayAdmin;
+import lantern.node.net.AddressBook;
 import lantern.slices.Census;
 import lantern.slices.FirstSearch;
 import lantern.slices.Upstream;
@@ -102,6 +103,7 @@ public final class GatewayServer {
         config,
         new ReplicaId(name),
         security.peerTls(),
+        AddressBook.none(),
         parts -> Upstream.ofGateway(parts, region, census, System.nanoTime()));
   }
 

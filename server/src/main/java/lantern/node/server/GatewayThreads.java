@@ -7,6 +7,7 @@ import lantern.base.access.PeerTls;
 import lantern.base.admission.InFlight;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.node.net.AddressBook;
 import lantern.node.net.PeerNetwork;
 import lantern.slices.Departures;
 import lantern.slices.GatewayService;
@@ -60,6 +61,7 @@ final class GatewayThreads {
               config,
               self,
               tls,
+              AddressBook.none(),
               (_, wake) -> new GatewayService(source, wake, System.nanoTime())));
     }
     threads.forEach(thread -> indexes.whenApplied(thread.core::noteApplied));

@@ -15,6 +15,7 @@ import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.Service;
+import lantern.node.net.AddressBook;
 import lantern.node.net.PeerNetwork;
 import lantern.slices.Upstream;
 
@@ -38,9 +39,10 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
       Config config,
       ReplicaId self,
       Optional<PeerTls> tls,
+      AddressBook book,
       BiFunction<Network, Runnable, E> newCore) {
     this.thread = new CoreThread(name);
-    this.network = new PeerNetwork(thread.loop(), config, self, tls, this);
+    this.network = new PeerNetwork(thread.loop(), config, self, tls, book, this);
     this.core = newCore.apply(network, thread::wake);
   }
 
@@ -49,6 +51,7 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
       Config config,
       ReplicaId self,
       Optional<PeerTls> tls,
+      AddressBook book,
       Function<Upstream.Parts, Upstream> newCore) {
     long maxTopics = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC;
     return new LinkThread<>(
@@ -56,6 +59,7 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
         config,
         self,
         tls,
+        book,
         (network, wake) ->
             newCore.apply(
                 new Upstream.Parts(

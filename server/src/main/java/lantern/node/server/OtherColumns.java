@@ -8,6 +8,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
+import lantern.node.net.AddressBook;
 import lantern.slices.FirstSearch;
 import lantern.slices.RoutedTopics;
 import lantern.slices.Upstream;
@@ -26,11 +27,15 @@ final class OtherColumns {
 
   /** Empty in a region of one column. */
   static Optional<OtherColumns> start(
-      Config config, ReplicaId self, Column own, Optional<PeerTls> tls) {
+      Config config, ReplicaId self, Column own, Optional<PeerTls> tls, AddressBook book) {
     if (own.count() == 1) return Optional.empty();
     var links =
         LinkThread.ofUpstream(
-            config, self, tls, parts -> Upstream.ofReplica(parts, self, own, System.nanoTime()));
+            config,
+            self,
+            tls,
+            book,
+            parts -> Upstream.ofReplica(parts, self, own, System.nanoTime()));
     return Optional.of(new OtherColumns(links));
   }
 

@@ -33,6 +33,7 @@ import lantern.base.peer.Link;
 import lantern.base.peer.Service;
 import lantern.base.topic.Freshness;
 import lantern.edge.delivery.Delivery;
+import lantern.node.net.AddressBook;
 import lantern.node.net.NetworkReport;
 import lantern.node.net.PeerNetwork;
 import lantern.node.replica.Controls;
@@ -72,13 +73,14 @@ final class RunningReplica implements Publisher, Freshness, Controls {
       Disk disk,
       Indexes indexes,
       Optional<OtherColumns> others,
-      Optional<PeerTls> tls) {
+      Optional<PeerTls> tls,
+      AddressBook book) {
     this.core = core;
     this.topology = config.topology();
     this.disk = disk;
     this.indexes = indexes;
     this.others = others;
-    this.network = new PeerNetwork(core.loop(), config, self, tls, new Inbox());
+    this.network = new PeerNetwork(core.loop(), config, self, tls, book, new Inbox());
     var lanes =
         topology.lanes().stream().map(id -> new Lane(id, disk.log(id), indexes.of(id))).toList();
     var retention =

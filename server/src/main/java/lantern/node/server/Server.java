@@ -1,11 +1,16 @@
 package lantern.node.server;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import lantern.base.access.Origins;
 import lantern.base.access.Security;
 import lantern.base.cluster.ReplicaId;
@@ -16,6 +21,7 @@ import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.Admin;
+import lantern.node.net.AddressBook;
 import lantern.slices.UpstreamReport;
 import lantern.storage.disk.Disk;
 import lantern.storage.index.IndexLimits;
@@ -29,6 +35,9 @@ public final class Server {
   private static final Duration HANDOVER_MAX = Duration.ofSeconds(5);
 
   private static final Duration CLOSE_MAX = Duration.ofSeconds(4);
+
+  private static final Executor ADDRESS_WRITER =
+      task -> Thread.ofPlatform().name("addresses").daemon().start(task);
 
   private final Config config;
   private final CoreThread core = new CoreThread("core");
@@ -44,10 +53,13 @@ public final class Server {
     this.config = config;
     var listed = config.replica(self);
     var topology = config.topology();
-    var binding = new Binding(bindHost);
+    var addressFile = data.resolve("addresses");
+    var book = AddressBook.read(addressFile, hostsIn(config), ADDRESS_WRITER);
+    var binding = new Binding(bindHost, book);
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
     var security = Security.open(config);
     disk = Disk.open(data, config.cluster().orElse(""), self, topology, core::wake);
+    book.keepIn(addressFile);
     indexes =
         Indexes.open(
             disk,
@@ -58,8 +70,9 @@ public final class Server {
             core::wake);
     meters.watch(indexes::keys);
     meters.watch(indexes::topicsInMemory);
-    var others = OtherColumns.start(config, self, disk.column(), security.peerTls());
-    replica = new RunningReplica(core, config, self, disk, indexes, others, security.peerTls());
+    var others = OtherColumns.start(config, self, disk.column(), security.peerTls(), book);
+    replica =
+        new RunningReplica(core, config, self, disk, indexes, others, security.peerTls(), book);
     var routed = others.map(it -> it.beside(indexes.topics(), replica));
     Topics topics = routed.isPresent() ? routed.get() : indexes.topics();
     Freshness freshness = routed.isPresent() ? routed.get() : replica;
@@ -105,6 +118,13 @@ public final class Server {
                     .map(OtherColumns::report)
                     .orElse(CompletableFuture.completedFuture(UpstreamReport.NONE)),
             meters));
+  }
+
+  private static Set<String> hostsIn(Config config) {
+    return config.replicas().stream()
+        .flatMap(it -> Stream.of(it.peer(), it.client(), it.admin()))
+        .map(InetSocketAddress::getHostString)
+        .collect(Collectors.toSet());
   }
 
   /** Never returns. SIGTERM drains the replica and ends the process with code 0. */

@@ -24,6 +24,7 @@ class AddressesTest {
       new Addresses(
           List.of(new Config.Replica(A, new Region("east"), listed, listed, listed)),
           this::ask,
+          AddressBook.none(),
           () -> this.nowNanos);
   private volatile long nowNanos;
 
