@@ -1,6 +1,5 @@
 package lantern.slices;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -115,7 +114,7 @@ sealed interface Request extends Message {
         out.int64(c.atEpochMillis()).flag(c.stopping());
         taker.writeTo(out);
         out.list(c.refused(), it -> out.text(it.project()).text(it.limit()).number(it.count()));
-        if (!c.warnings().equals(Census.Warnings.NONE)) write(c.warnings(), out);
+        write(c.warnings(), out);
       }
       case StandBy(Taker taker, boolean wasCrowded) -> {
         taker.writeTo(out.number(1));
@@ -217,7 +216,7 @@ sealed interface Request extends Message {
     var keyTroubles = in.list(() -> printable(in.text()));
     var expiries = new TreeMap<String, Long>();
     for (var it : in.list(() -> Map.entry(label(in.text()), in.count())))
-      expiries.put(it.getKey(), Math.min(it.getValue(), Instant.MAX.getEpochSecond()));
+      expiries.put(it.getKey(), it.getValue());
     return new Census.Warnings(
         keyTroubles, expiries, in.list(() -> new Usage(label(in.text()), in.count(), in.count())));
   }
