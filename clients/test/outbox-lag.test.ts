@@ -42,6 +42,15 @@ test('finds a row that an ORM gave no txid or an old one, with no scan of the wh
   }
 });
 
+test('looks for restored rows in a new generation, however slow its last scan was', async (t) => {
+  const { gate } = await relayStuckInScan(t);
+  await sleep(4_000); // It would now rest for 80 s.
+  gate.release(FULL_SCAN);
+  await rig.heartbeat();
+  await query(`truncate outbox; insert into outbox values ('lisbon/restored/board', 1, '1', 42)`);
+  await rig.drained();
+});
+
 test('boards that it had no room for count as late, until it has found them again', async (t) => {
   const { gate, readyz } = await relayStuckInScan(t);
   const pages = await rig.open(t, 'sydney', ['lisbon/crowd/bystander']);

@@ -213,6 +213,46 @@ test('an edit that comes after a generation is not sent under the one before', a
   ok((await rig.fetchBoard(topic)).seq > (await generation()).number, 'it was sent as a reset');
 });
 
+test("a board that is made again during its deletion's reset still gets one", async (t) => {
+  const gate = await Gate.before(t, rig.postgres.url);
+  rig.startRelay(t, { url: gate.url, flags: ['--name', 'remade'] });
+  await rig.heartbeat();
+  const topic = 'lisbon/remade/board';
+  const LAST_STEP = 'select topic, 0, format';
+  gate.hold(LAST_STEP);
+  await query(`insert into boards values ('${topic}', 3, '{}'); delete from boards`);
+  await until('the reset is held', () => gate.isHolding);
+  await rig.edit(topic);
+  gate.release(LAST_STEP);
+  await rig.drained();
+  ok((await rig.fetchBoard(topic)).seq > 3, 'it has passed the number that a snapshot may have');
+});
+
+test('a board with no topic can be deleted', async (t) => {
+  await query(`drop table boards; ${BOARDS.replace('primary key', 'unique')}`);
+  rig.startRelay(t);
+  await rig.heartbeat();
+  await query(`insert into boards values (null, 0, '{}')`);
+  equal((await query('delete from boards')).rowCount, 1);
+});
+
+test("rows can be deleted while the relay's tables are missing, which then stay so until the commit", async (t) => {
+  const first = rig.startRelay(t);
+  const { topic, pages } = await openEdited(t);
+  await end(first);
+  await query('drop schema public_lantern cascade');
+  const purge = await rig.postgres.pool.connect();
+  t.after(() => purge.release(true));
+  await purge.query('begin');
+  await rig.edit(topic, 1, purge);
+  await purge.query('set constraints all immediate; delete from outbox');
+  const relay = rig.startRelay(t);
+  await until('it waits', () => /vouch for the tables.*lock timeout/.test(relay.log));
+  await purge.query('commit');
+  await rig.heartbeat();
+  await rig.agree(pages);
+});
+
 test('adds the index on txid again if only that is dropped', async (t) => {
   rig.startRelay(t);
   await rig.heartbeat();

@@ -51,7 +51,8 @@ begin
         select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
         select from up where id = 'boards'::regclass::oid) then return null; end if;
       insert into outbox (topic, seq, data)
-      values (old.topic, -1000000000000000000 - greatest(old.seq, 0), '{"lantern": "reset"}') on conflict do nothing;
+      select old.topic, -1000000000000000000 - greatest(old.seq, 0), '{"lantern": "reset"}'
+      where old.topic is not null on conflict do nothing;
       return null;
     exception when insufficient_privilege then delete from lantern_incarnation; return null;
     end $$),
@@ -77,7 +78,14 @@ begin
       if not exists (with recursive up (id) as (
         select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
         select from up where id = 'outbox'::regclass::oid) then return null; end if;
-      update lantern_incarnation set id = txid_current() where id <> txid_current()::text;
+      -- A backup may lack the table. A new one starts a generation, which must come after this commit.
+      if pg_catalog.to_regclass('lantern_incarnation') is null then
+        perform pg_catalog.pg_advisory_xact_lock_shared(pg_catalog.hashtext('lantern_outbox'));
+      end if;
+      begin
+        update lantern_incarnation set id = txid_current() where id <> txid_current()::text;
+      exception when undefined_table then null;
+      end;
       return null;
     end $$)) wanted (name, watched, settings, body)
     left join pg_proc on pg_proc.oid = to_regproc(name)

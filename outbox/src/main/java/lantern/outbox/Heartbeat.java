@@ -89,6 +89,12 @@ final class Heartbeat {
     return OptionalLong.of(beat.generation());
   }
 
+  /** The generation of the last heartbeat that Lantern answered. */
+  long lastGeneration() {
+    var beat = answered;
+    return beat == null ? 0 : beat.generation();
+  }
+
   Duration beat() throws SQLException, IOException {
     if (!backlog.isCurrent()) {
       if (answered == null) return OutboxPoller.POLL_EVERY;

@@ -82,6 +82,10 @@ final class HomePublisher {
     others.forEach(Loop::stop);
   }
 
+  long lastGeneration() {
+    return heartbeat.lastGeneration();
+  }
+
   boolean failsHeartbeats() {
     return beats.trouble().isPresent();
   }

@@ -45,6 +45,7 @@ public final class OutboxPoller {
 
   private final List<Loop> loops;
   private @Nullable String snapshot;
+  private List<Long> scannedGenerations = List.of();
   private Duration scanLimit = Database.STATEMENT_TIMEOUT;
   private long scanDueNanos = System.nanoTime() + LOOK_EVERY.toNanos();
 
@@ -142,7 +143,11 @@ public final class OutboxPoller {
   /** Finds the rows that are not new: those of before it started, or restored. */
   private Duration scanAll() throws SQLException {
     long startNanos = System.nanoTime();
-    boolean isWanted = homes.values().stream().anyMatch(home -> home.backlog.wantsScan());
+    // A restore brings rows that no poll finds, and may itself have made the last scan slow.
+    var generations = homes.values().stream().map(HomePublisher::lastGeneration).toList();
+    boolean isWanted =
+        !generations.equals(scannedGenerations)
+            || homes.values().stream().anyMatch(home -> home.backlog.wantsScan());
     if (!isWanted && startNanos - scanDueNanos < 0) return POLL_EVERY;
     try {
       database.changeWithin(scanLimit, sql -> Rows.scanAll(sql, this::offer));
@@ -153,6 +158,7 @@ public final class OutboxPoller {
     scanLimit = scanLimitAfter(startNanos);
     homes.values().forEach(home -> home.backlog.scannedSince(startNanos));
     strays.scannedSince(startNanos);
+    scannedGenerations = generations;
     var took = Duration.ofNanos(System.nanoTime() - startNanos);
     scanDueNanos = System.nanoTime() + LOOK_EVERY.plus(took.multipliedBy(FULL_SCAN_REST)).toNanos();
     return POLL_EVERY.plus(took);

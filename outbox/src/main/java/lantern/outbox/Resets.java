@@ -181,13 +181,15 @@ final class Resets {
         sql.query(
             HEADS, row -> row.getLong(1), Row.GONE, topics, numberArray(batch, Request::head));
     var numbers = numberArray(heads, Long::longValue);
-    sql.execute(
-        """
+    var moved =
+        sql.texts(
+            """
         update boards set seq = greatest(seq, given.head) + 1
-        from unnest(?, ?) given (topic, head) where boards.topic = given.topic and boards.topic = any (?)""",
-        topics,
-        numbers,
-        topics);
+        from unnest(?, ?) given (topic, head) where boards.topic = given.topic and boards.topic = any (?)
+        returning boards.topic""",
+            topics,
+            numbers,
+            topics);
     // The application's triggers may have changed those rows again, which must not ask for another.
     sql.execute("set constraints all immediate");
     sql.refuseAny(UNMOVED, topics, numbers);
@@ -198,13 +200,14 @@ final class Resets {
         select topic, seq, '{"lantern": "reset"}' from boards where topic = any (?)
         on conflict do nothing""",
         topics);
+    // Nothing holds a deleted board, so it may have been made again since the update.
     sql.execute(
         """
         insert into outbox (topic, seq, data)
         select topic, 0, format('{"lantern_gone": %s}', head + 1)::json
         from unnest(?, ?) given (topic, head)
-        where not exists (select from boards where topic = given.topic) on conflict do nothing""",
-        topics, numbers);
+        where topic <> all (?) on conflict do nothing""",
+        topics, numbers, textArray(moved, topic -> topic));
     count.addAndGet(batch.size());
     for (var one : batch) {
       if (one.cause() != null) LOG.log(WARNING, "resetting " + one.topic() + ": " + one.cause());
