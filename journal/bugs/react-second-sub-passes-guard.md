@@ -4,7 +4,7 @@
 
 **Cause.** [The guard](react-refreshed-token-passes-guard.md) took any second `sub` for the next user's, come early, and never remembered it.
 
-**Fix.** A second hook's first `sub` is hers, if the first hook is still mounted. Any other becomes hers after 10 s.
+**Fix.** A second hook's first `sub` is hers, if the first hook is still mounted. Any other becomes hers after 10 s. Her time on the page lasts while any hook is hers, so a hook with no user, or another, does not end it.
 
 **Tests.** "a second hook's sub" and the next, in `token-owners.test.ts`.
 

@@ -29,25 +29,38 @@ interface Claim {
 export class TokenOwners {
   /** By `sub`, or by the token's text if it has none. */
   readonly #claims = new Map<string, Claim>();
-  #visit: Visit = { user: undefined, hasSub: false, hooks: new Set() };
+  /** Of each mounted hook. Hooks with the same user share one. */
+  readonly #visitOf = new Map<unknown, Visit>();
+  /** Those too whose hooks have just unmounted, as they may be about to mount again. */
+  readonly #visits = new Set<Visit>();
 
-  /** Notes who is signed in now. The result says whether this hook may use a token for that user. */
+  /** Notes whose this hook is now. The result says whether it may use a token for that user. */
   guardFor(id: string | number | null | undefined, hook?: unknown): (token: string) => boolean {
     const user = id == null ? undefined : String(id);
-    if (user !== this.#visit.user) {
-      this.#visit = { user, hasSub: false, hooks: new Set() };
-      for (const [name, claim] of this.#claims) {
-        if (steadyMs() < claim.firmAtMs) this.#claims.delete(name);
-      }
-    }
+    const visit = [...this.#visits].find((one) => one.user === user) ?? {
+      user,
+      hasSub: false,
+      hooks: new Set(),
+    };
+    this.#visits.add(visit);
+    this.#visitOf.set(hook, visit);
+    const held = new Set(this.#visitOf.values());
+    for (const one of this.#visits) if (!held.has(one)) this.#end(one);
     // A token with this id for its `sub` may first come after the user has left.
     if (user !== undefined) this.#remember(user, { user, firmAtMs: 0 });
-    const visit = this.#visit;
     return (token) => this.#admit(visit, hook, token);
   }
 
   unmounted(hook: unknown): void {
-    this.#visit.hooks.delete(hook);
+    this.#visitOf.get(hook)?.hooks.delete(hook);
+    this.#visitOf.delete(hook);
+  }
+
+  #end(visit: Visit): void {
+    this.#visits.delete(visit);
+    for (const [name, { user, firmAtMs }] of this.#claims) {
+      if (user === visit.user && steadyMs() < firmAtMs) this.#claims.delete(name);
+    }
   }
 
   #admit(visit: Visit, hook: unknown, token: string): boolean {
@@ -59,7 +72,7 @@ export class TokenOwners {
     // not. With no `sub`, the next user's token looks just like a refresh.
     const mayBeEarly = sub !== undefined && visit.hasSub && (hooks.size === 0 || hooks.has(hook));
     const known = sub === user ? { user, firmAtMs: 0 } : this.#claimOn(name);
-    if (!known && sub !== undefined && visit !== this.#visit) {
+    if (!known && sub !== undefined && !this.#visits.has(visit)) {
       if (!mayBeEarly) this.#remember(name, { user, firmAtMs: 0, endsAtMs: steadyMs() + APART_MS });
       return true;
     }

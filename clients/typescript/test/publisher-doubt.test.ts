@@ -1,6 +1,6 @@
 // What a publisher may claim, and do next, when it cannot know the fate of a request.
 
-import { deepEqual, equal, notEqual } from 'node:assert/strict';
+import { deepEqual, equal, notDeepEqual, notEqual } from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
@@ -82,7 +82,8 @@ for (const [head, expected] of [
 
 for (const clockAheadMs of [-2_000, 0, 7_000]) {
   test(`an event that was given up lands before the next or never, at a replica ${clockAheadMs} ms ahead of the last`, async (t) => {
-    const { publisher, home, pass } = scene(t);
+    const { home, pass } = scene(t);
+    const publisher = new Publisher({ addresses: ['http://balancer'], timeoutMs: 5_000 });
     await publisher.publish('lisbon/warm', 0);
     home.clockAheadMs = clockAheadMs;
     for (const heldSeconds of range(20)) {
@@ -91,6 +92,29 @@ for (const clockAheadMs of [-2_000, 0, 7_000]) {
     }
   });
 }
+
+test('an event that was given up does not land late at a second address, whose clock is slow', async (t) => {
+  const { home, pass } = scene(t);
+  for (const heldSeconds of range(20)) {
+    const publisher = new Publisher({ addresses: ['http://a', 'http://b'], timeoutMs: 5_000 });
+    home.clockAheadMs = 0;
+    home.answer = () => failure(401, 'unauthorized'); // It moves on to the other address.
+    await outcomes([publisher.publish('lisbon/warm', 0)]);
+    home.clockAheadMs = -12_000;
+    const stored = await giveUpOne({ publisher, home, pass }, heldSeconds);
+    deepEqual(stored, heldSeconds <= 8 ? [1, 2] : [2]);
+  }
+});
+
+test('nor at a server whose clock is slow, behind the address of one whose clock is right', {
+  todo: 'known bug slow-clock-behind-one-address',
+}, async (t) => {
+  const { home, pass } = scene(t);
+  const publisher = new Publisher({ addresses: ['http://a'], timeoutMs: 5_000 });
+  await publisher.publish('lisbon/warm', 0);
+  home.clockAheadMs = -12_000;
+  notDeepEqual(await giveUpOne({ publisher, home, pass }, 17), [2, 1]);
+});
 
 test("a new publisher's first request never lands late, though its clock is fast", async (t) => {
   const { home, pass } = scene(t);

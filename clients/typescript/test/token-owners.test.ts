@@ -78,6 +78,18 @@ test("a sub that first comes to her call after she has left is Bob's if he still
   equal(owners.guardFor('ann')(jwt('b')), false);
 });
 
+test('a hook with no user, or with another, does not end her time on the page', async (t) => {
+  const pass = fakeTime(t);
+  for (const other of [undefined, 'everyone']) {
+    const owners = new TokenOwners();
+    const ann = owners.guardFor('ann', 'boards');
+    owners.guardFor(other, 'news');
+    ann(jwt('a'));
+    await pass(11_000);
+    equal(owners.guardFor('bob', 'boards')(jwt('a')), false);
+  }
+});
+
 test('a token of hers that is first seen after she has left is not used for Bob', {
   todo: 'known bug guard-misses-late-token',
 }, () => {

@@ -78,7 +78,7 @@ export class Sender {
   async #post(route: Route, url: string, events: readonly Pending[]): Promise<Reply> {
     const reply = await this.#postOnce(route, url, events);
     if (!('error' in reply.results && Number.isSafeInteger(reply.results.clock_ms))) return reply;
-    this.#windows.correct(reply.results.clock_ms as number);
+    this.#windows.correct(url, reply.results.clock_ms as number);
     return this.#postOnce(route, url, events);
   }
 
@@ -92,7 +92,7 @@ export class Sender {
     }
     const body = requestBody(events);
     const timeoutMs = route.timeoutMs(body.length);
-    headers['lantern-window'] = this.#windows.header(timeoutMs);
+    headers['lantern-window'] = this.#windows.header(url, timeoutMs);
     const landsByMs = steadyMs() + landsWithinMs(timeoutMs);
     const reply = await this.#exchange(route, url, { headers, body }, events.length, timeoutMs);
     const { results } = reply;

@@ -11,19 +11,20 @@ const WRITE_MS = 4_000;
  * request long after its sender has left, and only the replica can then keep it from being stored.
  */
 export class ArrivalWindows {
-  /** From the steady clock to the replicas'. This machine's wall clock may be wrong, or step. */
-  #offsetMs: number | undefined;
+  /** From the steady clock to each address's. Any wall clock may be wrong, and this one may step. */
+  readonly #offsetsMs = new Map<string, number>();
 
   /** The `Lantern-Window` of a request that leaves now. Its start catches a guess that is fast. */
-  header(forMs: number): string {
-    if (this.#offsetMs === undefined) return ASKS_THE_TIME;
-    const nowMs = Math.max(SKEW_MS, Math.floor(steadyMs() + this.#offsetMs));
+  header(url: string, forMs: number): string {
+    const offsetMs = this.#offsetsMs.get(url);
+    if (offsetMs === undefined) return ASKS_THE_TIME;
+    const nowMs = Math.max(SKEW_MS, Math.floor(steadyMs() + offsetMs));
     return `${nowMs - SKEW_MS}-${nowMs + forMs}`;
   }
 
   /** A replica that refuses a window says what time it is. */
-  correct(replicaClockMs: number): void {
-    this.#offsetMs = replicaClockMs - steadyMs();
+  correct(url: string, replicaClockMs: number): void {
+    this.#offsetsMs.set(url, replicaClockMs - steadyMs());
   }
 }
 

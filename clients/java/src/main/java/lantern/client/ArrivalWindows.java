@@ -1,6 +1,8 @@
 package lantern.client;
 
-import java.util.OptionalLong;
+import java.net.URI;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Says when each request may arrive, on the replicas' clock. A network or a proxy can hold a
@@ -15,19 +17,22 @@ final class ArrivalWindows {
 
   private static final String ASKS_THE_TIME = "0-0";
 
-  /** From the steady clock to the replicas'. This machine's wall clock may be wrong, or step. */
-  private volatile OptionalLong offsetMillis = OptionalLong.empty();
+  /**
+   * From the steady clock to each address's. Any wall clock may be wrong, and this one may step.
+   */
+  private final Map<URI, Long> offsetsMillis = new ConcurrentHashMap<>();
 
   /** The Lantern-Window of a request that leaves now. Its start catches a guess that is fast. */
-  String header(long forMillis) {
-    if (offsetMillis.isEmpty()) return ASKS_THE_TIME;
-    long nowMillis = Math.max(SKEW_MILLIS, Moment.now().steadyMillis() + offsetMillis.getAsLong());
+  String header(URI replica, long forMillis) {
+    var offsetMillis = offsetsMillis.get(replica);
+    if (offsetMillis == null) return ASKS_THE_TIME;
+    long nowMillis = Math.max(SKEW_MILLIS, Moment.now().steadyMillis() + offsetMillis);
     return (nowMillis - SKEW_MILLIS) + "-" + (nowMillis + forMillis);
   }
 
   /** A replica that refuses a window says what time it is. */
-  void correct(long replicaClockMillis) {
-    offsetMillis = OptionalLong.of(replicaClockMillis - Moment.now().steadyMillis());
+  void correct(URI replica, long replicaClockMillis) {
+    offsetsMillis.put(replica, replicaClockMillis - Moment.now().steadyMillis());
   }
 
   /** How long after it left a request with such a window may still take a place in its topic. */

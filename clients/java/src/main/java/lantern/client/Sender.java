@@ -49,7 +49,7 @@ final class Sender {
     int index = route.replica();
     var reply = post(route, replicas.get(index), events);
     if (reply.result(0) instanceof Failure refusal && refusal.clockMillis().isPresent()) {
-      windows.correct(refusal.clockMillis().getAsLong());
+      windows.correct(replicas.get(index), refusal.clockMillis().getAsLong());
       reply = post(route, replicas.get(index), events);
     }
     if (reply instanceof Reply.Whole(var refusal, var retryAfter) && refusal.is("overloaded")) {
@@ -76,7 +76,7 @@ final class Sender {
       return new Reply.Whole("no_token", String.valueOf(e.getMessage()));
     }
     long timeoutMillis = route.timeoutMillis(body.bytes());
-    request.header("Lantern-Window", windows.header(timeoutMillis));
+    request.header("Lantern-Window", windows.header(replica, timeoutMillis));
     long landsByMillis =
         Moment.now().steadyMillis() + ArrivalWindows.landsWithinMillis(timeoutMillis);
     var reply = exchange(route, request.build(), body, events.size(), timeoutMillis);

@@ -125,6 +125,19 @@ class PublisherTest {
   }
 
   @Test
+  void asksEachAddressForItsOwnTime() throws Exception {
+    try (var publisher = builder.build()) {
+      var receipt = publisher.publish("a/x", "1");
+      answer(requests.take(), 400, "{\"error\":\"bad_request\",\"clock_ms\":5000000}");
+      answer(requests.take(), 503, "{\"error\":\"not_ready\"}");
+      var elsewhere = requests.take();
+      answer(elsewhere, 200, STORED);
+      assertEquals(RECEIPT, receipt.join());
+      assertEquals("0-0", elsewhere.getRequestHeaders().getFirst("Lantern-Window"));
+    }
+  }
+
+  @Test
   void keysShareNoPartThatACopyOfTheProcessWouldHaveToo() throws Exception {
     var starts = new HashSet<String>();
     try (var publisher = builder.build()) {

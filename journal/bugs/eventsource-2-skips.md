@@ -1,0 +1,7 @@
+# `eventsource` 2 skips an event whose blank line was cut off (no fix here)
+
+**Found by** a model reading [what Lantern assumes of other software](../assumptions.md).
+
+**Cause.** That package takes an `id:` at the end of its line, and delivers the event only at the blank line. The standard has both happen at the blank line, and its version 3 does.
+
+**Why no server can fix it.** Those two steps fall on different bytes, and a connection can break between any two. With `id:` before the blank line, a break there skips the event. With `id:` after it, the same break repeats the event, and does so for every correct client too. The `Last-Event-ID` that comes back is the same whether or not the event was delivered.
