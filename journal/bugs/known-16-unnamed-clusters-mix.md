@@ -4,7 +4,7 @@
 
 **Cause.** With no `cluster` name, a peer was known only by its id. The replica at the shared address took calls from both clusters.
 
-**Fix.** In a cluster with no name, a caller must be the process at the address that the config file lists for its id. Its greeting says where its own file puts it, after DNS. If that differs, it is refused, and the listed address is called. It passes on its next call if the same process answered there.
+**Fix.** In a cluster with no name, a caller must be the process at the address that the config file lists for its id. Its greeting says where its own file puts it, after DNS. If that differs, it is refused, and the listed address is called. It passes on its next call if the same process answered there, or [if it has moved](unnamed-moved-replica.md).
 
 | Also considered | Why not |
 |---|---|
@@ -12,7 +12,7 @@
 | Only compare addresses | They differ between files behind NAT or proxies |
 | Only call back | That cuts off replicas that take no calls |
 
-**Cost.** Only clusters with no name pay. Where files differ, a process's first call to each peer is refused. A replica that has moved to another address is refused by those whose files still list the old one, and so is one that takes no calls and whose address differs between files.
+**Cost.** Only clusters with no name pay. Where files differ, a process's first call to each peer is refused. One that cannot be called at its listed address is refused if the two files agree on no other replica either.
 
 **Still open.** A gateway has no listed address, so one of an unnamed cluster still takes slices from a namesake. So does a replica that takes another column's. Callers of the last release do not say where they are, and are let in.
 

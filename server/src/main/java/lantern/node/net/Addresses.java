@@ -75,7 +75,14 @@ final class Addresses {
     return name(peer).last;
   }
 
-  /** The same as text, for comparing with another process's. Empty if there is none. */
+  /** In the config file's order. */
+  List<ReplicaId> ids() {
+    return List.copyOf(names.keySet());
+  }
+
+  /**
+   * The last address found as text, for comparing with another process's. Empty if there is none.
+   */
   String text(ReplicaId id) {
     return Optional.ofNullable(names.get(id))
         .flatMap(name -> name.last)

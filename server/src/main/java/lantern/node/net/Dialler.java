@@ -54,14 +54,16 @@ final class Dialler {
 
   /** Finds out who is at a replica's listed address. The connection closes once that is over. */
   Connection callBack(ReplicaId peer) {
+    reached.remove(peer);
     var connection = channels.newConnection(peer);
     dial(connection, Greeting.CALL_BACK, _ -> {}, () -> {});
     loop.schedule(connection::close, 2 * Pipes.ANSWER_NANOS, NANOSECONDS);
     return connection;
   }
 
-  boolean hasReached(ReplicaId peer, long process) {
-    return Long.valueOf(process).equals(reached.get(peer));
+  /** Empty if nobody has answered since the last {@link #callBack}. */
+  Optional<Long> reachedAt(ReplicaId peer) {
+    return Optional.ofNullable(reached.get(peer));
   }
 
   private void dial(
@@ -90,7 +92,10 @@ final class Dialler {
       Consumer<ByteBuffer> frames,
       Runnable greeted) {
     if (connection.isClosed()) return;
-    var sender = new Greeting.Sender(channels.process, addresses.text(self));
+    var sender =
+        channels.cluster.isEmpty()
+            ? Callers.describe(channels.process, addresses, self, connection.peer())
+            : Greeting.Sender.UNKNOWN;
     var greeting =
         new Greeting(
             Greeting.PEER_FORMAT, self, connection.peer(), channels.cluster, purpose, sender);

@@ -1,5 +1,6 @@
 package lantern.node.net;
 
+import java.util.List;
 import java.util.Optional;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Service;
@@ -21,10 +22,11 @@ record Greeting(
    *
    * @param process drawn at each start
    * @param address where its own config file puts it, or empty if that is not known
+   * @param others digests of where that file puts some other replicas
    */
-  record Sender(long process, String address) {
+  record Sender(long process, String address, List<Long> others) {
     /** An older release does not say. */
-    static final Sender UNKNOWN = new Sender(0, "");
+    static final Sender UNKNOWN = new Sender(0, "", List.of());
   }
 
   static final int MAX_BYTES = 1024;
@@ -66,12 +68,14 @@ record Greeting(
   }
 
   Greeting answer(ReplicaId self, String ownCluster, long process) {
-    return new Greeting(PEER_FORMAT, self, from, ownCluster, purpose, new Sender(process, ""));
+    return new Greeting(
+        PEER_FORMAT, self, from, ownCluster, purpose, new Sender(process, "", List.of()));
   }
 
   byte[] encode() {
     var out = new WireWriter().text(PRODUCT).number(format).text(from.name()).text(to.name());
-    return out.text(cluster).number(purpose).int64(sender.process).text(sender.address).toBytes();
+    out.text(cluster).number(purpose).int64(sender.process).text(sender.address);
+    return out.packed(sender.others, out::int64).toBytes();
   }
 
   static Greeting decode(byte[] frame) {
@@ -86,7 +90,8 @@ record Greeting(
   }
 
   private static Sender sender(WireReader in) {
-    return in.hasMore() ? new Sender(in.int64(), name(in)) : Sender.UNKNOWN;
+    if (!in.hasMore()) return Sender.UNKNOWN;
+    return new Sender(in.int64(), name(in), in.hasMore() ? in.packed(in::int64) : List.of());
   }
 
   /** A name ends up in logs and on operators' terminals. */

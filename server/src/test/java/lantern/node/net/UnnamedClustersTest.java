@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -37,14 +39,71 @@ class UnnamedClustersTest {
     try (var _ = new Loopback(staging, A, _ -> {});
         var _ = new Loopback(staging, B, atB::add);
         var stranger = new Loopback(production, A, _ -> {})) {
-      for (int i = 0; i < 250; i++) {
-        stranger.loop.execute(
-            () -> {
-              stranger.network.send(B, new byte[1]);
-              stranger.network.flush();
-            });
-        assertNull(atB.poll(20, MILLISECONDS));
-      }
+      assertNothingArrives(stranger, atB);
+    }
+  }
+
+  @Test
+  void aReplicaThatHasMovedIsTakenBeforeTheOthersHaveTheNewFile(@TempDir Path folder)
+      throws Exception {
+    var files = filesThatDifferOnA(folder, 7);
+    var atB = new LinkedBlockingQueue<byte[]>();
+    try (var _ = new Loopback(files.getFirst(), B, atB::add);
+        var moved = new Loopback(files.getLast(), A, _ -> {})) {
+      assertArrives(moved, atB);
+    }
+  }
+
+  @Test
+  void butNotWhileItsNamesakeAnswersAtTheOldAddress(@TempDir Path folder) throws Exception {
+    var files = filesThatDifferOnA(folder, 7);
+    var atB = new LinkedBlockingQueue<byte[]>();
+    try (var _ = new Loopback(files.getFirst(), A, _ -> {});
+        var _ = new Loopback(files.getFirst(), B, atB::add);
+        var stranger = new Loopback(files.getLast(), A, _ -> {})) {
+      assertNothingArrives(stranger, atB);
+    }
+  }
+
+  @Test
+  void norIfTheFilesAgreeOnNobodyElse(@TempDir Path folder) throws Exception {
+    var files = filesThatDifferOnA(folder, 8);
+    var atB = new LinkedBlockingQueue<byte[]>();
+    try (var _ = new Loopback(files.getFirst(), B, atB::add);
+        var stranger = new Loopback(files.getLast(), A, _ -> {})) {
+      assertNothingArrives(stranger, atB);
+    }
+  }
+
+  /** The first file has a third replica at port 7. It is never dialled. */
+  private static List<Config> filesThatDifferOnA(Path folder, int thirdsPortInTheSecond)
+      throws IOException {
+    try (var oldA = new ServerSocket(0);
+        var newA = new ServerSocket(0);
+        var b = new ServerSocket(0)) {
+      return List.of(
+          withAThird(folder, oldA.getLocalPort(), b.getLocalPort(), 7),
+          withAThird(folder, newA.getLocalPort(), b.getLocalPort(), thirdsPortInTheSecond));
+    }
+  }
+
+  private static Config withAThird(Path folder, int a, int b, int third) throws IOException {
+    Loopback.config(folder, a, b);
+    Path file = folder.resolve("lantern.yaml");
+    String north =
+        "  north: [{id: c, client: '127.0.0.1:5', peer: '127.0.0.1:%d', admin: '127.0.0.1:6'}]\n";
+    return Config.load(Files.writeString(file, Files.readString(file) + north.formatted(third)));
+  }
+
+  private static void assertNothingArrives(Loopback stranger, BlockingQueue<byte[]> atB)
+      throws Exception {
+    for (int i = 0; i < 250; i++) {
+      stranger.loop.execute(
+          () -> {
+            stranger.network.send(B, new byte[1]);
+            stranger.network.flush();
+          });
+      assertNull(atB.poll(20, MILLISECONDS));
     }
   }
 

@@ -127,7 +127,10 @@ class ElectionTest {
     var emptyIndex =
         (LaneIndex)
             Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {LaneIndex.class}, (_, _, _) -> 0L);
+                getClass().getClassLoader(),
+                new Class<?>[] {LaneIndex.class},
+                (_, method, _) ->
+                    method.getReturnType() == boolean.class ? (Object) false : (Object) 0L);
     var lane = new Lane(topology.lanes().getFirst(), log, emptyIndex);
     var policy = new Retention.Policy(Duration.ofMinutes(1), Duration.ofMinutes(1));
     var retention = new Retention(policy, topology, home, List.of(lane), 0);
