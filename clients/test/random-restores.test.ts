@@ -8,7 +8,7 @@ import { isDeepStrictEqual } from 'node:util';
 import { Publisher, type TopicState } from 'lantern-client';
 import { range } from '../typescript/test/fakes.ts';
 import { BACKUPS } from './backups.ts';
-import { end } from './cluster.ts';
+import { end, until } from './cluster.ts';
 import { BLINDNESS, UNANNOUNCED } from './outbox-faults.ts';
 import { type Page, Rig } from './outbox-rig.ts';
 
@@ -202,7 +202,12 @@ for (const seed of SEEDS) {
       await rig.cluster.control('heal');
       relays[0]?.kill('SIGCONT');
       if (relays.length === 0) relays.push(rig.startRelay(t, { url }));
-      await rig.drained('%/random/%');
+      await until('the outbox is empty', async () => {
+        // One that starts while it is blind exits, and a service manager would start it again.
+        const index = relays.findIndex((one) => one.exitCode && /set-up is not as/.test(one.log));
+        if (index >= 0) relays[index] = rig.startRelay(t, { url });
+        return !(await rig.waiting('%/random/%'));
+      });
       await rig.honest(pages);
       // The page of a board that was deleted need not be `live` until it exists again.
       const sql = 'select unnest($1::text[]) topic except select topic from boards';

@@ -6,6 +6,8 @@
 
 **Fix.** A `sub` that first comes after she has left is hers for 10 s. If the application still offers it to Bob after that, it is his.
 
-**Test.** "a sub that first comes to her call after she has left" in `token-owners.test.ts`.
+**Wrong guess.** At first the 10 s ran out even if she had come back and was using it, as when `user` flickers during the call. A model attacking the fix got her events on Bob's page that way. Her use now makes it hers for good.
+
+**Tests.** "a sub that first comes to her call after she has left" and the next, in `token-owners.test.ts`.
 
 **Cost.** Bob waits those 10 s. An application that goes on giving him her token for longer is believed.

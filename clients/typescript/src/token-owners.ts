@@ -77,7 +77,8 @@ export class TokenOwners {
       return true;
     }
     const claim = known ?? { user, firmAtMs: mayBeEarly ? steadyMs() + APART_MS : 0 };
-    this.#remember(name, claim);
+    const isInUse = claim.user === user && this.#visits.has(visit);
+    this.#remember(name, isInUse ? { user, firmAtMs: claim.firmAtMs } : claim);
     if (claim.user !== user) return false;
     if (sub !== undefined) {
       visit.hasSub = true;

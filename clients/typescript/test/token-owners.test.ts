@@ -78,6 +78,15 @@ test("a sub that first comes to her call after she has left is Bob's if he still
   equal(owners.guardFor('ann')(jwt('b')), false);
 });
 
+test('a sub that came to her late call stays hers if she is back and uses it', async (t) => {
+  const pass = fakeTime(t);
+  const owners = new TokenOwners();
+  const [before, , after] = ['ann', null, 'ann'].map((user) => owners.guardFor(user));
+  deepEqual([before?.(jwt('a')), after?.(jwt('a'))], [true, true]);
+  await pass(11_000);
+  equal(owners.guardFor('bob')(jwt('a')), false);
+});
+
 test('a hook with no user, or with another, does not end her time on the page', async (t) => {
   const pass = fakeTime(t);
   for (const other of [undefined, 'everyone']) {
