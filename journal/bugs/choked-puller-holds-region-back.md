@@ -8,7 +8,9 @@
 
 **Fix.** The watch of [one-thin-host](one-thin-host.md) blames the receiver when the sender is not to blame. That replica then ranks as one with no source, for all lanes, while some neighbour is fit.
 
-That can change who speaks for the region. The new speaker heard the congested replica first, and the planner took its figures for the link's. Every replica now reports at once to a new speaker, which waits for its own figures.
+That can change who speaks for the region. The new speaker heard the congested replica first, and the planner took its figures for the link's. A new speaker that has heard of congestion now waits for its own figures.
+
+**Wrong guesses.** At first every replica reported at once to a new speaker. That shifted two scenarios past their limits, and the speaker's own figures are enough.
 
 **Cost.** The other keepers carry its duties for 10 minutes. After that it may take lanes again, and make them late once more.
 

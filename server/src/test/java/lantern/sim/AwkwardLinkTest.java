@@ -48,7 +48,6 @@ class AwkwardLinkTest {
   }
 
   @Test
-  @KnownBug("reordering-second-copies")
   void datagramsThatAreOvertakenAreNotAskedForAgain() {
     begin(1, LISBON, VIRGINIA);
     feeds.loadUnevenly(4 * FEED);
@@ -59,6 +58,22 @@ class AwkwardLinkTest {
       world.runFor(ofMillis(1));
     }
     feeds.run(1);
+
+    var totals = world.machines.getLast().process.report().relay().totals().get(feeds.home);
+    assertEquals(0, totals.bytesRepeated());
+  }
+
+  @Test
+  void norAreThoseThatALossyLinkOvertakesAsItGrowsShorter() {
+    begin(1, LISBON, VIRGINIA);
+    feeds.loadUnevenly(4 * FEED).change(0, 1, path -> path.loss = 0.01);
+
+    for (int millis = 200; millis > 0; millis -= 40) {
+      long extraNanos = ofMillis(millis).toNanos();
+      feeds.change(0, 1, path -> path.extraNanos = extraNanos);
+      feeds.run(2).change(0, 1, path -> path.extraNanos = 0);
+      feeds.run(2);
+    }
 
     var totals = world.machines.getLast().process.report().relay().totals().get(feeds.home);
     assertEquals(0, totals.bytesRepeated());
@@ -76,7 +91,6 @@ class AwkwardLinkTest {
   }
 
   @Test
-  @KnownBug("stale-bottleneck")
   void aBottleneckThatIsGoneIsForgottenThoughNoProbeCanShowIt() {
     begin(1, LISBON, VIRGINIA, SYDNEY);
     feeds.load(3 * FEED);

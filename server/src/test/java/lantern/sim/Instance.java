@@ -29,6 +29,8 @@ import lantern.storage.index.Indexes;
 
 /** One run of the production cores on a machine, driven as the server drives them. */
 final class Instance extends Program {
+  private static final long HEAP_BYTES = 512 << 20;
+
   final Machine machine;
   final Topology topology;
   final Replica replica;
@@ -83,6 +85,7 @@ final class Instance extends Program {
             (peer, service) -> world.wires.dial(this, peer, service),
             socket,
             disk::room,
+            HEAP_BYTES,
             world.random.split(),
             () -> world.time.nowNanos() / 1_000_000,
             nowNanos());

@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import static java.time.Duration.ofMillis;
+import static java.util.stream.Collectors.partitioningBy;
 import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.OREGON;
 import static lantern.sim.Feeds.SYDNEY;
@@ -85,6 +86,28 @@ class PauseTest {
     assertEquals(repeated, repeatedBytes(sydney));
     // A replica that has stalled hands its lanes over, which may send a child elsewhere.
     if (replicas == 1 && pauseMillis < 300) assertEquals(moves, feeds.routeChanges(sydney));
+  }
+
+  /** The whole region is then quiet, as if its link were cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {70, 120, 170})
+  void norDoesOneThatPausesJustAfterItsOnlyNeighbourHasDied(int afterMillis) {
+    var settings = Settings.of(1, 2, 1).withLanes(1);
+    feeds = new Feeds(settings, LISBON, VIRGINIA, SYDNEY).loadUnevenly(FEED);
+    var world = feeds.world;
+    var heal = feeds.cut(LISBON, FAR);
+    feeds.run(3);
+    heal.run();
+    assertEquals(List.of(NEAR), feeds.run(2).parents(FAR));
+    var lane = world.topology.lanes(feeds.home).getFirst();
+    var byDuty = world.in(NEAR).stream().collect(partitioningBy(it -> isPuller(it, lane)));
+    long repeated = repeatedBytes(FAR);
+
+    byDuty.get(false).forEach(Machine::kill);
+    world.runFor(ofMillis(afterMillis));
+    pause(byDuty.get(true), 200).run(2);
+
+    assertEquals(repeated, repeatedBytes(FAR));
   }
 
   @Test

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.AutoClose;
@@ -73,7 +72,6 @@ class ThinHostTest {
   }
 
   @Test
-  @KnownBug("slow-keeper-keeps-its-viewers")
   void aKeeperThatIsFarBehindItsColumnIsNotReady() {
     begin(Settings.of(1, 16));
     var region = world.in(1);

@@ -88,13 +88,17 @@ public final class Mesh implements Endpoint {
     return tendAtNanos;
   }
 
-  /** When two dials cross, both ends keep the lower id's. */
+  /**
+   * When two dials cross, both ends keep the lower id's. A dial that a fault has held up was
+   * abandoned long ago, and to close a working link for it would look like the neighbour's death.
+   */
   private void accept(Slot slot, Link link, long nowNanos) {
     var held = slot.link;
     if (held != null && !held.equals(link)) {
       boolean works =
           slot.greeted && held.isUp() && held.silenceNanos(nowNanos) < HIGHER_WAITS_NANOS;
-      if (works && slot.isOwnDial && self.compareTo(link.peer()) < 0) {
+      boolean isStale = link.roundTripNanos() + link.queueDelayNanos() > HIGHER_WAITS_NANOS;
+      if (works && (isStale || (slot.isOwnDial && self.compareTo(link.peer()) < 0))) {
         link.close();
         return;
       }

@@ -86,6 +86,7 @@ public final class Replica {
       Network network,
       Datagrams datagrams,
       Supplier<Room> room,
+      long heapBytes,
       RandomGenerator random,
       LongSupplier wallMillis,
       long nowNanos) {
@@ -119,7 +120,9 @@ public final class Replica {
     publishing =
         new Publishing(self, topology, homeLanes, consensus, wan, health, room, random, nowNanos);
     relay =
-        new Relay(self, topology, byId, consensus, callBacks, wan, health, room, random, nowNanos);
+        new Relay(
+            self, topology, byId, consensus, callBacks, wan, health, room, heapBytes, random,
+            nowNanos);
     foreignLanes = new ForeignLanes(column, foreign, keepers, relay, nowNanos);
     health.consensus().deliverTo(consensus);
     health.publishes().deliverTo(publishing);

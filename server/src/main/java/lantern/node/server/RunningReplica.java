@@ -96,6 +96,7 @@ final class RunningReplica implements Publisher, Freshness, Controls {
             network,
             network,
             disk::room,
+            Runtime.getRuntime().maxMemory(),
             random,
             System::currentTimeMillis,
             System.nanoTime());

@@ -33,8 +33,7 @@ record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
     var lagNanos = new LinkedHashMap<String, Long>();
     for (var one : serving) {
       for (String home : one.waits().lagNanos().keySet()) {
-        lagNanos.computeIfAbsent(
-            home, _ -> ranked(serving, it -> it.waits().lagNanos(home), neighbours / 2));
+        lagNanos.computeIfAbsent(home, _ -> usualLagNanos(home, serving, neighbours));
       }
     }
     int middle = peers.size() / 2;
@@ -48,6 +47,14 @@ record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
         ranked(peers, it -> Math.max(processor.applyAsLong(it), it.sickAtNanos()), tail),
         !peers.isEmpty() && ranked(peers, processor, (peers.size() - 1) / 2) > STRAINED_NANOS,
         ranked(peers, Heartbeat::duties, middle));
+  }
+
+  /** What a whole column lacks, no other replica could serve. So it is held only against itself. */
+  private static long usualLagNanos(String key, List<Heartbeat> serving, int neighbours) {
+    ToLongFunction<Heartbeat> lag = it -> it.waits().lagNanos(key);
+    if (!Waits.isColumnKey(key)) return ranked(serving, lag, neighbours / 2);
+    var column = serving.stream().filter(it -> it.waits().lagNanos().containsKey(key)).toList();
+    return ranked(column, lag, column.size() / 2);
   }
 
   boolean areSomeStrained() {

@@ -2,7 +2,9 @@ package lantern.replication.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,10 @@ final class Vitals {
   private static final long STAYS_HUNG_NANOS = SECONDS.toNanos(2);
 
   private final List<Lane> lanes;
+
+  /** For its column's lanes, of each home that is spread over columns. */
+  private final Map<Lane, String> columnKeys = new HashMap<>();
+
   private final WorkerWatch workerWatch;
   private final DiskWatch diskWatch;
   private final WaitMeter processor = new WaitMeter();
@@ -36,6 +42,11 @@ final class Vitals {
 
   Vitals(List<Lane> homeLanes, List<Lane> lanes, long nowNanos) {
     this.lanes = lanes;
+    for (var ofHome : lanes.stream().collect(groupingBy(lane -> lane.id().home())).values()) {
+      var own = ofHome.stream().filter(lane -> lane.keeping() == Lane.Keeping.OWN).toList();
+      if (own.size() < ofHome.size())
+        own.forEach(lane -> columnKeys.put(lane, Waits.columnKey(own.getFirst().id())));
+    }
     this.workerWatch = new WorkerWatch(lanes);
     this.diskWatch = new DiskWatch(homeLanes, lanes);
     this.turnedAtNanos = nowNanos;
@@ -77,6 +88,7 @@ final class Vitals {
       long nanos =
           asOfNanos.isEmpty() ? Waits.UNKNOWN : Math.max(0, nowNanos - asOfNanos.getAsLong());
       lagNanos.merge(lane.id().home().name(), nanos, Math::max);
+      if (columnKeys.get(lane) instanceof String key) lagNanos.merge(key, nanos, Math::max);
     }
     lagNanos.values().removeIf(nanos -> nanos == Waits.UNKNOWN);
     viewers.get().ifPresent(asOf -> lagNanos.put(Waits.VIEWERS, Math.max(0, nowNanos - asOf)));

@@ -2,6 +2,7 @@ package lantern.replication.health;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import lantern.base.cluster.LaneId;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 
@@ -11,7 +12,8 @@ import lantern.base.peer.WireWriter;
  *
  * @param processorNanos for a turn of the core thread, or for a worker
  * @param diskNanos for an fsync, or for room to write
- * @param lagNanos how far it is behind each home of which it has every lane, by the home's name
+ * @param lagNanos how far it is behind each home of which it has every lane, by the home's name,
+ *     and behind its column's lanes of each other
  */
 record Waits(long processorNanos, long diskNanos, Map<String, Long> lagNanos) {
   static final Waits NONE = new Waits(0, 0, Map.of());
@@ -31,6 +33,15 @@ record Waits(long processorNanos, long diskNanos, Map<String, Long> lagNanos) {
     private boolean allows(long one, long other, long marginNanos) {
       return Math.abs(one - other) <= Math.min(one, other) / 100 * percent + marginNanos;
     }
+  }
+
+  /** A column's lanes of one home go by the first of them. No region's name has a slash. */
+  static String columnKey(LaneId first) {
+    return first.home().name() + "/" + first.number();
+  }
+
+  static boolean isColumnKey(String key) {
+    return key.contains("/");
   }
 
   long lagNanos(String home) {

@@ -45,11 +45,13 @@ final class Capacity {
   private double load;
   private long fullSinceNanos;
   private long fullAtNanos;
+  private long shownAtNanos;
 
   Capacity(long nowNanos) {
     this.recent = new Average(MEMORY_NANOS, 0, nowNanos);
     this.peak = new Average(20 * MEMORY_NANOS, 0, nowNanos);
     this.fullAtNanos = nowNanos - MEMORY_NANOS;
+    this.shownAtNanos = fullAtNanos;
   }
 
   /** Infinite while it is unknown. */
@@ -63,6 +65,11 @@ final class Capacity {
 
   long fullAtNanos() {
     return fullAtNanos;
+  }
+
+  /** When the lanes last made this finding, or kept it full for more than a moment. */
+  long shownAtNanos() {
+    return shownAtNanos;
   }
 
   /** For longer than one large event, or one report's echo, would keep it so. */
@@ -108,13 +115,15 @@ final class Capacity {
   void foundFull(double delivered, double queueMillis, long nowNanos) {
     // The chance that the queue never ran empty, by a curve that was fitted in the simulator.
     double certainty = Math.pow(Math.clamp(queueMillis / STANDING_MILLIS, 0, 1), 2);
-    if (Double.isInfinite(rate) || rate > rateWhenFull) {
+    boolean isNew = Double.isInfinite(rate) || rate > rateWhenFull;
+    if (isNew) {
       // With no finding to correct, the truth lies between this report and the most ever carried.
       assume(Math.max(delivered, peak() + (delivered - peak()) * certainty));
     }
     assume(rate + (delivered - rate) * GAIN * weight(delivered, certainty));
     if (!isFull(nowNanos)) fullSinceNanos = nowNanos;
     fullAtNanos = nowNanos;
+    if (isNew || hasLongBeenFull()) shownAtNanos = nowNanos;
   }
 
   /** A rise is proof. A dip may be chance, and counts in full only if it halves the rate. */

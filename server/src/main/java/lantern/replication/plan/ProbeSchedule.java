@@ -91,7 +91,7 @@ final class ProbeSchedule {
       if (quickProbes < QUICK_PROBES) return false;
       raise(gain * wireRate - controlRate, nowNanos);
       if (capacity.rate() > ampleRate || isTooLarge()) raise(Double.POSITIVE_INFINITY, nowNanos);
-    } else if (nowNanos - Math.max(confirmedAtNanos, capacity.fullAtNanos())
+    } else if (nowNanos - Math.max(confirmedAtNanos, capacity.shownAtNanos())
         > UNTESTED_NANOS << relapses) {
       raise(Double.POSITIVE_INFINITY, nowNanos);
     }

@@ -60,12 +60,10 @@ public final class Routing implements Endpoint, Wan.Listener {
   private final Map<LaneId, Route> routes = new HashMap<>();
 
   private @Nullable ReplicaId designated;
-  private @Nullable ReplicaId surveyedFor;
   private @Nullable Planner planner;
   private Plan plan = Plan.NONE;
   private List<Region> heard = List.of();
   private boolean hasPlan;
-  private boolean isSurveyOwed;
   private long planAtNanos;
   private long surveyedAtNanos;
   private long floodedAtNanos;
@@ -137,11 +135,6 @@ public final class Routing implements Endpoint, Wan.Listener {
    */
   public void tend(
       @Nullable ReplicaId designated, Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
-    // A new speaker would otherwise hear the congested first, and take them for the region.
-    if (designated != null) {
-      isSurveyOwed |= surveyedFor != null && !surveyedFor.equals(designated);
-      surveyedFor = designated;
-    }
     this.designated = designated;
     if (nowNanos - planAtNanos > 2 * STALE_NANOS) {
       adopt(Plan.NONE, nowNanos);
@@ -149,7 +142,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     }
     if (nowNanos - surveyedAtNanos >= ROUND_NANOS) survey(feeds, nowNanos);
     if (!self.equals(designated)) planner = null;
-    else if (!isSurveyOwed && nowNanos - floodedAtNanos >= ROUND_NANOS) speak(nowNanos);
+    else if (nowNanos - floodedAtNanos >= ROUND_NANOS && !lacksOwnSurvey()) speak(nowNanos);
   }
 
   @Override
@@ -191,13 +184,19 @@ public final class Routing implements Endpoint, Wan.Listener {
     long shedRate = wan.egress().isShedding() ? Survey.homeRate(pulled) : 0;
     var survey = new Survey(meter.read(nowNanos), pulled, shedRate, prober.delayMicros());
     heard = List.copyOf(survey.inflows().keySet());
-    if (!isDue(isSurveyOwed || survey.isCongested(), surveyedAtNanos, nowNanos)) return;
-    isSurveyOwed = false;
+    if (!isDue(lacksOwnSurvey() || survey.isCongested(), surveyedAtNanos, nowNanos)) return;
     surveyedAtNanos = nowNanos;
     meter.restart(nowNanos);
     if (self.equals(designated)) surveys.put(self, new Dated(survey, nowNanos));
     else if (designated != null)
       neighbours.send(designated, codec.write(new PlanCodec.OfReplica(survey)), nowNanos);
+  }
+
+  /** A new speaker hears the congested first, and must not take them for the whole region. */
+  private boolean lacksOwnSurvey() {
+    return self.equals(designated)
+        && !surveys.containsKey(self)
+        && surveys.values().stream().anyMatch(it -> it.survey.isCongested());
   }
 
   private static boolean isDue(boolean isCongested, long lastNanos, long nowNanos) {

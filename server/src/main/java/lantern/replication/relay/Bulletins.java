@@ -50,7 +50,8 @@ final class Bulletins {
   /** Whether another side of this puller's region is the one to feed. */
   boolean isOutranked(ReplicaId puller, long nowNanos) {
     var own = byPuller.get(puller);
-    return own != null && outranks(own, nowNanos);
+    // A former puller goes on repeating its last word, which says nothing of its side today.
+    return own != null && nowNanos - own.atNanos() <= KEEP_NANOS && outranks(own, nowNanos);
   }
 
   /** Whether a side that beats this bulletin's has lately been heard, of the same region. */

@@ -31,6 +31,9 @@ final class Child {
   /** Kept when it is over, so that a puller that missed the fence can be told it again. */
   private @Nullable Outflow outflow;
 
+  /** The puller's process, which is all that the subscription and the requests are for. */
+  private int session;
+
   private long heardAtNanos;
   private long requestedAtNanos;
   private long toldAtNanos;
@@ -50,6 +53,7 @@ final class Child {
     this.codec = new WanCodec(localLane.id());
     this.throttle = context.throttle();
     this.requests = new Requests(new EntryCursor(localLane.lane().log(), throttle));
+    this.session = link.peerSession();
     this.heardAtNanos = nowNanos;
     this.requestedAtNanos = nowNanos - Beats.LEASE_NANOS;
     this.toldAtNanos = nowNanos;
@@ -106,6 +110,7 @@ final class Child {
   }
 
   void receive(Upstream message, long nowNanos) {
+    noteRestart();
     heardAtNanos = nowNanos;
     switch (message) {
       case Report report -> {
@@ -141,14 +146,20 @@ final class Child {
     requests.clear();
   }
 
+  private void noteRestart() {
+    if (link.peerSession() != session) refuse();
+    session = link.peerSession();
+  }
+
   /** This replica was paused, so the puller's word may be waiting to be read. */
   void wake(long nowNanos) {
     heardAtNanos = nowNanos;
     if (!requests.isEmpty()) requestedAtNanos = nowNanos;
-    if (outflow != null && !outflow.isOver()) outflow.renewLease(nowNanos);
+    if (outflow != null && !outflow.isOver()) outflow.extendLease(nowNanos);
   }
 
   void tend(long nowNanos) {
+    noteRestart();
     // A puller that waits for a request repeats it, so one that has stopped has given up.
     if (nowNanos - requestedAtNanos >= Beats.LEASE_NANOS) requests.clear();
     if (outflow != null && !outflow.isLeased(nowNanos)) outflow.end();

@@ -3,10 +3,13 @@ package lantern.replication.relay;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.replication.plan.Routing;
 import lantern.replication.relay.WanMessage.Shedding;
+import lantern.replication.wan.WanLink;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,10 @@ final class GapRequests {
   private final Routing routing;
   private final LocalLane localLane;
   private final Sources sources;
+
+  /** The links on which what fills the holes may still be on its way. */
+  private final Set<WanLink> doubted = new LinkedHashSet<>();
+
   private @Nullable Source fallback;
   private long askAtNanos;
   private long waitingHole = Offsets.END;
@@ -75,14 +82,21 @@ final class GapRequests {
     return fallback != null && parent.isHome();
   }
 
+  /** A link has told of bytes that it has passed, so any that are missing become holes. */
+  void notePassed(WanLink link, long nowNanos) {
+    if (link.isInDoubt(nowNanos)) doubted.add(link);
+  }
+
   /** Returns when to call again. */
   long ask(Reassembly reassembly, @Nullable Source parent, long nowNanos) {
+    if (!doubted.isEmpty()) doubted.removeIf(link -> !link.isInDoubt(nowNanos));
     long firstHole = reassembly.firstHole();
     if (firstHole != waitingHole) waitingSinceNanos = nowNanos;
     waitingHole = firstHole;
     if (firstHole == Offsets.END) return Long.MAX_VALUE;
     if (nowNanos < askAtNanos) return askAtNanos;
     askAtNanos = nowNanos + GATHER_NANOS;
+    if (!doubted.isEmpty() && nowNanos - waitingSinceNanos < Beats.PAUSE_NANOS) return askAtNanos;
 
     if (duringOverflow(nowNanos) instanceof Source only) {
       request(only, reassembly, Offsets.END, false, nowNanos);

@@ -84,6 +84,11 @@ final class Neighbourhood {
     return List.copyOf(lostAtNanos.keySet());
   }
 
+  /** Whether the last {@link #tend}, at this time, gave one up. */
+  boolean hasLostAt(long nowNanos) {
+    return lostAtNanos.containsValue(nowNanos);
+  }
+
   Side side() {
     return side;
   }

@@ -35,6 +35,7 @@ final class Outflow {
   private long skipRate;
   private long skipAtNanos;
   private long orderedAtNanos;
+  private boolean isLeaseExtended;
 
   /** It was over by the puller's last order, so it did not end for want of orders. */
   private boolean wasLeft;
@@ -76,6 +77,16 @@ final class Outflow {
 
   void renewLease(long nowNanos) {
     orderedAtNanos = nowNanos;
+    isLeaseExtended = false;
+  }
+
+  /**
+   * After a pause of the sender's. Only once, or one that stutters would feed a dead order for
+   * ever.
+   */
+  void extendLease(long nowNanos) {
+    if (!isLeaseExtended) orderedAtNanos = nowNanos;
+    isLeaseExtended = true;
   }
 
   void obey(Order order, long entriesPerSecond, long nowNanos) {

@@ -137,6 +137,7 @@ final class Puller {
   void receive(WanLink link, Downstream message, boolean late, long nowNanos) {
     var source = sources.on(link);
     if (source != null) source.spoke(nowNanos);
+    if (!(message instanceof Advert || message instanceof Head)) repairs.notePassed(link, nowNanos);
     var subscription = source == null || late ? null : source.subscription();
     switch (message) {
       case Piece piece -> {

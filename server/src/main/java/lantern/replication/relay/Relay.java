@@ -78,6 +78,7 @@ public final class Relay implements Endpoint, Wan.Listener {
       Wan wan,
       Health health,
       Supplier<Room> room,
+      long heapBytes,
       RandomGenerator random,
       long nowNanos) {
     var region = topology.regionOf(self);
@@ -95,7 +96,7 @@ public final class Relay implements Endpoint, Wan.Listener {
             new Scheduler(),
             new DiskThrottle(nowNanos),
             new ThinEnd(),
-            new Window.Reserve(Runtime.getRuntime().maxMemory()),
+            new Window.Reserve(heapBytes),
             new Encoder<>(MessageCodec::write));
     this.tendAtNanos = nowNanos;
     this.spreadAtNanos = nowNanos;
@@ -304,6 +305,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     }
     tendAtNanos = nowNanos + TEND_NANOS;
     neighbourhood.tend(nowNanos);
+    if (neighbourhood.hasLostAt(nowNanos)) for (var lane : lanes) lane.children().announce();
     for (var lane : lanes) lane.tend(nowNanos);
     stirred.addAll(lanes);
     neighbourhood.health().setLanesPulled((int) lanes.stream().filter(LaneRelay::pullsIn).count());

@@ -110,7 +110,8 @@ final class Sources {
   private long regionQuietAtNanos(Source source, long nowNanos) {
     long witnessDueAtNanos = Long.MAX_VALUE - PATIENCE_NANOS;
     for (var other : polled.values()) {
-      if (!isWitness(other, source, nowNanos)) continue;
+      // One that the source saw die would be quiet in any case, and shows no cut.
+      if (!isWitness(other, source, nowNanos) || source.hasGivenUp(other)) continue;
       witnessDueAtNanos = Math.min(witnessDueAtNanos, dueAtNanos(other, nowNanos));
     }
     long regionHeardAtNanos = context.wan().heardAtNanos(source.region());

@@ -18,7 +18,7 @@ final class Resequencer {
     /** The numbers from one up to another are given up. */
     void lost(long from, long until);
 
-    void rebuilt();
+    void rebuilt(long number);
 
     /** It had been given up. */
     void late(byte[] body, long nowNanos);
@@ -133,7 +133,7 @@ final class Resequencer {
     for (long number = Math.max(next, parity.groupStart); number < end; number++) {
       byte[] body = bodies[(int) (number - parity.groupStart)];
       if (body == null || held.containsKey(number)) continue;
-      sink.rebuilt();
+      sink.rebuilt(number);
       held.put(number, new Slot(number, parity.groupStart, Kind.MESSAGES, body, nowNanos));
     }
   }

@@ -63,8 +63,18 @@ public final class WanLink {
     return receiver != null && receiver.clock.isKnown();
   }
 
+  /** Differs for each process of the peer's, and after a jump of either clock. */
+  public int peerSession() {
+    return receiver == null ? 0 : receiver.session;
+  }
+
   public long silenceNanos(long nowNanos) {
     return nowNanos - heardAtNanos;
+  }
+
+  /** Whether some datagram that has not come may only have been overtaken. */
+  public boolean isInDoubt(long nowNanos) {
+    return receiver != null && receiver.doubts.hasAny(receiver.rates.isFull(), nowNanos);
   }
 
   /** When it was first heard after its last long silence. */
@@ -259,6 +269,7 @@ public final class WanLink {
     final RateControl rates;
     final Frames frames = new Frames();
     final Resequencer resequencer;
+    final Doubts doubts;
     final Gauge gauge;
     Grant grant = Grant.INITIAL;
     long peerDemand;
@@ -274,6 +285,7 @@ public final class WanLink {
     Receiver(Header first, long nowNanos) {
       this.session = first.session();
       this.resequencer = new Resequencer(first.number(), this);
+      this.doubts = new Doubts(first.number(), wan.strayLoss(region));
       this.rates = new RateControl(wan.strayLoss(region), nowNanos);
       this.gauge = new Gauge(first.number(), nowNanos);
       sender.obey(Grant.INITIAL, 0);
@@ -302,6 +314,10 @@ public final class WanLink {
       gauge.allowFor(wan.slackNanos() + (datagrams.isReliable(peer) ? 0 : peerSlackNanos));
       var window = gauge.add(header, number, datagram.length, delayNanos, nowNanos);
       queue.add(delayNanos, nowNanos);
+      boolean hasQueued =
+          gauge.queueIn(delayNanos) > RateControl.QUEUE_NANOS
+              || gauge.queueIn(queue.delayNanos()) > RateControl.QUEUE_NANOS / 4;
+      doubts.arrived(number, header.sentAtNanos(), hasQueued, nowNanos);
       if (window != null) review(window, nowNanos);
       renewGrant(nowNanos);
       resequencer.add(
@@ -363,7 +379,8 @@ public final class WanLink {
     }
 
     @Override
-    public void rebuilt() {
+    public void rebuilt(long number) {
+      doubts.rebuilt(number);
       gauge.rebuilt();
     }
 

@@ -73,6 +73,7 @@ final class Pair {
               new Wan(id, topology, null, new SplittableRandom(1), nowNanos),
               health,
               () -> Room.PLENTY,
+              512 << 20,
               new SplittableRandom(1),
               nowNanos));
       health.copies().deliverTo(relays.get(id));
