@@ -127,7 +127,7 @@ sealed interface Request extends Message {
         Message.write(lane, out.number(3)).flag(after != null);
         if (after != null) out.logId(after);
         out.number(epochAgeNanos);
-        if (isUnheard) out.flag(true);
+        out.flag(isUnheard);
       }
       case Credit(long sliceBytes, long pageBytes) ->
           out.number(4).number(sliceBytes).number(pageBytes);
