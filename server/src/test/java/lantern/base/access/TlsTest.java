@@ -91,6 +91,19 @@ class TlsTest {
     assertFalse(handshake(anonymous.newHandler(ALLOCATOR), member.accepting(ALLOCATOR)));
   }
 
+  @Test
+  void aNewFileOfAuthoritiesThatWouldRefuseEveryPeerLeavesTheOldInUse() throws Exception {
+    PeerTls other = peer(ours, "lisbon-2");
+    install(ours.issue(List.of("lisbon-1")));
+    try (var security = folder.open("none", "none", "{ca: ca.pem, cert: cert.pem, key: key.pem}")) {
+      folder.write("ca.pem", Authority.create().cert());
+      KeyFolder.settle(security);
+
+      var accepting = security.peerTls().orElseThrow().accepting(ALLOCATOR);
+      assertTrue(handshake(other.dialling(ALLOCATOR), accepting));
+    }
+  }
+
   /** One of each kind that {@code init} has made, and one from an operator's own tools. */
   @Test
   void aCertificateForBrowsersNamesNoPeerAtEitherEnd() throws Exception {
