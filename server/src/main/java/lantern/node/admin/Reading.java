@@ -240,6 +240,7 @@ record Reading(
         group.term(),
         group.leader() == null ? null : group.leader().name(),
         names(group.voters()),
+        group.isChanging(),
         group.confirmed(),
         group.committedThrough(),
         group.elections(),

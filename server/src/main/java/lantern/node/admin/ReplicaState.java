@@ -124,6 +124,7 @@ public record ReplicaState(
       long term,
       @Nullable String leader,
       List<String> voters,
+      boolean changing,
       boolean confirmed,
       long committedThrough,
       long elections,

@@ -48,7 +48,7 @@ public final class Rollout {
     }
   }
 
-  /** A lane is done once its leader shows the change, and so does a majority that follows it. */
+  /** A lane is done once its leader has committed the change, and a majority shows it. */
   static long lanesDone(List<ReplicaState> states, Change change) {
     Predicate<Lane> shows =
         switch (change) {
@@ -58,7 +58,8 @@ public final class Rollout {
         };
     return states.stream()
         .flatMap(state -> state.lanes().stream().filter(l -> state.replica().equals(l.leader())))
-        .filter(led -> shows.test(led) && 2 * agreeing(states, led) > led.voters().size())
+        .filter(led -> shows.test(led) && !led.changing())
+        .filter(led -> 2 * agreeing(states, led) > led.voters().size())
         .map(Lane::lane)
         .distinct()
         .count();

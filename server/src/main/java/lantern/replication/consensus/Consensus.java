@@ -327,6 +327,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         group.term(),
         leader,
         group.configuration().ids(),
+        !group.isConfigurationCommitted(),
         group.isConfirmed(),
         group.hasMetAll(),
         group.isConfirmed()

@@ -236,7 +236,7 @@ final class Group {
     voter = configuration.voter(host.self).orElse(Configuration.Voter.VACANT);
   }
 
-  private boolean isConfigurationCommitted() {
+  boolean isConfigurationCommitted() {
     return configurationEntry.position() <= log.committedThrough();
   }
 

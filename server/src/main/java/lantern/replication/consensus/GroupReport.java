@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One home lane as this replica sees it.
  *
+ * @param isChanging those voters are from an entry that has yet to commit
  * @param confirmed this replica's vote and acknowledgements count
  * @param hasMetAll since it started, it has reached as many voters as the leader does
  * @param isNeeded stopping this replica would cost the lane its majority, or a vote that it needs
@@ -19,6 +20,7 @@ public record GroupReport(
     long term,
     @Nullable ReplicaId leader,
     List<ReplicaId> voters,
+    boolean isChanging,
     boolean confirmed,
     boolean hasMetAll,
     boolean isNeeded,

@@ -89,7 +89,9 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
     var groups =
         IntStream.range(0, Topology.LANES_PER_HOME)
             .mapToObj(
-                lane -> new GroupReport(lane, 1, ID, List.of(ID), true, true, isNeeded, 9, 1, null))
+                lane ->
+                    new GroupReport(
+                        lane, 1, ID, List.of(ID), false, true, true, isNeeded, 9, 1, null))
             .toList();
     var relay =
         new RelayReport(

@@ -29,6 +29,15 @@ class RolloutTest {
     assertEquals(8, Rollout.lanesDone(states, new Change.Remove(FOURTH)));
   }
 
+  /** The one voter that is left is its own majority, but the removal needs the other's word too. */
+  @Test
+  void aRemovalThatHasYetToCommitIsNotDone() {
+    var one = new States("lisbon", 1);
+    one.changing = true;
+
+    assertEquals(0, Rollout.lanesDone(List.of(one.of(1)), new Change.Remove(FOURTH)));
+  }
+
   @Test
   void silenceIsNotSuccess() {
     three.leader = null;

@@ -13,6 +13,7 @@ import lantern.node.admin.ReplicaState.Lane;
 /** Builds what a region's replicas would answer. Healthy until a field is changed. */
 public final class States {
   public List<String> voters;
+  public boolean changing;
   public String leader;
   public String trouble;
   public String secondIsSick;
@@ -44,7 +45,7 @@ public final class States {
   public ReplicaState of(int number) {
     var lanes =
         IntStream.range(0, 8)
-            .mapToObj(lane -> new Lane(lane, 1, leader, voters, true, 9, 0, trouble))
+            .mapToObj(lane -> new Lane(lane, 1, leader, voters, changing, true, 9, 0, trouble))
             .toList();
     return new ReplicaState(
         id(number),
