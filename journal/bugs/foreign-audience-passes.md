@@ -4,8 +4,10 @@
 
 **Cause.** It was a choice: that claim was taken to say who the token is for. But an issuer may add the same claims to every token that it signs.
 
-**Fix.** A token that has an `aud` is refused unless `auth.audience` is set and matches. The refusal names the setting.
+**Fix.** With no `auth.audience`, a token that has an `aud` must name `lantern` in it. The refusal names the setting.
+
+**Wrong first.** Any `aud` was refused. A model testing that found that no token then worked on every replica while the setting was rolled out. One that has both names does, and the operator's commands sign theirs so.
 
 **Test.** `AudienceTest`.
 
-**Cost.** A cluster whose tokens have an `aud` must set `auth.audience` before it upgrades. The last release knows that setting.
+**Cost.** A cluster whose tokens have another `aud` must, before it upgrades, add `lantern` to it. Or it gives every token that `aud`, the relay's too, and then sets `auth.audience`.

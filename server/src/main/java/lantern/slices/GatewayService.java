@@ -203,9 +203,9 @@ public final class GatewayService implements Endpoint {
         status.serves(source.topology.lanes())
             ? status
             : new Reply.Status(Fitness.NOT_READY, load, homes);
+    long room = source.watches.roomToShare(takers.size());
     for (var slicer : rotation) slicer.tell(nowNanos);
     for (var gateway : gateways.values()) {
-      long room = source.watches.roomFor(gateway.topics);
       gateway.send((gateway.takesAllLanes() ? toTakersOfAll : status).withRoomFor(room), nowNanos);
     }
     reportAtNanos = nowNanos + (gateways.isEmpty() ? IDLE_NANOS : REPORT_EVERY_NANOS);

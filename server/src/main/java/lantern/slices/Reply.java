@@ -25,7 +25,7 @@ sealed interface Reply extends Message {
    * The replica's own state, by which gateways choose among replicas.
    *
    * @param gateways how many use it, with neighbours that take slices, and its {@link Desertions}
-   * @param roomForTopics about how many more this gateway may watch
+   * @param roomForTopics how many more a gateway may share out among its users
    */
   record Status(Fitness fitness, int gateways, Map<Region, Home> homes, int roomForTopics)
       implements Reply {

@@ -139,7 +139,7 @@ final class Slicer {
 
   private boolean add(TakerCursor follower, TopicDigest topic, boolean isResumed) {
     var limit = source.watches();
-    boolean hasRoom = isResumed ? limit.hasRoom(true) : limit.roomFor(follower.gateway.topics) > 0;
+    boolean hasRoom = isResumed ? limit.hasRoom(true) : limit.admits(follower.gateway.topics);
     if (!hasRoom && !table.contains(topic)) return false;
     if (table.add(topic, follower.gateway.slot)) follower.countTopics(1);
     return true;

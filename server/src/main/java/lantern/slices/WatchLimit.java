@@ -17,12 +17,33 @@ public final class WatchLimit {
   }
 
   boolean hasRoom(boolean isResumed) {
-    return isResumed ? topics.get() < maxTopics : roomFor(0) > 0;
+    return isResumed ? topics.get() < maxTopics : left() > 0;
   }
 
-  /** For new topics of a gateway that has so many. Whichever has most runs out first. */
-  long roomFor(int ownTopics) {
-    return Shares.leftFor(ownTopics, maxTopics / 3 - topics.get());
+  /**
+   * For a new topic of a gateway that has so many. Gateways stop their largest users well before
+   * this, so it refuses only those that heard too late, or that do not share their room out.
+   */
+  boolean admits(int ownTopics) {
+    return Shares.admits(ownTopics, left()) || left() > reserve() / 4;
+  }
+
+  /**
+   * What each gateway may share out. A user counts apart on each, so through several it could take
+   * nearly all. The reserve is therefore offered in parts so small that one user, with eight on
+   * every gateway, has a quarter of it.
+   */
+  long roomToShare(int gateways) {
+    long left = left();
+    return Math.max(left - reserve(), Math.min(left, reserve()) / 32 / Math.max(1, gateways));
+  }
+
+  private long left() {
+    return maxTopics / 3 - topics.get();
+  }
+
+  private long reserve() {
+    return maxTopics / 3 / 16;
   }
 
   void count(long moreTopics) {

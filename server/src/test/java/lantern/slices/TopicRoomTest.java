@@ -40,6 +40,16 @@ class TopicRoomTest {
   }
 
   @Test
+  void alsoOnceItHasTakenAllThatOtherGatewaysWereOffered() {
+    take("greedy", 2000, n -> "acme/" + n);
+    while (rig.first.watches.roomToShare(1) > 1) rig.first.watches.count(1);
+    rig.run(200);
+
+    assertEquals(0, take("greedy", 5, n -> "acme/more-" + n).size());
+    assertEquals(5, take("stranger", 5, n -> "quiet/" + n).size());
+  }
+
+  @Test
   void roomThatIsGivenUpCanBeTakenAgain() {
     var first = take("greedy", 2000, n -> "acme/" + n);
     first.forEach(rig::unwatch);

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import lantern.base.access.Verdict.Accepted;
 import lantern.base.access.Verdict.Refused;
 import lantern.base.config.Config.Parties;
@@ -25,6 +26,9 @@ final class Claims {
   /** Each connection keeps its user's name, so a longer one is replaced by its digest. */
   private static final int MAX_USER_LENGTH = 128;
 
+  /** A token that names this too is good both before and after {@code auth.audience} is set. */
+  private static final String DEFAULT_AUDIENCE = "lantern";
+
   private Claims() {}
 
   static Map<String, Object> of(Grant grant, Parties parties) {
@@ -37,7 +41,11 @@ final class Claims {
     claims.put(
         "exp", Math.min(Math.ceilDiv(grant.expiresAtEpochMillis(), 1000), YEAR_10000_SECONDS - 1));
     parties.issuer().ifPresent(name -> claims.put("iss", name));
-    parties.audience().ifPresent(name -> claims.put("aud", name));
+    // The operator's commands must reach every process while the setting is being rolled out.
+    boolean isOnlyAdmin = rights.keySet().equals(Set.of("admin"));
+    parties
+        .audience()
+        .ifPresent(name -> claims.put("aud", isOnlyAdmin ? List.of(name, DEFAULT_AUDIENCE) : name));
     claims.put("lantern", rights);
     return claims;
   }
@@ -54,8 +62,9 @@ final class Claims {
     if (!parties.audience().map(name -> names(claims.get("aud"), name)).orElse(true)) {
       return new Refused("the token's aud does not name this cluster's auth.audience");
     }
-    if (parties.audience().isEmpty() && claims.get("aud") != null) {
-      return new Refused("the token has an aud, and this cluster has no auth.audience to match it");
+    Object aud = claims.get("aud");
+    if (parties.audience().isEmpty() && aud != null && !names(aud, DEFAULT_AUDIENCE)) {
+      return new Refused("the token's aud does not name lantern, and auth.audience is not set");
     }
     if (!(claims.get("exp") instanceof Number expiry)) {
       return new Refused("the token needs an exp, as a number of seconds since 1970");

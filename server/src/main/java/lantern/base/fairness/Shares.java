@@ -42,12 +42,7 @@ public final class Shares<P> {
 
   /** The rule itself, for those that do their own counting. */
   public static boolean admits(long held, long left) {
-    return leftFor(held, left) > 0;
-  }
-
-  /** Of what is left, the part that is not kept for those that hold less. */
-  public static long leftFor(long held, long left) {
-    return left - held / TIMES_WHAT_IS_LEFT;
+    return held / TIMES_WHAT_IS_LEFT < left;
   }
 
   public synchronized boolean tryTake(P party, long amount) {

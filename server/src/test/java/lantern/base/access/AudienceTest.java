@@ -3,6 +3,7 @@ package lantern.base.access;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,6 +21,22 @@ class AudienceTest {
           security.access().verify(KeyFolder.hs256(secret, "{\"alg\":\"HS256\"}", claims));
 
       assertInstanceOf(Verdict.Refused.class, verdict);
+    }
+  }
+
+  @Test
+  void oneTokenIsGoodBothBeforeAndAfterAnAudienceIsSet(@TempDir Path dir) throws Exception {
+    var folder = new KeyFolder(dir);
+    String secret = "s".repeat(32);
+    folder.write("jwt.key", secret);
+    String claims = "{\"exp\":1800000060,\"aud\":[\"boards\",\"lantern\"],\"lantern\":{}}";
+    String token = KeyFolder.hs256(secret, "{\"alg\":\"HS256\"}", claims);
+
+    for (String audience : List.of("", ", audience: boards")) {
+      try (var security =
+          folder.open("{hmac_secret_file: jwt.key" + audience + "}", "none", "none")) {
+        assertInstanceOf(Verdict.Accepted.class, security.access().verify(token));
+      }
     }
   }
 }
