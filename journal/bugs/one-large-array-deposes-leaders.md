@@ -6,10 +6,10 @@
 
 **Cause.** A follower counted its leader as heard only when a whole append of that lane arrived. One entry took 1.3 s to reach four followers, and the other lanes' heartbeats queued behind it.
 
-**Fix.** `Link.isOverdue` does not count the time by which the link is running behind, while bytes keep arriving. The follower goes on acknowledging meanwhile, and a leader sends heartbeats even into a full queue. So a leader that has stepped down is still found: its later frames arrive with no append among them.
+**Fix.** `Health.isOverdue` does not count the time by which the link is running behind, while bytes keep arriving. The follower goes on acknowledging meanwhile, and a leader sends heartbeats even into a full queue. So a leader that has stepped down is still found: its later frames arrive with no append among them.
 
 **Wrong guess.** That was not all. Nine quiet publishes still got 429, and the door was suspected. It was the leader's own queue, which counted as standing because it was not empty before the long batch or just after it. It now takes three servings.
 
-**Cost.** A leader whose link is choked, but not silent, keeps its lanes for up to 5 s more. Publishes to its other lanes wait behind a large entry: 1.4 s in the case above, where all are now stored with no election.
+**Cost.** A leader whose link is choked, but not silent, keeps its lanes for about 5 s more. At first it kept them [for good](choked-leader-keeps-its-lanes.md). Publishes to its other lanes wait behind a large entry: 1.4 s in the case above, where all are now stored with no election.
 
 **Test.** `ModestHomeTest#theLargestRequestIsStoredWithNoElectionAtAHundredMegabits`, `#aLeaderThatDiesInTheMiddleOfALargeEntryIsReplacedAsSoonAsAnyOther`, and `BacklogTest`. The simulator's connections showed nothing of a frame until it was whole, unlike real ones. One that waits at a cap and is over 64 KiB is now heard as it arrives.

@@ -28,10 +28,7 @@ class ModestHomeTest {
   @Test
   void theLargestRequestIsStoredWithNoElectionAtAHundredMegabits() {
     begin(5);
-    for (var host : world.machines) {
-      var others = world.machines.stream().filter(other -> !other.equals(host)).toList();
-      Bottleneck.cap(world, List.of(host), others, 12_500_000);
-    }
+    capEachHost(12_500_000);
     long elections = elections();
 
     var outcomes = world.publish(world.machines.getFirst(), fourMegabytes());
@@ -52,6 +49,43 @@ class ModestHomeTest {
 
     for (var topic : world.topics)
       assertInstanceOf(Outcome.Stored.class, world.publish(world.machines.getLast(), topic));
+  }
+
+  @Test
+  void aLeaderWhoseNetworkStaysChokedLosesItsLanes() {
+    begin(3);
+    var others = world.machines.subList(1, 3);
+    world.runUntil(
+        "it leads",
+        () ->
+            world.machines.getFirst().process.report().groups().stream()
+                .anyMatch(it -> world.machines.getFirst().id.equals(it.leader())));
+    Bottleneck.cap(world, world.machines.subList(0, 1), others, 250_000);
+
+    var outcomes = new ArrayList<Outcome>();
+    for (int i = 0; i < 500; i++) {
+      var draft = world.author.noise(world.topics.get(i % world.topics.size()), 100_000);
+      world.author.publish(others.get(i % 2), List.of(draft), i < 150 ? _ -> {} : outcomes::addAll);
+      world.runFor(ofMillis(100));
+    }
+    world.runFor(ofSeconds(5));
+
+    long stored = outcomes.stream().filter(Outcome.Stored.class::isInstance).count();
+    assertEquals(350, stored);
+  }
+
+  @Test
+  void whereEveryNetworkIsAsThinElectionsEnd() {
+    begin(3);
+    capEachHost(6_250_000);
+    for (int i = 0; i < 20; i++) world.publish(world.machines.getFirst(), fourMegabytes());
+    long elections = elections();
+
+    for (int i = 0; i < 10; i++) {
+      var outcomes = world.publish(world.machines.getFirst(), fourMegabytes());
+      assertInstanceOf(Outcome.Stored.class, outcomes.getFirst());
+    }
+    assertEquals(elections, elections(), "elections");
   }
 
   @Test
@@ -143,6 +177,13 @@ class ModestHomeTest {
     runWith(door, ofMillis(200));
 
     assertEquals(List.of(Outcome.Refused.HOME_UNREACHABLE), outcomes);
+  }
+
+  private void capEachHost(long bytesPerSecond) {
+    for (var host : world.machines) {
+      var others = world.machines.stream().filter(other -> !other.equals(host)).toList();
+      Bottleneck.cap(world, List.of(host), others, bytesPerSecond);
+    }
   }
 
   private void begin(int replicas) {

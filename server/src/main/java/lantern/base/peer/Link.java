@@ -1,7 +1,5 @@
 package lantern.base.peer;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.nio.ByteBuffer;
 import lantern.base.cluster.ReplicaId;
 
@@ -11,9 +9,6 @@ import lantern.base.cluster.ReplicaId;
  */
 public final class Link {
   public static final int MAX_FRAME_BYTES = 16 << 20;
-
-  /** No publish waits longer for its answer, so a link that is further behind is of no use. */
-  private static final long MAX_QUEUED_NANOS = SECONDS.toNanos(5);
 
   private static final int HEAD_BYTES = 16;
   private static final byte[] NOTHING = {};
@@ -101,16 +96,9 @@ public final class Link {
     return nowNanos - pipe.heardAtNanos();
   }
 
-  /**
-   * Whether a message that the peer repeats, and that last came at that time, is overdue. The time
-   * for which it may be queued behind bytes that are still arriving does not count, up to a limit.
-   */
-  public boolean isOverdue(long cameAtNanos, long patienceNanos, long nowNanos) {
-    long overNanos = nowNanos - cameAtNanos - patienceNanos;
-    if (overNanos <= 0) return false;
-    long midFrameNanos = Math.max(0, pipe.heardAtNanos() - clock.receivedAtNanos());
-    return silenceNanos(nowNanos) > patienceNanos
-        || overNanos > Math.min(midFrameNanos + queueDelayNanos(), MAX_QUEUED_NANOS);
+  /** How long the bytes that came last had been queued, even if their frame is not whole yet. */
+  public long behindNanos() {
+    return Math.max(0, pipe.heardAtNanos() - clock.receivedAtNanos()) + queueDelayNanos();
   }
 
   /** The round trip when nothing queues. */

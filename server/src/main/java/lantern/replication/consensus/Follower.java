@@ -75,7 +75,9 @@ final class Follower implements Role {
   public @Nullable ReplicaId leader(long nowNanos) {
     if (leader == null || leader.isClosed()) return null;
     long patienceNanos = LEADER_SILENT_NANOS + group.host.health.graceNanos(nowNanos);
-    return leader.isOverdue(heardAtNanos, patienceNanos, nowNanos) ? null : leader.peer();
+    return group.host.health.isOverdue(leader, heardAtNanos, patienceNanos, nowNanos)
+        ? null
+        : leader.peer();
   }
 
   @Override

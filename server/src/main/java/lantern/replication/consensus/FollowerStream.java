@@ -107,7 +107,7 @@ final class FollowerStream {
     long patienceNanos = SILENT_NANOS + group.host.health.graceNanos(nowNanos);
     return (link == null || !link.isUp())
         ? nowNanos - heardAtNanos < patienceNanos
-        : !link.isOverdue(heardAtNanos, patienceNanos, nowNanos);
+        : !group.host.health.isOverdue(link, heardAtNanos, patienceNanos, nowNanos);
   }
 
   /** It is heard, and its disk follows the log. A new leader assumes so until it can know. */

@@ -88,8 +88,9 @@ final class LeadershipTransfer {
           && stream.ack().syncedThrough() >= group.log.committedThrough() - 2
           && stream.steadyNanos(nowNanos) >= steadyNanos
           && (!staying || host.health.evensLoadToGive(id))) {
-        if (staying || host.health.isQuick(id)) return id;
-        if (slowHeir == null) slowHeir = id;
+        boolean isChoked = host.health.isChoked(id, nowNanos);
+        if (!isChoked && (staying || host.health.isQuick(id))) return id;
+        if (!staying && slowHeir == null) slowHeir = id;
       }
     }
     return slowHeir;

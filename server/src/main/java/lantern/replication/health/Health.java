@@ -39,6 +39,9 @@ public final class Health implements Endpoint {
 
   private static final long SILENT_NANOS = MILLISECONDS.toNanos(400);
 
+  /** No publish waits longer for its answer, so a link that is further behind is of no use. */
+  private static final long MAX_QUEUED_NANOS = MILLISECONDS.toNanos(5000);
+
   private static final Limit QUICK = new Limit(1, MILLISECONDS.toNanos(1));
 
   /** How many more viewers a well neighbour can take in each second, and hardly notice. */
@@ -53,6 +56,7 @@ public final class Health implements Endpoint {
   private final Channel copies;
   private final Channel routing;
   private final Neighbours neighbours;
+  private final Chokes chokes;
   private final Pauses pauses;
   private final Vitals vitals;
   private final Sickness sickness;
@@ -86,6 +90,7 @@ public final class Health implements Endpoint {
     copies = bulk.openChannel();
     var region = topology.regionOf(self);
     var homeLanes = lanes.stream().filter(lane -> lane.id().home().equals(region)).toList();
+    chokes = new Chokes(ids.size());
     pauses = new Pauses(nowNanos);
     vitals = new Vitals(homeLanes, lanes, nowNanos);
     sickness = new Sickness(nowNanos);
@@ -189,6 +194,24 @@ public final class Health implements Endpoint {
     return silenceNanos(id, nowNanos) <= SILENT_NANOS + graceNanos(nowNanos);
   }
 
+  /**
+   * Whether a message that a neighbour repeats, and that last came at that time, is overdue. The
+   * time for which it may be queued behind bytes that are still arriving does not count, unless
+   * that neighbour's network is {@linkplain Chokes choked}.
+   */
+  public boolean isOverdue(Link link, long cameAtNanos, long patienceNanos, long nowNanos) {
+    long overNanos = nowNanos - cameAtNanos - patienceNanos;
+    return overNanos > 0
+        && (link.silenceNanos(nowNanos) > patienceNanos
+            || chokes.standsOut(link.peer())
+            || overNanos > Math.min(link.behindNanos(), MAX_QUEUED_NANOS));
+  }
+
+  /** Its network has lately been too thin for its duties. */
+  public boolean isChoked(ReplicaId neighbour, long nowNanos) {
+    return chokes.isPassedOver(neighbour, nowNanos);
+  }
+
   /** Grows whenever the answers here change, so that a caller need not wait for its own timer. */
   public long version() {
     return version;
@@ -249,6 +272,8 @@ public final class Health implements Endpoint {
     for (var id : neighbours.ids()) {
       long silenceNanos = silenceNanos(id, nowNanos);
       if (neighbours.setHeard(id, silenceNanos <= SILENT_NANOS + graceNanos)) version++;
+      var link = silenceNanos <= SILENT_NANOS ? heartbeats.link(id) : null;
+      chokes.note(id, link == null ? 0 : link.behindNanos(), TICK_NANOS, nowNanos);
       if (silenceNanos == Long.MAX_VALUE) continue;
       if (silenceNanos > OVERDUE_NANOS + graceNanos) overdue++;
       else prompt++;
