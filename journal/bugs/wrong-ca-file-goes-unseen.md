@@ -10,4 +10,4 @@
 
 **Cost.** A replica's `ca` must accept its own certificate, or new files are not taken up.
 
-**Test.** `PeerAuthorityTest`.
+**Test.** `PeerAuthorityTest`, and `TlsTest#aNewFileOfAuthoritiesThatWouldRefuseEveryPeerLeavesTheOldInUse`.

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 
 import java.time.Duration;
 import java.util.TreeMap;
+import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Backups that are copied over other files. The auditor reads every event back from all. */
@@ -73,6 +74,29 @@ class SplicedFolderTest {
         var before = early.get(machine.number);
         machine.restore(
             new Machine.Snapshot(journals, before.births(), before.markedToken()).over(before));
+      }
+
+      Auditor.readEverything(world.settle());
+    }
+  }
+
+  /** The last release's backups can lack one file of the write-ahead log, so the later one wins. */
+  @Test
+  @KnownBug("restore-over-folder")
+  void allOfAClustersOverLaterWriteAheadLogs() {
+    try (var world = World.running(SETTINGS, 1)) {
+      work(world, ofSeconds(5), world.machines.getFirst());
+      var backups = world.machines.stream().map(Machine::snapshot).toList();
+      work(world, ofSeconds(40), world.machines.getFirst());
+
+      world.topology.regions().forEach(world.judge::excuseLoss);
+      for (var machine : world.machines) {
+        var backup = backups.get(machine.number);
+        var files = new TreeMap<>(backup.files());
+        files.keySet().removeIf(file -> file.startsWith("lanes/journal-"));
+        machine.restore(
+            new Machine.Snapshot(files, backup.births(), backup.markedToken())
+                .over(machine.kill().snapshot()));
       }
 
       Auditor.readEverything(world.settle());
