@@ -131,32 +131,32 @@ class KeepersTest {
   @Test
   void theLastThreeWholeKeepersAreNeitherStoppedNorRemoved() {
     begin(Settings.of(1, 10).with(COLUMNS).changingVoters());
-    var keepers = column(1).subList(0, 4);
-    var fifth = column(1).getLast();
-    world.runUntil(
-        "it is removed",
-        () -> {
-          remove(fifth);
-          return region.getFirst().process.report().groups().stream()
-              .noneMatch(group -> group.voters().contains(fifth.id));
-        });
-    // It still runs, but is about to be switched off.
-    assertTrue(remove(keepers.get(1)).orElseThrow().contains("whole keepers"));
-    fifth.kill();
-    world.runFor(ofSeconds(1));
-    assertEquals(Optional.empty(), keepers.getFirst().process.report().whyNeeded());
+    var keepers = column(1);
 
     keepers.getLast().kill();
     world.runFor(ofSeconds(1));
+    assertEquals(Optional.empty(), keepers.getFirst().process.report().whyNeeded());
+    assertTrue(remove(keepers.getFirst()).orElseThrow().contains("whole keepers"));
+
+    keepers.get(3).kill();
+    world.runFor(ofSeconds(1));
     assertTrue(keepers.getFirst().process.report().whyNeeded().orElseThrow().contains("column"));
     assertEquals(Optional.empty(), column(0).getFirst().process.report().whyNeeded());
-    assertTrue(remove(keepers.getFirst()).orElseThrow().contains("whole keepers"));
 
     keepers.getLast().wipe().start();
     world.runUntil("it is whole", () -> !report(keepers.getFirst()).isNeeded());
     assertTrue(holdsItsLane(keepers.getLast()));
-    fifth.start();
-    world.settle();
+    keepers.get(3).start();
+    world.settle().runFor(ofSeconds(3));
+    world.runUntil(
+        "it is removed",
+        () -> {
+          remove(keepers.getFirst());
+          return region.getFirst().process.report().groups().stream()
+              .noneMatch(group -> group.voters().contains(keepers.getFirst().id));
+        });
+    // It still runs, but is about to be switched off.
+    assertTrue(remove(keepers.get(1)).orElseThrow().contains("whole keepers"));
   }
 
   /** The columns lose each other too, so that only a lane's own keepers know where it ends. */
