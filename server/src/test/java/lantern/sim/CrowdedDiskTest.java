@@ -79,8 +79,29 @@ class CrowdedDiskTest {
       assertTrue(machine.process.replica.dismissalsPerSecond() > 0);
     }
 
+    assertEquals(null, well.process.report().notReady());
+
     well.room = Room.FULL;
     world.runFor(ofSeconds(5));
     assertEquals(null, well.process.report().notReady(), "stale is better than none");
+  }
+
+  @Test
+  void roomOnOneReplicaFeedsTheRegionThoughAnotherStoppedLater() {
+    world = World.running(Settings.of(1, 3).withLanes(8), 1).runFor(ofSeconds(3));
+    var freed = world.in(1).getFirst();
+    world.in(1).subList(0, 2).forEach(machine -> machine.room = Room.FULL);
+    world.runFor(ofSeconds(20));
+    world.in(1).getLast().room = Room.FULL;
+    world.runFor(ofSeconds(10));
+
+    freed.room = Room.PLENTY;
+    var viewer = world.view(world.topicsOf(world.topology.lanes().getFirst()), List.of(freed));
+    world.runFor(ofSeconds(20));
+
+    var process = freed.process;
+    var standing = process.replica.standing(world.in(0).getFirst().region, process.nowNanos());
+    assertTrue(process.nowNanos() - standing.asOfNanos().orElseThrow() < ofSeconds(1).toNanos());
+    assertEquals(List.of(), viewer.resets);
   }
 }

@@ -9,6 +9,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
+import lantern.replication.relay.LaneStatus.Fitness;
 import lantern.replication.relay.Message.Flow;
 import org.jspecify.annotations.Nullable;
 
@@ -97,11 +98,16 @@ final class Copier {
   @Nullable Peer upstream(Peers peers, long nowNanos) {
     var puller = peers.puller();
     var source = puller == null ? peers.bridge() : puller;
-    if (source != null && !isShunned(source)) return source;
+    if (source != null && !isShunned(source) && !hasNothingToGive(source)) return source;
     var other = aheadOrPresent(peers);
     boolean doesBetter =
         other != null && (hasMore(other) || (inlet != null && isFlowing(inlet, nowNanos)));
     return source == null || doesBetter ? other : source;
+  }
+
+  /** Where nobody is fit, the duty may fall to one that is behind and can store nothing. */
+  private boolean hasNothingToGive(Peer puller) {
+    return !localLane.isHome() && puller.status().fitness() == Fitness.BEHIND && !hasMore(puller);
   }
 
   /** Copies within a region are cheap, so a change of source needs no fence. */

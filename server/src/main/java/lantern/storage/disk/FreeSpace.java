@@ -96,7 +96,7 @@ final class FreeSpace {
     }
     measured = now;
     if (room() == Room.FULL) {
-      if (checksWhileFull++ >= releaseAtCheck) releaseHalf();
+      if (checksWhileFull++ >= releaseAtCheck) releaseSome();
     } else {
       checksWhileFull = 0;
       releaseAtCheck = 0;
@@ -105,12 +105,12 @@ final class FreeSpace {
   }
 
   /**
-   * A program that is filling the disk takes whatever is given up. So the reserve goes by halves,
-   * ever more slowly, and some is left when that program stops.
+   * A program that is filling the disk takes whatever is given up. So the last quarter goes by
+   * halves, ever more slowly, and some is left when that program stops.
    */
-  private void releaseHalf() throws IOException {
+  private void releaseSome() throws IOException {
     releaseAtCheck = 2 * releaseAtCheck + FIRST_RELEASE_CHECKS;
-    if (hasAnyReserve()) cutReserve(reservedBytes / 2);
+    if (hasAnyReserve()) cutReserve(Math.min(reservedBytes / 2, reserveBytes / 4));
   }
 
   private void takeReserve() throws IOException {
