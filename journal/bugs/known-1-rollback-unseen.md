@@ -10,7 +10,7 @@ One replica of three got back a moment-old backup and its marker, while the othe
 
 **Fix.** It also names its own change time. Every write moves that, and no tool can put it back. The replica sets the marker through a mapping, which does not move it. A marker that was written over now counts as a reboot, so the region waits for the other holder.
 
-**Cost.** `chown` or `chmod` on the marker of a stopped replica counts as a reboot too.
+**Cost.** `chown` or `chmod` on the marker of a stopped replica counts as a reboot too, and so does upgrading again after going back to the last release. A store to a mapped file that has been emptied ends the process, as a model attacking this fix saw, so its size is checked first.
 
 **Test.** `CopiesTest.norDoesOneThatABackupWasWrittenOver`.
 

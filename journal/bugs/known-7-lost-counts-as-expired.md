@@ -6,10 +6,14 @@
 
 **Cause.** A log simply started at its oldest file. A larger home notices that and copies the lane from a neighbour. A home of one has none, and chose to keep the rest.
 
-**Tried, and taken back.** The write-ahead log knows where the log started. Opening put an empty segment there, which made the loss a hole like any other, and the other region filled it. That passed the test and the first case.
+**Fix.** The write-ahead log knows where the log started. Opening puts an empty segment there, which makes the loss a hole, and another region fills it. After 10 s with no progress the home gives the start up, and ends as it did before: it keeps the rest if a checkpoint is past the hole, and otherwise starts a new epoch.
 
-A model testing that change then stopped the other region before the events were published. Nobody had the entries, and the home never became ready, where it had been back in a second. That is worse than an early reset, so the change was reverted.
+**Wrong guesses.**
 
-**What a fix needs.** A way back to today's answer once every region has been asked and lacks the entries: move the log's start past the hole while it runs, and let the index go on from there. In a cluster of one the events are gone, and only the reason could be truer.
+- The first attempt had no limit, and was taken back: if nobody had the entries, the home never became ready.
+- The hole's end cannot be read from the files once part of it is filled. A restart then left the home waiting for ever, so a `.lost` file notes it.
+- Stored runs also raise the topics' numbers past the hole, but a restart does not accept them alone. Going on from them lost the lane at the next start, with events acknowledged since. Only a checkpoint counts.
 
-**Test.** `RollbackTest#aHomeOfOneFetchesItsOldestEventsBackFromAnotherRegion`, marked as a known bug.
+**Cost.** If no region in reach has the entries, the lane is back after about 10 s, not one. In a cluster of one, or a restored folder, the events are gone, and their reason is still `expired`.
+
+**Test.** `RollbackTest#aHomeOfOneFetchesItsOldestEventsBackFromAnotherRegion` and `LostStartTest`. In 24 cases of the latter's kind, the epoch was kept wherever it had been before, and in two more.

@@ -105,7 +105,6 @@ class RollbackTest {
   }
 
   @Test
-  @KnownBug("known-7-lost-counts-as-expired")
   void aHomeOfOneFetchesItsOldestEventsBackFromAnotherRegion() {
     var settings = Settings.of(1, 1).withLanes(1).withRetention(ofSeconds(60), ofMinutes(30));
     world = World.running(settings, 1);

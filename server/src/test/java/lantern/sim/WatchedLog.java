@@ -154,6 +154,11 @@ final class WatchedLog implements LaneLog {
   }
 
   @Override
+  public long afterLostStart() {
+    return log.afterLostStart();
+  }
+
+  @Override
   public OptionalLong damagedPosition() {
     return log.damagedPosition();
   }

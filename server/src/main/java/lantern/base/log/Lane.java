@@ -229,7 +229,7 @@ public final class Lane {
    */
   public boolean doWithout(long trimmedThrough) {
     long damaged = log.damagedPosition().orElse(Long.MAX_VALUE);
-    if (damaged > trimmedThrough) return false;
+    if (damaged > trimmedThrough || lacksItsStart()) return false;
     if (index.appliedThrough() < damaged && log.isUnread(damaged)) {
       unreadPosition = damaged;
     } else if (index.appliedThrough() < damaged) {
@@ -240,6 +240,22 @@ public final class Lane {
     long unneededThrough = Math.min(index.appliedThrough(), committed().expiredThrough());
     if (damaged <= unneededThrough) log.trimBefore(Math.min(trimmedThrough, unneededThrough) + 1);
     return false;
+  }
+
+  /** Whether this is a home's only copy, and it waits for oldest entries that it has lost. */
+  public boolean lacksItsStart() {
+    return log.damagedPosition().orElse(Long.MAX_VALUE) < log.afterLostStart();
+  }
+
+  /** Takes word that no other region gives those entries, and goes on with the rest. */
+  public void giveUpLostStart() {
+    long first = log.afterLostStart();
+    if (!lacksItsStart() || first > log.committedThrough() || !applying.isEmpty()) return;
+    if (!index.skipLostStart(first)) return;
+    LOG.log(
+        System.Logger.Level.WARNING, "The oldest events of {0} are lost, and count as expired", id);
+    log.trimBefore(first);
+    clearIfHeadsAreLost();
   }
 
   /**

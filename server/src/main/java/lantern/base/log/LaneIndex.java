@@ -25,6 +25,14 @@ public interface LaneIndex {
   /** While true, {@link #apply} takes no more. */
   boolean isApplying();
 
+  /**
+   * Counts all before a position as expired, and passes over it if a checkpoint allows. Call it
+   * only while nothing is being applied.
+   *
+   * @return false while the log must not yet be trimmed there, since a checkpoint is on its way
+   */
+  boolean skipLostStart(long first);
+
   /** False while the heads are ahead of the applied entries, or lack those that were trimmed. */
   default boolean isWhole() {
     return appliedThrough() >= wholeAtPosition();

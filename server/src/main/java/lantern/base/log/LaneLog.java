@@ -94,6 +94,11 @@ public interface LaneLog {
   /** The first position of a committed stretch that a read found damaged, or could not read. */
   OptionalLong damagedPosition();
 
+  /** Where the entries began on opening, if the oldest are to be fetched again. Otherwise 0. */
+  default long afterLostStart() {
+    return 0;
+  }
+
   /** Whether all that is known against a damaged position is an error, which may pass. */
   default boolean isUnread(long position) {
     return false;

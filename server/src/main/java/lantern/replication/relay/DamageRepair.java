@@ -24,6 +24,11 @@ final class DamageRepair {
   /** Enough for a connection with TLS, even if the donor has to be asked to call. */
   private static final int PATIENCE_ROUND_TRIPS = 10;
 
+  /**
+   * A home of one serves nothing while it looks for its lost start, so it does not look for long.
+   */
+  private static final long LOST_START_NANOS = SECONDS.toNanos(10);
+
   private record Asked(Link link, Fetch fetch, long untilNanos) {}
 
   private final Context context;
@@ -47,6 +52,10 @@ final class DamageRepair {
   /** No answer for this position has come yet, so any bytes that arrive are progress. */
   private boolean isFirstAnswer;
 
+  /** The first damaged position when last seen, and since when it has been that. */
+  private long stuckPosition;
+
+  private long stuckAtNanos;
   private long wantedPosition;
   private long dialledAtNanos;
   private long askAtNanos;
@@ -118,6 +127,7 @@ final class DamageRepair {
       link.close();
       link = null;
     }
+    limitWaitForLostStart(nowNanos);
     if (link != null || !isDamaged) return;
     var donor = donors.next();
     if (donor.isEmpty()) return;
@@ -128,6 +138,15 @@ final class DamageRepair {
     isFirstAnswer = false;
     dialledAtNanos = link.heardAtNanos();
     giveUpAtNanos = nowNanos + PATIENCE_NANOS;
+  }
+
+  private void limitWaitForLostStart(long nowNanos) {
+    long position = log.damagedPosition().orElse(0);
+    if (position != stuckPosition) stuckAtNanos = nowNanos;
+    stuckPosition = position;
+    if (link == null && position > 0 && nowNanos - stuckAtNanos > LOST_START_NANOS) {
+      localLane.lane().giveUpLostStart();
+    }
   }
 
   /** For a donor that has shown life on this link. */

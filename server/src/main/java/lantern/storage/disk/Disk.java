@@ -91,6 +91,9 @@ public final class Disk implements AutoCloseable {
     var maintainer = worker("disk-maintainer", Duration.ofMillis(500));
     var loader = worker("disk-loader", Duration.ofMinutes(1));
     workers = List.of(wal, writer, maintainer, loader);
+    // A copy starts a new epoch, in which the other regions fetch the lane from here.
+    boolean mendsLostStart =
+        topology.neighbours(self).isEmpty() && topology.regions().size() > 1 && !origin.isCopy();
     store =
         new Store(
             volume,
@@ -101,7 +104,8 @@ public final class Disk implements AutoCloseable {
             host.random,
             topology.regionOf(self),
             topology.lanes(),
-            origin.isCopy());
+            origin.isCopy(),
+            mendsLostStart);
     if (origin.isCopy()) store.suspectAsCopy(() -> origin.renewIfDue(host.workers.nanoTime()));
     renewOrigin();
     wal.start(() -> store.syncWal() ? WHEN_WOKEN : AFTER_A_PAUSE);

@@ -218,6 +218,11 @@ final class DiskLog implements LaneLog {
   }
 
   @Override
+  public synchronized long afterLostStart() {
+    return onDisk.afterLostStart();
+  }
+
+  @Override
   public synchronized OptionalLong damagedPosition() {
     return onDisk.damagedPosition();
   }

@@ -8,7 +8,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +46,7 @@ final class MarkerFile implements Marker {
   private final long bootId;
   private long token = NO_TOKEN;
   private long bootedAtSeconds;
-  private boolean isSealDue = true;
+  private boolean isSealDue;
   private long readAtMillis = Long.MAX_VALUE / 2;
 
   private MarkerFile(
@@ -71,8 +70,7 @@ final class MarkerFile implements Marker {
     } else if (length == Long.BYTES) {
       token = found.getLong(TOKEN); // Format 1 stored the token alone.
     }
-    // Takes its page now, so that no later store can lack room.
-    channel.write(fill(ByteBuffer.allocate(BYTES)), 0);
+    writeUnsealed();
     mapped = channel.map(FileChannel.MapMode.READ_WRITE, 0, BYTES);
     set(token);
   }
@@ -105,8 +103,9 @@ final class MarkerFile implements Marker {
 
   @Override
   public void set(long token) throws IOException {
-    if (!channel.isOpen()) throw new ClosedChannelException();
     this.token = token;
+    // This takes its page. A store to a file that is empty, or has no room, would be fatal.
+    if (channel.size() < BYTES) writeUnsealed();
     fill(mapped);
     if (isSealDue) seal();
   }
@@ -114,6 +113,11 @@ final class MarkerFile implements Marker {
   @Override
   public boolean noteArrival(List<Long> lastTokens) {
     return Arrivals.add(arrivals, lastTokens).contains(token);
+  }
+
+  private void writeUnsealed() throws IOException {
+    channel.write(fill(ByteBuffer.allocate(BYTES)), 0);
+    isSealDue = true;
   }
 
   /** Each field is one aligned store, which a kill cannot tear. */

@@ -107,13 +107,20 @@ record RecoveredLane(
       for (Segment segment : segments.reversed()) Segment.delete(context.volume(), segment.name());
       segments = List.of();
     }
-    long oldest = segments.isEmpty() ? durable + 1 : segments.getFirst().firstPosition();
-    long first = Math.max(oldest, logged.firstPosition());
     long written = segments.isEmpty() ? durable : Math.max(durable, scan.lastPosition());
+    long oldest = segments.isEmpty() ? durable + 1 : segments.getFirst().firstPosition();
+    long afterLostStart =
+        context.mendsLostStart()
+            ? LostStart.note(context, logged.generation(), logged.firstPosition(), oldest)
+            : 0;
+    long first = Math.max(afterLostStart > 0 ? 0 : oldest, logged.firstPosition());
+    if (first < oldest) segments = withEmptyStart(context, segments, logged);
     var onDisk = new Segments(context, logged.generation(), segments, written, durable);
     onDisk.holdFrom(first);
+    onDisk.awaitStartBefore(afterLostStart);
     var suspects = new ArrayList<>(scan.holes());
     suspects.add(scan.lastPosition() + 1);
+    if (afterLostStart > 0) suspects.add(first);
     for (long position : suspects) {
       if (Math.max(position, first) <= written) onDisk.read(Math.max(position, first), 0);
     }
@@ -126,6 +133,20 @@ record RecoveredLane(
     HardState hardState =
         isProven && isWhole ? logged.hardState() : raised(logged.hardState(), last).unproven();
     return new RecoveredLane(onDisk, hardState, first, committed, logged.configurations(), tail);
+  }
+
+  /** Puts an empty segment where the oldest are missing, so that they are a hole to be repaired. */
+  private static List<Segment> withEmptyStart(
+      Context context, List<Segment> segments, WalRecord logged) {
+    long first = logged.firstPosition();
+    var inForce =
+        logged.configurations().stream()
+            .filter(configuration -> configuration.position() < first)
+            .max(Comparator.comparingLong(Entry::position));
+    var name = new SegmentName(context.lane(), logged.generation(), first);
+    var all = new ArrayList<>(segments);
+    all.addFirst(Segment.create(context.volume(), name, inForce.stream().toList()));
+    return all;
   }
 
   /**

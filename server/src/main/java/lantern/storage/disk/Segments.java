@@ -26,9 +26,19 @@ import lantern.base.log.LaneLog;
  * thread reads.
  */
 final class Segments {
-  /** What all the generations of a lane share. */
+  /**
+   * What all the generations of a lane share.
+   *
+   * @param mendsLostStart it has no neighbour to copy the lane from anew, but another region may
+   *     have its oldest entries
+   */
   record Context(
-      Volume volume, DiskHealth health, DiskLimits limits, String lane, boolean isHome) {}
+      Volume volume,
+      DiskHealth health,
+      DiskLimits limits,
+      String lane,
+      boolean isHome,
+      boolean mendsLostStart) {}
 
   private static final int MAX_OPEN_UNSEALED = 4;
 
@@ -51,6 +61,7 @@ final class Segments {
   /** The last damaged position at which another replica's entry did not fit. */
   private volatile long misfitPosition;
 
+  private volatile long afterLostStart;
   private final Object writeLock = new Object();
   private volatile List<Segment> segments;
   private final AtomicLong dirtyBytes = new AtomicLong();
@@ -94,6 +105,15 @@ final class Segments {
   /** Entries through here survive a power loss without the write-ahead log. */
   long durableThrough() {
     return durableThrough;
+  }
+
+  /** Where the entries began on opening, if the oldest are to be fetched again. Otherwise 0. */
+  long afterLostStart() {
+    return afterLostStart;
+  }
+
+  void awaitStartBefore(long position) {
+    afterLostStart = position;
   }
 
   long usedBytes() {

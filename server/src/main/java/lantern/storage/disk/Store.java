@@ -68,6 +68,7 @@ final class Store {
   /**
    * @param ids with the home's lanes in the order of their numbers
    * @param isCopy see {@link Origin#isCopy}
+   * @param mendsLostStart for the home's lanes; see {@link Segments.Context}
    */
   Store(
       Volume volume,
@@ -78,7 +79,8 @@ final class Store {
       RandomGenerator random,
       Region home,
       List<LaneId> ids,
-      boolean isCopy)
+      boolean isCopy,
+      boolean mendsLostStart)
       throws IOException {
     this.volume = volume;
     this.marker = marker;
@@ -92,7 +94,7 @@ final class Store {
     remoteBudget = new MemoryBudget(limits);
     health.attempt("measure the free space", space::check);
     health.attempt("write the write-ahead log", wal::settle);
-    recover(home, ids, isCopy);
+    recover(home, ids, isCopy, mendsLostStart);
     if (marker.noticesRevert()) suspect(REVERTED);
     else if (wal.hasGoneBack()) {
       suspect("its write-ahead log lacks what was last synced");
@@ -241,14 +243,17 @@ final class Store {
     return hasNews;
   }
 
-  private void recover(Region home, List<LaneId> ids, boolean isCopy) throws IOException {
+  private void recover(Region home, List<LaneId> ids, boolean isCopy, boolean mendsLostStart)
+      throws IOException {
     Map<String, List<SegmentName>> files =
         SegmentScan.list(volume).stream()
             .collect(groupingBy(SegmentName::lane, TreeMap::new, toList()));
     Map<Integer, WalRecord> logged = wal.takeFound();
     for (LaneId id : ids) {
       boolean isHome = id.home().equals(home);
-      var context = new Segments.Context(volume, health, limits, SegmentName.of(id), isHome);
+      var context =
+          new Segments.Context(
+              volume, health, limits, SegmentName.of(id), isHome, isHome && mendsLostStart);
       RecoveredLane found =
           RecoveredLane.of(
               context,

@@ -140,6 +140,17 @@ final class History implements AutoCloseable {
     return true;
   }
 
+  /** Passes over entries that are gone, unless the heads lack some of their events. */
+  synchronized void skipThrough(long position, long committedThrough) {
+    if (position <= appliedThrough || position > headsThrough) return;
+    notWholeBefore(committedThrough);
+    expected.removeIf(mark -> mark.position() <= position);
+    runs.endRun();
+    last = Entry.NONE;
+    appliedThrough = position;
+    shownThrough = position;
+  }
+
   long appliedThrough() {
     return appliedThrough;
   }

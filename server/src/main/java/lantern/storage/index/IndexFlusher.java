@@ -59,10 +59,13 @@ final class IndexFlusher {
 
   /** A restart can rebuild this history's heads without the entries through this position. */
   long checkpointedThrough(History history) {
+    return isAdoptedUnsynced ? 0 : savedThrough(history);
+  }
+
+  /** The same, though the checkpoint that was found on opening may not survive a power cut yet. */
+  long savedThrough(History history) {
     var newest = saved;
-    return newest != null && newest.history.equals(history) && !isAdoptedUnsynced
-        ? newest.throughPosition
-        : 0;
+    return newest != null && newest.history.equals(history) ? newest.throughPosition : 0;
   }
 
   /** Does what is due. On a disk that is full or failing, the next call tries again. */
@@ -142,6 +145,8 @@ final class IndexFlusher {
     }
     if (!history.heads.fileIds().equals(newest.files)) return true;
     if (!history.isServing()) return false;
+    long lostThrough = Math.min(history.lostThrough, history.appliedThrough());
+    if (lostThrough > newest.throughPosition) return true;
     var last = history.last();
     long topics = history.heads.recent.size();
     boolean holdsBackTrimming = history.expiredThrough(last) > newest.throughPosition;

@@ -169,6 +169,26 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   @Override
+  public boolean skipLostStart(long first) {
+    var target = history;
+    target.lostThrough = first - 1;
+    // An index that never got past the hole cannot make a checkpoint, and has numbered nothing.
+    if (flusher.savedThrough(target) < first - 1) return target.appliedThrough() < first - 1;
+    target.skipThrough(first - 1, laneFiles.log().committedThrough());
+    threads.apply.add(
+        new LaneThread.Job() {
+          @Override
+          public void run() {
+            target.lostThrough = FoundIndex.unreadableThrough(laneFiles);
+          }
+
+          @Override
+          public void finish() {}
+        });
+    return true;
+  }
+
+  @Override
   public boolean isApplying() {
     return isApplying;
   }

@@ -103,6 +103,11 @@ public final class Runs {
     run.add(entry, batch);
   }
 
+  /** The next entry will not follow the last. */
+  public void endRun() {
+    growing = null;
+  }
+
   /** The newest runs: where they start, how much they hold, and what else they need. */
   public record Stretch(long firstPosition, long postings, long oldestDictionary) {}
 

@@ -149,6 +149,19 @@ class CopiesTest {
   }
 
   @Test
+  void oneThatIsEmptiedWhileInUseIsWrittenAgain() throws IOException {
+    Path path = temporary.resolve("marker");
+    try (var marker = marker(path)) {
+      Files.write(path, new byte[0]);
+      marker.set(7);
+    }
+
+    try (var marker = marker(path)) {
+      assertEquals(7, marker.token());
+    }
+  }
+
+  @Test
   void theLastReleasesMarkerStillProves() throws IOException {
     Path path = Files.createFile(temporary.resolve("marker"));
     long inode = (long) Files.getAttribute(path, "unix:ino");

@@ -38,7 +38,8 @@ final class Machine {
     volume.closeFiles();
     try {
       store =
-          new Store(volume, marker, new DiskHealth(), LIMITS, wakes, random, HOME, LANES, isCopy);
+          new Store(
+              volume, marker, new DiskHealth(), LIMITS, wakes, random, HOME, LANES, isCopy, false);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

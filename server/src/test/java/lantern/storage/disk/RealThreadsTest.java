@@ -91,6 +91,6 @@ final class RealThreadsTest {
   }
 
   private static Segments.Context context(Volume volume) {
-    return new Segments.Context(volume, new DiskHealth(), SMALL, "a", true);
+    return new Segments.Context(volume, new DiskHealth(), SMALL, "a", true, false);
   }
 }
