@@ -81,7 +81,7 @@ final class KeyServer extends KeySource<Verifiers> {
   private void noteEmpty() {
     failed("auth.jwks_url lists no key for RS256 or ES256");
     if (!hasKeys() || ++emptyAnswers < EMPTY_ANSWERS_BELIEVED) return;
-    replace(Verifiers.none(), "auth.jwks_url, which has listed none for 5 minutes");
+    withdraw(Verifiers.none(), "auth.jwks_url has listed none for 5 minutes");
     lastAnswer = null;
   }
 

@@ -39,6 +39,11 @@ abstract class KeySource<T> {
     LOG.log(Level.INFO, "now using the keys in " + origin);
   }
 
+  final void withdraw(T none, String cause) {
+    current = none;
+    LOG.log(Level.WARNING, "dropped every key, since " + cause);
+  }
+
   final void succeeded() {
     trouble = null;
   }

@@ -41,6 +41,9 @@ public final class Door {
     }
   }
 
+  /** How a request went in. */
+  private record Entry(long atNanos, long waitedNanos, long aheadBytes) {}
+
   private final Publisher inside;
   private final InFlight memory;
   private final Region own;
@@ -167,19 +170,19 @@ public final class Door {
       return;
     }
     boolean isLight = line.noteIn(waiter, bytes, nowNanos);
+    var entry = new Entry(nowNanos, nowNanos - waiter.cameAtNanos(), line.insideBytes());
     inside.publish(
         drafts,
         waiter.askedAtNanos(),
         outcomes -> {
           memory.giveBack(party, bytes);
           line.noteOut(party, bytes, isLight);
-          measure(line, drafts, outcomes, nowNanos - waiter.cameAtNanos(), nowNanos);
+          measure(line, drafts, outcomes, entry);
           caller.answer(outcomes);
         });
   }
 
-  private void measure(
-      Line line, List<Draft> drafts, List<Outcome> outcomes, long waitedNanos, long inAtNanos) {
+  private void measure(Line line, List<Draft> drafts, List<Outcome> outcomes, Entry entry) {
     long stored = 0;
     long refused = 0;
     for (int i = 0; i < outcomes.size(); i++) {
@@ -187,7 +190,9 @@ public final class Door {
       else if (outcomes.get(i) == Outcome.Refused.OVERLOADED) refused += drafts.get(i).sizeBytes();
     }
     long nowNanos = clock.getAsLong();
-    if (stored > 0) line.noteStored(stored, waitedNanos, nowNanos - inAtNanos, nowNanos);
+    if (stored > 0)
+      line.noteStored(
+          stored, entry.aheadBytes, entry.waitedNanos, nowNanos - entry.atNanos, nowNanos);
     if (refused > 0) line.window.noteRefusedInside(refused, nowNanos);
   }
 

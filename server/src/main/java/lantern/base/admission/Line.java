@@ -158,9 +158,13 @@ final class Line {
     if (wasLight) insideLightBytes -= bytes;
   }
 
-  void noteStored(long bytes, long waitedNanos, long insideNanos, long nowNanos) {
+  void noteStored(long bytes, long aheadBytes, long waitedNanos, long insideNanos, long nowNanos) {
     movedAtNanos = nowNanos;
-    window.noteStored(bytes, waitedNanos, insideNanos, nowNanos);
+    window.noteStored(bytes, aheadBytes, waitedNanos, insideNanos, nowNanos);
+  }
+
+  long insideBytes() {
+    return insideBytes;
   }
 
   /** Waiting or inside. */

@@ -53,6 +53,7 @@ final class Window {
 
   private static final int LATE_ROUNDS = 3;
   private static final double SHRUNK = 0.9;
+  private static final double GROWN = 1.25;
 
   /**
    * An overload is over after a second with few refusals, which is how long clients are told to
@@ -80,6 +81,15 @@ final class Window {
    */
   private long slownessNanos;
 
+  /** How much of an answer's time this door's own queue cannot have caused, if that is news. */
+  private long distanceNanos;
+
+  /** The most that has been stored in this overload. */
+  private double peakPerNano;
+
+  /** Requests have waited for a whole round, and the home has stored little more for that. */
+  private boolean isSaturated;
+
   private long overloadedUntilNanos;
   private int lateRounds;
 
@@ -102,6 +112,9 @@ final class Window {
   private long promptBytes;
   private boolean isRefusedInside;
   private int refusedRetries;
+  private boolean beganWaiting;
+  private long firstInsideNanos;
+  private long firstAheadBytes;
 
   Window(boolean isAbroad, LongSupplier waiting, LongSupplier inside, long nowNanos) {
     this.inside = inside;
@@ -137,9 +150,18 @@ final class Window {
 
   void noteOverload(long nowNanos) {
     overloadedUntilNanos = nowNanos + CALM_NANOS;
+    distanceNanos = 0;
   }
 
-  void noteStored(long bytes, long waitedNanos, long insideNanos, long nowNanos) {
+  /**
+   * @param aheadBytes what was inside once these had gone in
+   */
+  void noteStored(long bytes, long aheadBytes, long waitedNanos, long insideNanos, long nowNanos) {
+    if (storedBytes == 0) {
+      firstInsideNanos = insideNanos;
+      firstAheadBytes = aheadBytes;
+    }
+    distanceNanos = Math.min(distanceNanos, insideNanos);
     storedBytes += bytes;
     latelyBytes += bytes;
     latelyByteNanos += (double) bytes * insideNanos;
@@ -168,12 +190,13 @@ final class Window {
 
   /** How long an answer would take if this door's publishes made no queue. */
   private long baseNanos() {
-    return Math.max(quickestNanos, slownessNanos);
+    return Math.max(Math.max(quickestNanos, distanceNanos), slownessNanos);
   }
 
   /** With less, the window for a far or slow home would take many round trips to grow. */
   private long queueNanos() {
-    return Math.max(QUEUE_NANOS, Math.max(quickestNanos / 2, slownessNanos));
+    return Math.max(
+        QUEUE_NANOS, Math.max(quickestNanos / 2, Math.max(distanceNanos, slownessNanos)));
   }
 
   /**
@@ -183,7 +206,7 @@ final class Window {
    */
   private boolean isFlooded(long nowNanos) {
     if (isAbroad) return false; // The home's own door and the link see to the others.
-    if (willBeLate()) return true;
+    if (willBeLate() && (isSaturated || isOverloaded(nowNanos))) return true;
     double refusedRate = Math.max(refusedPerNano, (double) refusedBytes / ROUND_NANOS);
     return isOverloaded(nowNanos) && refusedRate > FLOOD_TIMES * bytesPerNano;
   }
@@ -209,7 +232,7 @@ final class Window {
       lateRounds = Math.min(lateRounds, 1);
       backlogBeforeBytes = backlogBytes;
     }
-    return lateRounds >= LATE_ROUNDS;
+    return lateRounds >= LATE_ROUNDS && (isSaturated || isRefusedInside);
   }
 
   /**
@@ -234,16 +257,43 @@ final class Window {
     wasFull = false;
   }
 
+  /**
+   * What was ahead of a request cannot have held it up for longer than the home now takes to store
+   * that much. So a longer way shows at once, though requests wait for the window.
+   */
+  private void reviewDistance(double storedPerNano) {
+    long unexplainedNanos = firstInsideNanos - (long) (firstAheadBytes / storedPerNano);
+    if (unexplainedNanos > baseNanos() + QUEUE_NANOS)
+      distanceNanos = Math.min(unexplainedNanos, quickestMaxNanos);
+  }
+
+  /**
+   * Otherwise slow hosts could not store even a small load through an overload's short window, and
+   * its refusals would keep the overload going. If the home has lost capacity, that shows again.
+   */
+  private void endOverloadIfLoadHasFallen(long nowNanos) {
+    peakPerNano = isOverloaded(nowNanos) ? Math.max(peakPerNano, bytesPerNano) : 0;
+    if (refusedRetries > FEW_RETRIES || bytesPerNano + refusedPerNano >= peakPerNano / 2) return;
+    overloadedUntilNanos = nowNanos;
+    lateRounds = 0;
+    peakPerNano = 0;
+  }
+
   private void endRoundIfDue(long nowNanos) {
     double lengthNanos = nowNanos - sinceNanos;
     if (lengthNanos < ROUND_NANOS) return;
     // A far home's answers come in a bunch for each round trip.
     double weight = 1 - Math.exp(-lengthNanos / (2 * (ROUND_NANOS + baseNanos())));
-    bytesPerNano += weight * (storedBytes / lengthNanos - bytesPerNano);
+    double roundPerNano = storedBytes / lengthNanos;
+    isSaturated = beganWaiting && roundPerNano < GROWN * bytesPerNano;
+    if (isAbroad && storedBytes > 0 && !isOverloaded(nowNanos)) reviewDistance(roundPerNano);
+    bytesPerNano += weight * (roundPerNano - bytesPerNano);
     refusedPerNano += weight * (refusedBytes / lengthNanos - refusedPerNano);
+    endOverloadIfLoadHasFallen(nowNanos);
     isRefusingMuch =
         isOverloaded(nowNanos) && refusedBytes > 0 && refusedPerNano > bytesPerNano * FEW_REFUSALS;
     if (staysLate() || isRefusingMuch || refusedRetries > FEW_RETRIES) noteOverload(nowNanos);
+    beganWaiting = waiting.getAsLong() > 0 || refusedBytes > 0;
     wasFull |= waiting.getAsLong() > 0 || refusedBytes > 0 || refusedRetries > 0;
     if (nowNanos - reviewedAtNanos >= REVIEW_BASE_NANOS) reviewBase(nowNanos);
     sinceNanos = nowNanos;

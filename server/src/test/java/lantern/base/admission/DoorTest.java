@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import lantern.KnownBug;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
@@ -119,20 +118,46 @@ final class DoorTest {
     assertEquals(List.of(), answers.refused);
   }
 
-  @Test
-  void aLongerWayToAFarHomeRefusesNothingForLong() {
+  @ParameterizedTest
+  @CsvSource({"20, 60, 600", "20, 60, 300", "20, 200, 1000", "4, 60, 600", "8, 20, 450"})
+  void aLongerWayToAFarHomeRefusesNothingAtHalfTheCapacity(int perMilli, int before, int after) {
+    capacity = perMilli;
     var far = Collections.nCopies(capacity / 2, draft("sydney/a/b"));
-    roundTripMillis = 60;
-    run(3000, () -> far.forEach(it -> offer(it, new Answers())));
-    roundTripMillis = 600;
-    run(12_000, () -> far.forEach(it -> offer(it, new Answers())));
     var answers = new Answers();
-    run(2000, () -> far.forEach(it -> offer(it, answers)));
-    assertEquals(List.of(), answers.refused);
+    roundTripMillis = before;
+    run(3000, () -> far.forEach(it -> offer(it, answers)));
+    roundTripMillis = after;
+    run(14_000, () -> far.forEach(it -> offer(it, answers)));
+    assertEquals(0, answers.refused.size());
+  }
+
+  @Test
+  void aStallAsAFloodBeginsDoesNotPassForDistance() {
+    run(1000, () -> offer(FLOOD, new Answers()));
+    capacity = 0;
+    run(800, () -> offer(FLOOD, new Answers()));
+    capacity = 20;
+    flood();
+    var answers = new Answers();
+    run(1000, () -> Collections.nCopies(3 * capacity, FLOOD).forEach(it -> offer(it, answers)));
+    run(1000, () -> {});
+    assertTrue(Collections.max(answers.stored) < 250, Collections.max(answers.stored) + " ms");
+  }
+
+  @Test
+  void aHomeThatLosesMostOfItsCapacityInAnOverloadSoonRefusesInTimeAgain() {
+    flood();
+    capacity = 2;
+    var load = Collections.nCopies(3 * capacity, FLOOD);
+    run(4000, () -> load.forEach(it -> offer(it, new Answers())));
+    var answers = new Answers();
+    run(2000, () -> load.forEach(it -> offer(it, answers)));
+    assertTrue(Collections.max(answers.refused) <= 100);
+    assertTrue(Collections.max(answers.stored) < 500, Collections.max(answers.stored) + " ms");
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 0", "true, 10000"})
+  @CsvSource({"false, 0", "true, 1000"})
   void hostsThatAreSlowButKeepUpRefuseNothing(boolean afterAnOverload, int settleMillis) {
     if (afterAnOverload) flood();
     var random = new SplittableRandom(1);
@@ -158,14 +183,11 @@ final class DoorTest {
           for (int i = 0; i < 0.7 * capacity; i++) offer(FLOOD, busy);
           if (nowMillis % 10 == 0) offer(QUIET, new Answers());
         };
-    run(3000, load); // So sudden a start looks like a flood's.
-    busy.refused.clear();
-    run(3000, load);
+    run(6000, load);
     assertEquals(0, busy.refused.size());
   }
 
   @Test
-  @KnownBug("ordinary-load-refused")
   void aSuddenStartBelowTheCapacityRefusesNothing() {
     capacity = 100;
     var answers = new Answers();
@@ -180,7 +202,6 @@ final class DoorTest {
   }
 
   @Test
-  @KnownBug("ordinary-load-refused")
   void norDoesARerouteAtHalfTheCapacity() {
     var answers = new Answers();
     var far = Collections.nCopies(capacity / 2, draft("sydney/a/b"));
@@ -192,7 +213,6 @@ final class DoorTest {
   }
 
   @Test
-  @KnownBug("ordinary-load-refused")
   void norDoSlowHostsTwoSecondsAfterAnOverload() {
     flood();
     var random = new SplittableRandom(1);

@@ -18,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import lantern.base.access.Grant;
 import lantern.base.admission.Outcome;
+import lantern.base.meter.Meters;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -122,6 +123,18 @@ class KeptBytesTest {
       for (Caller viewer : List.of(greedy, quiet, stream)) viewer.close();
       Port.await(() -> usage(port, "client_bytes") == 0);
     }
+  }
+
+  @Test
+  void socketsWithNoTokenMayFillOnlyWhatViewersHaveLeftOfTheHeap() {
+    var limits = PortLimits.of(2, 128 << 20, 20_000, false);
+    var admission = new Admission(limits, () -> true, new Meters());
+    for (int i = 0; i < limits.sockets(); i++) admission.sockets.accepted();
+    assertFalse(admission.sockets.areTooMany());
+
+    assertTrue(admission.heap.tryTake("ana", "lisbon/acme", (int) limits.clientBytes() / 2));
+
+    assertTrue(admission.sockets.areTooMany());
   }
 
   @Test
