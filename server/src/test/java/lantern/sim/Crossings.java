@@ -110,7 +110,7 @@ final class Crossings {
         datagram,
         laneKey -> silences.heardPuller(from, to, laneKey),
         laneKey -> silences.heardSource(from, to, laneKey),
-        id -> silences.heardOfLoss(world.machine(id), to),
+        id -> silences.heardOfLoss(world.machine(id), from, to, sentAtNanos),
         slice -> {
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
           requireOneCopy(copy);

@@ -6,13 +6,11 @@ import static lantern.sim.Feeds.VIRGINIA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
-import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A link whose delay grows, and which has no cap. */
 class LongerLinkTest {
   @Test
-  @KnownBug("delay-called-a-full-link")
   void isNotReportedAsABottleneck() {
     var feeds = new Feeds(Settings.of(1, 1).withLanes(8), LISBON, VIRGINIA).loadUnevenly(750_000);
     try (var world = feeds.world) {

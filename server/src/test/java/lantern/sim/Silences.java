@@ -29,6 +29,9 @@ final class Silences {
   /** A choked link may bring other lanes, and none of one lane's four adverts a second. */
   private static final long LANE_SILENCE_NANOS = MILLISECONDS.toNanos(3900);
 
+  /** A loss is reported for 1 s, and a connection may be given up 1.5 s after it fell silent. */
+  private static final long REPORTED_WITHIN_NANOS = SECONDS.toNanos(3);
+
   /** Pullers that were apart have this long to agree which of them stays. */
   private static final long REUNION_NANOS = SECONDS.toNanos(6);
 
@@ -109,8 +112,14 @@ final class Silences {
     polling.unansweredSinceNanos = nowNanos;
   }
 
-  /** An advert has told a puller that the advertiser has lost sight of this neighbour. */
-  void heardOfLoss(Machine lost, Machine puller) {
+  /**
+   * An advert has told a puller that its sender has lost sight of a neighbour. That excuses nothing
+   * unless the two really were apart.
+   */
+  void heardOfLoss(Machine lost, Machine witness, Machine puller, long sentAtNanos) {
+    long sinceNanos = sentAtNanos - REPORTED_WITHIN_NANOS;
+    if (!wasApartSince(sinceNanos, lost, witness) && !wasApartSince(sinceNanos, witness, lost))
+      return;
     reportedGoneUntilNanos[lost.number][puller.number] = world.time.nowNanos() + LEASE_NANOS;
     noteSilence(lost, puller);
   }

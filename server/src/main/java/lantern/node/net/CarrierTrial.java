@@ -26,7 +26,10 @@ final class CarrierTrial {
 
   private static final int SUSPECT_PERIODS = 3;
   private static final double RISING = 1.25;
-  private static final long QUEUE_NANOS = MILLISECONDS.toNanos(8);
+
+  /** A flow that is behind on a full link keeps a queue of 30 ms or more. Less is a busy host. */
+  private static final long QUEUE_NANOS = MILLISECONDS.toNanos(25);
+
   private static final long BASE_ROUND_TRIP_NANOS = MINUTES.toNanos(1);
 
   // A trial lasts at most this long and so many round trips, for TCP's slow start.
@@ -62,6 +65,7 @@ final class CarrierTrial {
   private int queueVotes;
 
   private double lastUdpRate;
+  private double earlierUdpRate;
 
   /** The periods in a row that speak for a trial, or for UDP in a trial. */
   private int periods;
@@ -95,7 +99,7 @@ final class CarrierTrial {
 
   /** Whether it wants a receipt every tick, as it does in a trial and on the way to one. */
   boolean isWatching(long nowNanos) {
-    return isRunning || (periods > 0 && nowNanos - untilNanos >= 0);
+    return isRunning || ((periods > 0 || fellBehind) && nowNanos - untilNanos >= 0);
   }
 
   void fallsBehind() {
@@ -135,13 +139,16 @@ final class CarrierTrial {
       boolean isWhole = start.report().sentAtNanos() - beganAtNanos >= 0;
       if (isWhole || !prefersTcp) compare(udpRate, tcpRate, queues, nowNanos);
     } else {
-      periods = fellBehind && !queues && udpRate <= RISING * lastUdpRate ? periods + 1 : 0;
+      // Flows that share a policer take turns, so a rate rises only if it beats its recent best.
+      boolean rises = udpRate > RISING * Math.max(lastUdpRate, earlierUdpRate);
+      periods = fellBehind && !queues && !rises ? periods + 1 : 0;
       // The trouble began within the first of those periods, so that one does not count.
       udpAloneRate = periods <= 2 ? udpRate : Math.max(udpAloneRate, udpRate);
       boolean isWorthTrying = prefersTcp ? !queues : periods >= SUSPECT_PERIODS;
       if (isWorthTrying && nowNanos - untilNanos >= 0) begin(nowNanos);
     }
     fellBehind = false;
+    earlierUdpRate = lastUdpRate;
     lastUdpRate = udpRate;
   }
 

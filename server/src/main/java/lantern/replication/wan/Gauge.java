@@ -57,6 +57,8 @@ final class Gauge {
   /** A deep buffer drops nothing, but this much of it delays as a drop would. */
   private static final long OVERFLOW_NANOS = 6 * RateControl.QUEUE_NANOS;
 
+  private static final long STEP_NANOS = 4 * RateControl.QUEUE_NANOS;
+
   /** Hosts that stall for this long may also drop {@link #MAX_HOST_LOSS} of their datagrams. */
   private static final double LOSSY_SLACK_NANOS = 200e6;
 
@@ -80,6 +82,12 @@ final class Gauge {
   private boolean isOverflowing;
   private long longerSinceNanos = Long.MAX_VALUE;
   private long extraDelayNanos;
+  private long lastExtraNanos;
+  private long lastSentAtNanos;
+
+  /** The part of the queue that came all at once, and has stayed. */
+  private long stepNanos;
+
   private long baseSinceNanos;
   private long baseNanos;
   private long olderBaseNanos;
@@ -145,6 +153,7 @@ final class Gauge {
       return null;
     }
     long extraNanos = Math.max(0, delayNanos); // Less only after a clock has jumped.
+    noteStep(extraNanos, header.sentAtNanos());
     noteQueue(queueIn(extraNanos), nowNanos);
     missedInQueue = queue == Queue.NEARLY_FULL ? missedInQueue + missed : 0;
     isOverflowing =
@@ -169,7 +178,7 @@ final class Gauge {
             received + lost,
             lost - hostsLost,
             rebuilt + hostsLost,
-            queueIn(extraDelayNanos),
+            Math.max(0, queueIn(extraDelayNanos) - stepNanos),
             2 * paced > received,
             yielded,
             header.demand(),
@@ -184,6 +193,19 @@ final class Gauge {
 
   void rebuilt() {
     rebuilt++;
+  }
+
+  /**
+   * A flow fills a queue bit by bit. A delay that leaps between two of its datagrams is a longer
+   * route or another's burst, and sending less would not shorten it.
+   */
+  private void noteStep(long extraNanos, long sentAtNanos) {
+    long leapNanos = extraNanos - lastExtraNanos;
+    if (leapNanos > STEP_NANOS && leapNanos / 4 > sentAtNanos - lastSentAtNanos)
+      stepNanos += leapNanos;
+    stepNanos = Math.min(stepNanos, Math.max(0, extraNanos - lastingDelayNanos()));
+    lastExtraNanos = extraNanos;
+    lastSentAtNanos = sentAtNanos;
   }
 
   /** A longer queue must last, since what waited out a pause of this process looks queued too. */

@@ -86,7 +86,25 @@ class CarrierTrialTest {
   }
 
   @Test
-  void soIsASenderWhoseRateIsStillRising() {
+  void busyHostsAreNoQueue() {
+    var path = policed();
+    path.a.tcpQueueMs = 15;
+    path.run(10_000);
+    assertTrue(path.a.isOnTcp());
+  }
+
+  @Test
+  void aRateThatSwingsIsNotRising() {
+    var path = policed();
+    for (int turn = 0; turn < 7 && !path.a.isOnTcp(); turn++) {
+      path.a.udpRate = turn % 2 == 0 ? 50 : 25;
+      path.run(700);
+    }
+    assertTrue(path.a.isOnTcp());
+  }
+
+  @Test
+  void aSenderWhoseRateIsStillRisingIsLeftAlone() {
     var path = settled(100);
     path.a.udpRate = 20;
     path.run(2000);
