@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -108,8 +109,14 @@ public final class Mutants {
         var constructor = test.getDeclaringClass().getDeclaredConstructor();
         constructor.setAccessible(true);
         test.setAccessible(true);
+        Object instance = constructor.newInstance();
         try {
-          test.invoke(constructor.newInstance());
+          for (var setUp : test.getDeclaringClass().getDeclaredMethods()) {
+            if (!setUp.isAnnotationPresent(BeforeEach.class)) continue;
+            setUp.setAccessible(true);
+            setUp.invoke(instance);
+          }
+          test.invoke(instance);
         } catch (InvocationTargetException e) {
           System.out.println(SCENARIO_FAILED + test.getName() + ": " + e.getCause());
         }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MutantsTest {
   /** Running them takes minutes, but one that a change has outdated shows at once. */
@@ -15,7 +16,11 @@ class MutantsTest {
     for (var mutant : Mutant.all(Path.of("."))) {
       assertNotEquals(Files.readString(mutant.file()), mutant.brokenSource(), mutant.rule());
       if (mutant.scenario().isEmpty()) continue;
-      assertFalse(Mutants.Scenarios.named(mutant.scenario()).isEmpty(), mutant.scenario());
+      var tests = Mutants.Scenarios.named(mutant.scenario());
+      assertFalse(tests.isEmpty(), mutant.scenario());
+      // The runner makes no folders, so such a test would fail with any code.
+      for (var field : tests.getFirst().getDeclaringClass().getDeclaredFields())
+        assertFalse(field.isAnnotationPresent(TempDir.class), mutant.scenario());
     }
   }
 }
