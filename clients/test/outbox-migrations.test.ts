@@ -256,7 +256,7 @@ test("rows can be deleted while the relay's tables are missing, which then stay 
 test('adds the index on txid again if only that is dropped', async (t) => {
   rig.startRelay(t);
   await rig.heartbeat();
-  await query('drop index outbox_txid_idx');
+  await query('drop index outbox_txid_idx; create table outbox_txid_idx ()');
   const sql = `select from pg_indexes where tablename = 'outbox' and indexdef like '%(txid)'`;
   await until('it is back', async () => (await query(sql)).rowCount);
 });
@@ -268,7 +268,9 @@ test("an idle relay fires none of the application's statement triggers", async (
     create trigger note after update on boards execute function note();
     create trigger note after insert or delete on outbox execute function note()`);
   rig.startRelay(t);
-  await rig.heartbeat();
+  await openEdited(t);
+  await query('delete from fired');
+  for (let beats = 0; beats < 3; beats++) await rig.heartbeat();
   deepEqual((await query('select name from fired')).rows, []);
 });
 

@@ -1,6 +1,6 @@
 // Numbers on a board's topic that did not come from its database, and topics that are refused.
 
-import { equal, ok } from 'node:assert/strict';
+import { deepEqual, equal, ok } from 'node:assert/strict';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
@@ -89,4 +89,30 @@ test('a refused board is tried again with no edit and no scan of the whole outbo
   await until('it is refused', () => /rows wait/.test(relay.log));
   grant('lisbon/later/*');
   await rig.drained();
+});
+
+test('a database that still holds a board gives way to the one that edits it', async (t) => {
+  const { postgres } = rig;
+  const topic = 'lisbon/moved/board';
+  await query('create database former');
+  const url = postgres.url.replace(/postgres$/, 'former');
+  postgres.run('psql', url, '-c', rig.cluster.example('outbox.md', 'outbox.sql'));
+  const former = postgres.connect(url);
+  t.after(() => former.end());
+  rig.startRelay(t, { url });
+  await rig.edit(topic, 1, former);
+  await until('it is sent', async () => !(await former.query('select from outbox')).rowCount);
+
+  rig.startRelay(t);
+  await rig.heartbeat();
+  await rig.edit(topic);
+  const seqIn = async (db: object) => (await rig.docs.fetchBoard(db, topic)).seq;
+  await until('the former has reset it', async () => (await seqIn(former)) > 10_000);
+  await until('that is answered', async () => (await seqIn(postgres.pool)) > (await seqIn(former)));
+  const pages = await rig.open(t, 'sydney', [topic]);
+  const expected = [await seqIn(former), (await seqIn(postgres.pool)) + 1];
+  await rig.edit(topic);
+  for (let beats = 0; beats < 4; beats++) await rig.heartbeat();
+  await rig.agree(pages);
+  deepEqual([await seqIn(former), await seqIn(postgres.pool)], expected);
 });

@@ -6,7 +6,7 @@
 
 **Fix, in part.** Only the application's backend knows, so a `live` page [loads its snapshot again](../outbox-last-resorts.md) every 5 to 10 minutes. The new database vouches for none, and the page stops saying `live`.
 
-**Cost.** One load for each open page in 7.5 minutes, on average: 4,400 a second for 2 million pages. A page says `catching_up` during it.
+**Cost.** One load for each open page in 7.5 minutes, on average: 4,400 a second for 2 million pages. A page says `catching_up` during it, and gets no events until a load succeeds.
 
 **Still open.** Until then the page is `live` and wrong. The old database, the relay and Lantern see just what they would if nobody were editing, so a bound of seconds needs every page to ask the backend every few seconds.
 

@@ -14,7 +14,7 @@
 
 ## A backup from before that generation
 
-Such a backup knows nothing of it. Only Lantern does, and a relay may neither read its own heartbeats nor skip numbers on their topic. It can learn whether a topic has ever had an event. So before it uses a generation, it marks a topic for each prefix of the number's 12 hexadecimal digits (`Ledger`). One request then shows whether a higher one was ever used, and if so the relay waits until a minute past that.
+Such a backup knows nothing of it. Only Lantern does, and a relay may neither read its own heartbeats nor skip numbers on their topic. It can learn whether a topic has ever had an event. So before it uses a generation, it marks a topic for each prefix of the number's 12 hexadecimal digits (`Ledger`). One request then shows whether a higher one was ever used, and if so the relay waits until a minute past that. It adds no minute if the database's own generation is marked too: that is a plain rollback, which a model attacking the fix saw wait for 57 s.
 
 **Test.** The last case of `outbox-clocks.test.ts`.
 

@@ -10,6 +10,6 @@
 
 **Test.** "a page loses an event that something else published" in `outbox-strangers.test.ts`.
 
-**Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board reset it in turn.
+**Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board [each reset it once](sweeps-reset-each-other.md).
 
 **What is left.** The page is wrong until the sweep comes round: 5 s, and 1 s for each 1,000 boards. Its own reload, within 10 minutes, also ends that.

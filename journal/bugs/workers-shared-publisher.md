@@ -13,6 +13,8 @@
 - A separate queue for each request: a topic would silently lose the order of calls.
 - Each caller sends all earlier events with its own, and never waits. But one could then be told that its event is not stored, while another stores it.
 
+**Wrong guesses.** A model attacking the fix found two. A dropped event closed its topic for the longest that any attempt can last, 67 s; each attempt now says when it ends. And `flush` waited for later requests' events too, so under steady traffic it never ended.
+
 **Tests.** `publisher-turns.test.ts`.
 
-**Cost.** On workerd: up to 5 ms for each turn, and a second after a dropped request. Requests share a batch only within a topic, and the `token` function is called for each that sends.
+**Cost.** On workerd: up to 5 ms for each turn, and a second after a dropped request, or up to 14 s if its event has timed out. Requests share a batch only within a topic, and the `token` function is called for each that sends.

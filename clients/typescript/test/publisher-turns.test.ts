@@ -83,6 +83,28 @@ test('a flush sends what was left behind', async (t) => {
   deepEqual(home.stored('lisbon/a'), [1]);
 });
 
+test('a flush does not wait for later requests', async (t) => {
+  const { pass, publisher, home } = scene(t);
+  home.answer = (call) =>
+    call.body.includes('later')
+      ? never()
+      : new Promise((done) => setTimeout(done, 100, home.store(call)));
+  publisher.publish('lisbon/a', 1);
+  const flushed = t.mock.fn();
+  publisher.flush().then(flushed);
+  await pass();
+  publisher.publish('lisbon/a', 'later');
+  await pass(500);
+  equal(flushed.mock.callCount(), 1);
+});
+
+test('a dropped event that has timed out closes its topic only while it can land', async (t) => {
+  const { pass, leaveBehind, publishEach } = scene(t, { timeoutMs: 5_000 });
+  await leaveBehind('lisbon/a', 'old');
+  await pass(12_000);
+  deepEqual(await publishEach(['new'], 2_500), [1]);
+});
+
 test("another request's event that waits behind a failed one is not stored", async (t) => {
   const { home, publishEach } = scene(t);
   home.answer = () => new Promise((resolve) => setTimeout(resolve, 100, failure(403, 'forbidden')));

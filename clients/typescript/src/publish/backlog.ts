@@ -33,6 +33,8 @@ export interface Pending extends Encoded {
   inDoubt: boolean;
   /** Until when such an attempt may still be stored, on the steady clock. */
   landsByMs: number;
+  /** Told of each attempt before it leaves. If this returns false, the attempt must not. */
+  mayLeave?(landsByMs: number): boolean;
   settle(outcome: Receipt | LanternError): void;
 }
 

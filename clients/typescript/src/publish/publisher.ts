@@ -87,11 +87,11 @@ export class Publisher {
 
   /** Resolves when no event is pending: each has been acknowledged or has failed. */
   async flush(): Promise<void> {
-    if (this.#pendingBytes === 0) return;
-    await new Promise<void>((resolve) => this.#flushes.push(this.#inCaller<void>(resolve)));
+    if (this.#outlet instanceof Turns) return this.#outlet.flush();
+    if (this.#pendingBytes > 0) await new Promise<void>((resolve) => this.#flushes.push(resolve));
   }
 
-  #inCaller<T>(answer: (value: T) => void, topic?: string): (value: T) => void {
+  #inCaller<T>(answer: (value: T) => void, topic: string): (value: T) => void {
     return this.#outlet instanceof Turns ? this.#outlet.inCaller(answer, topic) : answer;
   }
 

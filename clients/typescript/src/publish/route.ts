@@ -5,7 +5,7 @@ import { RetryBudget } from './budget.ts';
 /** A replica answers within 5 s; the rest is for the way there and back. */
 const TIMEOUT_MS = 8_000;
 /** The last attempt must end before its keys do. */
-export const LONGEST_ATTEMPT_MS = 60_000;
+const LONGEST_TIMEOUT_MS = 60_000;
 const SMALLEST_WINDOW_BYTES = 4_000;
 /** So that one wild `Retry-After` cannot stop a publisher for good. */
 const LONGEST_PAUSE_MS = 60_000;
@@ -35,7 +35,7 @@ export class Route {
 
   timeoutMs(bytes: number): number {
     const scaledMs = Math.ceil((TIMEOUT_MS * bytes) / this.windowBytes);
-    return clamp(scaledMs, TIMEOUT_MS, LONGEST_ATTEMPT_MS);
+    return clamp(scaledMs, TIMEOUT_MS, LONGEST_TIMEOUT_MS);
   }
 
   timedOut(bytes: number): void {

@@ -94,6 +94,9 @@ export class Sender {
     const timeoutMs = route.timeoutMs(body.length);
     headers['lantern-window'] = this.#windows.header(url, timeoutMs);
     const landsByMs = steadyMs() + landsWithinMs(timeoutMs);
+    if (events.some((event) => event.mayLeave?.(landsByMs) === false)) {
+      return { results: { error: 'timeout', message: 'another request has taken it over' } };
+    }
     const reply = await this.#exchange(route, url, { headers, body }, events.length, timeoutMs);
     const { results } = reply;
     events.forEach((event, index) => {

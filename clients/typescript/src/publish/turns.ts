@@ -2,8 +2,6 @@ import { now, plus, steadyMs } from '../clock.ts';
 import { LanternError } from '../error.ts';
 import { isLate, type Pending, type Receipt } from './backlog.ts';
 import type { Dispatcher } from './dispatcher.ts';
-import { LONGEST_ATTEMPT_MS } from './route.ts';
-import { landsWithinMs } from './window.ts';
 
 const TICK_MS = 5;
 /** A caller whose timer has not run for this long is taken to have been dropped. */
@@ -11,8 +9,8 @@ const GONE_AFTER_MS = 1_000;
 
 /** The calls of one run of the application's code, which are therefore of one request. */
 interface Caller {
-  /** How many answers it is owed for each topic. A flush has none. */
-  readonly owed: Map<string | undefined, number>;
+  /** How many answers it is owed for each topic. */
+  readonly owed: Map<string, number>;
   /** Answers that its own code has yet to pass on. */
   readonly due: (() => void)[];
   readonly sending: Set<Line>;
@@ -50,8 +48,22 @@ export class Turns {
     this.#lines.set(topic, line);
   }
 
+  /** Waits only for the events that are pending now, as other requests may never stop adding more. */
+  async flush(): Promise<void> {
+    const lastOf = (topic: string, { events }: Line) =>
+      new Promise<void>((resolve) => {
+        const last = [...events.keys()].at(-1) as Pending;
+        const [{ settle }, answer] = [last, this.inCaller<void>(resolve, topic)];
+        last.settle = (outcome) => {
+          settle(outcome);
+          answer();
+        };
+      });
+    await Promise.all([...this.#lines].map(([topic, line]) => lastOf(topic, line)));
+  }
+
   /** Any request may call the result, once. `answer` then runs in the present one. */
-  inCaller<T>(answer: (value: T) => void, topic?: string): (value: T) => void {
+  inCaller<T>(answer: (value: T) => void, topic: string): (value: T) => void {
     const { owed, due } = this.#caller();
     owed.set(topic, (owed.get(topic) ?? 0) + 1);
     return (value) => {
@@ -78,8 +90,7 @@ export class Turns {
   #tick(caller: Caller): void {
     clearTimeout(caller.timer);
     caller.seenAtMs = steadyMs();
-    const topics = caller.owed.has(undefined) ? this.#lines.keys() : caller.owed.keys();
-    for (const topic of [...topics] as string[]) {
+    for (const topic of [...caller.owed.keys()]) {
       const line = this.#lines.get(topic);
       if (line && this.#isFree(topic, line)) this.#send(caller, topic, line);
     }
@@ -106,10 +117,9 @@ export class Turns {
   #relieve(caller: Caller): void {
     caller.dispatcher?.stop();
     caller.dispatcher = undefined;
-    const landsByMs = caller.seenAtMs + GONE_AFTER_MS + landsWithinMs(LONGEST_ATTEMPT_MS);
     for (const line of caller.sending) {
       line.sender = undefined;
-      for (const event of line.events.keys()) Object.assign(event, { inDoubt: true, landsByMs });
+      for (const event of line.events.keys()) event.inDoubt = event.landsByMs > 0;
     }
     caller.sending.clear();
   }
@@ -134,7 +144,12 @@ export class Turns {
       caller.timer = setTimeout(() => this.#tick(caller));
     };
     for (const event of taken) {
-      dispatcher.add(topic, { ...event, settle: (outcome) => settled(event, outcome) });
+      const mayLeave = (landsByMs: number) => {
+        if (caller.dispatcher !== dispatcher) return false;
+        event.landsByMs = Math.max(event.landsByMs, landsByMs);
+        return true;
+      };
+      dispatcher.add(topic, { ...event, mayLeave, settle: (outcome) => settled(event, outcome) });
     }
   }
 

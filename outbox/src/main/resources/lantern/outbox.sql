@@ -30,12 +30,14 @@ begin
     select from pg_attribute where attrelid = 'outbox'::regclass and attname = 'txid' and atthasdef
   ) then
     alter table outbox add if not exists txid bigint, alter txid set default txid_current();
+    create index if not exists outbox_txid_idx on outbox (txid);
   end if;
+  -- The usual name may be another table's, or a dump that is being restored may be about to use it.
   if not exists (
     select from pg_index join pg_attribute on attrelid = indrelid and attnum = indkey[0]
     where indrelid = 'outbox'::regclass and attname = 'txid'
   ) then
-    create index if not exists outbox_txid_idx on outbox (txid);
+    execute format('create index %I on outbox (txid)', 'outbox_txid_' || txid_current());
   end if;
 
   -- These run with their owner's rights, so each first checks which table fired it: any login can

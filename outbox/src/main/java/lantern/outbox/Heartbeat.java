@@ -133,7 +133,8 @@ final class Heartbeat {
       lastEntry = entry;
       return true;
     }
-    long used = highest.getAsLong() + EDITS_MARGIN;
+    // If this one was used too, the database has gone back, which says nothing of the clock.
+    long used = highest.getAsLong() + (ledger.has(beat.generation()) ? 0 : EDITS_MARGIN);
     var passed = new Beat(beat.topic(), used, beat.incarnation(), beat.seq());
     database.change(
         sql -> {
@@ -151,7 +152,11 @@ final class Heartbeat {
   private void announce(Beat beat) {
     var topic = home + "/_outbox/~names";
     if (!permits.cover(topic)) return;
-    var data = "{\"topic\":\"%s\",\"beat\":%s}".formatted(beat.topic(), beat.seq());
+    // A name that was used before goes on from its old numbers, but in a new generation.
+    var began = NUMBERS_START.plusMillis(beat.generation() / NUMBERS_PER_MILLI);
+    var age = Duration.between(began, Instant.now());
+    long beats = age.isNegative() ? beat.seq() : Math.min(beat.seq(), age.dividedBy(EVERY) + 1);
+    var data = "{\"topic\":\"%s\",\"beat\":%s}".formatted(beat.topic(), beats);
     publishers.doubtfulRows().publish(new Event(topic, data, beat.key(), null));
   }
 

@@ -196,7 +196,10 @@ final class HomePublisher {
     Request reset() {
       var cause = row.isFenced() || row.seq() == 0 ? null : "row " + row.seq() + " met " + message;
       if (row.seq() < 0 && row.seq() > Row.LEFT) cause = "it changed with no event";
-      long used = Math.max(head, row.numberToPass());
+      long used =
+          Math.max(
+              code.equals("wrong_seq") ? new Gap(row.number() - 1, head).toPassForEdit() : head,
+              row.numberToPass());
       return new Request(row.topic(), row.withoutData(), Math.max(used, row.generation()), cause);
     }
   }

@@ -24,6 +24,10 @@ record Ledger(String heartbeatTopic, Publisher publisher) {
     Heads.afterOffering(1, topics, publisher).requireAll();
   }
 
+  boolean has(long generation) throws IOException {
+    return lastUsed(List.of(topicOf(generation))).isPresent();
+  }
+
   /** The highest generation, if that is above this one. */
   OptionalLong highestAbove(long generation) throws IOException {
     var own = topicOf(generation);

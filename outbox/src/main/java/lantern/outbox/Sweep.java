@@ -23,12 +23,16 @@ final class Sweep {
       "select left(topic, 256) from boards where topic > ? order by topic limit ?";
 
   /** Heads are read before boards, so an edit that is on its way cannot look foreign. */
+  private static final String BEHIND =
+      """
+      select topic, head, seq from (
+        select *, (select seq from boards where topic = given.topic) from unnest(?, ?) given (topic, head)) both_
+      where head > seq and head > ?""";
+
   private static final String ASK_FOR_RESETS =
       """
       insert into outbox (topic, seq, data)
-      select topic, ? - head, '{"lantern": "reset"}' from unnest(?, ?) given (topic, head)
-      where head > (select greatest(seq, ?) from boards where topic = given.topic)
-      on conflict do nothing returning topic""";
+      select *, '{"lantern": "reset"}' from unnest(?, ?) on conflict do nothing""";
 
   private final Heartbeat heartbeat;
   private final Database database;
@@ -62,10 +66,21 @@ final class Sweep {
   private void resetThoseBehind(Sql sql, Map<String, Long> heads) throws SQLException {
     var generation = heartbeat.generation(sql);
     if (generation.isEmpty()) return;
-    var topics = textArray(heads.entrySet(), Map.Entry::getKey);
-    var numbers = numberArray(heads.entrySet(), Map.Entry::getValue);
-    for (var topic : sql.texts(ASK_FOR_RESETS, Row.LEFT, topics, numbers, generation.getAsLong())) {
-      LOG.log(WARNING, topic + " has an event or a reset that did not come from this database");
+    var found =
+        sql.query(
+            BEHIND,
+            row -> Map.entry(row.getString(1), new Gap(row.getLong(3), row.getLong(2))),
+            textArray(heads.entrySet(), Map.Entry::getKey),
+            numberArray(heads.entrySet(), Map.Entry::getValue),
+            generation.getAsLong());
+    var behind = found.stream().filter(board -> !board.getValue().isAnswer()).toList();
+    if (behind.isEmpty()) return;
+    var numbers = numberArray(behind, board -> Row.LEFT - board.getValue().toPassInSweep());
+    sql.execute(ASK_FOR_RESETS, textArray(behind, Map.Entry::getKey), numbers);
+    for (var board : behind) {
+      LOG.log(
+          WARNING,
+          board.getKey() + " has an event or a reset that did not come from this database");
     }
   }
 }
