@@ -159,7 +159,7 @@ public final class Disk implements AutoCloseable {
   }
 
   public LaneReader reader(LaneId lane) {
-    return new Reader(store.lane(lane));
+    return new Reader(store, store.lane(lane));
   }
 
   public Room room() {
@@ -253,7 +253,7 @@ public final class Disk implements AutoCloseable {
     while (!held.isEmpty()) held.pop().close();
   }
 
-  private record Reader(DiskLog lane) implements LaneReader {
+  private record Reader(Store store, DiskLog lane) implements LaneReader {
     @Override
     public long firstPosition() {
       return lane.firstPosition();
@@ -267,6 +267,11 @@ public final class Disk implements AutoCloseable {
     @Override
     public boolean hasRoom() {
       return lane.hasRoom();
+    }
+
+    @Override
+    public boolean isShortOfRoom() {
+      return store.room() != Room.PLENTY;
     }
 
     @Override

@@ -20,6 +20,11 @@ public interface LaneReader extends EntryParts {
     return true;
   }
 
+  /** Its disk is short or full, so nothing should be kept that need not be. */
+  default boolean isShortOfRoom() {
+    return false;
+  }
+
   /**
    * Committed entries from a position on: at least one if there is any, then up to the limit. A
    * limit of 0 reads one entry, and a scan is a loop with a limit of a megabyte or so. The answer

@@ -228,8 +228,8 @@ final class Indexer implements LaneIndex, AutoCloseable {
     long needed = history.runs.oldestNeededDictionary(expiredThrough(), last.clockMillis());
     // That hold ends by the lane's clock, which stands still while there is no room.
     if (laneFiles.log().hasRoom()) {
-      boolean isLate =
-          history.runs.takeWasExpiredRead() || shared.isReplayBacklogged.test(laneFiles.lane());
+      boolean isReadLate = history.runs.takeWasExpiredRead() && !laneFiles.log().isShortOfRoom();
+      boolean isLate = isReadLate || shared.isReplayBacklogged.test(laneFiles.lane());
       needed = replayHold.oldestNeeded(last, needed, isLate);
     }
     needed = Math.min(needed, transfers.oldestNeededPosition());

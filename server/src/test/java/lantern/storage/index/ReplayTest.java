@@ -76,6 +76,20 @@ final class ReplayTest {
     assertTrue(rig.log.firstPosition() > 12);
   }
 
+  @Test
+  void butOnAShortDiskItKeepsNothing() {
+    rig.isShortOfRoom = true;
+    for (int seq = 1; seq <= 12; seq++) rig.publish(BOARD, Integer.toString(seq));
+    for (int i = 0; i < 60; i++) passTenSeconds();
+    rig.expiredThrough = rig.log.committedThrough();
+
+    for (int seq = 0; seq < 6; seq++) {
+      passTenSeconds();
+      rig.ask(new Topics.Read(BOARD, new Cursor(rig.epoch, seq), 1, 1000, true)).join();
+    }
+    assertTrue(rig.log.firstPosition() > 12);
+  }
+
   private void passTenSeconds() {
     rig.noOpAfter(Duration.ofSeconds(10));
     rig.indexes.tend();

@@ -51,6 +51,7 @@ final class Rig implements AutoCloseable {
   private final Workers workers;
   IndexLimits limits;
   MemoryLog log = new MemoryLog();
+  volatile boolean isShortOfRoom;
   FileVolume volume;
   Indexes indexes;
   Lane lane;
@@ -222,6 +223,11 @@ final class Rig implements AutoCloseable {
   }
 
   private final class Reader implements LaneReader {
+    @Override
+    public boolean isShortOfRoom() {
+      return isShortOfRoom;
+    }
+
     @Override
     public long firstPosition() {
       synchronized (Rig.this) {
