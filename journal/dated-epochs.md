@@ -10,4 +10,4 @@ A new epoch is now a set top bit, the wall clock's second, and 30 random bits. N
 | Count epochs | A home that is rebuilt on empty disks has nothing to count from |
 | Remember in the home which regions have seen its epoch | It does not help when the region was away from before the epoch until after the snapshot, and needs a log entry for each region |
 
-A clock may be wrong, so a date never decides which entries are kept. It only spares a reset, or chooses between two epochs when nothing else can.
+A clock may be wrong, so a date never decides which entries are kept. It only spares a reset, or chooses between two epochs when nothing else can. An undated epoch has no order, since an older release may have drawn it at any time.

@@ -21,9 +21,11 @@ public record Epoch(long value) {
     return new Epoch(Long.MIN_VALUE | (second << RANDOM_BITS) | (random % (1L << RANDOM_BITS)));
   }
 
-  /** By the clocks of those who drew them, which may have been wrong. Undated ones come first. */
+  /**
+   * By the clocks of those who drew them, which may have been wrong. An undated one has no order.
+   */
   public boolean seemsLaterThan(Epoch other) {
-    return second() > other.second();
+    return other.value < 0 && second() > other.second();
   }
 
   /** Whether its date is yet to come, so that one of the two clocks is wrong. */

@@ -36,7 +36,7 @@ class EpochTest {
   void onlyALaterSecondMakesAnEpochSeemLater() {
     assertTrue(Epoch.dated(NOW_MILLIS + 1000, 0).seemsLaterThan(DATED));
     assertFalse(DATED.seemsLaterThan(Epoch.dated(NOW_MILLIS, 0)));
-    assertTrue(DATED.seemsLaterThan(UNDATED));
+    assertFalse(DATED.seemsLaterThan(UNDATED), "an older release may have drawn it since");
     assertFalse(UNDATED.seemsLaterThan(new Epoch(1)));
   }
 
