@@ -1,4 +1,4 @@
-// Bugs of the outbox that are still open: these pages are wrong until their snapshot is minutes old.
+// Bugs of the outbox that are still open.
 
 import { after, before, type TestContext, test } from 'node:test';
 import { isDeepStrictEqual } from 'node:util';

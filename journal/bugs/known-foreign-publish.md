@@ -12,4 +12,4 @@
 
 **Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board [each reset it once](sweeps-reset-each-other.md).
 
-**What is left.** The page is wrong until the sweep comes round: 5 s, and 1 s for each 1,000 boards. Its own reload, within 10 minutes, also ends that.
+**What is left.** The page is wrong until the sweep comes round: 5 s, and 1 s for each 1,000 boards. The sweep knows only the boards that exist.

@@ -1,11 +1,11 @@
-# An event that misdescribes its change leaves pages wrong (bounded)
+# An event that misdescribes its change leaves pages wrong (open)
 
 **Found by** a model testing pages and the outbox.
 
 **Cause.** The meaning of an event is in the application's own code. Take two applications that write the same rows and the same event, whose `onEvent`s differ so that one page ends right and the other wrong. The database, the relay and the client see the same in both, so no rule of theirs can tell them apart. The same holds for a snapshot whose cards and number come from two statements.
 
-**Fix, in part.** Only a new snapshot mends such a page, and it [now loads one](known-app-moved.md) every 5 to 10 minutes.
+**Tried, and undone.** Only a new snapshot mends such a page. [Loading one every 5 to 10 minutes](known-app-moved.md) did, after 395 and 507 s, but froze other pages.
 
-**Still open.** Until then it is `live` and wrong. To notice at once, the application would have to send a hash of the board with each event, and compute the same in the page. That is no fix for programs that lack it.
+**What a fix needs.** The application would have to send a hash of the board with each event, and compute the same in the page. That is no fix for programs that lack it.
 
-**Test.** `outbox-known-bugs.test.ts` allows 15 s, and is marked as expected to fail.
+**Test.** `outbox-known-bugs.test.ts`, marked as expected to fail.

@@ -51,8 +51,6 @@ const PREVIEW_AFTER_MS = 1_000;
 const CROWD_MS = 10_000;
 /** A backend may store an event's number a moment after the event has gone out. */
 const RECHECK_AFTER_MS = 1_000;
-/** Only a new snapshot shows a wrong event, or a backend that has moved to another database. */
-const OLDEST_SNAPSHOT_MS = 600_000;
 const LONGEST_REFUSED_MS = 60_000;
 /** A misspelt home is unknown everywhere, and each move interrupts the connection's other topics. */
 const MAX_MOVES = 3;
@@ -209,13 +207,6 @@ export class Follower {
       },
       refused: this.#refused,
     });
-    this.#loadAgainLater();
-  }
-
-  /** A page that is not `live` claims nothing, and its database may be in trouble. */
-  #loadAgainLater(): void {
-    const load = () => (this.#state === 'live' ? this.#startOver() : this.#loadAgainLater());
-    this.#timer = setTimeout(load, OLDEST_SNAPSHOT_MS * (0.5 + Math.random() / 2));
   }
 
   /**

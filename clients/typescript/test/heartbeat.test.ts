@@ -1,6 +1,6 @@
 // A board whose snapshot carries the outbox's generation.
 
-import { deepEqual, equal, ok } from 'node:assert/strict';
+import { deepEqual, equal } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
 import { event, PING, range, scene, subscribe, subscribed, TOPIC, UNSUBSCRIBED } from './fakes.ts';
 
@@ -145,21 +145,4 @@ test('in a silence, reloads for an outbox whose name is younger than its snapsho
   equal(page.state, 'lagging');
   announce(3, 'lisbon/_outbox/restored', 3);
   equal(page.state, 'catching_up');
-});
-
-test('stays live on one snapshot for 5 to 10 minutes', async (t) => {
-  const { socket, idle, page, beat } = await open(t, 5);
-  let seconds = 0;
-  for (; page.state === 'live' && seconds <= 600; seconds += 5) {
-    beat();
-    await idle(socket, 5);
-  }
-  equal(page.state, 'catching_up');
-  ok(seconds >= 300 && seconds <= 600, `${seconds} s`);
-});
-
-test('does not reload for its age while the heartbeats are missing', async (t) => {
-  const { socket, idle, page } = await open(t, 5);
-  await idle(socket, 601);
-  equal(page.state, 'lagging');
 });
