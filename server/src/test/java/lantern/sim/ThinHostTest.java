@@ -12,6 +12,8 @@ import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica's network carries less than its share of a feed, and its neighbours' is sound. */
 class ThinHostTest {
@@ -31,6 +33,26 @@ class ThinHostTest {
     Bottleneck.cap(world, world.in(0).subList(0, 1), world.in(1), FEED / 6);
 
     assertLiveInTheEnd(world.in(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void orThroughTheOnlyOneThatIsNotThin(int receivers) {
+    begin(Settings.of(3, receivers).withLanes(8));
+    for (var thin : world.in(0).subList(0, 2))
+      Bottleneck.cap(world, List.of(thin), world.in(1), FEED / 6);
+
+    assertLiveInTheEnd(world.in(1));
+  }
+
+  @Test
+  void orThroughOneThatWasThinBefore() {
+    begin(Settings.of(3, 1).withLanes(2));
+    for (int turn = 0; turn < 5; turn++) {
+      var lift = Bottleneck.cap(world, List.of(world.in(0).get(turn % 3)), world.in(1), FEED / 6);
+      assertLiveInTheEnd(world.in(1));
+      lift.run();
+    }
   }
 
   @Test

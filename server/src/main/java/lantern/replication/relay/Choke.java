@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Notices a lane that falls behind on a flow with no room, where the plan knows of no full link.
  * Then one of the flow's two machines is too thin, which no route between regions would mend. It is
  * the sender if what its neighbour sends here does not queue, and otherwise this replica.
+ *
+ * <p>The plan takes many thin senders for a full link. But a full link delays all who share it, so
+ * a sender whose flow queues while a neighbour's does not is thin whatever the plan says.
  */
 final class Choke {
   /** Time for the plan to name a full link, and for rate control to find what there is. */
@@ -32,6 +35,7 @@ final class Choke {
     int looks;
     int unexplained;
     int neighbourClear;
+    int queuedAlone;
 
     Round(Source parent, long backlogMillis, long nowNanos) {
       this.parent = parent;
@@ -64,16 +68,27 @@ final class Choke {
       round = new Round(parent, backlogMillis, nowNanos);
     round.looks++;
     if (lacksRoom(parent) && context.routing().isKnownClear(parent.region())) round.unexplained++;
-    if (hasClearNeighbour(parent, nowNanos)) round.neighbourClear++;
+    if (hasClearNeighbour(parent, nowNanos)) {
+      round.neighbourClear++;
+      if (parent.link().congestion().queueNanos() > 2 * NO_QUEUE_NANOS) round.queuedAlone++;
+    }
     if (nowNanos - round.sinceNanos < ROUND_NANOS) return;
 
     boolean fallsBehind =
         backlogMillis > Math.max(MIN_BACKLOG_MILLIS, round.backlogMillis - SHRINKING_MILLIS);
-    if (fallsBehind && 4 * round.unexplained > 3 * round.looks) {
-      if (2 * round.neighbourClear > round.looks) sources.avoid(parent, nowNanos);
-      else context.thinEnd().found(nowNanos);
-    }
+    if (fallsBehind) blame(round, nowNanos);
     round = null;
+  }
+
+  private void blame(Round round, long nowNanos) {
+    boolean isUnexplained = 4 * round.unexplained > 3 * round.looks;
+    if (2 * round.neighbourClear > round.looks) {
+      if (isUnexplained || 2 * round.queuedAlone > round.looks)
+        sources.avoid(round.parent, nowNanos);
+      return;
+    }
+    sources.sampleNeighbourOf(round.parent, ROUND_NANOS + Beats.POLL_NANOS, nowNanos);
+    if (!sources.forgive(nowNanos) && isUnexplained) context.thinEnd().found(nowNanos);
   }
 
   private static boolean lacksRoom(Source source) {

@@ -2,6 +2,7 @@ package lantern.replication.relay;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -36,12 +37,20 @@ final class Sources {
   /** Trying a thin replica again makes the lane seconds late, and leaving it alone costs little. */
   private static final long AVOID_NANOS = MINUTES.toNanos(10);
 
+  /** Even if no other will do, so that a lane does not go round replicas that are all thin. */
+  private static final long MIN_AVOID_NANOS = SECONDS.toNanos(20);
+
   /** Who is polled in one region. */
   private static final class Search {
     final List<ReplicaId> preference;
     ReplicaId puller;
     @Nullable ReplicaId scout;
     long scoutUntilNanos;
+
+    /** One more that is polled for a while, to see whether its way here queues. */
+    int sampled;
+
+    long sampledUntilNanos = Long.MIN_VALUE;
 
     /** The puller is not heard, though a neighbour that names it has been. */
     final Streak outOfReach = new Streak();
@@ -190,6 +199,25 @@ final class Sources {
     avoidedUntilNanos.put(source.link().peer(), nowNanos + AVOID_NANOS);
   }
 
+  /** Polls the next of a source's neighbours that is not polled yet, for so long. */
+  void sampleNeighbourOf(Source source, long nanos, long nowNanos) {
+    var search = search(source.region());
+    for (int left = search.preference.size(); left > 0; left--) {
+      search.sampled = (search.sampled + 1) % search.preference.size();
+      if (!polled.containsKey(search.preference.get(search.sampled))) break;
+    }
+    search.sampledUntilNanos = nowNanos + nanos;
+  }
+
+  /**
+   * Gives those that were found thin a while ago another chance, and says whether there were any.
+   */
+  boolean forgive(long nowNanos) {
+    return avoidedUntilNanos
+        .values()
+        .removeIf(untilNanos -> nowNanos - (untilNanos - AVOID_NANOS) > MIN_AVOID_NANOS);
+  }
+
   boolean isAvoided(Source source) {
     return avoidedUntilNanos.containsKey(source.link().peer());
   }
@@ -215,6 +243,7 @@ final class Sources {
         (region, search) -> {
           boolean wantsSecond = (isPulling && region.equals(lane.home())) || hasParentIn(region);
           choose(search, wantsSecond, ids, nowNanos);
+          if (nowNanos < search.sampledUntilNanos) ids.add(search.preference.get(search.sampled));
           search.outOfReach.note(isOutOfReach(search, nowNanos), nowNanos);
         });
     polled.entrySet().removeIf(it -> !ids.contains(it.getKey()) && !it.getValue().owesAnything());
