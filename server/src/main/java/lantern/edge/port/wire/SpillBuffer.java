@@ -3,11 +3,11 @@ package lantern.edge.port.wire;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * client stalls. Past a budget, the oldest are kept on disk.
  */
 final class SpillBuffer {
+  /** So many of the largest events put the disk behind again. */
+  private static final int WOKEN_AT_A_TIME = 16;
+
   /** One array, shared by all who are being sent it. */
   final class Item {
     private final int length;
@@ -73,7 +76,8 @@ final class SpillBuffer {
   private final SpillFile file;
   private final Executor loop;
   private long memoryBytes;
-  private List<Runnable> waitingForRoom = new ArrayList<>();
+  private final Queue<Runnable> waitingForRoom = new ArrayDeque<>();
+  private boolean isAsking;
 
   SpillBuffer(long memoryMaxBytes, SpillFile file, Executor loop) {
     this.memoryMaxBytes = memoryMaxBytes;
@@ -91,7 +95,7 @@ final class SpillBuffer {
 
   /** Runs an action on the loop, after those given earlier, when it is worth asking again. */
   void awaitRoom(Runnable action) {
-    if (waitingForRoom.isEmpty()) file.afterWrites(() -> loop.execute(this::wakeAll));
+    if (!isAsking) askAgainLater();
     waitingForRoom.add(action);
   }
 
@@ -115,9 +119,17 @@ final class SpillBuffer {
     return item != null && item.holders > 0 && requireNonNull(item.extent).isSound() ? item : null;
   }
 
-  private void wakeAll() {
-    var woken = waitingForRoom;
-    waitingForRoom = new ArrayList<>();
-    woken.forEach(Runnable::run);
+  private void askAgainLater() {
+    isAsking = true;
+    file.afterWrites(() -> loop.execute(this::wakeSome));
+  }
+
+  /** Each may have dropped its page, and would read it again only to find the room taken. */
+  private void wakeSome() {
+    for (int i = Math.min(WOKEN_AT_A_TIME, waitingForRoom.size()); i > 0; i--) {
+      waitingForRoom.remove().run();
+    }
+    isAsking = false;
+    if (!waitingForRoom.isEmpty()) askAgainLater();
   }
 }

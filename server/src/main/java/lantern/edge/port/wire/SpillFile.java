@@ -27,7 +27,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import javax.crypto.Cipher;
-import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class SpillFile implements Closeable {
   private static final System.Logger LOG = System.getLogger(SpillFile.class.getName());
   private static final int BLOCK_BYTES = 16 * 1024;
-  private static final int KEY_BYTES = 16;
+  private static final int KEY_BYTES = 32;
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BYTES = 16;
   private static final int SEALED_BLOCK_BYTES = BLOCK_BYTES + TAG_BYTES;
@@ -54,6 +54,9 @@ public final class SpillFile implements Closeable {
 
   /** A disk that finishes no write in this time is not waited for. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Time for those who were last given room to read their events and use it. */
+  private static final long REST_MILLIS = 5;
 
   private final Path path;
   private final BooleanSupplier diskHasRoom;
@@ -146,9 +149,9 @@ public final class SpillFile implements Closeable {
 
     private Cipher cipher(int mode, int i) throws GeneralSecurityException {
       byte[] nonce = ByteBuffer.allocate(NONCE_BYTES).putInt(i).array();
-      var cipher = Cipher.getInstance("AES/GCM/NoPadding");
-      cipher.init(
-          mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
+      // Several times quicker than AES-GCM, until the second compiler has got to that.
+      var cipher = Cipher.getInstance("ChaCha20-Poly1305");
+      cipher.init(mode, new SecretKeySpec(key, "ChaCha20"), new IvParameterSpec(nonce));
       return cipher;
     }
 
@@ -188,7 +191,7 @@ public final class SpillFile implements Closeable {
     var _ =
         CompletableFuture.runAsync(() -> {}, thread)
             .completeOnTimeout(null, PATIENCE_NANOS, NANOSECONDS)
-            .thenRun(action);
+            .thenRunAsync(action, CompletableFuture.delayedExecutor(REST_MILLIS, MILLISECONDS));
   }
 
   @Override

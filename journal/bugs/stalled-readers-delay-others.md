@@ -1,0 +1,23 @@
+# Stalled readers make a small replica fall behind
+
+**Better, but not shown to be fixed.**
+
+**Found by** the audit's part `pressure`, seed 6303. Beside 1,000 readers stalled inside large events, a replica with a heap of 128 MiB became unready, and sent its readers away.
+
+**Seen.** It made a full collection every 100 to 200 ms for 5 s, with only half its heap live.
+
+**Likely causes,** from reading. All readers that waited for the spill file were woken together, and each might read its page again only to find the room taken. And with only the first compiler, AES-GCM wrote that file at 30 MB/s.
+
+**Change.** Sixteen are woken at a time, at least 5 ms apart. The file uses ChaCha20-Poly1305, which ran at 106 to 121 MB/s there.
+
+| Build | `not-dropped` | `undisturbed` | Full collections |
+|---|---|---|---|
+| Before | Broken | Broken | Not counted |
+| The cipher alone, twice | Broken | Broken | 44 in the one that was counted |
+| Both, twice | Held | Held once, and unsure once | 44, 34 |
+
+The runs had three cores of a busy machine, so they say little. The collections are hardly fewer, so their cause may lie elsewhere. `pressure-tls` and other seeds were not run.
+
+**Test.** Only the audit.
+
+**Cost.** Once the spill file has caught up, the last of 1,000 waiting readers on a thread goes on about 0.3 s later.
