@@ -142,7 +142,11 @@ final class HttpConnection extends Client implements Publishes.Asker {
     isInputOver = true;
     if (reading instanceof Reading.Publish publish) {
       publish.upload.release();
-      refuse(publish.exchange, Refusal.badRequest("the request ended before its body did"), true);
+      Refusal refusal =
+          wire.valve.isShut()
+              ? new Refusal(ErrorCode.OVERLOADED, "not stored: too many requests wait; retry")
+              : Refusal.badRequest("the request ended before its body did");
+      refuse(publish.exchange, refusal, true);
     }
     reading = new Reading.Nothing();
     replies.takeNoMore();

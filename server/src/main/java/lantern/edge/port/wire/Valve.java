@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 
 /**
@@ -68,7 +69,8 @@ public final class Valve {
 
   /** What the decoder holds comes first, and may shut the valve again. */
   private void resume() {
-    if (!channel.isOpen()) return;
+    // Netty no longer polls a socket whose input has ended, and closes it if asked to read.
+    if (!channel.isOpen() || (channel instanceof DuplexChannel it && it.isInputShutdown())) return;
     var pipeline = channel.pipeline();
     var tls = pipeline.context(SslHandler.class);
     if (tls == null) pipeline.fireChannelRead(Unpooled.EMPTY_BUFFER);
