@@ -52,6 +52,10 @@ class AwkwardLinkTest {
     begin(1, LISBON, VIRGINIA);
     feeds.loadUnevenly(4 * FEED);
 
+    assertOvertakenDatagramsComeOnce();
+  }
+
+  private void assertOvertakenDatagramsComeOnce() {
     for (int millis = 0; millis < 3000; millis++) {
       long lateNanos = millis % 20 == 0 ? ofMillis(200).toNanos() : 0;
       feeds.change(0, 1, path -> path.extraNanos = lateNanos);
@@ -61,6 +65,16 @@ class AwkwardLinkTest {
 
     var totals = world.machines.getLast().process.report().relay().totals().get(feeds.home);
     assertEquals(0, totals.bytesRepeated());
+  }
+
+  @Test
+  @KnownBug("lossy-reordering-second-copies")
+  void evenIfTheLinkLosesOthers() {
+    begin(1, LISBON, VIRGINIA);
+    feeds.loadUnevenly(4 * FEED).change(0, 1, path -> path.loss = 0.01);
+    feeds.run(2);
+
+    assertOvertakenDatagramsComeOnce();
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.AutoClose;
@@ -61,6 +62,16 @@ class ThinHostTest {
     Bottleneck.cap(world, world.in(0), world.in(1).subList(0, 1), FEED / 6);
 
     assertLiveInTheEnd(world.in(1).subList(1, 3));
+  }
+
+  @Test
+  @KnownBug("two-choked-pullers")
+  void orThroughTheOnlyOneThatReceivesEnough() {
+    begin(Settings.of(1, 3).withLanes(8));
+    for (var thin : world.in(1).subList(0, 2))
+      Bottleneck.cap(world, world.in(0), List.of(thin), FEED / 6);
+
+    assertLiveInTheEnd(world.in(1).subList(2, 3));
   }
 
   @Test
