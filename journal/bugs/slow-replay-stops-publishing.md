@@ -6,8 +6,8 @@
 
 **Cause.** The hold for a replay gave way only when the disk had no room at all.
 
-**Fix.** A read of expired events starts no hold while the disk is short or full.
+**Fix.** A hold for readers ends once the disk is half full. Starting none on a short disk was tried first, and 184 of 1,589 were still refused, since the trim came too late.
 
 **Cost.** On such a disk a slow replay is reset, as it used to be.
 
-**Test.** `ReplayTest#butOnAShortDiskItKeepsNothing`.
+**Test.** `ReplayTest#butOnAHalfFullDiskItKeepsNothing`.

@@ -270,8 +270,8 @@ public final class Disk implements AutoCloseable {
     }
 
     @Override
-    public boolean isShortOfRoom() {
-      return store.room() != Room.PLENTY;
+    public boolean isDiskHalfFull() {
+      return store.isHalfFull();
     }
 
     @Override

@@ -23,6 +23,7 @@ final class FreeSpace {
   private final int reserveBytes;
   private volatile Room measured = Room.PLENTY;
   private volatile long freeBytes;
+  private volatile long totalBytes;
   private volatile long fullBelowBytes;
   private volatile long walBytes;
   private volatile long reservedBytes;
@@ -53,6 +54,10 @@ final class FreeSpace {
   /** A disk that refuses writes is full whatever it says of itself, as under a quota. */
   Room room() {
     return health.isFailing() ? Room.FULL : measured;
+  }
+
+  boolean isHalfFull() {
+    return room() != Room.PLENTY || freeBytes < totalBytes / 2;
   }
 
   boolean hasAnyReserve() {
@@ -86,7 +91,7 @@ final class FreeSpace {
   }
 
   void check() throws IOException {
-    long totalBytes = volume.totalBytes();
+    totalBytes = volume.totalBytes();
     freeBytes = volume.freeBytes();
     fullBelowBytes = fullBelow(totalBytes, reserveBytes);
     Room now = judge(measured, freeBytes, totalBytes, reserveBytes);

@@ -20,8 +20,8 @@ public interface LaneReader extends EntryParts {
     return true;
   }
 
-  /** Its disk is short or full, so nothing should be kept that need not be. */
-  default boolean isShortOfRoom() {
+  /** If so, nothing should be kept that need not be: a trim comes too late once it is short. */
+  default boolean isDiskHalfFull() {
     return false;
   }
 

@@ -110,6 +110,10 @@ final class Store {
     return space.room();
   }
 
+  boolean isHalfFull() {
+    return space.isHalfFull();
+  }
+
   DiskReport report() {
     long usedBytes = lanes.values().stream().mapToLong(lane -> lane.onDisk().usedBytes()).sum();
     return health.report(usedBytes + wal.usedBytes(), space.freeBytes());

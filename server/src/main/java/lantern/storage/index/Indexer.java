@@ -228,9 +228,10 @@ final class Indexer implements LaneIndex, AutoCloseable {
     long needed = history.runs.oldestNeededDictionary(expiredThrough(), last.clockMillis());
     // That hold ends by the lane's clock, which stands still while there is no room.
     if (laneFiles.log().hasRoom()) {
-      boolean isReadLate = history.runs.takeWasExpiredRead() && !laneFiles.log().isShortOfRoom();
-      boolean isLate = isReadLate || shared.isReplayBacklogged.test(laneFiles.lane());
-      needed = replayHold.oldestNeeded(last, needed, isLate);
+      if (history.runs.takeWasExpiredRead()) replayHold.holdForReader(last);
+      if (laneFiles.log().isDiskHalfFull()) replayHold.giveUpOnReaders();
+      needed =
+          replayHold.oldestNeeded(last, needed, shared.isReplayBacklogged.test(laneFiles.lane()));
     }
     needed = Math.min(needed, transfers.oldestNeededPosition());
     // What is needed may be gone already, or may never have been copied here.

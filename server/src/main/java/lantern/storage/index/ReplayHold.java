@@ -23,6 +23,16 @@ final class ReplayHold {
 
   private final List<Sample> samples = new ArrayList<>();
   private long untilMillis;
+  private long forReadersUntilMillis;
+
+  /** A replay has just read expired events. */
+  void holdForReader(Entry applied) {
+    forReadersUntilMillis = applied.clockMillis() + AFTER_BACKLOG_MILLIS;
+  }
+
+  void giveUpOnReaders() {
+    forReadersUntilMillis = 0;
+  }
 
   /**
    * The oldest position that must not be trimmed, expired or not.
@@ -40,7 +50,8 @@ final class ReplayHold {
       samples.add(new Sample(nowMillis, position, oldestDictionary));
     }
     if (isBacklogged) untilMillis = nowMillis + AFTER_BACKLOG_MILLIS;
-    if (nowMillis >= untilMillis) return Math.min(oldestDictionary, dictionaryInGrace(nowMillis));
+    if (nowMillis >= Math.max(untilMillis, forReadersUntilMillis))
+      return Math.min(oldestDictionary, dictionaryInGrace(nowMillis));
     return Math.min(oldestDictionary, samples.getFirst().position);
   }
 

@@ -77,8 +77,8 @@ final class ReplayTest {
   }
 
   @Test
-  void butOnAShortDiskItKeepsNothing() {
-    rig.isShortOfRoom = true;
+  void butOnAHalfFullDiskItKeepsNothing() {
+    rig.isDiskHalfFull = true;
     for (int seq = 1; seq <= 12; seq++) rig.publish(BOARD, Integer.toString(seq));
     for (int i = 0; i < 60; i++) passTenSeconds();
     rig.expiredThrough = rig.log.committedThrough();

@@ -51,7 +51,7 @@ final class Rig implements AutoCloseable {
   private final Workers workers;
   IndexLimits limits;
   MemoryLog log = new MemoryLog();
-  volatile boolean isShortOfRoom;
+  volatile boolean isDiskHalfFull;
   FileVolume volume;
   Indexes indexes;
   Lane lane;
@@ -224,8 +224,8 @@ final class Rig implements AutoCloseable {
 
   private final class Reader implements LaneReader {
     @Override
-    public boolean isShortOfRoom() {
-      return isShortOfRoom;
+    public boolean isDiskHalfFull() {
+      return isDiskHalfFull;
     }
 
     @Override
