@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import lantern.KnownBug;
 import lantern.base.admission.Door;
 import lantern.base.admission.Draft;
 import lantern.base.admission.InFlight;
@@ -54,6 +55,28 @@ class ModestHomeTest {
   @Test
   void aLeaderWhoseNetworkStaysChokedLosesItsLanes() {
     begin(3);
+    assertAChokeEnds();
+  }
+
+  @Test
+  @KnownBug("second-choke-is-excused")
+  void alsoIfAnotherWasChokedBeforeIt() {
+    begin(3);
+    var second = world.machines.subList(1, 2);
+    var rest = List.of(world.machines.getFirst(), world.machines.getLast());
+    Runnable lift = Bottleneck.cap(world, second, rest, 250_000);
+    for (int i = 0; i < 160; i++) {
+      var draft = world.author.noise(world.topics.get(i % world.topics.size()), 100_000);
+      world.author.publish(rest.get(i % 2), List.of(draft), _ -> {});
+      world.runFor(ofMillis(100));
+    }
+    lift.run();
+    world.runFor(ofSeconds(20));
+
+    assertAChokeEnds();
+  }
+
+  private void assertAChokeEnds() {
     var others = world.machines.subList(1, 3);
     world.runUntil(
         "it leads",
