@@ -96,11 +96,16 @@ export async function end(child: ChildProcess, signal?: NodeJS.Signals): Promise
   if (child.kill(signal)) await once(child, 'exit');
 }
 
+const givenPorts = new Set<number>();
+
+/** Never the same one twice, which the kernel may offer until its taker listens. */
 export async function freePort(): Promise<number> {
   const server = createServer();
   await once(server.listen(0, '127.0.0.1'), 'listening');
   const { port } = server.address() as AddressInfo;
   await once(server.close(), 'close');
+  if (givenPorts.has(port)) return freePort();
+  givenPorts.add(port);
   return port;
 }
 
