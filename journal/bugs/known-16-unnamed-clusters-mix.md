@@ -14,6 +14,6 @@
 
 **Cost.** Only clusters with no name pay. Where files differ, a process's first call to each peer is refused. One that cannot be called at its listed address is refused if the two files agree on no other replica either.
 
-**Still open.** A gateway has no listed address, so one of an unnamed cluster still takes slices from a namesake. So does a replica that takes another column's. Callers of the last release do not say where they are, and are let in.
+**Still open.** Gateways have [a rule of their own](unnamed-gateway-takes-a-stranger.md), with its gaps. Callers of the last release do not say where they are, and are let in.
 
-**Test.** `UnnamedClustersTest`. Its case for gateways is marked as the known bug `unnamed-gateway-takes-a-stranger`.
+**Test.** `UnnamedClustersTest`.

@@ -103,15 +103,19 @@ final class Acceptor {
           forGateways.add(next);
           deadline.cancel(false);
           channel.config().setAutoRead(false);
-          channel.deregister().addListener(_ -> next.adopt(channel, firstBytes));
+          channel.deregister().addListener(_ -> next.adopt(channel, firstBytes, callers));
         };
     channel
         .pipeline()
         .addLast(
-            Preface.reader(bytes -> awaitGreeting(channel, bytes, false, deadline), fromGateway));
+            Preface.reader(
+                bytes -> awaitGreeting(channel, bytes, false, callers, deadline), fromGateway));
   }
 
-  private void adopt(Channel channel, ByteBuf firstBytes) {
+  /**
+   * @param judge that of the thread that listens, which alone keeps its addresses up to date
+   */
+  private void adopt(Channel channel, ByteBuf firstBytes, Callers judge) {
     loop.register(channel)
         .addListener(
             registered -> {
@@ -119,7 +123,7 @@ final class Acceptor {
                 firstBytes.release();
                 return;
               }
-              awaitGreeting(channel, firstBytes, true, limitGreeting(channel));
+              awaitGreeting(channel, firstBytes, true, judge, limitGreeting(channel));
               // TLS sends its answer only when a read ends.
               channel.pipeline().fireChannelReadComplete();
               channel.config().setAutoRead(true);
@@ -136,7 +140,7 @@ final class Acceptor {
   }
 
   private void awaitGreeting(
-      Channel channel, ByteBuf firstBytes, boolean isGateway, Future<?> deadline) {
+      Channel channel, ByteBuf firstBytes, boolean isGateway, Callers judge, Future<?> deadline) {
     channels.tls.ifPresent(
         peerTls -> channel.pipeline().addLast(peerTls.accepting(channel.alloc())));
     Consumer<ByteBuffer> firstFrame =
@@ -151,13 +155,15 @@ final class Acceptor {
             channel.close();
           } else {
             admit(channel, greeting, isGateway);
-            if (!isGateway && !callers.admits(greeting, host)) {
+            if (isGateway ? !judge.canJudgeTaker(greeting) : !judge.admits(greeting, host)) {
               channel.close();
-              return;
+            } else if (isGateway && !judge.admitsTaker(greeting, host)) {
+              answer(channel, greeting.withPurpose(Greeting.NAMESAKE), _ -> _ -> {});
+            } else {
+              deadline.cancel(false);
+              sink.opened(
+                  answer(channel, greeting, opened -> sink.framesOf(opened, greeting)), greeting);
             }
-            deadline.cancel(false);
-            sink.opened(
-                answer(channel, greeting, opened -> sink.framesOf(opened, greeting)), greeting);
           }
         };
     channel.pipeline().addLast(channels.receiver(channel, firstFrame)).fireChannelRead(firstBytes);

@@ -95,6 +95,18 @@ final class Addresses {
     for (var name : names.values()) if (name.last.isEmpty() || name.isFailing()) name.lookUp();
   }
 
+  void lookUpAll() {
+    names.values().forEach(Name::lookUp);
+  }
+
+  /** Whether each name has an address, or DNS has failed to give one. If not, it is asked. */
+  boolean hasTriedAll() {
+    var untried =
+        names.values().stream().filter(name -> name.last.isEmpty() && !name.isFailing()).toList();
+    untried.forEach(Name::lookUp);
+    return untried.isEmpty();
+  }
+
   /** The replicas whose names DNS does not answer for at present. */
   List<ReplicaId> failing() {
     return names.keySet().stream().filter(peer -> name(peer).isFailing()).toList();

@@ -13,7 +13,8 @@ import lantern.base.topic.Sha256;
  * Tells this cluster's replicas from their namesakes in another, where neither cluster has a name.
  * A caller must be the process at the address that the config file lists for its id. Either its own
  * file gives it that address too, or it has answered a call there. If nobody answers there, it may
- * have moved, and passes if the two files agree on where some third replica is.
+ * have moved, and passes if the two files agree on where the other replicas are. A taker of slices
+ * has no address to be called at, so only that agreement speaks for it.
  */
 final class Callers {
   private static final int OTHERS_SENT = 16;
@@ -35,7 +36,7 @@ final class Callers {
   /** What a caller says of itself. */
   static Greeting.Sender describe(long process, Addresses addresses, ReplicaId from, ReplicaId to) {
     var others = thirds(addresses, from, to).limit(OTHERS_SENT).toList();
-    return new Greeting.Sender(process, addresses.text(from), others);
+    return new Greeting.Sender(process, addresses.text(from), addresses.text(to), others);
   }
 
   private static Stream<Long> thirds(Addresses addresses, ReplicaId one, ReplicaId other) {
@@ -48,19 +49,55 @@ final class Callers {
   boolean admits(Greeting greeting, String host) {
     var id = greeting.from();
     var caller = greeting.sender();
-    if (!channels.cluster.isEmpty() || caller.equals(Greeting.Sender.UNKNOWN)) return true;
+    if (!isJudged(greeting)) return true;
     boolean isListed = !caller.address().isEmpty() && caller.address().equals(addresses.text(id));
     var reached = dialler.reachedAt(id);
     if (isListed || reached.equals(Optional.of(caller.process()))) return true;
     var last = callBacks.get(id);
     if (last != null && !last.connection.isClosed()) return false;
     if (last != null && last.process == caller.process()) {
-      boolean sharesAThird =
-          thirds(addresses, id, greeting.to()).anyMatch(caller.others()::contains);
-      if (reached.isEmpty() && sharesAThird) return true;
-      channels.strangers.refused(new NetworkReport.Stranger(id + " at " + host, ""));
+      if (reached.isEmpty() && agreeingThirds(greeting) > 0 && agreesOnHalf(greeting)) return true;
+      refuse(greeting, host);
     }
     callBacks.put(id, new CallBack(caller.process(), dialler.callBack(id)));
     return false;
+  }
+
+  /** False until this replica has looked up what it would judge the taker by. Any thread. */
+  boolean canJudgeTaker(Greeting greeting) {
+    return !isJudged(greeting) || addresses.hasTriedAll();
+  }
+
+  /** Any thread. */
+  boolean admitsTaker(Greeting greeting, String host) {
+    var taker = greeting.sender();
+    // Behind NAT or a proxy it knows every replica by another address, so none tells anything.
+    if (!isJudged(greeting) || !taker.called().equals(addresses.text(greeting.to()))) return true;
+    boolean isAlone = addresses.ids().size() == 1;
+    if (isAlone ? taker.others().isEmpty() : agreesOnHalf(greeting)) return true;
+    refuse(greeting, host);
+    return false;
+  }
+
+  private boolean isJudged(Greeting greeting) {
+    return channels.cluster.isEmpty() && !greeting.sender().equals(Greeting.Sender.UNKNOWN);
+  }
+
+  /** Of the shorter list, since one file may be from before the cluster grew or shrank. */
+  private boolean agreesOnHalf(Greeting greeting) {
+    long known = thirds(addresses, greeting.from(), greeting.to()).count();
+    return 2 * agreeingThirds(greeting) >= Math.min(known, greeting.sender().others().size());
+  }
+
+  private long agreeingThirds(Greeting greeting) {
+    return thirds(addresses, greeting.from(), greeting.to())
+        .filter(greeting.sender().others()::contains)
+        .count();
+  }
+
+  /** The addresses that it went by may be out of date. */
+  private void refuse(Greeting greeting, String host) {
+    channels.strangers.refused(new NetworkReport.Stranger(greeting.from() + " at " + host, ""));
+    addresses.lookUpAll();
   }
 }

@@ -57,7 +57,7 @@ final class Channels {
 
   /** Whether the greeting is from this cluster. If not, operators are told. */
   boolean isOfCluster(Greeting greeting, String address) {
-    if (greeting.cluster().equals(cluster)) return true;
+    if (greeting.cluster().equals(cluster) && greeting.purpose() != Greeting.NAMESAKE) return true;
     strangers.refused(
         new NetworkReport.Stranger(greeting.from() + " at " + address, greeting.cluster()));
     return false;

@@ -70,7 +70,10 @@ final class Dialler {
       Connection connection, long purpose, Consumer<ByteBuffer> frames, Runnable greeted) {
     if (!hasDialled) {
       hasDialled = true;
-      loop.scheduleWithFixedDelay(addresses::lookUpMissing, 0, LOOK_UP_AGAIN_SECONDS, SECONDS);
+      // With no name, a cluster is known by its addresses, even those that are never dialled.
+      Runnable lookUp =
+          channels.cluster.isEmpty() ? addresses::lookUpAll : addresses::lookUpMissing;
+      loop.scheduleWithFixedDelay(lookUp, 0, LOOK_UP_AGAIN_SECONDS, SECONDS);
     }
     addresses
         .find(connection.peer())
@@ -91,6 +94,9 @@ final class Dialler {
       long purpose,
       Consumer<ByteBuffer> frames,
       Runnable greeted) {
+    boolean isTaker = purpose == Greeting.purposeOf(Optional.of(Service.GATEWAY));
+    // A taker that could name no other replica would pass for one of any cluster.
+    if (isTaker && channels.cluster.isEmpty() && !addresses.hasTriedAll()) connection.close();
     if (connection.isClosed()) return;
     var sender =
         channels.cluster.isEmpty()
@@ -106,7 +112,7 @@ final class Dialler {
     client.handler(
         Channels.initializer(
             channel -> {
-              if (greeting.isFromGateway()) Preface.queue(channel);
+              if (isTaker) Preface.queue(channel);
               channels.tls.ifPresent(
                   peerTls -> channel.pipeline().addLast(peerTls.dialling(channel.alloc())));
               channel.pipeline().addLast(channels.receiver(channel, _ -> {}));
@@ -144,6 +150,7 @@ final class Dialler {
         var answer = Greeting.decode(Receiver.copyOf(frame));
         boolean isOfCluster = channels.isOfCluster(answer, where);
         if (isOfCluster) reached.put(connection.peer(), answer.sender().process());
+        else if (channels.cluster.isEmpty()) addresses.lookUpAll();
         if (!isOfCluster || answer.purpose() == Greeting.CALL_BACK) connection.close();
       }
     };

@@ -12,8 +12,8 @@ import lantern.base.peer.WireWriter;
  * same in every format, so that a process can say whom it refuses and why.
  *
  * @param cluster the sender's {@code cluster} setting, or empty if it has none
- * @param purpose {@link #DATAGRAMS}, {@link #CALL_BACK}, or one more than the place of a {@link
- *     Service}
+ * @param purpose {@link #DATAGRAMS}, {@link #CALL_BACK}, {@link #NAMESAKE}, or one more than the
+ *     place of a {@link Service}
  */
 record Greeting(
     long format, ReplicaId from, ReplicaId to, String cluster, long purpose, Sender sender) {
@@ -22,11 +22,12 @@ record Greeting(
    *
    * @param process drawn at each start
    * @param address where its own config file puts it, or empty if that is not known
+   * @param called where that file puts the replica that it calls
    * @param others digests of where that file puts some other replicas
    */
-  record Sender(long process, String address, List<Long> others) {
+  record Sender(long process, String address, String called, List<Long> others) {
     /** An older release does not say. */
-    static final Sender UNKNOWN = new Sender(0, "", List.of());
+    static final Sender UNKNOWN = new Sender(0, "", "", List.of());
   }
 
   static final int MAX_BYTES = 1024;
@@ -36,6 +37,9 @@ record Greeting(
 
   /** The caller only wants to know who answers. */
   static final long CALL_BACK = 127;
+
+  /** In an answer: the taker that has called is of another cluster with no name. */
+  static final long NAMESAKE = 126;
 
   private static final long DATAGRAMS = 0;
   private static final String PRODUCT = "lantern";
@@ -67,14 +71,22 @@ record Greeting(
     return service().equals(Optional.of(Service.GATEWAY));
   }
 
+  Greeting withPurpose(long other) {
+    return new Greeting(format, from, to, cluster, other, sender);
+  }
+
   Greeting answer(ReplicaId self, String ownCluster, long process) {
     return new Greeting(
-        PEER_FORMAT, self, from, ownCluster, purpose, new Sender(process, "", List.of()));
+        PEER_FORMAT, self, from, ownCluster, purpose, new Sender(process, "", "", List.of()));
   }
 
   byte[] encode() {
     var out = new WireWriter().text(PRODUCT).number(format).text(from.name()).text(to.name());
-    out.text(cluster).number(purpose).int64(sender.process).text(sender.address);
+    out.text(cluster)
+        .number(purpose)
+        .int64(sender.process)
+        .text(sender.address)
+        .text(sender.called);
     return out.packed(sender.others, out::int64).toBytes();
   }
 
@@ -91,7 +103,7 @@ record Greeting(
 
   private static Sender sender(WireReader in) {
     if (!in.hasMore()) return Sender.UNKNOWN;
-    return new Sender(in.int64(), name(in), in.hasMore() ? in.packed(in::int64) : List.of());
+    return new Sender(in.int64(), name(in), name(in), in.packed(in::int64));
   }
 
   /** A name ends up in logs and on operators' terminals. */

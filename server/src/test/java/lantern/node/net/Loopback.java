@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
@@ -24,6 +25,7 @@ final class Loopback implements AutoCloseable {
 
   final EventLoop loop;
   final PeerNetwork network;
+  final AtomicInteger frames = new AtomicInteger();
   private Consumer<byte[]> datagrams = _ -> {};
 
   Loopback(Config config, ReplicaId self, Consumer<byte[]> datagrams) throws IOException {
@@ -41,6 +43,7 @@ final class Loopback implements AutoCloseable {
         new PeerNetwork.Inbox() {
           @Override
           public void receive(Service service, Link link, ByteBuffer frame) {
+            frames.incrementAndGet();
             link.close();
           }
 

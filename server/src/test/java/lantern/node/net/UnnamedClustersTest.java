@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static lantern.node.net.Loopback.A;
 import static lantern.node.net.Loopback.B;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,6 +23,8 @@ import lantern.base.config.Config;
 import lantern.base.peer.Service;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UnnamedClustersTest {
   /** Both clusters call a replica B, at one address. Its own A runs elsewhere. */
@@ -143,25 +147,78 @@ class UnnamedClustersTest {
     }
   }
 
-  @Test
-  @KnownBug("unnamed-gateway-takes-a-stranger")
-  void norDoesItServeAnotherClustersGateway(@TempDir Path folder) throws Exception {
-    Config staging;
-    Config production;
-    try (var stagingA = new ServerSocket(0);
-        var productionA = new ServerSocket(0);
-        var shared = new ServerSocket(0)) {
-      staging = Loopback.config(folder, stagingA.getLocalPort(), shared.getLocalPort());
-      production = Loopback.config(folder, productionA.getLocalPort(), shared.getLocalPort());
+  /** Each file has B, and then the others at these ports. Nobody runs there. */
+  @ParameterizedTest
+  @CsvSource({
+    "11, 21, false",
+    "11 12 13 14, 11 22 23 24, false",
+    "'', 11 12, false",
+    "11 12, 11 12, true",
+    "11 12, 11 22, true",
+    "11 12, 11 12 13 14 15 16, true",
+    "11 12 13 14 15 16, 11 12, true",
+    "11 12, '', true",
+    "'', '', true"
+  })
+  void itServesOnlyAGatewayWhoseFileAgreesOnHalfOfTheOthers(
+      String ofReplica, String ofGateway, boolean isServed, @TempDir Path folder) throws Exception {
+    int b = new FreePorts().next();
+    for (String host : List.of("127.0.0.1", "localhost")) {
+      var config = withOthers(folder, host, b, ofReplica);
+      assertEquals(isServed, serves(config, withOthers(folder, host, b, ofGateway), b));
     }
-    try (var b = new Loopback(staging, B, _ -> {});
-        var forGateways = new Loopback(staging, B);
-        var gateway = new Loopback(production, new ReplicaId("gateway"))) {
-      b.loop.submit(() -> b.network.passGatewaysTo(List.of(forGateways.network))).get();
-      var link = gateway.loop.submit(() -> gateway.network.dial(B, Service.GATEWAY)).get();
-      while (!gateway.loop.submit(link::isClosed).get()) Thread.sleep(10);
+  }
 
-      assertEquals(1, b.network.report().strangers().size());
+  @Test
+  void andAGatewayThatKnowsEveryReplicaByAnotherAddress(@TempDir Path folder) throws Exception {
+    int outside = new FreePorts().next();
+    var inside = withOthers(folder, "127.0.0.1", 10, "11 12");
+
+    assertTrue(serves(inside, withOthers(folder, "127.0.0.1", outside, "21 22"), outside));
+  }
+
+  @Test
+  @KnownBug("unnamed-stranger-behind-nat")
+  void butNotAnotherClustersThatDoes(@TempDir Path folder) throws Exception {
+    var ports = new FreePorts();
+    int outside = ports.next();
+    var staging = withOthers(folder, "127.0.0.1", 10, "" + ports.next());
+    var production = withOthers(folder, "127.0.0.1", outside, "" + ports.next());
+
+    try (var _ = new Loopback(staging, new ReplicaId("r1"), _ -> {});
+        var _ = new Loopback(production, new ReplicaId("r1"), _ -> {})) {
+      assertFalse(serves(staging, production, outside));
+    }
+  }
+
+  private static Config withOthers(Path folder, String host, int b, String others)
+      throws IOException {
+    var text =
+        new StringBuilder("auth: none\nclient_tls: none\npeer_tls: none\nregions:\n  west:\n");
+    var ports = (b + " " + others).trim().split(" ", -1);
+    for (int i = 0; i < ports.length; i++) {
+      text.append(
+          "    - {id: %s, client: '127.0.0.1:%d', peer: '%s:%s', admin: '127.0.0.1:%d'}\n"
+              .formatted(i == 0 ? B : "r" + i, 100 + i, host, ports[i], 200 + i));
+    }
+    return Config.load(Files.writeString(folder.resolve("lantern.yaml"), text));
+  }
+
+  /** If not, both ends must say whom they refuse. */
+  private static boolean serves(Config ofReplica, Config ofGateway, int port) throws Exception {
+    try (var b = new Loopback(ofReplica, B);
+        var forGateways = new Loopback(ofReplica, B);
+        var gateway = new Loopback(ofGateway, new ReplicaId("gateway"))) {
+      b.loop.submit(() -> b.network.passGatewaysTo(List.of(forGateways.network))).get();
+      b.network.listen(new InetSocketAddress("127.0.0.1", port));
+      while (forGateways.frames.get() == 0 && gateway.network.report().strangers().isEmpty()) {
+        var link = gateway.loop.submit(() -> gateway.network.dial(B, Service.GATEWAY)).get();
+        while (!gateway.loop.submit(link::isClosed).get()) Thread.sleep(10);
+      }
+      boolean isServed = forGateways.frames.get() > 0;
+      assertEquals(isServed ? 0 : 1, b.network.report().strangers().size());
+      assertEquals(isServed ? 0 : 1, gateway.network.report().strangers().size());
+      return isServed;
     }
   }
 
