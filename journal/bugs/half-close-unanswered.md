@@ -10,7 +10,7 @@ The same promise broke when a publisher past its share of the sockets was evicte
 
 **Limits.** Under TLS a socket that is closed unread gets no answer. Pipelined requests that had not been taken up are dropped, and the last reply says `connection: close`.
 
-**Still open: `half-close-cuts-replies`.** A model testing this fix found that Netty stops polling a socket whose input has ended, and closes it when asked to poll it again. A long pipeline no longer asks. But a reply that fills the socket does, so a history page of over about 140 kB is cut short. Its `content-length` shows that. No fix was tried.
+A model testing this fix found [a second fault](half-close-cuts-replies.md).
 
 **Tests.** `HalfCloseTest`, `AdmissionTest.aPublisherPastItsShareIsAnsweredBeforeItIsEvicted`. `PastCapacityTest`'s case of a client that leaves had been skipping itself: its ten requests all fitted the window. It now sends 25, and stops the door's clock.
 

@@ -188,13 +188,15 @@ abstract class Client extends ChannelInboundHandlerAdapter {
     shard.heldInput.forget(this);
   }
 
+  /** A channel that closes while it is being registered afresh never reports that it is inactive. */
   @Override
-  public final void channelInactive(ChannelHandlerContext context) {
+  public final void channelUnregistered(ChannelHandlerContext context) {
+    if (wire.channel().isOpen()) return;
     wire.discard();
     closed();
     cancelAlarm();
     // In the middle of a handover, a subscriber follows.
-    context.fireChannelInactive();
+    context.fireChannelUnregistered();
   }
 
   @Override

@@ -53,6 +53,10 @@ final class Caller implements AutoCloseable {
     return request("POST /v1/publish", length + lines).write(body);
   }
 
+  void finishSending() throws IOException {
+    socket.shutdownOutput();
+  }
+
   Response response() throws IOException {
     int status = Integer.parseInt(line().substring(9, 12));
     var head = new StringBuilder();

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.net.Socket;
 import java.util.concurrent.LinkedBlockingQueue;
-import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,8 +26,7 @@ class HalfCloseTest {
       Runnable answer = answers.take();
 
       socket.shutdownOutput();
-      // By the time that publishers' threads have served others, they have seen its input end.
-      for (int i = 0; i < 2 * Port.ROOMY.shards(); i++) port.connect().post("{}").expect(400, "");
+      letPublishersThreadsRun(port);
       answer.run();
 
       caller.expect(200, "'seq':1");
@@ -45,7 +44,7 @@ class HalfCloseTest {
       Port.await(() -> answers.size() == 127);
 
       socket.shutdownOutput();
-      for (int i = 0; i < 2 * Port.ROOMY.shards(); i++) port.connect().post("{}").expect(400, "");
+      letPublishersThreadsRun(port);
 
       for (int seq = 1; seq <= 127; seq++) {
         answers.take().run();
@@ -54,19 +53,47 @@ class HalfCloseTest {
     }
   }
 
+  /** The publish keeps the page back until the port has seen the input end. */
   @Test
-  @KnownBug("half-close-cuts-replies")
   void aReplyThatFillsTheSocketArrivesWhole() throws Exception {
-    var socket = new Socket();
-    socket.setReceiveBufferSize(4096);
-    try (var port = new Port();
-        var caller = new Caller(socket, port.gateway.address())) {
+    try (var port = new Port()) {
+      var caller = askForALargePageAndFinishSending(port);
+
+      caller.expect(200, "'seq':3");
+      assertTrue(caller.response().body().length() > 500_000);
+      assertEquals("", caller.rest());
+    }
+  }
+
+  @Test
+  void oneThatLeavesInsteadOfReadingItFreesItsSocket() throws Exception {
+    try (var port = new Port()) {
+      askForALargePageAndFinishSending(port).close();
+
+      Port.await(() -> port.gateway.admission.sockets.count() == 0);
+    }
+  }
+
+  private static Caller askForALargePageAndFinishSending(Port port) throws Exception {
+    var answers = new LinkedBlockingQueue<Runnable>();
+    port.publisher = (drafts, _, answer) -> answers.add(() -> answer.accept(port.store(drafts)));
+    for (int i = 0; i < 2; i++)
       port.topics.publish(Port.BOARD, ("\"" + "x".repeat(250_000) + "\"").getBytes(UTF_8));
+    var caller = port.connect().post("{'topic':'lisbon/board','data':1}");
+    caller.request("GET /v1/history?topic=lisbon/board&cursor=0").finishSending();
+    Runnable answer = answers.take();
+    letPublishersThreadsRun(port);
+    answer.run();
+    letPublishersThreadsRun(port);
+    return caller;
+  }
 
-      caller.request("GET /v1/history?topic=lisbon/board&cursor=0");
-      socket.shutdownOutput();
-
-      caller.expect(200, "'head':1");
+  /** By the time that they have served others, they have seen an input end, or a socket fill. */
+  private static void letPublishersThreadsRun(Port port) throws IOException {
+    for (int i = 0; i < 2 * Port.ROOMY.shards(); i++) {
+      try (var other = port.connect()) {
+        other.post("{}").expect(400, "");
+      }
     }
   }
 

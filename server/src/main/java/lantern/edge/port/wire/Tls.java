@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -81,8 +80,8 @@ public final class Tls extends SslHandler {
   }
 
   /** Hands Netty records that are sealed already. */
-  ChannelFuture writeSealed(ByteBuf records) {
-    return requireNonNull(channel.pipeline().context(this)).writeAndFlush(records);
+  void writeSealed(ByteBuf records, ChannelPromise written) {
+    requireNonNull(channel.pipeline().context(this)).writeAndFlush(records, written);
   }
 
   int heldBytes() {

@@ -71,6 +71,19 @@ public enum Transport {
     }
   }
 
+  /**
+   * Runs a write that may have to wait for room. Netty's epoll drops a socket whose input has
+   * ended, and fails if asked to watch it again, so that one is first registered afresh.
+   */
+  static void whenWritable(Channel channel, Runnable write) {
+    if (channel instanceof EpollSocketChannel epoll && epoll.isOpen() && epoll.isInputShutdown()) {
+      var loop = channel.eventLoop();
+      channel.deregister().addListener(_ -> loop.register(channel).addListener(_ -> write.run()));
+    } else {
+      write.run();
+    }
+  }
+
   public static void limitUnsentBytes(Channel channel) {
     if (channel instanceof EpollSocketChannel && channel.isOpen()) {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_MAX_BYTES);

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DuplexChannel;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -211,7 +211,14 @@ public final class Wire {
   private void queue(ByteBuffer bytes) {
     int restBytes = bytes.remaining();
     ByteBuf rest = channel.alloc().ioBuffer(restBytes).writeBytes(bytes);
-    ChannelFuture written = tls == null ? channel.writeAndFlush(rest) : tls.writeSealed(rest);
+    ChannelPromise written = channel.newPromise();
+    Transport.whenWritable(
+        channel,
+        () -> {
+          // A closed channel has no handlers left, and fails the write.
+          if (tls == null || !channel.isOpen()) channel.writeAndFlush(rest, written);
+          else tls.writeSealed(rest, written);
+        });
     if (written.isSuccess()) return;
     blocked = true;
     writeBuffer.countUnsent(restBytes);
