@@ -56,15 +56,18 @@ export const LAG_CHECKS: Check[] = [
       }
       for (const connection of ledger.run.connections) {
         let writtenAfter = connection.at; // No frame is written before an earlier one was published.
+        const told = new Map<string, string>();
         walk(connection, (frame, places) => {
           if (frame.type === 'event')
             writtenAfter = Math.max(writtenAfter, ledger.sent.get(frame.digest)?.publish.at ?? 0);
           if (frame.type !== 'status') return;
           const lagMs = frame.lag_ms ?? Infinity;
           const behindMs = writtenAfter - lackingSince(ledger, places, frame.home);
+          const mayLag =
+            told.get(frame.home) === 'lagging' ? lagMs >= LIVE_MS / 2 : lagMs > LIVE_MS;
           const agrees =
-            frame.state === 'cut_off' ||
-            (frame.state === 'live' ? lagMs <= LIVE_MS : lagMs >= LIVE_MS / 2);
+            frame.state === 'cut_off' || (frame.state === 'live' ? lagMs <= LIVE_MS : mayLag);
+          told.set(frame.home, frame.state);
           expect(
             agrees && behindMs <= lagMs + 1,
             () => `${describe(connection, frame)} while ${seconds(behindMs)} behind`,

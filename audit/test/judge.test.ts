@@ -174,6 +174,7 @@ const VIOLATIONS: Record<string, Record<string, Doctor>> = {
   'lag-bound': {
     'a page that hides its lag': (r) => set(r.cutOff.page, { lag_ms: 3000 }),
     'live with a long lag': (r) => r.watcher.frames.push(status(26_200, 'live', 1500)),
+    'lagging from a short lag': (r) => r.watcher.frames.push(status(26_200, 'lagging', 900)),
     'live on arrival in a cut-off region': (r) =>
       set(r.browser, {
         at: 25_000,

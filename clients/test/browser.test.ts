@@ -1,4 +1,4 @@
-import { deepEqual, ok } from 'node:assert/strict';
+import { deepEqual, equal, ok } from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { after, before, type TestContext, test } from 'node:test';
 import type { Page } from 'playwright-core';
@@ -50,15 +50,22 @@ async function editThroughFaults(t: TestContext, topic: string, addresses: strin
   let sockets = 0;
   /** The pages on which one socket has outlived a token. */
   const renewed = new Set<Page>();
+  /** Sockets that were closed as their token ran out. */
+  let lapsed = 0;
   for (const own of addresses) {
     const page = await browser.newPage();
     page.on('pageerror', (error) => errors.push(error));
     page.on('websocket', (socket) => {
       let expiresAtMs = Number.POSITIVE_INFINITY;
+      let lastsUntilMs = Number.POSITIVE_INFINITY;
       sockets++;
+      socket.on('close', () => {
+        if (Date.now() > lastsUntilMs - 2_000) lapsed++;
+      });
       socket.on('framereceived', ({ payload }) => {
         const { type, expires_in_ms } = JSON.parse(`${payload}`);
-        if (type === 'authed') expiresAtMs = Math.min(expiresAtMs, Date.now() + expires_in_ms);
+        if (type === 'authed') lastsUntilMs = Date.now() + expires_in_ms;
+        expiresAtMs = Math.min(expiresAtMs, lastsUntilMs);
         // Delivery on a token stops within 1 s of its end.
         if (type === 'event' && Date.now() > expiresAtMs + 2_000) renewed.add(page);
       });
@@ -74,6 +81,7 @@ async function editThroughFaults(t: TestContext, topic: string, addresses: strin
     () => renewed.size === pages.length,
   );
   await editsFlow('after the first tokens expired', pages);
+  equal(lapsed, 0, 'no renewal failed');
 
   await cluster.control('cut', 'lisbon', 'sydney');
   await editsFlow('with the direct link cut', pages);

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.topic.Cursor;
@@ -166,9 +167,14 @@ class SlicesTest {
     restarted.start();
     var takers = region.stream().filter(one -> !keepers(1).contains(one)).toList();
 
-    world.runUntil(
-        "it has its share, or one less",
-        () -> takers.stream().filter(one -> restarted.equals(sourceOf(one, 1))).count() >= 2);
+    LongSupplier served =
+        () -> takers.stream().filter(one -> restarted.equals(sourceOf(one, 1))).count();
+
+    world.runUntil("it has its share, or one less", () -> served.getAsLong() >= 2);
+    for (int second = 0; second < 30; second++) {
+      world.runFor(ofSeconds(1));
+      assertTrue(served.getAsLong() == 2 || served.getAsLong() == 3, "" + served.getAsLong());
+    }
   }
 
   @Test

@@ -188,7 +188,9 @@ abstract class Client extends ChannelInboundHandlerAdapter {
     shard.heldInput.forget(this);
   }
 
-  /** A channel that closes while it is being registered afresh never reports that it is inactive. */
+  /**
+   * A channel that closes while it is being registered afresh never reports that it is inactive.
+   */
   @Override
   public final void channelUnregistered(ChannelHandlerContext context) {
     if (wire.channel().isOpen()) return;
