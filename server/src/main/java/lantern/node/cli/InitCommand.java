@@ -39,7 +39,7 @@ import picocli.CommandLine.Parameters;
     })
 final class InitCommand implements Callable<Void> {
   private static final String CONFIG = "lantern.yaml";
-
+  private static final String NEXT_SECRET = "jwt.key.next";
   private static final String GATEWAY_FOLDER = "gateway";
   private static final String SETTINGS =
       """
@@ -203,9 +203,10 @@ final class InitCommand implements Callable<Void> {
     for (String shared : List.of(CONFIG, "jwt.key", "ca.pem")) {
       write(folder.resolve(shared), Files.readAllBytes(dir.resolve(shared)));
     }
-    Path nextSecret = dir.resolve("jwt.key.next");
-    if (Files.exists(nextSecret))
-      write(folder.resolve(nextSecret.getFileName()), Files.readAllBytes(nextSecret));
+    // A copy that outlived its rotation would keep a secret valid after it had been replaced.
+    if (Files.notExists(dir.resolve(NEXT_SECRET)))
+      Files.deleteIfExists(folder.resolve(NEXT_SECRET));
+    else write(folder.resolve(NEXT_SECRET), Files.readAllBytes(dir.resolve(NEXT_SECRET)));
     Path peerCert = folder.resolve("peer-cert.pem");
     Path peerKey = folder.resolve("peer-key.pem");
     if (renew || lacksPair(peerCert, peerKey)) {

@@ -68,6 +68,22 @@ class InitCommandTest {
     assertEquals(read("jwt.key.next"), read("local-3/jwt.key.next"));
   }
 
+  @Test
+  void andLeavesThemOnceTheRotationIsOver() throws IOException {
+    init();
+    Files.writeString(dir.resolve("jwt.key.next"), "n".repeat(43));
+    init();
+    Files.delete(dir.resolve("jwt.key"));
+    Files.move(dir.resolve("jwt.key.next"), dir.resolve("jwt.key"));
+
+    assertEquals(0, init());
+
+    for (String folder : List.of("local-3/", "gateway/")) {
+      assertEquals("n".repeat(43), read(folder + "jwt.key"));
+      assertFalse(Files.exists(dir.resolve(folder + "jwt.key.next")));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"jwt.key", "ca.pem"})
   void aMissingFileThatReplicasHoldIsNotMadeAnew(String name) throws IOException {
