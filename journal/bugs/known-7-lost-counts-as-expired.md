@@ -6,7 +6,7 @@
 
 **Cause.** A log simply started at its oldest file. A larger home notices that and copies the lane from a neighbour. A home of one has none, and chose to keep the rest.
 
-**Fix.** The write-ahead log knows where the log started. Opening puts an empty segment there, which makes the loss a hole, and another region fills it. After 10 s with no progress the home gives the start up, and ends as it did before: it keeps the rest if a checkpoint is past the hole, and otherwise starts a new epoch.
+**Fix.** The write-ahead log knows where the log started. Opening puts an empty segment there, which makes the loss a hole, and another region fills it. After 10 s with no progress the home gives the start up, and ends as it did before: it keeps the rest if a checkpoint is past the hole, and otherwise starts a new epoch. [That limit and the `.lost` file have since gone.](lone-home-gives-up-early.md)
 
 **Wrong guesses.**
 

@@ -154,8 +154,8 @@ final class WatchedLog implements LaneLog {
   }
 
   @Override
-  public long afterLostStart() {
-    return log.afterLostStart();
+  public long afterGap() {
+    return log.afterGap();
   }
 
   @Override

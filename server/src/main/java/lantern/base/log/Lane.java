@@ -229,7 +229,14 @@ public final class Lane {
    */
   public boolean doWithout(long trimmedThrough) {
     long damaged = log.damagedPosition().orElse(Long.MAX_VALUE);
-    if (damaged > trimmedThrough || lacksItsStart()) return false;
+    if (damaged > trimmedThrough) return false;
+    if (log.afterGap() > 0) {
+      // No neighbour could refill this copy, and another region may have trimmed less.
+      long first = Math.min(trimmedThrough + 1, log.afterGap());
+      boolean hasExpired = first - 1 <= committed().expiredThrough();
+      if (hasExpired && index.canDoWithoutAllBefore(first)) giveUpGapBefore(first);
+      return false;
+    }
     if (index.appliedThrough() < damaged && log.isUnread(damaged)) {
       unreadPosition = damaged;
     } else if (index.appliedThrough() < damaged) {
@@ -242,20 +249,24 @@ public final class Lane {
     return false;
   }
 
-  /** Whether this is a home's only copy, and it waits for oldest entries that it has lost. */
-  public boolean lacksItsStart() {
-    return log.damagedPosition().orElse(Long.MAX_VALUE) < log.afterLostStart();
-  }
-
-  /** Takes word that no other region gives those entries, and goes on with the rest. */
-  public void giveUpLostStart() {
-    long first = log.afterLostStart();
-    if (!lacksItsStart() || first > log.committedThrough() || !applying.isEmpty()) return;
+  /**
+   * Takes word that no other region has the entries before a position, and goes on without all that
+   * lies before it, or before the end of {@linkplain LaneLog#afterGap the gap} if that is earlier.
+   */
+  public void giveUpGapBefore(long position) {
+    long first = Math.min(position, log.afterGap());
+    if (first == 0 || first > log.committedThrough() || !applying.isEmpty()) return;
     if (!index.skipLostStart(first)) return;
-    LOG.log(
-        System.Logger.Level.WARNING, "The oldest events of {0} are lost, and count as expired", id);
+    if (first - 1 > committed().expiredThrough()) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "The oldest events of {0} are lost, and count as expired",
+          id);
+    }
     log.trimBefore(first);
     clearIfHeadsAreLost();
+    // What is left of the gap is noticed only by a read.
+    log.read(first, 0);
   }
 
   /**

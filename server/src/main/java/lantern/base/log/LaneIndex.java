@@ -33,6 +33,9 @@ public interface LaneIndex {
    */
   boolean skipLostStart(long first);
 
+  /** Whether the topics' numbers would still be known with no entry before this position. */
+  boolean canDoWithoutAllBefore(long position);
+
   /** False while the heads are ahead of the applied entries, or lack those that were trimmed. */
   default boolean isWhole() {
     return appliedThrough() >= wholeAtPosition();

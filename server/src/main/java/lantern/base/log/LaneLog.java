@@ -94,8 +94,11 @@ public interface LaneLog {
   /** The first position of a committed stretch that a read found damaged, or could not read. */
   OptionalLong damagedPosition();
 
-  /** Where the entries began on opening, if the oldest are to be fetched again. Otherwise 0. */
-  default long afterLostStart() {
+  /**
+   * Where the files go on, if this is a home's only copy, other regions keep the lane, and no file
+   * holds the first damaged position. Otherwise 0.
+   */
+  default long afterGap() {
     return 0;
   }
 

@@ -3,6 +3,7 @@ package lantern.replication.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -45,6 +46,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   private final Region home;
   private final List<Group> groups;
   private final Mandates mandates;
+  private final Duration maxHold;
   private final long startedAtNanos;
   private RegionRoom homeRoom = RegionRoom.PLENTY;
   private long tickAtNanos;
@@ -68,6 +70,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
     this.mandates = new Electorates(topology, groups, witnesses.lanes());
+    this.maxHold = policy.maxHold();
     this.startedAtNanos = nowNanos;
     this.tickAtNanos = nowNanos;
     this.vouchedUntilNanos = nowNanos;
@@ -179,6 +182,11 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   @Override
   public Mandates mandates() {
     return mandates;
+  }
+
+  @Override
+  public Duration maxHold() {
+    return maxHold;
   }
 
   @Override

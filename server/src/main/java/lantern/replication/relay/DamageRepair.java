@@ -24,17 +24,13 @@ final class DamageRepair {
   /** Enough for a connection with TLS, even if the donor has to be asked to call. */
   private static final int PATIENCE_ROUND_TRIPS = 10;
 
-  /**
-   * A home of one serves nothing while it looks for its lost start, so it does not look for long.
-   */
-  private static final long LOST_START_NANOS = SECONDS.toNanos(10);
-
   private record Asked(Link link, Fetch fetch, long untilNanos) {}
 
   private final Context context;
   private final LocalLane localLane;
   private final LaneLog log;
   private final Donors donors;
+  private final GapSearch gap;
 
   /** The latest request of each peer, if its entries are still on their way from the disk. */
   private final Map<ReplicaId, Asked> loading = new LinkedHashMap<>();
@@ -52,10 +48,6 @@ final class DamageRepair {
   /** No answer for this position has come yet, so any bytes that arrive are progress. */
   private boolean isFirstAnswer;
 
-  /** The first damaged position when last seen, and since when it has been that. */
-  private long stuckPosition;
-
-  private long stuckAtNanos;
   private long wantedPosition;
   private long dialledAtNanos;
   private long askAtNanos;
@@ -67,6 +59,7 @@ final class DamageRepair {
     this.epoch = localLane.mark().epoch();
     this.log = localLane.lane().log();
     this.donors = new Donors(context, localLane.id());
+    this.gap = new GapSearch(context, localLane.lane());
   }
 
   /**
@@ -111,6 +104,7 @@ final class DamageRepair {
       hasAnswered = true;
       return;
     }
+    if (isOurs()) gap.noteLack(from.peer(), fetched.position());
     if (isOurs() && localLane.lane().doWithout(fetched.position())) localLane.timeline().clear();
     if (log.damagedPosition().equals(damaged)) from.close();
   }
@@ -127,26 +121,18 @@ final class DamageRepair {
       link.close();
       link = null;
     }
-    limitWaitForLostStart(nowNanos);
+    gap.tend(link == null, nowNanos);
     if (link != null || !isDamaged) return;
     var donor = donors.next();
     if (donor.isEmpty()) return;
     link = context.network().dial(donor.get(), Service.RELAY);
+    gap.noteCall(donor.get());
     hasAnswered = false;
     epoch = localLane.mark().epoch();
     wantedPosition = 0;
     isFirstAnswer = false;
     dialledAtNanos = link.heardAtNanos();
     giveUpAtNanos = nowNanos + PATIENCE_NANOS;
-  }
-
-  private void limitWaitForLostStart(long nowNanos) {
-    long position = log.damagedPosition().orElse(0);
-    if (position != stuckPosition) stuckAtNanos = nowNanos;
-    stuckPosition = position;
-    if (link == null && position > 0 && nowNanos - stuckAtNanos > LOST_START_NANOS) {
-      localLane.lane().giveUpLostStart();
-    }
   }
 
   /** For a donor that has shown life on this link. */

@@ -1,5 +1,6 @@
 package lantern.replication.relay;
 
+import java.time.Duration;
 import java.util.function.Predicate;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
@@ -40,6 +41,9 @@ public interface HomeLanes {
   boolean areMostVoters(Predicate<ReplicaId> replicas);
 
   Mandates mandates();
+
+  /** How long a region that cannot be reached still counts. */
+  Duration maxHold();
 
   /**
    * Whether a snapshot that starts with these entries lacks what a copy of any lane has committed.

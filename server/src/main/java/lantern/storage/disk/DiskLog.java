@@ -218,8 +218,8 @@ final class DiskLog implements LaneLog {
   }
 
   @Override
-  public synchronized long afterLostStart() {
-    return onDisk.afterLostStart();
+  public synchronized long afterGap() {
+    return onDisk.afterGap();
   }
 
   @Override

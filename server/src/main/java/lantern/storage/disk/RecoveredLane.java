@@ -109,18 +109,13 @@ record RecoveredLane(
     }
     long written = segments.isEmpty() ? durable : Math.max(durable, scan.lastPosition());
     long oldest = segments.isEmpty() ? durable + 1 : segments.getFirst().firstPosition();
-    long afterLostStart =
-        context.mendsLostStart()
-            ? LostStart.note(context, logged.generation(), logged.firstPosition(), oldest)
-            : 0;
-    long first = Math.max(afterLostStart > 0 ? 0 : oldest, logged.firstPosition());
+    long first = Math.max(context.mendsLostStart() ? 0 : oldest, logged.firstPosition());
     if (first < oldest) segments = withEmptyStart(context, segments, logged);
     var onDisk = new Segments(context, logged.generation(), segments, written, durable);
     onDisk.holdFrom(first);
-    onDisk.awaitStartBefore(afterLostStart);
     var suspects = new ArrayList<>(scan.holes());
     suspects.add(scan.lastPosition() + 1);
-    if (afterLostStart > 0) suspects.add(first);
+    if (first < oldest) suspects.add(first);
     for (long position : suspects) {
       if (Math.max(position, first) <= written) onDisk.read(Math.max(position, first), 0);
     }

@@ -61,7 +61,6 @@ final class Segments {
   /** The last damaged position at which another replica's entry did not fit. */
   private volatile long misfitPosition;
 
-  private volatile long afterLostStart;
   private final Object writeLock = new Object();
   private volatile List<Segment> segments;
   private final AtomicLong dirtyBytes = new AtomicLong();
@@ -107,13 +106,15 @@ final class Segments {
     return durableThrough;
   }
 
-  /** Where the entries began on opening, if the oldest are to be fetched again. Otherwise 0. */
-  long afterLostStart() {
-    return afterLostStart;
-  }
-
-  void awaitStartBefore(long position) {
-    afterLostStart = position;
+  /** See {@link LaneLog#afterGap}. */
+  long afterGap() {
+    long position = context.mendsLostStart ? damagedPosition().orElse(0) : 0;
+    if (position == 0 || isUnread(position)) return 0;
+    for (Segment segment : segments) {
+      if (segment.firstPosition() > position) return segment.firstPosition();
+      if (segment.lastPosition() >= position) break;
+    }
+    return 0;
   }
 
   long usedBytes() {

@@ -189,6 +189,11 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   @Override
+  public boolean canDoWithoutAllBefore(long position) {
+    return Math.max(flusher.savedThrough(history), history.appliedThrough()) >= position - 1;
+  }
+
+  @Override
   public boolean isApplying() {
     return isApplying;
   }

@@ -2,6 +2,7 @@ package lantern.replication.relay;
 
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -178,6 +179,11 @@ final class Pair {
     @Override
     public boolean areMostVoters(Predicate<ReplicaId> replicas) {
       return true;
+    }
+
+    @Override
+    public Duration maxHold() {
+      return Duration.ofMinutes(30);
     }
 
     @Override
