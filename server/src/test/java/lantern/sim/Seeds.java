@@ -115,6 +115,7 @@ public final class Seeds {
           case "files" -> Seeds::runWithFileFaults;
           case "strays" -> Seeds::runWithStrays;
           case "small-disks" -> SmallDisks::run;
+          case "lasting" -> SmallDisks::runWithLastingFaults;
           case "recovery" -> seed -> Recovery.run(seed, false);
           case "tight" -> seed -> Recovery.run(seed, true);
           case "overload" -> Overload::run;

@@ -30,17 +30,26 @@ final class SmallDisks {
   }
 
   static Map<String, Long> run(long seed) {
+    return run(seed, false);
+  }
+
+  static Map<String, Long> runWithLastingFaults(long seed) {
+    return run(seed, true);
+  }
+
+  private static Map<String, Long> run(long seed, boolean faultsLast) {
     var random = new SplittableRandom(seed);
-    var replicas = random.ints(random.nextInt(1, 4), 1, 4).boxed().toList();
+    var replicas = random.ints(random.nextInt(faultsLast ? 2 : 1, 4), 1, 4).boxed().toList();
     var drawn = Settings.draw(replicas, random);
+    var maxHold = faultsLast ? ofSeconds(random.nextInt(6, 30)) : drawn.retention().maxHold();
     var settings =
         drawn
             .withLanes(random.nextInt(1, 3))
-            .withRetention(ofSeconds(random.nextInt(5, 40)), drawn.retention().maxHold());
+            .withRetention(ofSeconds(random.nextInt(5, 40)), maxHold);
     try (var world = new World(settings, random.nextLong())) {
       Seeds.showProductLog(world);
       try {
-        new SmallDisks(world).run();
+        new SmallDisks(world).run(faultsLast);
         return world.counts;
       } catch (RuntimeException | AssertionError e) {
         world.machines.stream().filter(Machine::isUp).forEach(it -> it.process.traceState());
@@ -51,7 +60,7 @@ final class SmallDisks {
     }
   }
 
-  private void run() {
+  private void run(boolean faultsLast) {
     for (var machine : world.machines) {
       machine.disk.staySmall((long) world.any(List.of(20, 20, 28, 256)) * MIB, MIB);
       machine.start();
@@ -60,9 +69,11 @@ final class SmallDisks {
     world.author.fields = world.any(List.of(0, 40));
     world.author.start(MILLISECONDS.toNanos(300));
     var nemesis = new Nemesis(world);
+    Runnable endLastingFaults = faultsLast ? new LastingFaults(world)::finish : () -> {};
     flood();
     world.runFor(FAULTS_FOR);
     nemesis.heal();
+    endLastingFaults.run();
     world.author.stop();
     isFlooding = false;
     for (long left = PATIENCE.toSeconds();
