@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import lantern.KnownBug;
 import lantern.base.admission.Door;
 import lantern.base.admission.Draft;
 import lantern.base.admission.InFlight;
@@ -59,21 +58,39 @@ class ModestHomeTest {
   }
 
   @Test
-  @KnownBug("second-choke-is-excused")
   void alsoIfAnotherWasChokedBeforeIt() {
     begin(3);
-    var second = world.machines.subList(1, 2);
-    var rest = List.of(world.machines.getFirst(), world.machines.getLast());
-    Runnable lift = Bottleneck.cap(world, second, rest, 250_000);
+    chokeAndMend(world.machines.get(1));
+    world.runFor(ofSeconds(20));
+    assertAChokeEnds();
+  }
+
+  @Test
+  void alsoIfTheChokeComesStraightFromAnother() {
+    begin(3);
+    chokeAndMend(world.machines.get(1));
+    assertAChokeEnds();
+  }
+
+  @Test
+  void alsoIfItAndAnotherWereChokedBefore() {
+    begin(3);
+    chokeAndMend(world.machines.getFirst());
+    world.runFor(ofSeconds(70));
+    chokeAndMend(world.machines.get(1));
+    world.runFor(ofSeconds(20));
+    assertAChokeEnds();
+  }
+
+  private void chokeAndMend(Machine victim) {
+    var rest = world.machines.stream().filter(other -> !other.equals(victim)).toList();
+    Runnable lift = Bottleneck.cap(world, List.of(victim), rest, 250_000);
     for (int i = 0; i < 160; i++) {
       var draft = world.author.noise(world.topics.get(i % world.topics.size()), 100_000);
       world.author.publish(rest.get(i % 2), List.of(draft), _ -> {});
       world.runFor(ofMillis(100));
     }
     lift.run();
-    world.runFor(ofSeconds(20));
-
-    assertAChokeEnds();
   }
 
   private void assertAChokeEnds() {

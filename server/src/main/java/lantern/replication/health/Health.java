@@ -90,7 +90,7 @@ public final class Health implements Endpoint {
     copies = bulk.openChannel();
     var region = topology.regionOf(self);
     var homeLanes = lanes.stream().filter(lane -> lane.id().home().equals(region)).toList();
-    chokes = new Chokes(ids.size());
+    chokes = new Chokes(ids.size(), nowNanos);
     pauses = new Pauses(nowNanos);
     vitals = new Vitals(homeLanes, lanes, nowNanos);
     sickness = new Sickness(nowNanos);
