@@ -162,6 +162,18 @@ class SmallDiskTest {
   }
 
   @Test
+  void norDoFaultsThatOutlastTheHold() {
+    long withBadLink =
+        LongStream.rangeClosed(1, 3)
+            .parallel()
+            .mapToObj(SmallDisks::runWithLastingFaults)
+            .filter(
+                it -> it.containsKey(LastingFaults.THIN) || it.containsKey(LastingFaults.ONE_WAY))
+            .count();
+    assertEquals(3, withBadLink);
+  }
+
+  @Test
   void aKeeperWithNoRoomOffersNoSlicesWhileANeighbourHasMore() {
     create(LONG_HOLD, 1, 3);
     var lane = world.settle().topology.lanes().getFirst();
