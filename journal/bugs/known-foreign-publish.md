@@ -8,8 +8,21 @@
 
 **Fix.** [A sweep](../outbox-last-resorts.md) compares every board with its topic, and resets one that is behind.
 
-**Test.** "a page loses an event that something else published" in `outbox-strangers.test.ts`.
+The sweep knows only the boards that exist. So a page whose snapshot is at 0 takes no event, and loads again instead.
 
-**Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board [each reset it once](sweeps-reset-each-other.md).
+**Tests.** "a page loses an event that something else published" and the next, in `outbox-strangers.test.ts`.
 
-**What is left.** The page is wrong until the sweep comes round: 5 s, and 1 s for each 1,000 boards. The sweep knows only the boards that exist.
+**Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board [each reset it once](sweeps-reset-each-other.md). A page that is open before its board is made loads once more.
+
+## What is left
+
+The page is wrong until the sweep comes round: 5 s, and 1 s for each 1,000 boards. A test in `outbox-known-bugs.test.ts` is marked for that.
+
+The page cannot tell sooner from what it gets today. An event's frame has a topic, a number and data. A stranger's event takes the board's next number, and may have any data, so its frame can be the very one that the relay would have sent. Only these could tell the two apart:
+
+| Evidence | Why it is not used |
+|---|---|
+| A mark in the data, or in how it is spelt | Data arrives byte for byte, and whitespace is dropped |
+| A mark beside the data, or a claim on the topic | It would end the bug. It needs a field in the protocol, the log and the gateways' frames, all of which a replica of 0.4.0 would lose |
+| A snapshot | That is a load by every viewer for every event |
+| A list or filter of sent events, in the heartbeat | It takes 5 s too, so it helps only where there are many boards. There it grows with the home's edits, and goes to every viewer |

@@ -156,8 +156,9 @@ export class Follower {
     // Events up to the generation's number are of a history that the database may have lost. The
     // board's next edit comes as a reset, which takes it past them.
     const fence = generation?.number ?? 0;
-    if (generation && seq === 0 && latest.seq > fence) {
-      // The database has no such board, so nothing shows that these events came from it.
+    // No sweep visits a board that the database lacks, so only a snapshot can vouch for its events.
+    const isAbsent = generation && seq === 0;
+    if (isAbsent && latest.seq > fence) {
       this.#startOver();
       return;
     }
@@ -188,7 +189,11 @@ export class Follower {
       // A snapshot may hold events that are still in an outbox. A cursor for those would be reset,
       // so they are read and skipped.
       cursor: cursorAt(latest.seq <= fence ? latest.seq : Math.min(seq, latest.seq)),
-      onEvent: (event) => (event.seq > Math.max(seq, fence) ? this.#deliver(event) : skipped()),
+      onEvent: (event) => {
+        if (event.seq <= Math.max(seq, fence)) skipped();
+        else if (isAbsent) this.#startOver();
+        else this.#deliver(event);
+      },
       onCaughtUp: this.#options.onCaughtUp,
       onState: (state) => {
         boardState = state;

@@ -118,7 +118,7 @@ export class Heartbeats {
     this.#successor = undefined;
     this.#silenceTimer = setTimeout(() => {
       if (this.#state !== 'live') return this.#awaitSilence();
-      const heartbeats = { topic: this.#snapshot.topic, everyMs: BEAT_EVERY_MS };
+      const heartbeats = { ...this.#snapshot, everyMs: BEAT_EVERY_MS };
       this.#successor = awaitSuccessor(this.#source.subscribe, heartbeats, this.#askedAt, () =>
         this.#listener.doubted(false),
       );

@@ -8,8 +8,8 @@ const BEATS = 'lisbon/_outbox/app';
 /** `"lisbon/board".hashCode()` in Java. */
 const HASH = -347339966;
 
-/** Lantern has the topic up to 5, and heartbeats up to 10. */
-async function open(t: TestContext, seq: number, changes: object = {}) {
+/** Lantern has the topic up to `head`, and heartbeats up to 10. */
+async function open(t: TestContext, seq: number, changes: object = {}, head = 5) {
   const { lantern, accepted, pass, idle, seen, handlers } = scene(t);
   const generation = { topic: BEATS, number: 0, run: 'a', beat: 10, ageMs: 0, ...changes };
   const page = { state: '', lagMs: 0 as number | null };
@@ -22,11 +22,14 @@ async function open(t: TestContext, seq: number, changes: object = {}) {
   });
   const socket = await accepted();
   const live = { type: 'status', home: 'lisbon', state: 'live' };
-  socket.say(subscribed(5), live, UNSUBSCRIBED);
+  socket.say(subscribed(head), live, UNSUBSCRIBED);
   socket.requests();
   await pass();
   const [asked] = socket.requests();
-  socket.say(subscribed(Number(asked?.cursor?.slice(2)), 5), { ...subscribed(10), topic: BEATS });
+  socket.say(subscribed(Number(asked?.cursor?.slice(2)), head), {
+    ...subscribed(10),
+    topic: BEATS,
+  });
   socket.say(live);
   let last = 10;
   const beat = (changes: object = {}) => {
@@ -145,4 +148,33 @@ test('in a silence, reloads for an outbox whose name is younger than its snapsho
   equal(page.state, 'lagging');
   announce(3, 'lisbon/_outbox/restored', 3);
   equal(page.state, 'catching_up');
+});
+
+for (const [ageMs, notBeforeSeconds] of [
+  [0, 20],
+  [60_000, 60],
+  [3_600_000, 150],
+] as const) {
+  test(`and for an older one after ${notBeforeSeconds} s or more, if its heartbeats were ${ageMs} ms old`, async (t) => {
+    const { socket, idle, page } = await open(t, 5, { ageMs });
+    const names = 'lisbon/_outbox/~names';
+    await idle(socket, 12);
+    socket.say({ ...subscribed(0), topic: names });
+    const announce = (seq: number, topic: string) =>
+      socket.say({ ...event(seq), topic: names, data: { topic, beat: 1_000 } });
+    await idle(socket, notBeforeSeconds - 1);
+    announce(1, 'lisbon/_outbox/restored');
+    await idle(socket, notBeforeSeconds + 1);
+    announce(2, BEATS);
+    equal(page.state, 'lagging');
+    announce(3, 'lisbon/_outbox/restored');
+    equal(page.state, 'catching_up');
+  });
+}
+
+test('a board that does not exist takes no event on trust', async (t) => {
+  const { socket, seen, page } = await open(t, 0, {}, 0);
+  equal(page.state, 'live');
+  socket.say(event(1));
+  deepEqual([seen, page.state], [[], 'catching_up']);
 });
