@@ -4,8 +4,8 @@ import { equal, ok } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { range } from '../typescript/test/fakes.ts';
-import { end, freePort, until } from './cluster.ts';
-import { Rig } from './outbox-rig.ts';
+import { end, until } from './cluster.ts';
+import { Rig, soon } from './outbox-rig.ts';
 
 /** The number of a generation that starts at this time. */
 const numberAt = (ms: number) => (ms - Date.UTC(2025, 0)) * 64;
@@ -22,17 +22,6 @@ before(async () => {
 });
 after(() => rig.stop());
 
-async function startStandby(t: TestContext) {
-  const { postgres } = rig;
-  const port = `${await freePort()}`;
-  postgres.run('pg_basebackup', '-d', postgres.url, '-D', port, '-R', '-c', 'fast', '-N');
-  const server = postgres.spawn('postgres', '-D', port, '-p', port, '-h', '127.0.0.1', '-k', '');
-  const standby = postgres.connect(`postgres://app@127.0.0.1:${port}/postgres`);
-  t.after(() => standby.end().then(() => end(server, 'SIGQUIT')));
-  await until('it answers', () => standby.query('select').catch(() => false));
-  return standby;
-}
-
 /** Leaves the last heartbeat as a primary would whose clock is this far ahead. */
 async function lastBeatShifted(t: TestContext, seconds: number) {
   const relay = rig.startRelay(t);
@@ -45,7 +34,7 @@ test("a heartbeat's age is unknown on a standby, and after the clock has gone ba
   await lastBeatShifted(t, 45);
   equal((await generationIn(rig.postgres.pool)).ageMs, null);
 
-  const standby = await startStandby(t);
+  const standby = await rig.postgres.standby(t);
   rig.startRelay(t);
   await rig.heartbeat();
   await rig.heartbeat();
@@ -77,7 +66,7 @@ test('a page goes live from a standby whose clock is ahead, unless that has stop
   t.after(() => query('drop function slow_clock cascade'));
   rig.startRelay(t);
   await rig.heartbeat();
-  const standby = await startStandby(t);
+  const standby = await rig.postgres.standby(t);
   const lantern = rig.connect(t, 'lisbon');
   const open = () => {
     const page = { states: [] as string[], loads: 0 };
@@ -96,8 +85,9 @@ test('a page goes live from a standby whose clock is ahead, unless that has stop
   ok(!late.states.includes('live'));
 });
 
-test('a backup from before a fast clock starts no generation below the numbers since', async (t) => {
-  const fast = numberIn(600);
+/** Restores the database to before a generation that began, and was used, by a clock this fast. */
+async function restoreToBeforeFastClock(t: TestContext, seconds: number) {
+  const fast = numberIn(seconds);
   const { number } = await generationIn(rig.postgres.pool);
   await query(`update ${BEATS} set generation = ${fast}`);
   const first = rig.startRelay(t);
@@ -106,7 +96,20 @@ test('a backup from before a fast clock starts no generation below the numbers s
   await end(first);
 
   await query(`update ${BEATS} set generation = ${number}; truncate boards`);
-  const relay = rig.startRelay(t);
+  return { fast, relay: rig.startRelay(t) };
+}
+
+test('a backup from before a fast clock starts a generation above the numbers since', async (t) => {
+  const mayStartAtMs = Date.now() + 15_000 + 60_000;
+  const { fast } = await restoreToBeforeFastClock(t, 15);
+  await sleep(mayStartAtMs - Date.now());
+  await soon('it is above them', async () => (await generationIn(rig.postgres.pool)).number > fast);
+  await rig.edit('lisbon/clocks/board');
+  await rig.open(t, 'lisbon', ['lisbon/clocks/board']);
+});
+
+test('and none below them meanwhile', async (t) => {
+  const { fast, relay } = await restoreToBeforeFastClock(t, 600);
   await until('it says why it waits', () => /must wait until .*Z/.test(relay.log));
   const waitsUntilMs = Date.parse(`${/must wait until (.*Z)/.exec(relay.log)?.[1]}`);
   equal(numberAt(waitsUntilMs), fast + 60_000 * 64);

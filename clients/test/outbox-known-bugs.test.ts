@@ -1,7 +1,10 @@
 // Bugs of the outbox that are still open.
 
+import { ok } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { isDeepStrictEqual } from 'node:util';
+import { Publisher } from 'lantern-client';
+import { until } from './cluster.ts';
 import { type Page, Rig, soon } from './outbox-rig.ts';
 
 let rig: Rig;
@@ -42,7 +45,26 @@ test('a page does not stay live with an event that misdescribes its change', {
   await soonHonest(page);
 });
 
-test('an open page does not stay live when the application moves and the relay does not', {
+test('a live page never shows an event that something else published', {
+  todo: 'known bug known-foreign-publish',
+}, async (t) => {
+  const { topic } = await openEdited(t);
+  const lantern = rig.connect(t, 'lisbon');
+  const page = { state: '', shown: [] as string[], loads: 0 };
+  lantern.follow(topic, {
+    load: () => rig.fetchBoard(topic).finally(() => page.loads++),
+    onEvent: () => page.shown.push(page.state),
+    onState: (state) => Object.assign(page, { state }),
+  });
+  await until('it is live', () => page.state === 'live');
+  const { loads } = page;
+  const addresses = rig.cluster.addresses('lisbon');
+  await new Publisher({ addresses, token: rig.cluster.token(600) }).publish(topic, 'foreign');
+  await until('it reloads', () => page.loads > loads);
+  ok(!page.shown.includes('live'));
+});
+
+test('an open page does not stay live when the application moves to a copy and the relay does not', {
   todo: 'known bug known-app-moved',
 }, async (t) => {
   const { topic, page } = await openEdited(t);

@@ -5,7 +5,7 @@ import { after, before, type TestContext, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { answers, Cluster, end, freePort, until } from './cluster.ts';
 import { FULL_SCAN, Gate, READ } from './outbox-gate.ts';
-import { Rig } from './outbox-rig.ts';
+import { Rig, soon } from './outbox-rig.ts';
 
 let rig: Rig;
 const query = (sql: string) => rig.postgres.pool.query(sql);
@@ -38,7 +38,7 @@ test('finds a row that an ORM gave no txid or an old one, with no scan of the wh
     await query(`insert into boards values ('${topic}', ${seq}, '{"a": "${seq}"}')
       on conflict (topic) do update set seq = excluded.seq, cards = excluded.cards;
       insert into outbox values ('${topic}', ${seq}, '{"card": "a", "column": "${seq}"}', ${txid})`);
-    await rig.agree(pages);
+    await rig.agree(pages, 'live', soon);
   }
 });
 

@@ -4,7 +4,7 @@ import { deepEqual, equal, match, notEqual, ok } from 'node:assert/strict';
 import { after, before, beforeEach, type TestContext, test } from 'node:test';
 import { end, until } from './cluster.ts';
 import { Gate, READ } from './outbox-gate.ts';
-import { Rig } from './outbox-rig.ts';
+import { Rig, soon } from './outbox-rig.ts';
 
 const BOARDS = 'create table boards (topic text primary key, seq bigint not null, cards jsonb)';
 const OUTBOX = 'create table outbox (topic text, seq bigint, data json, primary key (topic, seq))';
@@ -296,7 +296,10 @@ test("pages reload after the application's schema is restored under another name
     return restored.end();
   });
   rig.startRelay(t, { url });
-  await until('both have reloaded', () => pages.every((page, i) => page.loads !== loads[i]));
+  await rig.heartbeat();
+  // They wait out 12 s of silence, 5 s for the new name, and up to 10 s at random.
+  const haveReloaded = () => pages.every((page, i) => page.loads !== loads[i]);
+  await soon('both have reloaded', haveReloaded, 27_000);
   await rig.agree(pages);
 });
 

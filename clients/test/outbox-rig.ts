@@ -28,7 +28,7 @@ export interface RelayOptions {
   replicas?: string;
 }
 
-/** As `until`, for what a known bug keeps from happening: it gives up sooner. */
+/** As `until`, where the time matters. */
 export function soon(what: string, holds: () => unknown, limitMs = 15_000): Promise<void> {
   const deadlineMs = Date.now() + limitMs;
   return until(what, () => {
@@ -129,9 +129,9 @@ export class Rig {
     return pages;
   }
 
-  async agree(pages: Page[], state: TopicState = 'live'): Promise<void> {
+  async agree(pages: Page[], state: TopicState = 'live', wait = until): Promise<void> {
     for (const page of pages) {
-      await until(`${page.topic} is ${state}, and equals the database`, async () => {
+      await wait(`${page.topic} is ${state}, and equals the database`, async () => {
         const { board } = await this.fetchBoard(page.topic).catch(() => ({ board: null }));
         return page.state === state && isDeepStrictEqual(page.cards, board);
       });

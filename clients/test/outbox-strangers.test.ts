@@ -7,7 +7,7 @@ import { after, before, type TestContext, test } from 'node:test';
 import { Publisher } from 'lantern-client';
 import { until } from './cluster.ts';
 import { FULL_SCAN, Gate } from './outbox-gate.ts';
-import { type RelayOptions, Rig } from './outbox-rig.ts';
+import { type RelayOptions, Rig, soon } from './outbox-rig.ts';
 
 let rig: Rig;
 let count = 0;
@@ -43,9 +43,23 @@ test('a page loses an event that something else published, and other boards are 
   await rig.drained();
   const loads = pages[0]?.loads;
   await foreigner().publish(topic, { card: 'foreign', column: 'done' });
-  await until('the page reloads', () => pages[0]?.loads !== loads);
-  await rig.agree(pages);
+  await rig.heartbeat();
+  await soon('it has reloaded', () => pages[0]?.loads !== loads && pages[0]?.state === 'live');
+  await rig.agree(pages, 'live', soon);
   equal((await query(`select from boards where topic like '%/early/%' and seq > 1`)).rowCount, 0);
+});
+
+test('a page whose board does not exist shows no event that something else published', async (t) => {
+  const topic = 'lisbon/strangers/absent';
+  rig.startRelay(t);
+  await rig.heartbeat();
+  const pages = await rig.open(t, 'sydney', [topic]);
+  const loads = pages[0]?.loads;
+  await foreigner().publish(topic, { card: 'foreign', column: 'done' });
+  await soon('the page reloads', () => pages[0]?.loads !== loads);
+  await rig.agree(pages, 'catching_up');
+  await rig.edit(topic);
+  await rig.agree(pages);
 });
 
 for (const seq of [undefined, 2 ** 47 + 5]) {
@@ -53,8 +67,9 @@ for (const seq of [undefined, 2 ** 47 + 5]) {
     const { topic, pages } = await openEdited(t);
     const loads = pages[0]?.loads;
     await foreigner().reset(topic, { seq });
-    await until('the page reloads', () => pages[0]?.loads !== loads);
-    await rig.agree(pages);
+    await rig.heartbeat();
+    await soon('it has reloaded', () => pages[0]?.loads !== loads && pages[0]?.state === 'live');
+    await rig.agree(pages, 'live', soon);
   });
 }
 

@@ -59,6 +59,17 @@ export class Postgres {
     return `postgres://${user}@127.0.0.1:${port}/postgres`;
   }
 
+  /** Streams from this server until it is promoted, or the test ends. */
+  async standby(t: TestContext): Promise<pg.Pool> {
+    const port = `${await freePort()}`;
+    this.run('pg_basebackup', '-d', this.url, '-D', port, '-R', '-c', 'fast', '-N');
+    const server = this.spawn('postgres', '-D', port, '-p', port, '-h', '127.0.0.1', '-k', '');
+    const standby = this.connect(`postgres://app@127.0.0.1:${port}/postgres`);
+    t.after(() => standby.end().then(() => end(server, 'SIGQUIT')));
+    await until('it answers', () => standby.query('select').catch(() => false));
+    return standby;
+  }
+
   /** Moves to a copy on another port, and leaves the old primary running. */
   async failOver(): Promise<void> {
     const data = `promoted-${this.#oldPrimaries.push(this.#server as ChildProcess)}`;

@@ -1,11 +1,30 @@
-# Open pages miss that the application has left the relays behind (open)
+# Open pages miss that the application has left the relays behind (in part)
 
 **Found by** a model testing pages and the outbox.
 
-**Cause.** The old database still works, so all that reaches an open page is consistent. It, the relay and Lantern see just what they would if nobody were editing. Only the application's backend knows.
+**How it showed.** A standby was promoted and the application moved to it. The relay stayed with the old primary, and open pages were `live` and wrong with no end.
 
-**Tried, and undone.** A `live` page loaded its snapshot again every 5 to 10 minutes. On real processes that ended the wrong page after 302 s. But a model attacking it showed the price: while only the snapshot server failed, pages that had been right froze in `catching_up`. They cannot go on following meanwhile, since `load` shows its snapshot by itself, and one that fails may have shown half of it.
+**Cause.** The old database still works, so all that reaches an open page is consistent. Only the application's backend knows, and only a load asks it.
 
-**What a fix needs.** A way for a page to ask the backend that changes nothing on the page. Today's programs give none.
+**Tried, and undone.** A `live` page loaded its snapshot again every 5 to 10 minutes. On real processes that ended the wrong page after 302 s. But a model attacking it showed the price: while only the snapshot server failed, pages that had been right froze in `catching_up`.
 
-**Test.** `outbox-known-bugs.test.ts`, marked as expected to fail.
+**Fix, for a promotion.** That leaves two signs on the old primary: a standby stops streaming, and then the edits stop. When a relay has seen both for 10 s, it starts a generation, which pages of 0.4.0 obey too. The application may move later, so it does that again each time the standby has been away three times as long, for an hour (`Standbys`). While anyone edits, nothing reloads.
+
+**Tests.** "moves to a promoted standby" in `outbox-moves.test.ts`, and `StandbysTest`.
+
+**Cost.** A standby that is down for an hour starts up to six generations, if edits pause for 10 s. If it also serves the snapshots, those pages say `catching_up` and show no edits until it is back. Each relay makes two more small queries a second.
+
+## What is left, and why
+
+A move to a dump, a disk's copy, a logical subscriber or a standby's standby leaves no sign. Nor does a promotion while no relay runs. `outbox-known-bugs.test.ts` has a marked test.
+
+Take two runs. In one the application moves, and edits elsewhere. In the other its users go home. The old database, the relays, Lantern and the page get the same inputs in both, so they act alike. To stop being `live` within some time in the first, a page must call `load` that often in the second, when nothing is wrong. And `load` is not harmless:
+
+| Idea | Why not |
+|---|---|
+| Go on with events if that load fails | `load` shows its snapshot by itself. The manual's own sample empties the board when the answer is an error's JSON, so events would go onto a wrong board |
+| Let a few pages ask for all | A page may only subscribe, so it cannot tell the others |
+| Reload when a busy database falls silent | That is also how an outage of the application looks, and every page would call it as it came back |
+| Have a database that no relay has reached refuse edits | Each failover would stop the application until a relay came, and pages would still show the edits that it lost |
+
+A full fix needs a way to ask the backend that changes nothing on the page. `useBoard` has one, since its `load` only returns a board. It would still cost 4,400 loads a second for 2 million pages, to be wrong for up to ten minutes, and was not built.

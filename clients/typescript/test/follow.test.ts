@@ -263,3 +263,12 @@ test('one that is level with it is followed, since a quiet board keeps its old c
   await serve(5);
   deepEqual([page, seen], [{ loads: 1, state: 'live' }, [6]]);
 });
+
+test('a cached snapshot of a lost history is not believed, though it is level with the topic', {
+  todo: 'known bug stale-snapshot-believed',
+}, async (t) => {
+  // The backend has had five new edits. The last test is the same to the client, and must stay live.
+  const { page, serve } = await board(t, { seq: 5, cursor: 'old-5' });
+  await serve(5);
+  equal(page.state, 'catching_up');
+});

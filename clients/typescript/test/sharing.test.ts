@@ -1,4 +1,4 @@
-import { deepEqual, equal } from 'node:assert/strict';
+import { deepEqual, equal, notDeepEqual } from 'node:assert/strict';
 import { type TestContext, test } from 'node:test';
 import { reactive } from '@vue/reactivity';
 import { type LanternEvent, Publisher, type Subscription } from '../src/index.ts';
@@ -156,7 +156,7 @@ test('everything works through a reactive proxy', async (t) => {
 });
 
 /** One subscriber at 3, and a second whose cursor is 10. */
-async function oneAhead(t: TestContext, status: object) {
+async function oneAhead(t: TestContext, status: object, seconds = 3) {
   const { lantern, accepted, idle, seen, handlers } = scene(t);
   const first: (number | string)[] = [];
   lantern.subscribe(TOPIC, {
@@ -167,7 +167,7 @@ async function oneAhead(t: TestContext, status: object) {
   socket.say(subscribed(3), status);
   lantern.subscribe(TOPIC, { ...handlers, cursor: 'e-10' });
   socket.requests();
-  await idle(socket, 3);
+  await idle(socket, seconds);
   return { socket, first, seen };
 }
 
@@ -194,4 +194,12 @@ test('nor while the replica lags', async (t) => {
   const { socket, seen } = await oneAhead(t, { ...LIVE, state: 'lagging', lag_ms: 9_000 });
   socket.say(...range(8).map((i) => event(3 + i)));
   deepEqual([socket.requests(), seen], [[], [11]]);
+});
+
+test('a cursor from the future hides no event that is published a second later', {
+  todo: 'known bug future-cursor-is-reached',
+}, async (t) => {
+  const { socket, seen } = await oneAhead(t, LIVE, 1);
+  socket.say(...range(8).map((i) => event(3 + i)));
+  notDeepEqual(seen, [11]);
 });

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each heartbeat is numbered in the database and then published with that number, so Lantern
  * refuses the next one of a database that has gone back. That, or a new {@link
- * Incarnation#identity}, starts a generation, and pages reload. A clean restart does neither.
+ * Incarnation#identity}, starts a generation, and pages reload. So may {@link Standbys}. A clean
+ * restart does not.
  */
 final class Heartbeat {
   static final Duration EVERY = Duration.ofSeconds(5);
@@ -59,6 +60,7 @@ final class Heartbeat {
   private final Permits permits;
   private final Database database;
   private final Publishers publishers;
+  private final Standbys standbys;
 
   /** The last one that Lantern has answered. */
   private volatile @Nullable Beat answered;
@@ -73,13 +75,15 @@ final class Heartbeat {
       @Nullable String name,
       Permits permits,
       Database database,
-      Publishers publishers) {
+      Publishers publishers,
+      Standbys standbys) {
     this.backlog = new Backlog(permits::cover);
     this.permits = permits;
     this.home = home;
     this.name = name;
     this.database = database;
     this.publishers = publishers;
+    this.standbys = standbys;
   }
 
   /** Empty until Lantern has judged this incarnation. No row may be published before that. */
@@ -153,11 +157,15 @@ final class Heartbeat {
     var topic = home + "/_outbox/~names";
     if (!permits.cover(topic)) return;
     // A name that was used before goes on from its old numbers, but in a new generation.
-    var began = NUMBERS_START.plusMillis(beat.generation() / NUMBERS_PER_MILLI);
-    var age = Duration.between(began, Instant.now());
+    var age = ageOf(beat.generation());
     long beats = age.isNegative() ? beat.seq() : Math.min(beat.seq(), age.dividedBy(EVERY) + 1);
     var data = "{\"topic\":\"%s\",\"beat\":%s}".formatted(beat.topic(), beats);
     publishers.doubtfulRows().publish(new Event(topic, data, beat.key(), null));
+  }
+
+  private static Duration ageOf(long generation) {
+    return Duration.between(
+        NUMBERS_START.plusMillis(generation / NUMBERS_PER_MILLI), Instant.now());
   }
 
   private Beat writeIfDue(Sql sql) throws SQLException {
@@ -180,6 +188,10 @@ final class Heartbeat {
       return startGeneration(sql, last, nextSeq, cause);
     }
     if (last.key() != null) return last; // It may be stored, so it keeps its key.
+    if (standbys.outdate(ageOf(last.generation()))) {
+      var cause = "a standby has left and edits have stopped. If it was promoted, move the relays";
+      return startGeneration(sql, last, nextSeq, cause);
+    }
     if (!last.incarnation().equals(now) || ageMillis > 2 * EVERY.toMillis()) {
       return new Beat(last.topic(), last.generation(), now, nextSeq).save(sql);
     }

@@ -38,6 +38,7 @@ public final class OutboxPoller {
   private final Permits permits;
   private final String setUpScript;
   private final Resets resets;
+  private final Standbys standbys = new Standbys();
   private final Map<String, HomePublisher> homes = new ConcurrentHashMap<>();
 
   /** The boards that no home can take. Their rows stay where they are. */
@@ -110,7 +111,7 @@ public final class OutboxPoller {
     }
     for (var region : regions) {
       if (homes.containsKey(region)) continue;
-      var heartbeat = new Heartbeat(region, name, permits, database, publishers);
+      var heartbeat = new Heartbeat(region, name, permits, database, publishers, standbys);
       var home = new HomePublisher(region, heartbeat, database, publishers, permits, resets);
       homes.put(region, home);
       home.start();
@@ -127,7 +128,8 @@ public final class OutboxPoller {
   }
 
   private Duration setUp() throws SQLException {
-    database.change(sql -> Schema.setUp(sql, setUpScript, name));
+    var life = database.transaction(sql -> Schema.setUp(sql, setUpScript, name));
+    standbys.look(database, life.identity());
     return LOOK_EVERY;
   }
 

@@ -85,13 +85,13 @@ final class Schema {
   private Schema() {}
 
   /** Runs {@code outbox.sql}, which adds whatever is missing of the relay's own parts. */
-  static void setUp(Sql sql, String script, @Nullable String name) throws SQLException {
+  static Incarnation setUp(Sql sql, String script, @Nullable String name) throws SQLException {
     sql.execute("select pg_advisory_xact_lock(hashtext('lantern_outbox'))");
     checkTables(sql);
     if (!sql.holds(WHOLE)) throw new SQLException("boards or outbox has no primary key yet");
     sql.execute("select set_config('lantern.misled', array(%s)::text, true)".formatted(MISLED));
     sql.execute(script);
-    prove(sql, name);
+    return prove(sql, name);
   }
 
   /** Fails, with the cause, unless this user sees every row, and every change must leave one. */
