@@ -111,3 +111,16 @@ for (const form of ['text', 'function']) {
     });
   }
 }
+
+test("Bob's token may come first, though React skipped a clean-up of Ann's", async (t) => {
+  // As React 18 does for a component that is removed while it is suspended.
+  const skipping = `${PAGE}
+    const react = require('react');
+    const { useInsertionEffect } = react;
+    react.useInsertionEffect = (effect, deps) => useInsertionEffect(() => void effect(), deps);`;
+  const { page } = await render(t, { addresses: () => ['http://replica.invalid'] }, skipping, {});
+  await page.waitForFunction('window.show');
+  const steps = [{ mount: 1 }, { token: 'bob' }, { user: 'bob' }];
+  const scene = { steps, form: 'text', subs: 'others', remounts: false };
+  deepEqual(await page.evaluate(`play(${JSON.stringify(scene)})`), undefined);
+});

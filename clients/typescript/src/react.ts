@@ -60,6 +60,8 @@ export function useLantern(options: ClientOptions): Lantern | undefined {
     if (text) mayUse(text);
   }, [user, text, latest]);
   useInsertionEffect(() => () => owners.unmounted(latest), [latest]);
+  // React 18 skips that clean-up if the component is removed while it is suspended.
+  useEffect(() => () => owners.unmounted(latest), [latest]);
   const identity = [JSON.stringify(addresses), user, isSignedOut, Boolean(token)];
   const lantern = useOwned<Lantern | undefined>(identity, undefined, (show) => {
     if (isSignedOut) return;
