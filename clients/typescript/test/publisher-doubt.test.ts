@@ -35,7 +35,7 @@ async function giveUpOne({ publisher, home, pass }: ReturnType<typeof scene>, he
     return unanswered(call);
   };
   const next = publisher.publish(topic, 1).catch(() => publisher.publish(topic, 2));
-  await pass(21_000);
+  await pass(33_000);
   await next;
   return home.stored(topic);
 }
@@ -106,7 +106,20 @@ test('an event that was given up does not land late at a second address, whose c
   }
 });
 
-test('nor at a server whose clock is slow, behind the address of one whose clock is right', {
+test('nor at a slow server that has answered before, behind the address of one that is right', async (t) => {
+  const { home, pass } = scene(t);
+  const publisher = new Publisher({ addresses: ['http://a'], timeoutMs: 5_000 });
+  for (const heldSeconds of range(25)) {
+    for (home.clockAheadMs of [-12_000, 0]) {
+      home.answer = (call) => home.store(call);
+      await publisher.publish('lisbon/warm', 0);
+    }
+    home.clockAheadMs = -12_000;
+    notDeepEqual(await giveUpOne({ publisher, home, pass }, heldSeconds), [2, 1]);
+  }
+});
+
+test('nor at one that it has never met', {
   todo: 'known bug slow-clock-behind-one-address',
 }, async (t) => {
   const { home, pass } = scene(t);

@@ -6,7 +6,7 @@ import { type Failure, PASSING_ERRORS, type Pending, type Reply } from './backlo
 import { requestBody } from './body.ts';
 import { leavesDoubt } from './doubt.ts';
 import { Route } from './route.ts';
-import { ArrivalWindows, landsWithinMs } from './window.ts';
+import { ArrivalWindows } from './window.ts';
 
 /** Far more than a cluster has. Misspelt topics could name any number. */
 const MAX_HOMES = 1_000;
@@ -93,7 +93,7 @@ export class Sender {
     const body = requestBody(events);
     const timeoutMs = route.timeoutMs(body.length);
     headers['lantern-window'] = this.#windows.header(url, timeoutMs);
-    const landsByMs = steadyMs() + landsWithinMs(timeoutMs);
+    const landsByMs = steadyMs() + this.#windows.landsWithinMs(url, timeoutMs);
     if (events.some((event) => event.mayLeave?.(landsByMs) === false)) {
       return { results: { error: 'timeout', message: 'another request has taken it over' } };
     }

@@ -78,7 +78,7 @@ final class Sender {
     long timeoutMillis = route.timeoutMillis(body.bytes());
     request.header("Lantern-Window", windows.header(replica, timeoutMillis));
     long landsByMillis =
-        Moment.now().steadyMillis() + ArrivalWindows.landsWithinMillis(timeoutMillis);
+        Moment.now().steadyMillis() + windows.landsWithinMillis(replica, timeoutMillis);
     var reply = exchange(route, request.build(), body, events.size(), timeoutMillis);
     for (int i = 0; i < events.size(); i++) {
       if (reply.result(i) instanceof Failure failure
