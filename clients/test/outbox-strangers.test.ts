@@ -6,7 +6,7 @@ import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
 import { Publisher } from 'lantern-client';
 import { until } from './cluster.ts';
-import { FULL_SCAN, Gate } from './outbox-gate.ts';
+import { ASK_FOR_RESETS, FULL_SCAN, Gate } from './outbox-gate.ts';
 import { type RelayOptions, Rig, soon } from './outbox-rig.ts';
 
 let rig: Rig;
@@ -62,7 +62,24 @@ test('a page whose board does not exist shows no event that something else publi
   await rig.agree(pages);
 });
 
-for (const seq of [undefined, 2 ** 47 + 5]) {
+test('two relays that find the same event reset its board once', async (t) => {
+  const gate = await Gate.before(t, rig.postgres.url);
+  const { topic, relay } = await openEdited(t, { url: gate.url });
+  const seq = async () => (await rig.fetchBoard(topic)).seq;
+  const before = await seq();
+  gate.hold(ASK_FOR_RESETS);
+  await foreigner().publish(topic, { card: 'foreign', column: 'done' });
+  await until('the first is held', () => gate.isHolding);
+  rig.startRelay(t);
+  await until('the second has reset it', async () => (await seq()) > before);
+  const once = await seq();
+  gate.release(ASK_FOR_RESETS);
+  await until('the first goes on', () => /did not come from|cannot compare/.test(relay.log));
+  await rig.drained(topic);
+  equal(await seq(), once);
+});
+
+for (const seq of [undefined, 70_000, 2 ** 47 + 5]) {
   test(`a page goes live again after a reset that something else sent, as ${seq ?? 'the next number'}`, async (t) => {
     const { topic, pages } = await openEdited(t);
     const loads = pages[0]?.loads;

@@ -4,10 +4,14 @@
 
 **Cause.** Each sweep took the other's reset for a foreign number.
 
-**Fix.** A sweep's reset skips 10,000 numbers. A relay that finds its board behind by about that much skips 50,000, and a sweep that finds it behind by that gives way. The idle database is the first to fall behind, so the one that is edited has the last word (`Gap`).
+**Fix.** A sweep's reset skips about 50,000 numbers, to a multiple of 9,973. A board that still has such a number gives way to a topic that is that far ahead. The idle database is the first to fall behind, so the one that is edited has the last word (`Gap`). A sweep asks for a reset only if the board's number is still the one that it compared.
 
-**Wrong guess.** A growing wait between resets needs no signal. But both sides would wait alike, so the pages would still be broken for half of the time.
+**Wrong guesses.** A growing wait between resets needs no signal. But both sides would wait alike, so the pages would still be broken for half of the time.
 
-**Test.** "a database that still holds a board gives way" in `outbox-strangers.test.ts`.
+The first fix had a challenge and an answer, told by the size of the gap alone. A model testing the clients broke it in two ways. With two idle databases, each answer put one of them out of range, and the resets never ended. And a second relay's late request moved a board by one more number, so that the wrong side answered. It also ignored any stranger's number 50,000 to 100,000 ahead.
 
-**Cost.** Such a board's pages reload, and are not `live` until the answer. That comes again after 50,000 edits, or a new generation. A foreign reset or flood that leaves a topic 50,000 to 100,000 ahead is mended only by the board's next edit.
+**Tests.** `GapTest`; "a database that still holds a board gives way" and "two relays that find the same event" in `outbox-strangers.test.ts`.
+
+**Cost.** Such a board's pages reload, and are not `live` until the answer. That comes again after about 900,000 edits, or a new generation. If a stranger leaves a topic 50,000 to 1,000,000 ahead of a board that the sweep has just reset, only the board's next edit mends it.
+
+**What is left.** A row that is copied into a second database is the board's latest change, so that database wins, as it should if the application follows. If it stays, its pages say `catching_up` until the next edit. The same can happen if two idle databases first sweep together. A test in `outbox-known-bugs.test.ts` is marked `idle-copy-wins`.

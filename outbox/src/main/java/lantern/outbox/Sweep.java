@@ -29,10 +29,13 @@ final class Sweep {
         select *, (select seq from boards where topic = given.topic) from unnest(?, ?) given (topic, head)) both_
       where head > seq and head > ?""";
 
+  /** Another relay may have reset the board since, and a second reset would hide whose that was. */
   private static final String ASK_FOR_RESETS =
       """
       insert into outbox (topic, seq, data)
-      select *, '{"lantern": "reset"}' from unnest(?, ?) on conflict do nothing""";
+      select topic, request, '{"lantern": "reset"}' from unnest(?, ?, ?) given (topic, seq, request)
+      where (select seq from boards where topic = given.topic for share skip locked) = given.seq
+      on conflict do nothing""";
 
   private final Heartbeat heartbeat;
   private final Database database;
@@ -73,10 +76,11 @@ final class Sweep {
             textArray(heads.entrySet(), Map.Entry::getKey),
             numberArray(heads.entrySet(), Map.Entry::getValue),
             generation.getAsLong());
-    var behind = found.stream().filter(board -> !board.getValue().isAnswer()).toList();
+    var behind = found.stream().filter(board -> !board.getValue().givesWay()).toList();
     if (behind.isEmpty()) return;
     var numbers = numberArray(behind, board -> Row.LEFT - board.getValue().toPassInSweep());
-    sql.execute(ASK_FOR_RESETS, textArray(behind, Map.Entry::getKey), numbers);
+    var seqs = numberArray(behind, board -> board.getValue().seq());
+    sql.execute(ASK_FOR_RESETS, textArray(behind, Map.Entry::getKey), seqs, numbers);
     for (var board : behind) {
       LOG.log(
           WARNING,
