@@ -8,6 +8,6 @@
 
 **Fix.** A puller reports a lane as received only while it serves that lane's whole share, or, with one column, while some replica of the region is ready. Taking lanes singly would have delivered the quiet lane sooner, but needs a source for each lane.
 
-**Test.** `GatewaySourcesTest#aQuietLaneIsHeldWhileABusyOneIsRefilled`, which restarts the keepers in mid-refill to stage the race, and `#soIsEveryLaneWhileNoReplicaOfASmallRegionIsReady`. One mutant, which the second catches. The first stopped catching it once [a restart in a refill](unfinished-refill-never-ready.md) and the relay had been mended, so the case of a column has no test that needs this rule.
+**Test.** `GatewaySourcesTest#aQuietLaneIsHeldWhileABusyOneIsRefilled`, which restarts the keepers in mid-refill to stage the race, and `#soIsEveryLaneWhileNoReplicaOfASmallRegionIsReady`. The first stopped needing the rule once [a restart in a refill](unfinished-refill-never-ready.md) and the relay had been mended. `#andWhileItsKeepersWaitForARepairOfAnotherLane` does need it for a column. Each of the two cases has a mutant.
 
 **Cost.** Homes keep more on disk while a column is refilled or a whole region is unready, for up to `max_hold`.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Layout;
@@ -83,6 +84,42 @@ class GatewaySourcesTest {
           mend.run();
           world.runFor(ofSeconds(4));
         });
+  }
+
+  @Test
+  void andWhileItsKeepersWaitForARepairOfAnotherLane() {
+    begin(TWO_COLUMNS, 1, 1, 4);
+    var damaged = world.topics.getFirst();
+    var quiet = world.topicsOf(world.topology.lanes(world.in(1).getFirst().region).getFirst());
+    var viewer = watch(quiet.getFirst());
+    var keepers = keepersOf(damaged);
+    keepers.forEach(Machine::kill);
+    var mends = world.machines.stream().map(it -> spoilOldestSegment(it, "lisbon.0")).toList();
+    for (var volume : keepers.stream().map(it -> it.disk.volume).toList()) {
+      volume.paths().stream().filter(it -> it.startsWith("index/lisbon")).forEach(volume::unlink);
+    }
+    keepers.forEach(Machine::start);
+    long seq = publish(quiet.getFirst());
+
+    world.runFor(ofSeconds(12));
+
+    assertEquals(seq - 1, viewer.seq(quiet.getFirst()));
+    assertFalse(world.judge.newest(quiet.getFirst()).hasExpired(quiet.getFirst(), seq));
+    mends.forEach(Runnable::run);
+    world.settle();
+    assertEquals(List.of(), viewer.resets);
+  }
+
+  /** Returns what mends it. */
+  private static Runnable spoilOldestSegment(Machine machine, String lane) {
+    var volume = machine.disk.volume;
+    String pattern = "lanes/" + Pattern.quote(lane) + "\\.\\d+\\.1\\.log";
+    var file = volume.paths().stream().filter(it -> it.matches(pattern)).findAny().orElse(null);
+    if (file == null) return () -> {};
+    byte[] sound = volume.bytesOf(file).clone();
+    machine.wasHarmed = true;
+    volume.replace(file, new byte[sound.length]);
+    return () -> volume.replace(file, sound);
   }
 
   private void assertNoResetInARefill(Consumer<List<Machine>> startKeepers) {
