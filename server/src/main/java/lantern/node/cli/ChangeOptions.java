@@ -2,6 +2,7 @@ package lantern.node.cli;
 
 import java.time.Duration;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.node.admin.AdminClient;
@@ -37,5 +38,18 @@ final class ChangeOptions {
         "lantern: done in %d of %s's %d lanes. See `lantern status`; it is safe to run this again.%n",
         result.lanesDone(), region, Topology.LANES_PER_HOME);
     return 1;
+  }
+
+  /** A voter may have been taken out of the file too early. */
+  static Region regionOf(Config config, ReplicaId id) {
+    if (config.topology().has(id)) return config.replica(id).region();
+    try (var client = new AdminClient(config)) {
+      return client.view(Credentials.forAdmin(config)).regions().stream()
+          .flatMap(region -> region.states().stream())
+          .filter(state -> state.lanes().stream().anyMatch(l -> l.voters().contains(id.name())))
+          .map(state -> new Region(state.region()))
+          .findFirst()
+          .orElseGet(() -> config.replica(id).region());
+    }
   }
 }

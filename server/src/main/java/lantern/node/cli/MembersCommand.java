@@ -3,7 +3,6 @@ package lantern.node.cli;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
-import lantern.node.admin.AdminClient;
 import lantern.node.replica.Controls.Change;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,20 +38,8 @@ final class MembersCommand {
       @Parameters(paramLabel = "ID", description = "The replica.") ReplicaId id)
       throws InterruptedException {
     Config config = options.config();
-    Region region = config.topology().has(id) ? config.replica(id).region() : votesIn(config, id);
+    Region region = ChangeOptions.regionOf(config, id);
     return options.carryOut(
         config, region, new Change.Remove(id), id + " does not vote in " + region + " now.");
-  }
-
-  /** For a replica that was taken out of the file too early. */
-  private static Region votesIn(Config config, ReplicaId id) {
-    try (var client = new AdminClient(config)) {
-      return client.view(Credentials.forAdmin(config)).regions().stream()
-          .flatMap(region -> region.states().stream())
-          .filter(state -> state.lanes().stream().anyMatch(l -> l.voters().contains(id.name())))
-          .map(state -> new Region(state.region()))
-          .findFirst()
-          .orElseGet(() -> config.replica(id).region());
-    }
   }
 }

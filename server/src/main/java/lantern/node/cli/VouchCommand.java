@@ -45,7 +45,7 @@ final class VouchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Config config = options.config();
-    var regions = gone.stream().map(id -> config.replica(id).region()).distinct().toList();
+    var regions = gone.stream().map(id -> ChangeOptions.regionOf(config, id)).distinct().toList();
     if (regions.size() != 1) throw new ConfigException("name the replicas of one region at a time");
     Region region = regions.getFirst();
     try (var client = new AdminClient(config)) {
