@@ -1,14 +1,18 @@
 package lantern.sim;
 
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Optional;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
 import lantern.node.replica.Controls.Change;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,10 +24,13 @@ class MissedChangeTest {
   @CsvSource({"4, 5, 2", "3, 4, 1", "4, 3, 1", "5, 4, 1"})
   void noCursorIsGivenTwice(int before, int after, int survivors) {
     var settings = Settings.of(Math.max(before, after)).withLanes(1).changingVoters();
-    world = World.running(settings, 1);
+    world = new World(settings, 1);
     world.judge.historyIsLost = true;
     var last = world.machines.getLast();
-    if (before < after) FailoverTest.order(world, new Change.Remove(last.id), before);
+    var founders = world.machines.subList(0, before);
+    founders.forEach(it -> it.listing(founders).start());
+    world.runFor(ofSeconds(5));
+    founders.forEach(it -> it.kill().ownFile = null);
     var lane = world.topology.lanes().getFirst();
     var leader = world.settle().leaders(lane).getFirst();
     var others =
@@ -43,6 +50,49 @@ class MissedChangeTest {
 
     var next = store(missed.getFirst());
     assertTrue(!next.epoch().equals(acknowledged.epoch()) || next.seq() > acknowledged.seq());
+  }
+
+  @Test
+  void vouchingForARemovedVoterLosesNothing() {
+    var removed = shrinkToTwo().kill();
+    var survivor = world.machines.getFirst();
+    var before = store(survivor);
+    world.machines.get(1).wipe().start();
+    world.runFor(ofSeconds(3));
+
+    for (var machine : world.machines.subList(0, 2)) {
+      var refusal = machine.process.change(new Change.Vouch(List.of(removed.id), false));
+      assertEquals(Optional.empty(), refusal);
+    }
+
+    assertEquals(new Cursor(before.epoch(), before.seq() + 1), store(survivor));
+  }
+
+  @Test
+  void sinceHalfOfTheVotersCannotMissItsReturn() {
+    var removed = shrinkToTwo();
+    var lane = world.topology.lanes().getFirst();
+    var leader = world.settle().leaders(lane).getFirst();
+    var missed = world.machines.get(1 - leader.number);
+    var log = leader.logs.get(lane);
+    world.runUntil("all has committed", () -> log.committedThrough() == log.last().position());
+    leader.process.change(new Change.Add(removed.id));
+    missed.kill();
+    world.runFor(ofSeconds(2));
+    assertEquals(3, world.group(leader, lane).voters().size());
+
+    assertFalse(world.publish(leader, world.topics.getLast()) instanceof Outcome.Stored);
+
+    missed.wipe().start();
+    store(leader);
+  }
+
+  private Machine shrinkToTwo() {
+    world = World.running(Settings.of(3).withLanes(1).changingVoters(), 1);
+    var removed = world.machines.getLast();
+    FailoverTest.order(world, new Change.Remove(removed.id), 2);
+    world.runFor(ofSeconds(1));
+    return removed;
   }
 
   private Cursor store(Machine via) {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.Lane;
@@ -26,8 +27,14 @@ import lantern.replication.history.Lineage;
  * @param absences the regions that are cut off. They are kept here because every replica can read
  *     the newest configuration back, however old it is.
  * @param lineage kept here for the same reason
+ * @param removed former voters. One is added again only with most of these voters, so no half of
+ *     them can miss that.
  */
-record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences, Lineage lineage) {
+record Configuration(
+    SortedMap<ReplicaId, Voter> voters,
+    List<Absence> absences,
+    Lineage lineage,
+    List<ReplicaId> removed) {
   /**
    * @param trusted the incarnation may take the join token before the configuration commits,
    *     because no earlier incarnation needs ruling out: every replica took part in the election,
@@ -41,10 +48,10 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences,
   static Configuration seed(Collection<ReplicaId> ids) {
     var voters = new TreeMap<ReplicaId, Voter>();
     ids.forEach(id -> voters.put(id, Voter.VACANT));
-    return new Configuration(voters, List.of(), Lineage.NONE);
+    return new Configuration(voters, List.of(), Lineage.NONE, List.of());
   }
 
-  /** The voters run to the end, or to an empty name that the absences and the lineage follow. */
+  /** The voters run to the end, or to an empty name that the rest follows. */
   static Configuration decode(Entry entry) {
     var in = new WireReader(entry.body());
     var voters = new TreeMap<ReplicaId, Voter>();
@@ -52,11 +59,14 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences,
       String name = in.text();
       if (name.isEmpty()) {
         var absences = in.packed(() -> Absence.read(in));
-        return new Configuration(voters, absences, in.hasMore() ? Lineage.read(in) : Lineage.NONE);
+        var lineage = in.hasMore() ? Lineage.read(in) : Lineage.NONE;
+        List<ReplicaId> removed =
+            in.hasMore() ? in.packed(() -> new ReplicaId(in.text())) : List.of();
+        return new Configuration(voters, absences, lineage, removed);
       }
       voters.put(new ReplicaId(name), new Voter(in.int64(), in.int64(), in.flag()));
     }
-    return new Configuration(voters, List.of(), Lineage.NONE);
+    return new Configuration(voters, List.of(), Lineage.NONE, List.of());
   }
 
   /** The one in force at a lane's newest committed entry. It has no voters if there is none. */
@@ -76,6 +86,7 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences,
                 .int64(voter.joinToken)
                 .flag(voter.trusted));
     lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
+    if (!removed.isEmpty()) out.packed(removed, id -> out.text(id.name()));
     return out.toBytes();
   }
 
@@ -94,6 +105,16 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences,
 
   boolean has(ReplicaId id) {
     return voters.containsKey(id);
+  }
+
+  /** Whether a replica could be made a voter while half of these voters know nothing of it. */
+  boolean mayAddUnseen(ReplicaId id) {
+    return !has(id) && !removed.contains(id);
+  }
+
+  /** Whether most of these voters must hold the next configuration before it commits. */
+  boolean mustWitness(Configuration next) {
+    return next.voters.size() < voters.size() || removed.stream().anyMatch(next::has);
   }
 
   int majority() {
@@ -116,21 +137,26 @@ record Configuration(SortedMap<ReplicaId, Voter> voters, List<Absence> absences,
   Configuration with(ReplicaId id, Voter voter) {
     var changed = new TreeMap<>(voters);
     changed.put(id, voter);
-    return new Configuration(changed, absences, lineage);
+    return new Configuration(
+        changed, absences, lineage, removed.stream().filter(it -> !it.equals(id)).toList());
   }
 
-  Configuration without(ReplicaId id) {
+  /**
+   * @param isListed those that have left the config file need not be remembered
+   */
+  Configuration without(ReplicaId id, Predicate<ReplicaId> isListed) {
     var changed = new TreeMap<>(voters);
     changed.remove(id);
-    return new Configuration(changed, absences, lineage);
+    var former = Stream.concat(removed.stream().filter(isListed), Stream.of(id)).toList();
+    return new Configuration(changed, absences, lineage, former);
   }
 
   Configuration with(List<Absence> absences) {
-    return new Configuration(voters, absences, lineage);
+    return new Configuration(voters, absences, lineage, removed);
   }
 
   /** For the first entry of a recovery or of a new epoch, which follows {@code last}. */
   Configuration branching(Entry last, long term, Epoch epoch) {
-    return new Configuration(voters, absences, lineage.branching(last, term, epoch));
+    return new Configuration(voters, absences, lineage.branching(last, term, epoch), removed);
   }
 }

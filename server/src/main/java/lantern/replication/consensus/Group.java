@@ -335,7 +335,7 @@ final class Group {
     // This log may have missed the addition of a voter, which then made a majority with these.
     boolean isAnotherLost =
         Stream.concat(everyone().stream(), gone.stream())
-            .anyMatch(id -> !configuration.has(id) && isLost.test(id));
+            .anyMatch(id -> configuration.mayAddUnseen(id) && isLost.test(id));
     if (isAnotherLost && 2 * lost == configuration.voters().size()) return true;
     return lost >= configuration.majority();
   }
@@ -363,11 +363,11 @@ final class Group {
     return !knows(theirs) && !hasReplaced(theirs) && configuration.lineage().hasKept(last.epoch());
   }
 
-  /** The voters before the newest configuration, while that removes one and has not committed. */
-  Optional<Configuration> shrinkingFrom() {
+  /** The voters before the newest configuration, while that needs most of them to commit. */
+  Optional<Configuration> changingFrom() {
     if (isConfigurationCommitted()) return Optional.empty();
     return Optional.of(Configuration.committedIn(lane))
-        .filter(before -> before.voters().size() > configuration.voters().size());
+        .filter(before -> before.mustWitness(configuration));
   }
 
   /** Whether this may be the wrong history, with no leader to say otherwise. */

@@ -162,10 +162,7 @@ final class Leader implements Role, Appender {
   private void commit(long nowNanos) {
     if (!isCommitted()
         && group.configuration().holdsForMajority(id -> syncedThrough(id) >= written.position())
-        && group
-            .shrinkingFrom()
-            .map(before -> before.holdsForMajority(this::hasAll))
-            .orElse(true)) {
+        && group.changingFrom().map(before -> before.holdsForMajority(this::hasAll)).orElse(true)) {
       group.lane.commit(written.position());
       committedAtNanos = nowNanos;
       fanout.noteCommit(nowNanos - writtenAtNanos);
@@ -177,8 +174,9 @@ final class Leader implements Role, Appender {
   }
 
   /**
-   * A removal must also reach most of the former voters, confirmed or not. Otherwise those that
-   * missed it could later take the loss of all who went on for the loss of a minority.
+   * A removal, or the return of a removed voter, must also reach most of the former voters,
+   * confirmed or not. Otherwise those that missed it could later take the loss of all who went on
+   * for the loss of a minority.
    */
   private boolean hasAll(ReplicaId id) {
     var stream = streams.get(id);

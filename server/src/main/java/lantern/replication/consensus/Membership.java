@@ -120,7 +120,9 @@ final class Membership {
     var configuration = group.configuration();
     if (!configuration.has(id)) return Optional.empty();
     if (configuration.voters().size() == 1) return Optional.of(id + " is the region's only voter");
-    var refusal = want(configuration.without(id), it -> isStoring(it, nowNanos), nowNanos);
+    var refusal =
+        want(
+            configuration.without(id, host.topology::has), it -> isStoring(it, nowNanos), nowNanos);
     if (id.equals(host.self)) wanted = null;
     return refusal;
   }
