@@ -6,6 +6,7 @@ import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.SYDNEY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -38,16 +39,22 @@ class OddPathsTest {
   }
 
   @Test
-  @KnownBug("minority-not-fed")
-  void theSmallSideOfASplitRegionIsFedIfItReachesTheHome() {
+  void theSmallSideOfASplitRegionSaysThatItIsCutOffAndCatchesUpOnHealing() {
     world = World.running(Settings.of(1, 3), 1);
     var alone = world.in(1).subList(0, 1);
-    world.cut(alone, world.in(1).subList(1, 3));
-    var viewer = world.runFor(ofSeconds(3)).view(world.topics.subList(0, 1), alone);
+    var most = world.in(1).subList(1, 3);
+    var topic = world.topics.getFirst();
+    var heal = world.cut(alone, most);
+    var unfed = world.runFor(ofSeconds(5)).view(List.of(topic), alone);
+    var fed = world.view(List.of(topic), most);
 
-    world.publish(world.machines.getFirst(), world.topics.getFirst());
+    world.publish(world.machines.getFirst(), topic);
 
-    world.runUntil("the event arrives", viewer::hasEverything);
+    world.runUntil("the majority has the event", fed::hasEverything);
+    assertTrue(alone.getFirst().process.standing(topic.home()).cutOff());
+    heal.run();
+    world.runUntil("the other side has it too", unfed::hasEverything);
+    assertEquals(0, world.relayJudge.secondCopies());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static lantern.sim.Feeds.LISBON;
 import static lantern.sim.Feeds.SYDNEY;
@@ -8,12 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica's network carries less than its share of a feed, and its neighbours' is sound. */
@@ -64,14 +65,15 @@ class ThinHostTest {
     assertLiveInTheEnd(world.in(1).subList(1, 3));
   }
 
-  @Test
-  @KnownBug("two-choked-pullers")
-  void orThroughTheOnlyOneThatReceivesEnough() {
-    begin(Settings.of(1, 3).withLanes(8));
-    for (var thin : world.in(1).subList(0, 2))
-      Bottleneck.cap(world, world.in(0), List.of(thin), FEED / 6);
+  @ParameterizedTest
+  @CsvSource({"1, 3, 8, 100", "3, 3, 8, 0", "3, 5, 1, 100"})
+  void orThroughTheOnlyOneThatReceivesEnough(
+      int senders, int receivers, int lanes, int queueMillis) {
+    begin(Settings.of(senders, receivers).withLanes(lanes));
+    for (var thin : world.in(1).subList(0, receivers - 1))
+      new Bottleneck(world, world.in(0), List.of(thin), FEED / 6, ofMillis(queueMillis));
 
-    assertLiveInTheEnd(world.in(1).subList(2, 3));
+    assertLiveInTheEnd(world.in(1).subList(receivers - 1, receivers));
   }
 
   @Test
@@ -84,11 +86,12 @@ class ThinHostTest {
     assertLiveInTheEnd(world.in(2));
   }
 
-  @Test
-  void aThinLinkIsBlamedOnNoReplica() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 0})
+  void aThinLinkIsBlamedOnNoReplica(int queueMillis) {
     begin(Settings.of(3, 3).withLanes(8));
     var before = pulls();
-    Bottleneck.cap(world, world.in(0), world.in(1), FEED / 2);
+    new Bottleneck(world, world.in(0), world.in(1), FEED / 2, ofMillis(queueMillis));
 
     for (int second = 0; second < 20; second++) {
       feeds.run(1);

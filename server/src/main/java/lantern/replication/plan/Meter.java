@@ -73,6 +73,15 @@ final class Meter {
     return inflows;
   }
 
+  /** Whether a region is heard, and every flow from it that is heard has room. */
+  boolean isClear(Region from, long nowNanos) {
+    var heard =
+        links(from).stream()
+            .filter(it -> it.isUp() && it.silenceNanos(nowNanos) <= SILENT_NANOS)
+            .toList();
+    return !heard.isEmpty() && heard.stream().allMatch(WanLink::isClear);
+  }
+
   void restart(long nowNanos) {
     readAtNanos = nowNanos;
     bytes.clear();

@@ -109,9 +109,19 @@ public final class Routing implements Endpoint, Wan.Listener {
 
   /** Whether there is a plan, and it finds nothing full on the way here from a region. */
   public boolean isKnownClear(Region from) {
-    return hasPlan
-        && plan.bottlenecks().stream()
-            .noneMatch(it -> it.full() && it.from().equals(from) && leadsHere(it));
+    return hasPlan && !isFoundFull(from);
+  }
+
+  /** The regions from which nothing queues on its way here, though the plan finds that way full. */
+  public List<Region> clearDespitePlan(long nowNanos) {
+    return topology.regions().stream()
+        .filter(from -> isFoundFull(from) && meter.isClear(from, nowNanos))
+        .toList();
+  }
+
+  private boolean isFoundFull(Region from) {
+    return plan.bottlenecks().stream()
+        .anyMatch(it -> it.full() && it.from().equals(from) && leadsHere(it));
   }
 
   public boolean isPlanner() {

@@ -10,22 +10,20 @@ import org.jspecify.annotations.Nullable;
  * Then one of the flow's two machines is too thin, which no route between regions would mend. It is
  * the sender if what its neighbour sends here does not queue, and otherwise this replica.
  *
- * <p>The plan takes many thin senders for a full link. But a full link delays all who share it, so
- * a sender whose flow queues while a neighbour's does not is thin whatever the plan says.
+ * <p>The plan takes many thin machines for a full link. But a full link delays all who share it, so
+ * a sender or a receiver whose flow is held back while a neighbour's is not is thin whatever the
+ * plan says.
  */
 final class Choke {
   /** Time for the plan to name a full link, and for rate control to find what there is. */
   private static final long ROUND_NANOS = SECONDS.toNanos(3);
-
-  /** A flow needs this much over its feeds' rate for headers and repairs. */
-  private static final double NEEDED_SHARE = 1.25;
 
   private static final long MIN_BACKLOG_MILLIS = 1000;
 
   /** A backlog that shrinks by this much in a round is left to end by itself. */
   private static final long SHRINKING_MILLIS = 300;
 
-  private static final long NO_QUEUE_NANOS = MILLISECONDS.toNanos(10);
+  private static final long QUEUE_NANOS = MILLISECONDS.toNanos(20);
 
   /** What has been seen of one parent since a moment. */
   private static final class Round {
@@ -36,6 +34,7 @@ final class Choke {
     int unexplained;
     int neighbourClear;
     int queuedAlone;
+    int heldAlone;
 
     Round(Source parent, long backlogMillis, long nowNanos) {
       this.parent = parent;
@@ -67,10 +66,13 @@ final class Choke {
     if (round == null || !round.parent.equals(parent))
       round = new Round(parent, backlogMillis, nowNanos);
     round.looks++;
-    if (lacksRoom(parent) && context.routing().isKnownClear(parent.region())) round.unexplained++;
+    if (parent.link().lacksRoom()) {
+      if (context.routing().isKnownClear(parent.region())) round.unexplained++;
+      else if (isClearNextDoor(parent)) round.heldAlone++;
+    }
     if (hasClearNeighbour(parent, nowNanos)) {
       round.neighbourClear++;
-      if (parent.link().congestion().queueNanos() > 2 * NO_QUEUE_NANOS) round.queuedAlone++;
+      if (parent.link().congestion().queueNanos() > QUEUE_NANOS) round.queuedAlone++;
     }
     if (nowNanos - round.sinceNanos < ROUND_NANOS) return;
 
@@ -88,12 +90,13 @@ final class Choke {
       return;
     }
     sources.sampleNeighbourOf(round.parent, ROUND_NANOS + Beats.POLL_NANOS, nowNanos);
-    if (!sources.forgive(nowNanos) && isUnexplained) context.thinEnd().found(nowNanos);
+    boolean isOwn = 4 * (round.unexplained + round.heldAlone) > 3 * round.looks;
+    if (!sources.forgive(nowNanos) && isOwn) context.thinEnd().found(nowNanos);
   }
 
-  private static boolean lacksRoom(Source source) {
-    var link = source.link();
-    return link.inbound().isFull((long) (NEEDED_SHARE * link.peerDemand()));
+  private boolean isClearNextDoor(Source parent) {
+    return context.neighbourhood().heard().stream()
+        .anyMatch(it -> it.hearsClearly(parent.region()));
   }
 
   private boolean hasClearNeighbour(Source parent, long nowNanos) {
@@ -102,8 +105,7 @@ final class Choke {
           && other.region().equals(parent.region())
           && !sources.isAvoided(other)
           && sources.isHeard(other, nowNanos)
-          && !lacksRoom(other)
-          && other.link().congestion().queueNanos() < NO_QUEUE_NANOS) return true;
+          && other.link().isClear()) return true;
     }
     return false;
   }

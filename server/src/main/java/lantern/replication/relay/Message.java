@@ -2,6 +2,7 @@ package lantern.replication.relay;
 
 import java.util.List;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
 import lantern.base.log.Entry;
 import lantern.base.log.LogId;
 import lantern.base.log.Room;
@@ -18,8 +19,13 @@ sealed interface Message {
     if (link.isUp()) link.send(MessageCodec.write(this), nowNanos);
   }
 
-  /** What a replica tells its neighbours, a few times a second. */
-  record Status(boolean hearsMajority, Room room, List<LaneStatus> lanes) implements Message {}
+  /**
+   * What a replica tells its neighbours, a few times a second.
+   *
+   * @param clearFrom the regions that it hears with no queue, though the plan finds the way full
+   */
+  record Status(boolean hearsMajority, Room room, List<LaneStatus> lanes, List<Region> clearFrom)
+      implements Message {}
 
   /** A message about one lane. */
   sealed interface OfLane extends Message {

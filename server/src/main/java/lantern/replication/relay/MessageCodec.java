@@ -56,11 +56,7 @@ final class MessageCodec {
   static byte[] write(Message message) {
     var out = new WireWriter();
     return (switch (message) {
-          case Status m ->
-              out.choice(Tag.STATUS)
-                  .flag(m.hearsMajority())
-                  .choice(m.room())
-                  .list(m.lanes(), lane -> write(out, lane));
+          case Status m -> write(out.choice(Tag.STATUS), m);
           case Pull m ->
               start(out, Tag.PULL, m)
                   .number(m.id())
@@ -94,7 +90,12 @@ final class MessageCodec {
 
   static Message read(WireReader in) {
     return switch (in.choice(TAGS)) {
-      case STATUS -> new Status(in.flag(), in.choice(ROOMS), in.list(() -> laneStatus(in)));
+      case STATUS ->
+          new Status(
+              in.flag(),
+              in.choice(ROOMS),
+              in.list(() -> laneStatus(in)),
+              in.hasMore() ? regions(in) : List.of());
       case PULL -> new Pull(lane(in), in.number(), in.logId(), in.count(), in.count());
       case CREDIT -> new Credit(lane(in), in.number(), in.count(), in.count());
       case STOP -> new Stop(lane(in), in.number());
@@ -127,6 +128,19 @@ final class MessageCodec {
     return out.number(m.unfedNanos());
   }
 
+  private static WireWriter write(WireWriter out, Status m) {
+    out.flag(m.hearsMajority()).choice(m.room()).list(m.lanes(), lane -> write(out, lane));
+    return m.clearFrom().isEmpty() ? out : writeRegions(out, m.clearFrom());
+  }
+
+  private static WireWriter writeRegions(WireWriter out, List<Region> regions) {
+    return out.list(regions, region -> out.text(region.name()));
+  }
+
+  private static List<Region> regions(WireReader in) {
+    return in.list(() -> new Region(in.text()));
+  }
+
   private static void write(WireWriter out, LaneStatus status) {
     write(out, status.lane())
         .logId(status.mark())
@@ -156,11 +170,11 @@ final class MessageCodec {
   }
 
   static void write(WireWriter out, Path path) {
-    out.list(path.upstream(), region -> out.text(region.name())).number(path.delayNanos());
+    writeRegions(out, path.upstream()).number(path.delayNanos());
   }
 
   static Path path(WireReader in) {
-    return new Path(in.list(() -> new Region(in.text())), span(in));
+    return new Path(regions(in), span(in));
   }
 
   static WireWriter write(WireWriter out, List<Bulletin> bulletins) {

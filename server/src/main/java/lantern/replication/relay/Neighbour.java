@@ -3,6 +3,7 @@ package lantern.replication.relay;
 import java.util.HashMap;
 import java.util.Map;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Room;
 import lantern.base.peer.Link;
@@ -39,6 +40,11 @@ final class Neighbour {
 
   Room room() {
     return status.room();
+  }
+
+  /** Whether it shows that the way from a region is not full, as the plan has it. */
+  boolean hearsClearly(Region from) {
+    return status.clearFrom().contains(from);
   }
 
   /** Null if it does not keep the lane, or its config file lacks the lane's home. */

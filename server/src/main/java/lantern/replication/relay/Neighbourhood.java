@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.RegionRoom;
@@ -164,10 +165,12 @@ final class Neighbourhood {
     statusAtNanos = nowNanos;
   }
 
-  void sendStatusIfDue(Supplier<List<LaneStatus>> lanes, long nowNanos) {
+  void sendStatusIfDue(
+      Supplier<List<LaneStatus>> lanes, Supplier<List<Region>> clearFrom, long nowNanos) {
     if (nowNanos < statusAtNanos || ids.isEmpty()) return;
     statusAtNanos = nowNanos + (ids.size() < MANY ? 1 : 2) * STATUS_EVERY_NANOS;
-    byte[] status = MessageCodec.write(new Status(side.isMajority(), room.get(), lanes.get()));
+    byte[] status =
+        MessageCodec.write(new Status(side.isMajority(), room.get(), lanes.get(), clearFrom.get()));
     for (var id : ids) health.copies().send(id, status, nowNanos);
   }
 }

@@ -314,6 +314,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     context.home().noteOwnRoom(new RegionRoom(neighbourhood.areMostDisksShort(), false));
     neighbourhood.sendStatusIfDue(
         () -> lanes.stream().filter(LaneRelay::isKept).map(lane -> lane.status(nowNanos)).toList(),
+        () -> context.routing().clearDespitePlan(nowNanos),
         nowNanos);
   }
 }

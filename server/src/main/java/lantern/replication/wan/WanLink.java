@@ -25,6 +25,11 @@ public final class WanLink {
   /** A flow that is held below its feeds' rate for this long is worth a line in the log. */
   private static final long WARN_AFTER_NANOS = MILLISECONDS.toNanos(3000);
 
+  /** A flow needs this much over its feeds' rate for headers and repairs. */
+  private static final double NEEDED_SHARE = 1.25;
+
+  private static final long NO_QUEUE_NANOS = MILLISECONDS.toNanos(10);
+
   private static final System.Logger LOG = System.getLogger(WanLink.class.getName());
 
   private final Wan wan;
@@ -147,6 +152,16 @@ public final class WanLink {
     // A loss is told with the queue that caused it, though that may have drained since.
     if (receiver.loss > 0) queueNanos = Math.max(queueNanos, receiver.queueAtLossNanos);
     return new Congestion(receiver.rates.isFull(), queueNanos, receiver.loss);
+  }
+
+  /** Whether the peer is held to less than its feeds need. */
+  public boolean lacksRoom() {
+    return inbound().isFull((long) (NEEDED_SHARE * peerDemand()));
+  }
+
+  /** Whether what the peer sends has room, and meets no queue. */
+  public boolean isClear() {
+    return !lacksRoom() && congestion().queueNanos() < NO_QUEUE_NANOS;
   }
 
   /** How long the last datagram queued on its way here. */

@@ -1,0 +1,13 @@
+# With most of a region's replicas choked, nothing moved to the rest
+
+**Found by** a model that attacked the fix of [choked-puller-holds-region-back](choked-puller-holds-region-back.md).
+
+**How it showed.** Two of a region's three replicas could each receive a sixth of the feed. They kept their lanes, and the third, which had no limit, fell ever further behind with them.
+
+**Cause.** The plan takes the queue that most flows see for the link's, so it called the link full. A puller blamed itself only while the plan knew of no full link.
+
+**Fix.** The rule of [two-thin-hosts](two-thin-hosts.md), turned round: a full link delays all who receive from it. While the plan calls a way full, a replica whose own flows on it have room and no queue says so in its status. A puller that falls behind beside such a neighbour leaves the pulling to others. Those that are thin too follow, one round of 3 s after another.
+
+**Cost.** A few bytes in a status, only while the plan is contradicted. A replica of the previous release skips them and sends none, so it clears nobody. A policer with no queue may spare a replica that pulls nothing, which is then left its neighbours' lanes though the link is to blame.
+
+**Test.** `ThinHostTest#orThroughTheOnlyOneThatReceivesEnough`, and `#aThinLinkIsBlamedOnNoReplica` with and without a queue.
