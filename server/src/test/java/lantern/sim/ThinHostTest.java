@@ -77,6 +77,19 @@ class ThinHostTest {
   }
 
   @Test
+  void whichKeepsTheLanesThoughItStallsForAMoment() {
+    orThroughTheOnlyOneThatReceivesEnough(1, 3, 8, 100);
+    var sound = world.in(1).getLast();
+
+    sound.process.pause();
+    feeds.run(1);
+    sound.process.resume();
+
+    long lagMillis = feeds.run(5).worstLagMillis(List.of(sound), 5);
+    assertTrue(lagMillis < 2000, lagMillis + " ms behind");
+  }
+
+  @Test
   void aFeedLeavesARegionOnADetourThroughTheOtherReplicas() {
     feeds = new Feeds(Settings.of(1, 3, 1).withLanes(8), LISBON, VIRGINIA, SYDNEY).load(FEED);
     world = feeds.world;

@@ -1,6 +1,7 @@
 package lantern.replication.relay;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import lantern.replication.relay.LaneStatus.Fitness;
 
@@ -14,28 +15,38 @@ final class ThinEnd {
   /** Only pulling again shows whether it has been mended, and that makes lanes seconds late. */
   private static final long YIELD_NANOS = MINUTES.toNanos(10);
 
+  /** Longer than a sound neighbour is behind for after a stall. */
+  private static final long NONE_FIT_NANOS = SECONDS.toNanos(5);
+
   private long untilNanos = Long.MIN_VALUE;
-  private boolean isLogged;
+  private long hopesUntilNanos = Long.MIN_VALUE;
+  private boolean isYielding;
 
   void found(long nowNanos) {
-    if (nowNanos >= untilNanos) isLogged = false;
+    if (nowNanos >= untilNanos) isYielding = false;
     untilNanos = nowNanos + YIELD_NANOS;
   }
 
-  /** The finding is dropped once no neighbour would do better. */
+  /**
+   * It begins to yield only to a neighbour that is fit, and goes on through that one's sickness. The
+   * finding is dropped once no neighbour has been as good, in any lane, for a while.
+   */
   boolean yieldsTo(Peers peers, long nowNanos) {
     if (nowNanos >= untilNanos) return false;
-    if (!peers.any(peer -> peer.status().fitness() == Fitness.FIT)) {
+    var enough = isYielding ? Fitness.SICK : Fitness.FIT;
+    if (peers.any(peer -> peer.status().fitness().compareTo(enough) <= 0))
+      hopesUntilNanos = nowNanos + NONE_FIT_NANOS;
+    if (nowNanos >= hopesUntilNanos) {
       untilNanos = nowNanos;
       return false;
     }
-    if (!isLogged) {
+    if (!isYielding) {
       LOG.log(
           System.Logger.Level.WARNING,
           "too little arrives here from other regions, though their links have room, so the"
               + " neighbours pull for the next 10 minutes. Check this machine's network");
     }
-    isLogged = true;
+    isYielding = true;
     return true;
   }
 }
