@@ -52,6 +52,8 @@ public interface Datagrams {
   /**
    * Says that the path now carries less than the caller must send. If that lasts, the path may be
    * policing UDP, and TCP is tried.
+   *
+   * @param queues the receiver finds that its datagrams wait on the way
    */
-  default void fallsBehind(ReplicaId to) {}
+  default void fallsBehind(ReplicaId to, boolean queues) {}
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>TCP is tried when the sender falls behind, at a rate that is not rising. A link that is full
  * for everyone queues or drops TCP's packets too, and padding would only take room from feeds. So
- * no trial starts while there is a queue, and TCP's ends at the first sign of either.
+ * no trial starts while both carriers meet a queue, and TCP's ends at the first sign of either.
  */
 final class CarrierTrial {
   /** Enough for TCP to be clearly better. UDP need only be as good, and gets one. */
@@ -64,6 +64,10 @@ final class CarrierTrial {
   /** The receipts of this period that met a queue, less those that met none. */
   private int queueVotes;
 
+  /** The same for what the datagrams' receiver has said. It leaves out the time in busy hosts. */
+  private int datagramQueueVotes;
+
+  private long udpSentBytes;
   private double lastUdpRate;
   private double earlierUdpRate;
 
@@ -72,6 +76,9 @@ final class CarrierTrial {
 
   /** Bytes a second, at best, before the trial. */
   private double udpAloneRate;
+
+  /** The share of UDP's bytes that was lost before the trial, on average. */
+  private double udpLoss;
 
   /** The connection that this trial pads. */
   private @Nullable Pipe padded;
@@ -102,8 +109,13 @@ final class CarrierTrial {
     return isRunning || ((periods > 0 || fellBehind) && nowNanos - untilNanos >= 0);
   }
 
-  void fallsBehind() {
+  void fallsBehind(boolean queues) {
     fellBehind = true;
+    datagramQueueVotes += queues ? 1 : -1;
+  }
+
+  void sentByUdp(int bytes) {
+    udpSentBytes += bytes;
   }
 
   void padded(Pipe pipe) {
@@ -130,35 +142,43 @@ final class CarrierTrial {
     double seconds = (receipt.atNanos() - start.atNanos()) / 1e9;
     if (seconds < PERIOD_NANOS / 1e9) return;
     periodStart = receipt;
-    boolean queues = queueVotes >= 0;
+    boolean queues = queueVotes >= 0 && datagramQueueVotes >= 0;
     queueVotes = 0;
+    datagramQueueVotes = 0;
     double udpRate = (receipt.udpBytes() - start.udpBytes()) / seconds;
     double tcpRate = (receipt.tcpBytes() - start.tcpBytes()) / seconds;
+      // Flows that share a policer take turns, so a rate rises only if it beats its recent best.
+      boolean rises = udpRate > RISING * Math.max(lastUdpRate, earlierUdpRate);
+      double loss = 1 - udpRate * seconds / (double) Math.max(1, udpSentBytes);
     if (isRunning) {
       // UDP would lose for the part of a period in which it was sent nothing.
       boolean isWhole = start.report().sentAtNanos() - beganAtNanos >= 0;
-      if (isWhole || !prefersTcp) compare(udpRate, tcpRate, queues, nowNanos);
+      // UDP may have risen to a new limit, as when other flows have left the policer to it.
+      boolean isHeld = fellBehind && (udpRate <= RISING * udpAloneRate || (!rises && loss > STRAY_SHARE));
+      if (isWhole || !prefersTcp) compare(udpRate, tcpRate, queues, isHeld, nowNanos);
     } else {
-      // Flows that share a policer take turns, so a rate rises only if it beats its recent best.
-      boolean rises = udpRate > RISING * Math.max(lastUdpRate, earlierUdpRate);
       periods = fellBehind && !queues && !rises ? periods + 1 : 0;
       // The trouble began within the first of those periods, so that one does not count.
       udpAloneRate = periods <= 2 ? udpRate : Math.max(udpAloneRate, udpRate);
+      udpLoss = periods <= 2 ? loss : (udpLoss + loss) / 2;
       boolean isWorthTrying = prefersTcp ? !queues : periods >= SUSPECT_PERIODS;
       if (isWorthTrying && nowNanos - untilNanos >= 0) begin(nowNanos);
     }
     fellBehind = false;
+    udpSentBytes = 0;
     earlierUdpRate = lastUdpRate;
     lastUdpRate = udpRate;
   }
 
-  /** TCP must also beat what UDP did alone, or it may only have pushed UDP off a shared link. */
-  private void compare(double udpRate, double tcpRate, boolean queues, long nowNanos) {
+  /**
+   * TCP must also beat what UDP did alone, or it may only have pushed UDP off a shared link.
+   *
+   * @param isHeld UDP is not on its way up, where TCP would win only by being offered more
+   */
+  private void compare(double udpRate, double tcpRate, boolean queues, boolean isHeld, long nowNanos) {
     if (!prefersTcp) {
       // TCP's slow start looks like a queue too, but takes nothing from UDP.
       boolean isFull = losesPadding() || (queues && udpRate < CROWDED_OUT * udpAloneRate);
-      // TCP is offered more, so it would also win where UDP is on its way up.
-      boolean isHeld = fellBehind && udpRate <= RISING * udpAloneRate;
       if (isFull) end(false, nowNanos);
       else if (isHeld && tcpRate > CLEARLY_BETTER * Math.max(udpRate, udpAloneRate))
         end(true, nowNanos);
@@ -169,10 +189,11 @@ final class CarrierTrial {
     }
   }
 
+  /** A link that is full or lossy for everyone drops TCP's packets about as often as UDP's. */
   private boolean losesPadding() {
     return padded != null
         && padded.resentSegments() - resentBefore
-            > STRAY_SEGMENTS + STRAY_SHARE * (double) paddingFrames;
+            > STRAY_SEGMENTS + Math.max(STRAY_SHARE, udpLoss / 2) * (double) paddingFrames;
   }
 
   private void begin(long nowNanos) {

@@ -98,8 +98,8 @@ final class DatagramNetwork implements Datagrams {
   }
 
   @Override
-  public void fallsBehind(ReplicaId to) {
-    sessions.fallsBehind(to);
+  public void fallsBehind(ReplicaId to, boolean queues) {
+    sessions.fallsBehind(to, queues);
   }
 
   Map<ReplicaId, TcpCause> onTcp() {

@@ -112,8 +112,8 @@ public final class PeerNetwork implements Network, Datagrams {
   }
 
   @Override
-  public void fallsBehind(ReplicaId to) {
-    datagrams.fallsBehind(to);
+  public void fallsBehind(ReplicaId to, boolean queues) {
+    datagrams.fallsBehind(to, queues);
   }
 
   /** Ends a turn. Datagrams are timed as they are sealed, and some of them may go over TCP. */

@@ -62,8 +62,8 @@ final class Session {
     return mtu.maxBytes();
   }
 
-  void fallsBehind() {
-    if (tcpCause() == null) trial.fallsBehind();
+  void fallsBehind(boolean queues) {
+    if (tcpCause() == null) trial.fallsBehind(queues);
   }
 
   /** Why datagrams go over TCP, if they do. */
@@ -91,6 +91,7 @@ final class Session {
       if (carrying != null) new Signal.EndOfCarried().sendOn(carrying);
       if (!needsTcp) mtu.sent(sealer.nextNumber(), datagram.length, nowNanos);
       edge.sendPacket(peer, sealer.seal(datagram));
+      trial.sentByUdp(datagram.length);
     }
     carrying = pipe;
     if (trial.isRunning() && sealer != null) pad(datagram.length, sealer, nowNanos);

@@ -58,8 +58,8 @@ final class Sessions {
     return sessions.get(to) instanceof Session session && session.onTcp(nowNanos).isPresent();
   }
 
-  void fallsBehind(ReplicaId to) {
-    if (sessions.get(to) instanceof Session session) session.fallsBehind();
+  void fallsBehind(ReplicaId to, boolean queues) {
+    if (sessions.get(to) instanceof Session session) session.fallsBehind(queues);
   }
 
   /** Takes a connection, dialled by either end, once it is known who is at the other. */

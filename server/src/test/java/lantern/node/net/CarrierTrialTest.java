@@ -78,6 +78,7 @@ class CarrierTrialTest {
   @Test
   void aLinkThatQueuesForTcpTooIsLeftAlone() {
     var path = policed();
+    path.a.udpQueueMs = 30;
     path.a.tcpQueueMs = 30;
     long before = path.a.tcpBytes;
     path.run(60_000);
@@ -90,6 +91,32 @@ class CarrierTrialTest {
     var path = policed();
     path.a.tcpQueueMs = 15;
     path.run(10_000);
+    assertTrue(path.a.isOnTcp());
+  }
+
+  @Test
+  void norAreVeryBusyOnesIfTheDatagramsMeetNone() {
+    var path = policed();
+    path.a.tcpQueueMs = 40;
+    path.run(10_000);
+    assertTrue(path.a.isOnTcp());
+  }
+
+  @Test
+  void policedUdpMovesToTcpThoughBothLoseAFewPackets() {
+    var path = policed();
+    path.a.packetLoss = 0.12;
+    path.run(60_000);
+    assertTrue(path.a.isOnTcp());
+  }
+
+  @Test
+  void udpThatOnlyRisesToAnotherLimitInATrialIsLeft() {
+    var path = policed();
+    long before = path.a.tcpBytes;
+    while (path.a.tcpBytes - before < 10_000) path.run(10);
+    path.a.udpRate = 100;
+    path.run(5000);
     assertTrue(path.a.isOnTcp());
   }
 

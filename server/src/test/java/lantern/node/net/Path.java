@@ -145,7 +145,7 @@ final class Path {
     private void step() {
       udpCreditBytes = Math.min(udpCreditBytes + udpRate, 100L * udpRate);
       linkCreditBytes = Math.min(linkCreditBytes + linkRate, 100L * linkRate);
-      if (isBehind) sessions.fallsBehind(other().id);
+      if (isBehind) sessions.fallsBehind(other().id, udpQueueMs > 0);
       if (datagramBytes > 0 && nowMs % everyMs == 0) {
         byte[] datagram =
             ByteBuffer.allocate(Math.min(datagramBytes, maxBytes())).putInt(nowMs).array();

@@ -103,7 +103,7 @@ class TransportTest {
           }
 
           @Override
-          public void fallsBehind(ReplicaId to) {
+          public void fallsBehind(ReplicaId to, boolean queues) {
             timesBehind++;
           }
 
