@@ -12,6 +12,18 @@
 
 **Cost.** A link that is full for everyone, with a buffer of 8 to 25 ms, now gets a trial too. That ends at TCP's first losses.
 
-**Left.** Every pair of replicas still needs a trial of its own. TCP is offered twice what UDP carries now, and must beat UDP's best before the trial, so it loses when UDP's share has fallen meanwhile, and then waits 30 s. A path that also loses over 4% of all packets stays on UDP.
+## What a log of every trial then showed
 
-**Test.** `CarrierTrialTest#busyHostsAreNoQueue` and `#aRateThatSwingsIsNotRising`. `LossyPolicedLinkTest` is still marked.
+Regions were still 27 to 42 s behind at worst, in four runs of nine replicas on five cores.
+
+| Cause | Fix |
+|---|---|
+| Busy hosts added over 25 ms to the connection's round trips in more than half of all periods, so one pair waited 26 s for its trial | A queue counts only if the datagrams' receiver reports one too. Its figure leaves out the time in its own socket |
+| As other flows left the policer, UDP rose to a new limit within a trial. That counted as recovery, though TCP carried twice as much | UDP is also held if it has stopped rising and loses over 4% |
+| TCP lost any trial on a path that loses over 4% of all packets | It may resend up to half the share that UDP lost |
+
+**Wrong guess.** That one rising period need not restart the count of three. A sender whose rate was truly rising then got a trial.
+
+**Left.** Every pair of replicas still needs a trial of its own, so regions are 10 to 15 s behind before they catch up. An idle pair returns to UDP, and a lane that moves onto it is seconds late.
+
+**Test.** In `CarrierTrialTest`: `busyHostsAreNoQueue`, `norAreVeryBusyOnesIfTheDatagramsMeetNone`, `aRateThatSwingsIsNotRising`, `udpThatOnlyRisesToAnotherLimitInATrialIsLeft` and `policedUdpMovesToTcpThoughBothLoseAFewPackets`. `aLinkThatQueuesForTcpTooIsLeftAlone` now queues the datagrams as well, as its name says.
