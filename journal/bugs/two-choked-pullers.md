@@ -6,10 +6,10 @@
 
 **Cause.** The plan takes the queue that most flows see for the link's, so it called the link full. A puller blamed itself only while the plan knew of no full link.
 
-**Fix.** The rule of [two-thin-hosts](two-thin-hosts.md), turned round: a full link delays all who receive from it. While the plan calls a way full, a replica whose own flows on it have room and no queue says so in its status. A puller that falls behind beside such a neighbour leaves the pulling to others. Those that are thin too follow, one round of 3 s after another.
+**Fix.** The rule of [two-thin-hosts](two-thin-hosts.md), turned round: a full link delays all who receive from it. While the plan calls a way full, a replica whose own flows on it have room and no queue tells its neighbours so. A puller that falls behind beside such a neighbour leaves the pulling to others. Those that are thin too follow, one round of 3 s after another.
 
 On real processes the region then fell behind again, in one run of two. A thin replica dropped its finding at the first moment when one lane had no fit neighbour, so a stall of the sound replica undid it, as the simulator confirmed. It now goes on yielding to a neighbour that is sick, and for 5 s to none.
 
-**Cost.** A few bytes in a status, only while the plan is contradicted. A replica of the previous release skips them and sends none, so it clears nobody. A policer with no queue may spare a replica that pulls nothing, which is then left its neighbours' lanes though the link is to blame.
+**Cost.** One small message after each status, only while the plan is contradicted. A replica of the previous release skips it and sends none, so it clears nobody. A policer with no queue may spare a replica that pulls nothing, which is then left its neighbours' lanes though the link is to blame.
 
 **Test.** `ThinHostTest#orThroughTheOnlyOneThatReceivesEnough`, `#whichKeepsTheLanesThoughItStallsForAMoment`, and `#aThinLinkIsBlamedOnNoReplica` with and without a queue.

@@ -147,14 +147,15 @@ final class CarrierTrial {
     datagramQueueVotes = 0;
     double udpRate = (receipt.udpBytes() - start.udpBytes()) / seconds;
     double tcpRate = (receipt.tcpBytes() - start.tcpBytes()) / seconds;
-      // Flows that share a policer take turns, so a rate rises only if it beats its recent best.
-      boolean rises = udpRate > RISING * Math.max(lastUdpRate, earlierUdpRate);
-      double loss = 1 - udpRate * seconds / (double) Math.max(1, udpSentBytes);
+    // Flows that share a policer take turns, so a rate rises only if it beats its recent best.
+    boolean rises = udpRate > RISING * Math.max(lastUdpRate, earlierUdpRate);
+    double loss = 1 - udpRate * seconds / (double) Math.max(1, udpSentBytes);
     if (isRunning) {
       // UDP would lose for the part of a period in which it was sent nothing.
       boolean isWhole = start.report().sentAtNanos() - beganAtNanos >= 0;
       // UDP may have risen to a new limit, as when other flows have left the policer to it.
-      boolean isHeld = fellBehind && (udpRate <= RISING * udpAloneRate || (!rises && loss > STRAY_SHARE));
+      boolean isHeld =
+          fellBehind && (udpRate <= RISING * udpAloneRate || (!rises && loss > STRAY_SHARE));
       if (isWhole || !prefersTcp) compare(udpRate, tcpRate, queues, isHeld, nowNanos);
     } else {
       periods = fellBehind && !queues && !rises ? periods + 1 : 0;
@@ -175,7 +176,8 @@ final class CarrierTrial {
    *
    * @param isHeld UDP is not on its way up, where TCP would win only by being offered more
    */
-  private void compare(double udpRate, double tcpRate, boolean queues, boolean isHeld, long nowNanos) {
+  private void compare(
+      double udpRate, double tcpRate, boolean queues, boolean isHeld, long nowNanos) {
     if (!prefersTcp) {
       // TCP's slow start looks like a queue too, but takes nothing from UDP.
       boolean isFull = losesPadding() || (queues && udpRate < CROWDED_OUT * udpAloneRate);

@@ -19,13 +19,15 @@ sealed interface Message {
     if (link.isUp()) link.send(MessageCodec.write(this), nowNanos);
   }
 
+  /** What a replica tells its neighbours, a few times a second. */
+  record Status(boolean hearsMajority, Room room, List<LaneStatus> lanes) implements Message {}
+
   /**
-   * What a replica tells its neighbours, a few times a second.
+   * Follows a status, and holds until the next.
    *
-   * @param clearFrom the regions that it hears with no queue, though the plan finds the way full
+   * @param from the regions that it hears with no queue, though the plan finds the way full
    */
-  record Status(boolean hearsMajority, Room room, List<LaneStatus> lanes, List<Region> clearFrom)
-      implements Message {}
+  record Clear(List<Region> from) implements Message {}
 
   /** A message about one lane. */
   sealed interface OfLane extends Message {

@@ -13,6 +13,7 @@ import lantern.base.topic.Epoch;
 import lantern.replication.relay.LaneStatus.Claim;
 import lantern.replication.relay.LaneStatus.Fitness;
 import lantern.replication.relay.Message.Accept;
+import lantern.replication.relay.Message.Clear;
 import lantern.replication.relay.Message.Credit;
 import lantern.replication.relay.Message.End;
 import lantern.replication.relay.Message.Entries;
@@ -42,7 +43,8 @@ final class MessageCodec {
     END,
     FETCH,
     FETCHED,
-    HELD
+    HELD,
+    CLEAR
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -56,7 +58,12 @@ final class MessageCodec {
   static byte[] write(Message message) {
     var out = new WireWriter();
     return (switch (message) {
-          case Status m -> write(out.choice(Tag.STATUS), m);
+          case Status m ->
+              out.choice(Tag.STATUS)
+                  .flag(m.hearsMajority())
+                  .choice(m.room())
+                  .list(m.lanes(), lane -> write(out, lane));
+          case Clear m -> writeRegions(out.choice(Tag.CLEAR), m.from());
           case Pull m ->
               start(out, Tag.PULL, m)
                   .number(m.id())
@@ -90,12 +97,8 @@ final class MessageCodec {
 
   static Message read(WireReader in) {
     return switch (in.choice(TAGS)) {
-      case STATUS ->
-          new Status(
-              in.flag(),
-              in.choice(ROOMS),
-              in.list(() -> laneStatus(in)),
-              in.hasMore() ? regions(in) : List.of());
+      case STATUS -> new Status(in.flag(), in.choice(ROOMS), in.list(() -> laneStatus(in)));
+      case CLEAR -> new Clear(regions(in));
       case PULL -> new Pull(lane(in), in.number(), in.logId(), in.count(), in.count());
       case CREDIT -> new Credit(lane(in), in.number(), in.count(), in.count());
       case STOP -> new Stop(lane(in), in.number());
@@ -126,11 +129,6 @@ final class MessageCodec {
     out.flag(vouched != null);
     if (vouched != null) out.number(vouched.position()).int64(vouched.asOfNanos());
     return out.number(m.unfedNanos());
-  }
-
-  private static WireWriter write(WireWriter out, Status m) {
-    out.flag(m.hearsMajority()).choice(m.room()).list(m.lanes(), lane -> write(out, lane));
-    return m.clearFrom().isEmpty() ? out : writeRegions(out, m.clearFrom());
   }
 
   private static WireWriter writeRegions(WireWriter out, List<Region> regions) {

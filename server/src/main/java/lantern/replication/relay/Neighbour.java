@@ -1,6 +1,7 @@
 package lantern.replication.relay;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
@@ -15,6 +16,7 @@ final class Neighbour {
   private final Link link;
   private final Status status;
   private final Map<LaneId, Peer> lanes;
+  private List<Region> clearFrom = List.of();
 
   /**
    * @param ownIds this replica's own object for each lane. Every lane looks itself up in every
@@ -44,7 +46,11 @@ final class Neighbour {
 
   /** Whether it shows that the way from a region is not full, as the plan has it. */
   boolean hearsClearly(Region from) {
-    return status.clearFrom().contains(from);
+    return clearFrom.contains(from);
+  }
+
+  void receive(Message.Clear clear) {
+    clearFrom = clear.from();
   }
 
   /** Null if it does not keep the lane, or its config file lacks the lane's home. */

@@ -132,6 +132,10 @@ final class Neighbourhood {
     if (heard.put(link.peer(), new Neighbour(link, status, laneIds)) == null) announce(nowNanos);
   }
 
+  void receive(Link link, Message.Clear clear) {
+    if (heard.get(link.peer()) instanceof Neighbour neighbour) neighbour.receive(clear);
+  }
+
   /** After a long pause the neighbours have closed their links, and need time to come back. */
   void wake(long pausedNanos, long nowNanos) {
     awakeSinceNanos = nowNanos;
@@ -169,8 +173,13 @@ final class Neighbourhood {
       Supplier<List<LaneStatus>> lanes, Supplier<List<Region>> clearFrom, long nowNanos) {
     if (nowNanos < statusAtNanos || ids.isEmpty()) return;
     statusAtNanos = nowNanos + (ids.size() < MANY ? 1 : 2) * STATUS_EVERY_NANOS;
-    byte[] status =
-        MessageCodec.write(new Status(side.isMajority(), room.get(), lanes.get(), clearFrom.get()));
-    for (var id : ids) health.copies().send(id, status, nowNanos);
+    tell(new Status(side.isMajority(), room.get(), lanes.get()), nowNanos);
+    var clear = clearFrom.get();
+    if (!clear.isEmpty()) tell(new Message.Clear(clear), nowNanos);
+  }
+
+  private void tell(Message message, long nowNanos) {
+    byte[] bytes = MessageCodec.write(message);
+    for (var id : ids) health.copies().send(id, bytes, nowNanos);
   }
 }

@@ -121,6 +121,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     }
     switch (MessageCodec.read(in)) {
       case Message.Status status -> receive(link, status, nowNanos);
+      case Message.Clear clear -> context.neighbourhood().receive(link, clear);
       case Message.OfLane message -> receive(link, message, nowNanos);
     }
   }

@@ -28,8 +28,8 @@ final class ThinEnd {
   }
 
   /**
-   * It begins to yield only to a neighbour that is fit, and goes on through that one's sickness. The
-   * finding is dropped once no neighbour has been as good, in any lane, for a while.
+   * It begins to yield only to a neighbour that is fit, and goes on through that one's sickness.
+   * The finding is dropped once no neighbour has been as good, in any lane, for a while.
    */
   boolean yieldsTo(Peers peers, long nowNanos) {
     if (nowNanos >= untilNanos) return false;

@@ -94,7 +94,8 @@ final class Sender {
     this.roundTripNanos = roundTripNanos;
     this.grant = grant;
     sawQueue |= grant.queue() != Grant.Queue.SHORT;
-    if (grant.isFull(demand) && sentAtNanos < pacedUntilNanos) datagrams.fallsBehind(peer, grant.extraDelayNanos() > RateControl.QUEUE_NANOS / 4);
+    if (grant.isFull(demand) && sentAtNanos < pacedUntilNanos)
+      datagrams.fallsBehind(peer, grant.extraDelayNanos() > RateControl.QUEUE_NANOS / 4);
   }
 
   /**

@@ -48,10 +48,10 @@ class MessageCodecTest {
                       ID,
                       true,
                       7,
-                      new WanMessage.Path(List.of(REGION), 4))),
-              List.of(REGION)),
+                      new WanMessage.Path(List.of(REGION), 4)))),
           new Message.Held(
               LANE, ENTRY.epoch(), 9, new WanMessage.Piece(0, 3, 8, new byte[] {1, 2}, 0, 2)),
+          new Message.Clear(List.of(REGION)),
           new Message.Pull(LANE, 1, ENTRY.logId(), 2, 1),
           new Message.Credit(LANE, 1, 2, 3),
           new Message.Stop(LANE, 1),
