@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.HttpsURLConnection;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Parameters;
 final class TailCommand implements Callable<Integer> {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final int SILENCE_MAX_MILLIS = 35_000;
+  private static final Set<String> PASSING_ERRORS = Set.of("overloaded", "not_ready");
 
   /** An event is never parsed, since a replica accepts data that Jackson would refuse. */
   private static final String EVENT_START = "{\"type\":\"event\",";
@@ -64,6 +66,9 @@ final class TailCommand implements Callable<Integer> {
   private final PrintStream out = new PrintStream(System.out, true, UTF_8);
   private boolean everConnected;
 
+  /** Streams that were left for a topic that was not ready, since it last stayed with one. */
+  private int moves;
+
   @Override
   public Integer call() throws GeneralSecurityException, IOException, InterruptedException {
     if (cursors.equals("0")) cursors = String.join(",", Collections.nCopies(topics.size(), "0"));
@@ -73,7 +78,7 @@ final class TailCommand implements Callable<Integer> {
       String url = urls.get(attempt % urls.size());
       try (BufferedReader stream = open(url, tls)) {
         everConnected = true;
-        OptionalInt exitCode = follow(stream);
+        OptionalInt exitCode = follow(stream, urls.size());
         if (exitCode.isPresent()) return exitCode.getAsInt();
       } catch (IOException e) {
         System.err.println("lantern: cannot read " + url + ": " + e);
@@ -101,9 +106,10 @@ final class TailCommand implements Callable<Integer> {
   }
 
   /** Empty if the stream ended and should be opened again. */
-  private OptionalInt follow(BufferedReader stream) throws IOException {
+  private OptionalInt follow(BufferedReader stream, int replicas) throws IOException {
     String data = "";
     String id = cursors;
+    boolean stays = false;
     while (eventsLeft > 0 && !System.out.checkError()) {
       String line = stream.readLine();
       if (line == null) return OptionalInt.empty();
@@ -116,19 +122,22 @@ final class TailCommand implements Callable<Integer> {
         eventsLeft--;
       } else {
         Frame frame = Json.read(data.getBytes(UTF_8), Frame.class);
-        if (frame.error() != null) return refused(frame);
-        if (!frame.type().equals("ping")) System.err.println(Terminal.oneLine(data));
+        if (frame.error() != null) {
+          System.err.println(
+              Terminal.oneLine("lantern: " + frame.error() + ": " + frame.message()));
+          if (!PASSING_ERRORS.contains(frame.error())) return OptionalInt.of(1);
+          // Once it has tried every replica, the topics that one can serve must go on.
+          if (!stays && ++moves < replicas) return OptionalInt.empty();
+          stays = true;
+          moves = 0;
+        } else if (!frame.type().equals("ping")) {
+          System.err.println(Terminal.oneLine(data));
+        }
       }
       cursors = id;
       data = "";
     }
     return OptionalInt.of(0);
-  }
-
-  private static OptionalInt refused(Frame frame) {
-    System.err.println(Terminal.oneLine("lantern: " + frame.error() + ": " + frame.message()));
-    boolean passes = "overloaded".equals(frame.error()) || "not_ready".equals(frame.error());
-    return passes ? OptionalInt.empty() : OptionalInt.of(1);
   }
 
   private static String encode(String text) {

@@ -94,6 +94,17 @@ class ClientCommandsTest {
   }
 
   @Test
+  void tailPrintsOneTopicWhileAnotherIsNotReady() {
+    String notReady = "data: {\"type\":\"error\",\"error\":\"not_ready\",\"topic\":\"c/d\"}\n\n";
+    script.add(new Answer(200, notReady + "data: " + event(1) + "\n\n"));
+    script.add(new Answer(200, "data: {\"type\":\"error\",\"error\":\"forbidden\"}\n\n"));
+
+    assertEquals(0, run("tail", "a/b&c", "c/d", "--count", "1"));
+
+    assertEquals(List.of(event(1)), printed.toString(UTF_8).lines().toList());
+  }
+
+  @Test
   void publishSendsNothingAfterALineThatFails() {
     String receipt = "{\"topic\":\"a/b\",\"seq\":1,\"cursor\":\"e-1\",\"duplicate\":false}";
     script.add(new Answer(200, "[" + receipt + "]"));
