@@ -97,3 +97,12 @@ test('a page is live again after its board is copied into a second database', {
   await rig.heartbeat();
   await rig.agree(pages, 'live', soon);
 });
+
+test('a board can be made again while its old rows wait', {
+  todo: 'known bug remade-board-edit-fails',
+}, async () => {
+  const topic = 'lisbon/known/remade';
+  await rig.edit(topic);
+  await query(`delete from boards where topic = '${topic}'`);
+  await rig.edit(topic);
+});

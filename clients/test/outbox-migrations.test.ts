@@ -267,9 +267,11 @@ test("an idle relay fires none of the application's statement triggers", async (
       as $$ begin insert into fired values (tg_table_name); return null; end $$;
     create trigger note after update on boards execute function note();
     create trigger note after insert or delete on outbox execute function note()`);
-  rig.startRelay(t);
+  const first = rig.startRelay(t); // It deals with whatever earlier tests have left.
   await openEdited(t);
+  await end(first);
   await query('delete from fired');
+  rig.startRelay(t);
   for (let beats = 0; beats < 3; beats++) await rig.heartbeat();
   deepEqual((await query('select name from fired')).rows, []);
 });

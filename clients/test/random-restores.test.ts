@@ -80,6 +80,8 @@ for (const seed of SEEDS) {
     // Every edit adds a card of its own, so a mix of two histories is in neither.
     const [existed, shownLive] = [new Set(['']), new Set<string>()];
     const story: string[] = [];
+    /** What each relay may name as it refuses to start: the faults that it has met. */
+    const excuses = new Map<object, RegExp[]>();
     let loadsFail = false;
 
     async function flakyFetch(topic: string) {
@@ -133,8 +135,9 @@ for (const seed of SEEDS) {
 
     /** No page may stay `live` and wrong, even while the fault lasts. */
     async function blind() {
-      const [name, { cause, mend }] = pick(Object.entries(BLINDNESS));
+      const [name, { cause, mend, named: excuse }] = pick(Object.entries(BLINDNESS));
       story.push(name);
+      for (const relay of relays) excuses.set(relay, [...(excuses.get(relay) ?? []), excuse]);
       await postgres.pool.query(cause);
       await edit();
       await changeUnannounced();
@@ -204,8 +207,15 @@ for (const seed of SEEDS) {
       if (relays.length === 0) relays.push(rig.startRelay(t, { url }));
       await until('the outbox is empty', async () => {
         // One that starts while it is blind exits, and a service manager would start it again.
-        const index = relays.findIndex((one) => one.exitCode && /set-up is not as/.test(one.log));
-        if (index >= 0) relays[index] = rig.startRelay(t, { url });
+        for (const [index, relay] of relays.entries()) {
+          if (!relay.exitCode || !relay.stderr?.closed) continue;
+          const refusal = /set-up is not as.*/.exec(relay.log)?.[0] ?? '';
+          ok(
+            excuses.get(relay)?.some((excuse) => excuse.test(refusal)),
+            relay.log,
+          );
+          relays[index] = rig.startRelay(t, { url });
+        }
         return !(await rig.waiting('%/random/%'));
       });
       await rig.honest(pages);

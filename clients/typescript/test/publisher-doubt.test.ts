@@ -93,6 +93,22 @@ for (const clockAheadMs of [-2_000, 0, 7_000]) {
   });
 }
 
+for (const clockAheadMs of [-2_000, 0, 7_000]) {
+  test(`so it does with two addresses, whose clocks step by ${clockAheadMs} ms after the first is used`, async (t) => {
+    const { publisher, home, pass } = scene(t);
+    await publisher.publish('lisbon/warm', 0);
+    home.clockAheadMs = clockAheadMs;
+    for (const heldSeconds of range(20)) {
+      const { length } = home.calls;
+      const stored = await giveUpOne({ publisher, home, pass }, heldSeconds);
+      // It asks the second for its time only after the step.
+      const aheadMs = home.calls[length]?.url === home.calls[0]?.url ? clockAheadMs : 0;
+      deepEqual(stored, heldSeconds * 1000 + aheadMs <= 8_000 ? [1, 2] : [2]);
+    }
+    equal(new Set(home.calls.map(({ url }) => url)).size, 2);
+  });
+}
+
 test('an event that was given up does not land late at a second address, whose clock is slow', async (t) => {
   const { home, pass } = scene(t);
   for (const heldSeconds of range(20)) {
