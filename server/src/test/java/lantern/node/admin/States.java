@@ -24,6 +24,7 @@ public final class States {
   public List<ReplicaState.Bottleneck> bottlenecks = List.of();
   public List<String> detouredHomes = List.of();
   public ReplicaState.Column column;
+  public String version = "1.0";
   public String configId = "same";
   public List<Home> homes = List.of();
   public List<ReplicaState.Feed> feeds = List.of();
@@ -52,7 +53,7 @@ public final class States {
         id(number).equals(leader) ? lanes.stream().map(Lane::lane).toList() : List.of(),
         feeds,
         region,
-        "1.0",
+        version,
         configId,
         0,
         null,
