@@ -31,6 +31,9 @@ final class Contact {
    */
   Failover.@Nullable Reason leftFor;
 
+  /** See {@link Vetting}. */
+  boolean hasPassed;
+
   private Reply.Status status = new Reply.Status(Fitness.NOT_READY, 0, Map.of());
   private boolean servesShare;
 
@@ -60,7 +63,7 @@ final class Contact {
    * region reports those lanes as received all the same, and they expire.
    */
   boolean isReady() {
-    return servesShare && (!share.hasOwnHome() || takesClients()) && link.isUp();
+    return hasPassed && servesShare && (!share.hasOwnHome() || takesClients()) && link.isUp();
   }
 
   boolean takesClients() {

@@ -71,6 +71,7 @@ final class Failover {
 
   private final Share share;
   private final Candidates candidates;
+  private final Vetting vetting;
   private final CommonLag commonLag;
   private final Network network;
   private final RandomGenerator random;
@@ -99,9 +100,15 @@ final class Failover {
   private long reviewAtNanos;
 
   Failover(
-      Share share, Candidates candidates, Network network, RandomGenerator random, long nowNanos) {
+      Share share,
+      Candidates candidates,
+      Vetting vetting,
+      Network network,
+      RandomGenerator random,
+      long nowNanos) {
     this.share = share;
     this.candidates = candidates;
+    this.vetting = vetting;
     this.commonLag = new CommonLag(share.homes(), nowNanos);
     this.servedAtNanos = nowNanos;
     this.steadyAtNanos = nowNanos;
@@ -128,6 +135,12 @@ final class Failover {
 
   void take(Contact from, Reply.Status status) {
     from.take(status);
+    // One that is starting may have yet to learn who votes.
+    if (!from.hasPassed && (from.takesClients() || status.serves(share.lanes()))) {
+      from.hasPassed = vetting.passes(from.link.peer(), status.electorate());
+    }
+    if (!from.hasPassed) return;
+    if (from.takesClients()) vetting.believe(status.electorate());
     // One that is starting or stopping may keep more than it serves.
     if (from.takesClients() || from.isReady()) candidates.note(from.link.peer(), from.isReady());
   }

@@ -74,6 +74,7 @@ public final class GatewayService implements Endpoint {
       TimedPublisher publisher,
       Predicate<Region> canPublish,
       Supplier<Fitness> fitness,
+      Supplier<Electorate> electorate,
       Predicate<LaneId> serves,
       Supplier<List<Attached>> takers,
       Consumer<Boolean> noteTakersOfAll) {}
@@ -206,7 +207,8 @@ public final class GatewayService implements Endpoint {
     long room = source.watches.roomToShare(takers.size());
     for (var slicer : rotation) slicer.tell(nowNanos);
     for (var gateway : gateways.values()) {
-      gateway.send((gateway.takesAllLanes() ? toTakersOfAll : status).withRoomFor(room), nowNanos);
+      var own = gateway.takesAllLanes() ? toTakersOfAll : status;
+      gateway.send(own.withRoomFor(room).with(source.electorate.get()), nowNanos);
     }
     reportAtNanos = nowNanos + (gateways.isEmpty() ? IDLE_NANOS : REPORT_EVERY_NANOS);
   }

@@ -15,6 +15,7 @@ import lantern.base.log.LogId;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
 import lantern.base.topic.Topics.Page.Part;
@@ -27,15 +28,25 @@ sealed interface Reply extends Message {
    * @param gateways how many use it, with neighbours that take slices, and its {@link Desertions}
    * @param roomForTopics how many more a gateway may share out among its users
    */
-  record Status(Fitness fitness, int gateways, Map<Region, Home> homes, int roomForTopics)
+  record Status(
+      Fitness fitness,
+      int gateways,
+      Map<Region, Home> homes,
+      int roomForTopics,
+      Electorate electorate)
       implements Reply {
-    /** As from a replica that does not say how much room it has. */
+    /** As from a replica that says no more. */
     Status(Fitness fitness, int gateways, Map<Region, Home> homes) {
-      this(fitness, gateways, homes, Integer.MAX_VALUE);
+      this(fitness, gateways, homes, Integer.MAX_VALUE, Electorate.UNKNOWN);
     }
 
     Status withRoomFor(long topics) {
-      return new Status(fitness, gateways, homes, Math.clamp(topics, 0, Integer.MAX_VALUE));
+      return new Status(
+          fitness, gateways, homes, Math.clamp(topics, 0, Integer.MAX_VALUE), electorate);
+    }
+
+    Status with(Electorate own) {
+      return new Status(fitness, gateways, homes, roomForTopics, own);
     }
 
     /** A taker with a newer config file may know of more homes, which nobody serves yet. */
@@ -124,12 +135,20 @@ sealed interface Reply extends Message {
       case Paged(long id, Topics.Answer page) -> write(page, out.number(4).number(id), parts);
       case Outcomes(long id, List<Outcome> outcomes) ->
           out.number(5).number(id).list(outcomes, outcome -> PublishCodec.write(outcome, out));
-      case Status(Fitness fitness, int gateways, Map<Region, Home> homes, int roomForTopics) ->
+      case Status(
+              Fitness fitness,
+              int gateways,
+              Map<Region, Home> homes,
+              int roomForTopics,
+              Electorate electorate) ->
           out.number(6)
               .choice(fitness)
               .number(gateways)
               .list(homes.entrySet(), it -> write(it, out))
-              .number(roomForTopics);
+              .number(roomForTopics)
+              .number(electorate.listed())
+              .number(electorate.voters())
+              .int64(electorate.epoch().value());
     }
   }
 
@@ -188,7 +207,12 @@ sealed interface Reply extends Message {
     in.list(() -> Map.entry(new Region(in.text()), readHome(in, fitness)))
         .forEach(named -> homes.put(named.getKey(), named.getValue()));
     var status = new Status(fitness, gateways, homes);
-    return in.hasMore() ? status.withRoomFor(in.count()) : status;
+    if (in.hasMore()) status = status.withRoomFor(in.count());
+    return in.hasMore()
+        ? status.with(
+            new Electorate(
+                in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE), new Epoch(in.int64())))
+        : status;
   }
 
   /** A replica that names no lanes knows of no columns, and serves them all while it is ready. */

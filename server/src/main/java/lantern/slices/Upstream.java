@@ -98,10 +98,12 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
     for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
+    var vetting = new Vetting(replicas.size() + (taker.isReplica() ? 1 : 0));
     for (var share : shares) {
       var candidates =
           new Candidates(replicas, id -> share.isKeptBy(topology.presumedColumn(id)), parts.random);
-      var failover = new Failover(share, candidates, parts.network, parts.random, nowNanos);
+      var failover =
+          new Failover(share, candidates, vetting, parts.network, parts.random, nowNanos);
       sources.add(new ColumnSource(share, failover, mirror, census, parts.windowBytes));
       share.lanes().forEach(lane -> byLane.put(lane, sources.getLast()));
     }

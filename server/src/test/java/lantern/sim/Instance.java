@@ -18,6 +18,7 @@ import lantern.base.topic.Topics;
 import lantern.node.replica.Controls.Change;
 import lantern.node.replica.Replica;
 import lantern.node.replica.ReplicaReport;
+import lantern.slices.Electorate;
 import lantern.slices.FirstSearch;
 import lantern.slices.Fitness;
 import lantern.slices.GatewayService;
@@ -180,6 +181,9 @@ final class Instance extends Program {
               this::publish,
               home -> replica.canPublish(home, nowNanos()),
               () -> Fitness.of(isReady(), replica.isSick()),
+              () ->
+                  new Electorate(
+                      topology.replicas(machine.region).size(), replica.voters(), replica.epoch()),
               lane -> replica.serves(lane, nowNanos()),
               () -> gateways.attached(),
               replica::noteOldGateways);

@@ -20,6 +20,8 @@ import lantern.base.topic.Topic;
 import lantern.node.replica.Controls.Change;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A folder that ran apart has a later term than its region, and must still cost it nothing. */
 class StrayTest {
@@ -44,7 +46,7 @@ class StrayTest {
     topic = world.topicsOf(world.topology.lanes().getFirst()).getLast();
   }
 
-  private Cursor store(Machine via) {
+  private Cursor store(Host via) {
     var stored = new Outcome[1];
     world.runUntil(
         "a publish is stored",
@@ -79,6 +81,43 @@ class StrayTest {
     world.runFor(ofSeconds(10));
 
     assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, false"})
+  void aGatewayDoesNotTakeItForTheRegion(boolean listsOnlyItself, boolean gatewayRestarts) {
+    create(Settings.of(3));
+    var gateway = world.addGateway(stray.region);
+    world.settle();
+    var acknowledged = store(gateway);
+    stray.wipe();
+    runAlone(ofSeconds(3));
+    var heal = world.cut(List.of(stray, gateway), rest);
+
+    (listsOnlyItself ? stray.listing(List.of(stray)) : stray).start();
+    if (gatewayRestarts) gateway.kill(false).start();
+    world.runFor(ofSeconds(10));
+
+    assertInstanceOf(Outcome.Refused.class, world.publish(gateway, topic));
+    stray.kill();
+    heal.run();
+    assertEquals(new Cursor(acknowledged.epoch(), acknowledged.seq() + 1), store(gateway));
+  }
+
+  @Test
+  void butItFollowsARegionThatShrankToOneWhileItWasCutOff() {
+    create(Settings.of(3).changingVoters());
+    var gateway = world.addGateway(stray.region);
+    var heal = world.settle().runFor(ofSeconds(1)).cut(List.of(gateway), home);
+    FailoverTest.order(world, new Change.Remove(rest.getLast().id), 2);
+    FailoverTest.order(world, new Change.Remove(rest.getFirst().id), 1);
+    world.runFor(ofSeconds(1));
+    home.forEach(Machine::kill);
+
+    stray.listing(List.of(stray)).start();
+    heal.run();
+
+    store(gateway);
   }
 
   /** Runs the region on snapshots for a while, goes back to its own disks, and gives one's copy. */

@@ -165,6 +165,7 @@ final class Rig {
               this::publish,
               _ -> canPublish,
               () -> fitness,
+              () -> Electorate.UNKNOWN,
               _ -> keepsItsLane && fitness != Fitness.NOT_READY,
               List::of,
               _ -> {});

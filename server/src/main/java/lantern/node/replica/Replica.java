@@ -25,6 +25,7 @@ import lantern.base.peer.Datagrams;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Network;
 import lantern.base.peer.Service;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness.Standing;
 import lantern.replication.consensus.Consensus;
 import lantern.replication.consensus.Retention;
@@ -151,6 +152,16 @@ public final class Replica {
   }
 
   /** False while a publish to that home would be refused at once, for want of a way to it. */
+  public int voters() {
+    return consensus.voters().size();
+  }
+
+  /** That of its home's first lane. */
+  public Epoch epoch() {
+    var first = lanes.stream().filter(lane -> lane.id().home().equals(region)).findFirst();
+    return first.orElseThrow().committed().epoch();
+  }
+
   public boolean canPublish(Region home, long nowNanos) {
     return publishing.canPublish(home, nowNanos);
   }

@@ -10,6 +10,7 @@ import lantern.base.config.Config;
 import lantern.node.net.AddressBook;
 import lantern.node.net.PeerNetwork;
 import lantern.slices.Departures;
+import lantern.slices.Electorate;
 import lantern.slices.GatewayService;
 import lantern.slices.WatchLimit;
 import lantern.storage.index.Indexes;
@@ -49,6 +50,11 @@ final class GatewayThreads {
             publishBytes.bound(replica)::publish,
             replica::canPublish,
             replica::fitness,
+            () ->
+                new Electorate(
+                    config.topology().neighbours(self).size() + 1,
+                    replica.voters(),
+                    replica.epoch()),
             replica::serves,
             this::countTakers,
             isAny -> noteTakersOfAll(isAny, replica));

@@ -31,6 +31,7 @@ import lantern.base.config.Config;
 import lantern.base.log.Lane;
 import lantern.base.peer.Link;
 import lantern.base.peer.Service;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness;
 import lantern.edge.delivery.Delivery;
 import lantern.node.net.AddressBook;
@@ -61,6 +62,8 @@ final class RunningReplica implements Publisher, Freshness, Controls {
   private volatile Map<Region, Standing> standings = Map.of();
   private volatile boolean ready;
   private volatile boolean sick;
+  private volatile int voters;
+  private volatile Epoch epoch = Epoch.NONE;
   private volatile int dismissalsPerSecond;
   private volatile List<Region> reachable = List.of();
   private volatile Set<LaneId> served = Set.of();
@@ -135,6 +138,8 @@ final class RunningReplica implements Publisher, Freshness, Controls {
     var now = new HashMap<Region, Standing>();
     topology.regions().forEach(home -> now.put(home, replica.standing(home, nowNanos)));
     standings = now;
+    voters = replica.voters();
+    epoch = replica.epoch();
     var notReady = replica.notReady(nowNanos).or(() -> others.flatMap(it -> it.notReady(nowNanos)));
     if (ready != notReady.isEmpty()) {
       LOG.log(System.Logger.Level.INFO, notReady.map(why -> "not ready: " + why).orElse("ready"));
@@ -182,6 +187,14 @@ final class RunningReplica implements Publisher, Freshness, Controls {
 
   int dismissalsPerSecond() {
     return dismissalsPerSecond;
+  }
+
+  int voters() {
+    return voters;
+  }
+
+  Epoch epoch() {
+    return epoch;
   }
 
   Fitness fitness() {

@@ -1,0 +1,15 @@
+package lantern.slices;
+
+import lantern.base.topic.Epoch;
+
+/**
+ * On whose behalf a replica speaks for its own region.
+ *
+ * @param listed the replicas in its config file
+ * @param voters those that vote in its log
+ * @param epoch that of the home's first lane
+ */
+public record Electorate(int listed, int voters, Epoch epoch) {
+  /** An older release does not say. */
+  public static final Electorate UNKNOWN = new Electorate(0, 0, Epoch.NONE);
+}

@@ -1,0 +1,53 @@
+package lantern.slices;
+
+import java.util.HashSet;
+import java.util.Set;
+import lantern.base.cluster.ReplicaId;
+
+/**
+ * Keeps a taker from a machine that runs apart from its region, and takes itself for a majority.
+ * The config file alone would not do, since a region that grows or shrinks has fewer voters.
+ */
+final class Vetting {
+  private static final System.Logger LOG = System.getLogger(Vetting.class.getName());
+
+  private final int listed;
+  private final Set<ReplicaId> warnedOf = new HashSet<>();
+
+  /** The latest word of a replica that has passed. */
+  private Electorate known = Electorate.UNKNOWN;
+
+  /**
+   * @param listed how many replicas the taker's config file gives the region
+   */
+  Vetting(int listed) {
+    this.listed = listed;
+  }
+
+  /** Ask until a link has passed. Its process then stays sound, whatever voters it loses. */
+  boolean passes(ReplicaId id, Electorate its) {
+    if (its.equals(Electorate.UNKNOWN) || speaksForRegion(its)) return true;
+    if (warnedOf.add(id)) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "{0} is not taken for its region: it lists {1} replicas, and {2} vote in its log. Give it"
+              + " this config file or, if the region has shrunk, restart this process with the new",
+          id,
+          its.listed(),
+          its.voters());
+    }
+    return false;
+  }
+
+  /** Takes the word of a replica that has passed, and has caught up with its region. */
+  void believe(Electorate its) {
+    if (!its.equals(Electorate.UNKNOWN)) known = its;
+  }
+
+  /** What ran apart has an epoch of its own, so fewer voters in the same one have only shrunk. */
+  private boolean speaksForRegion(Electorate its) {
+    if (known.equals(Electorate.UNKNOWN)) return 2 * its.listed() > listed;
+    return its.epoch().equals(known.epoch())
+        || 2 * Math.min(its.listed(), its.voters()) > Math.min(listed, known.voters());
+  }
+}
