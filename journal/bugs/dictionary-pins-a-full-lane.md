@@ -1,20 +1,22 @@
-# A dictionary keeps a full lane from freeing itself
-
-This bug is open.
+# A dictionary kept a full lane from freeing itself
 
 **Found by** a model attacking the fix of [burst-stops-another-home-for-good](burst-stops-another-home-for-good.md). The last release freed no full disk at all.
 
-**How it shows.** A burst beside many small events fills another region within half a minute. That region keeps the expired events, and refuses its own home's publishes, until its hold ends.
+**How it showed.** A burst beside many small events filled another region within half a minute. That region kept the expired events, and refused its own home's publishes, until its hold ended.
 
-**Cause.** Entries yet to come may name a dictionary of the lane's last 20 s, so the log is not trimmed past it. The lane's clock stands still while there is no room, so those 20 s never pass.
+**Cause.** Entries yet to come may name a dictionary of the lane's last 20 s, so the log was not trimmed past it. The lane's clock stands still while there is no room, so those 20 s never passed.
 
-**Not built.** It takes a disk that holds under about 40 s of events, and it ends with `max_hold`.
+**Fix.** A leader carries its dictionary again after 4 MiB, and a replica holds only the newest one for entries yet to come. So about 4 MiB of a lane stay, whatever its rate. A leader that has trained none carries a blank one. No format changes. On real processes, a disk of 256 MiB took publishes again within 31 s of the burst; before, it still refused them after 151 s.
 
-| Option | |
+| Not chosen | |
 |---|---|
-| Hold only the newest dictionary | That is the one which is held in this case |
+| Only hold the newest dictionary | One may cover the whole burst |
 | Drop the lane, and take a snapshot | The home holds its log from the same dictionary on, so the same bytes come back |
 | Trim past it | Up to 17 s of unexpired events could not be read there |
-| Keep it in a file of its own | This would do. Replays, slices, restarts and snapshots for other regions all read dictionaries from the log, so it changes the disk format and the wire |
+| Keep it in a file of its own | That changes the disk format and the wire |
 
-**Test.** `SmallDiskTest#aFullRegionErasesEventsThatShareADictionaryToo`, marked as a known bug.
+**Cost.** Up to 16 KiB more for each 4 MiB of a lane that has a dictionary, and one more read for a replay to cross.
+
+**Left.** A leader of 0.4.0 does not carry it again. A replica that restarts with no batch in its newest run holds the run before's oldest dictionary, as it did.
+
+**Test.** `SmallDiskTest#aFullRegionErasesEventsThatShareADictionaryToo`, whose disks scale the 4 MiB as they do the reserve, and `BatchTest`.

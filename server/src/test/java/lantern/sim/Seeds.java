@@ -56,6 +56,7 @@ public final class Seeds {
     world.indexLimits =
         new IndexLimits(
             1 << 20, topicsInMemory, random.nextInt(4096), tapBytes, 1 + random.nextInt(3));
+    if (seed % 3 == 0) world.indexLimits = world.indexLimits.withDictionaryReach(2000);
     showProductLog(world);
     try {
       world.machines.forEach(Machine::start);

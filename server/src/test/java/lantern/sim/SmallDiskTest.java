@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
+import lantern.base.batch.Packer;
 import lantern.base.log.Room;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -35,7 +35,9 @@ class SmallDiskTest {
     world = new World(Settings.of(replicas).withRetention(RETENTION, maxHold), 1);
   }
 
+  /** The reserve, the segments and a dictionary's reach are a 64th of the real ones. */
   private void shrink(List<Machine> machines, int mib) {
+    world.indexLimits = world.indexLimits.withDictionaryReach(Packer.DICTIONARY_REACH_BYTES / 64);
     machines.forEach(machine -> machine.disk.staySmall((long) mib * MIB, MIB / 4));
   }
 
@@ -187,7 +189,6 @@ class SmallDiskTest {
   }
 
   @Test
-  @KnownBug("dictionary-pins-a-full-lane")
   void aFullRegionErasesEventsThatShareADictionaryToo() {
     create(LONG_HOLD, 1, 1);
     shrink(world.in(1), 4);

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import lantern.base.batch.Packer;
 import lantern.base.log.Room;
 
 /**
@@ -61,6 +62,7 @@ final class SmallDisks {
   }
 
   private void run(boolean faultsLast) {
+    world.indexLimits = world.indexLimits.withDictionaryReach(Packer.DICTIONARY_REACH_BYTES / 16);
     for (var machine : world.machines) {
       machine.disk.staySmall((long) world.any(List.of(20, 20, 28, 256)) * MIB, MIB);
       machine.start();

@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one lane's batch bodies, for its leader. */
 public final class Packer implements AutoCloseable {
+  /**
+   * A dictionary is carried again after so much. A disk with no room can trim nothing past the
+   * newest, since the entries that it has yet to take may name that.
+   */
+  public static final int DICTIONARY_REACH_BYTES = 4 << 20;
+
   private static final int LEVEL = 1;
 
   /**
@@ -26,7 +32,11 @@ public final class Packer implements AutoCloseable {
   private static final int MAX_FRAMING_BYTES = 64;
   private static final byte[] NONE = {};
 
+  /** Ends another dictionary's reach. To carry that one again would keep its text for too long. */
+  private static final byte[] BLANK = new byte[16];
+
   private final Trainer trainer;
+  private final int reachBytes;
   private final ZstdCompressCtx context =
       new ZstdCompressCtx()
           .setLevel(LEVEL)
@@ -36,10 +46,17 @@ public final class Packer implements AutoCloseable {
           .setDictID(false);
   private byte[] loaded = NONE;
   private byte[] scratch = NONE;
+  private long namedPosition;
+  private long bytesSinceNamed;
 
   /** Dictionaries are trained on {@code background}; that takes some tenths of a second. */
   public Packer(Executor background) {
+    this(background, DICTIONARY_REACH_BYTES);
+  }
+
+  public Packer(Executor background, int reachBytes) {
     this.trainer = new Trainer(background);
+    this.reachBytes = reachBytes;
   }
 
   /**
@@ -50,16 +67,21 @@ public final class Packer implements AutoCloseable {
    */
   public byte[] pack(List<Numbered> events, @Nullable Dictionary committed, Entry applied) {
     long clockMillis = applied.clockMillis();
-    byte[] trained = trainer.dictionaryAt(clockMillis).orElse(NONE);
+    if (committed != null && committed.position() != namedPosition) {
+      namedPosition = committed.position();
+      bytesSinceNamed = 0;
+    }
+    var alive = committed != null && committed.isAliveAfter(applied) ? committed : null;
+    byte[] trained = trainer.dictionaryAt(clockMillis).orElse(alive == null ? NONE : BLANK);
     int maxBytes = MAX_FRAMING_BYTES + trained.length;
     for (var event : events) {
       trainer.see(event.data(), clockMillis);
       maxBytes += MAX_FRAMING_BYTES + event.data().length;
     }
     var out = ByteBuffer.allocate(maxBytes).put(Batch.VERSION);
-    if (committed != null && committed.isAliveAfter(applied)) {
-      Batch.putNumber(out, committed.position() + 1);
-      load(committed.bytes());
+    if (alive != null && bytesSinceNamed < reachBytes) {
+      Batch.putNumber(out, alive.position() + 1);
+      load(alive.bytes());
     } else if (trained.length > 0) {
       Batch.putNumber(out, Batch.CARRIES_DICTIONARY);
       load(NONE);
@@ -74,6 +96,7 @@ public final class Packer implements AutoCloseable {
       putSeries(out, events.subList(start, end));
       start = end;
     }
+    bytesSinceNamed += out.position();
     return Arrays.copyOf(out.array(), out.position());
   }
 

@@ -2,6 +2,7 @@ package lantern.storage.index;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import lantern.base.batch.Packer;
 
 /**
  * How much of the machine the indexes may use.
@@ -10,10 +11,24 @@ import java.lang.management.ManagementFactory;
  * @param filterBytes on the heap, to tell without a read that a topic is not on disk
  * @param tapBytes uncompressed, that a tap has been given and has not yet taken
  * @param threads that apply entries, and again that number and compress events
+ * @param dictionaryReachBytes see {@link Packer#DICTIONARY_REACH_BYTES}
  */
 public record IndexLimits(
-    long keys, long topicsInMemory, long filterBytes, long tapBytes, int threads) {
+    long keys,
+    long topicsInMemory,
+    long filterBytes,
+    long tapBytes,
+    int threads,
+    int dictionaryReachBytes) {
   private static final int MAX_THREADS = 8;
+
+  public IndexLimits(long keys, long topicsInMemory, long filterBytes, long tapBytes, int threads) {
+    this(keys, topicsInMemory, filterBytes, tapBytes, threads, Packer.DICTIONARY_REACH_BYTES);
+  }
+
+  public IndexLimits withDictionaryReach(int bytes) {
+    return new IndexLimits(keys, topicsInMemory, filterBytes, tapBytes, threads, bytes);
+  }
 
   /** By default the heap is 40% of the memory, and keys and heads get an eighth each. */
   public static IndexLimits ofThisMachine() {

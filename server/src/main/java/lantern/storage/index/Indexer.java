@@ -47,6 +47,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
       Executor background,
       Runnable wakeCore,
       int workers,
+      int dictionaryReachBytes,
       Supplier<Usage> keys,
       Supplier<Usage> topics,
       Predicate<LaneId> isReplayBacklogged) {}
@@ -288,7 +289,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   @Override
   public byte[] encode(List<Numbered> events) {
-    if (packer == null) packer = new Packer(shared.background);
+    if (packer == null) packer = new Packer(shared.background, shared.dictionaryReachBytes);
     byte[] body = packer.pack(events, applier.dictionary(), history.last());
     applier.expect(body, events);
     return body;

@@ -83,6 +83,7 @@ public final class Indexes implements AutoCloseable {
             background,
             wakeCore,
             limits.threads(),
+            limits.dictionaryReachBytes(),
             this::keys,
             this::topicsInMemory,
             replayer::isBacklogged);

@@ -47,6 +47,10 @@ public final class Runs {
   private volatile List<Run> runs = List.of();
   private volatile @Nullable OpenRun growing;
   private volatile boolean isRetired;
+
+  /** Batches yet to come name no older one. 0 if only a restored run could tell. */
+  private volatile long newestDictionary;
+
   private long restoredThrough;
 
   public Runs(Volume folder, LaneReader log, Duration retention, LongSupplier nanoTime) {
@@ -92,6 +96,8 @@ public final class Runs {
   public void add(Entry entry, @Nullable Batch batch) {
     timeline.add(entry, nanoTime.getAsLong());
     if (entry.position() <= restoredThrough) return;
+    if (batch != null && batch.dictionaryPosition() > 0)
+      newestDictionary = batch.dictionaryPosition();
     var run = growing;
     if (run == null || !run.hasRoomFor(entry, maxRunMillis)) {
       var next = new OpenRun(entry, run == null ? 0 : run.count());
@@ -133,15 +139,17 @@ public final class Runs {
 
   /** The oldest position whose dictionary an unexpired batch, or one yet to come, may name. */
   public long oldestNeededDictionary(long expiredThrough, long clockMillis) {
-    return runs.stream()
-        .map(Run::span)
-        .filter(
-            span ->
-                span.last().position() > expiredThrough
-                    || span.clockMillis() > clockMillis - Dictionary.LIFE_MILLIS)
-        .mapToLong(Run.Span::oldestDictionary)
-        .min()
-        .orElse(Run.NO_DICTIONARY);
+    long newest = newestDictionary;
+    long needed = Run.NO_DICTIONARY;
+    for (var run : runs) {
+      var span = run.span();
+      if (span.last().position() > expiredThrough) {
+        needed = Math.min(needed, span.oldestDictionary());
+      } else if (span.clockMillis() > clockMillis - Dictionary.LIFE_MILLIS) {
+        needed = Math.min(needed, Math.max(span.oldestDictionary(), newest));
+      }
+    }
+    return needed;
   }
 
   /** Drops the runs that the log has trimmed, stores the full ones and rebuilds the damaged. */

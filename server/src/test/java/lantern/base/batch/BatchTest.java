@@ -110,6 +110,30 @@ final class BatchTest {
   }
 
   @Test
+  void aDictionaryIsReplacedOnceItsReachIsSpentAlsoByALeaderThatHasTrainedNone() {
+    pack(edits(5_000), null, 0);
+    byte[] noise = new byte[Batch.MAX_DATA_BYTES];
+    random.nextBytes(noise);
+    var large = List.of(new Numbered(BOARD, 1, null, noise));
+    try (var dictionary = unpacker.dictionaryIn(pack(edits(1), null, 1));
+        var next = new Packer(_ -> {})) {
+      for (int i = 0; i < Packer.DICTIONARY_REACH_BYTES / noise.length; i++) {
+        var entry = entryOf(next.pack(large, dictionary, Entry.NONE), 2);
+        assertFalse(Batch.ofCommitted(entry).carriesDictionary());
+      }
+
+      var sent = edits(3);
+      var carrier = entryOf(next.pack(sent, dictionary, Entry.NONE), 2);
+
+      assertTrue(Batch.ofCommitted(carrier).carriesDictionary());
+      try (var blank = unpacker.dictionaryIn(carrier)) {
+        assertArrayEquals(new byte[blank.bytes().length], blank.bytes());
+        assertComesBack(sent, Batch.ofCommitted(carrier), blank);
+      }
+    }
+  }
+
+  @Test
   void aDictionaryHoldsNothingThatIsPeculiarToOneEvent() {
     var secrets = Stream.generate(() -> Long.toHexString(random.nextLong())).limit(5_000).toList();
     pack(editsBy(secrets), null, 0);
