@@ -8,9 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.log.Room;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that another program fills. */
 class CrowdedDiskTest {
@@ -51,6 +54,37 @@ class CrowdedDiskTest {
 
     for (var machine : world.machines) assertEquals(Room.PLENTY, machine.process.disk.room());
     world.settle();
+  }
+
+  @Test
+  @KnownBug("crowded-disk-frees-late")
+  void aHomeIsSoonWellAfterAProgramHasWrittenForLong() {
+    homeWithEvents(50, 100_000);
+    crowdFor(ofMinutes(8));
+
+    world.runFor(ofMinutes(2));
+
+    for (var machine : world.machines) assertEquals(Room.PLENTY, machine.process.disk.room());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aFullHomeFreesItselfThoughNoOpEntriesHaveTakenTheLastOfItsRoom(int replicas) {
+    world = new World(Settings.of(replicas).withRetention(ofMinutes(3), ofMinutes(30)), 1);
+    world.machines.forEach(machine -> machine.disk.staySmall(2L * MIB, RESERVE / 8));
+    var via = world.settle().machines.getFirst();
+    for (int i = 0; i < 1000; i++) {
+      world.publish(via, List.of(world.author.noise(world.any(world.topics), 2000)));
+      world.runFor(ofMillis(20));
+    }
+    var log = via.process.lanes.getFirst().log();
+    world.runFor(ofSeconds(120));
+    long stalledAt = log.committedThrough();
+    world.runFor(ofSeconds(20));
+    assertEquals(stalledAt, log.committedThrough(), "nothing commits");
+    assertEquals(0, via.process.lanes.getFirst().index().expiredThrough(), "nothing has expired");
+
+    world.runFor(ofSeconds(80)).settle();
   }
 
   @Test

@@ -37,6 +37,8 @@ final class Reclaimer {
   void tend(Peers peers, long nowNanos) {
     if (lane.log().hasRoom()) return;
     for (var peer : peers.all()) hear(peer.status().mark().epoch(), peer.status().expiredThrough());
+    // A home of one has no neighbour to pass its leader's word back.
+    hear(lane.committed().epoch(), lane.overdueExpiry());
     if (nowNanos < dueAtNanos) return;
     lane.trimExpired(dueThrough);
     dueThrough = lane.index().expiredThrough();
