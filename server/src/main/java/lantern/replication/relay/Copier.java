@@ -25,10 +25,14 @@ final class Copier {
   private final RelayCounters tally = new RelayCounters();
   private final Streak owed = new Streak();
 
+  /** The same neighbour's copies have ended, one after another, and left the lane where it was. */
+  private final Streak fruitless = new Streak();
+
   /** Neighbours that said they were ahead and sent nothing, such as those of another history. */
   private final Map<ReplicaId, Long> shunnedUntilNanos = new HashMap<>();
 
   private @Nullable Inlet inlet;
+  private long inletFromPosition;
   private @Nullable Epoch homeEpoch;
 
   // A lane under load is never quite level, so it chases what the neighbours had a moment ago.
@@ -112,21 +116,35 @@ final class Copier {
 
   /** Copies within a region are cheap, so a change of source needs no fence. */
   void follow(@Nullable Peer source, long nowNanos) {
-    if (inlet != null
-        && (source == null || inlet.isOver() || !inlet.link().equals(source.link()))) {
-      stop(nowNanos);
-    }
+    if (inlet != null && (source == null || !inlet.link().equals(source.link()))) stop(nowNanos);
     if (source == null) return;
-    if (inlet == null) inlet = new Inlet(source.link(), localLane, tally, WINDOW_BYTES, nowNanos);
+    if (inlet != null && inlet.isOver()) noteEnd(source, nowNanos);
+    if (inlet == null) {
+      inlet = new Inlet(source.link(), localLane, tally, WINDOW_BYTES, nowNanos);
+      inletFromPosition = localLane.position();
+    }
     inlet.store(nowNanos);
     inlet.grant(WINDOW_BYTES, nowNanos);
+    if (localLane.position() != inletFromPosition) fruitless.reset();
     if (owed.note(hasMore(source) && !willServeLater(source), nowNanos)
             .hasLasted(STALL_NANOS, nowNanos)
         && inlet.stalledNanos(nowNanos) > STALL_NANOS) {
       shunnedUntilNanos.put(source.id(), nowNanos + SHUN_NANOS);
-    } else if (isFlowing(inlet, nowNanos)) {
+    } else if (isFlowing(inlet, nowNanos) && !fruitless.holds()) {
       shunnedUntilNanos.remove(source.id());
     }
+  }
+
+  /** A copy that this replica had no room for is not the neighbour's failure. */
+  private void noteEnd(Peer source, long nowNanos) {
+    boolean hasFailed =
+        localLane.position() == inletFromPosition
+            && localLane.lane().mayTakeMore()
+            && localLane.isBehind(source.status().mark())
+            && !willServeLater(source);
+    if (fruitless.note(hasFailed, nowNanos).hasLasted(STALL_NANOS, nowNanos))
+      shunnedUntilNanos.put(source.id(), nowNanos + SHUN_NANOS);
+    endInlet(nowNanos);
   }
 
   /** Whoever gave up on it would count as level, and take over a lane that it cannot go on with. */
@@ -142,6 +160,11 @@ final class Copier {
   }
 
   void stop(long nowNanos) {
+    endInlet(nowNanos);
+    fruitless.reset();
+  }
+
+  private void endInlet(long nowNanos) {
     if (inlet != null) inlet.abandon(nowNanos);
     inlet = null;
     owed.reset();

@@ -61,6 +61,7 @@ final class Puller {
   /** While the lane ends here, it waits for a new epoch, and takes no snapshot of its own. */
   private @Nullable LogId contradicted;
 
+  private int failedSnapshots;
   private boolean mayPull;
   private long reportedAtNanos;
 
@@ -191,14 +192,24 @@ final class Puller {
     boolean isDue = Beats.isPollDue(reportedAtNanos, nowNanos);
     for (var source : isDue ? sources.all() : added) report(source, nowNanos);
     reportedAtNanos = nowNanos;
-    if (state instanceof Snapshotting(var pull) && (!mayPull || pull.tend(nowNanos)))
-      detach(nowNanos);
+    if (state instanceof Snapshotting(var pull)) tend(pull, nowNanos);
     startOverIfNeeded(nowNanos);
     sources.allowFor(context.neighbourhood().health().graceNanos(nowNanos));
     policy.observe(nowNanos);
     choke.watch(mayPull ? presentParent() : null, nowNanos);
     repairs.chooseFallback(nowNanos);
     steer(nowNanos);
+  }
+
+  private void tend(SnapshotPull pull, long nowNanos) {
+    if (!mayPull) {
+      detach(nowNanos);
+    } else if (pull.tend(nowNanos)) {
+      failedSnapshots = pull.hasMovedTheLane() ? 0 : failedSnapshots + 1;
+      if (failedSnapshots > 0) sources.noteFailure(pull.source(), nowNanos);
+      pull.close();
+      state = new Unattached();
+    }
   }
 
   /**
@@ -228,8 +239,12 @@ final class Puller {
   /** Expects nothing more from any source. What has arrived stays with the lane. */
   void detach(long nowNanos) {
     if (state instanceof Snapshotting(var pull)) pull.close();
-    for (var source : sources.all()) if (source.owesAnything()) writeOff(source, nowNanos);
+    writeOffAll(nowNanos);
     state = new Unattached();
+  }
+
+  private void writeOffAll(long nowNanos) {
+    for (var source : sources.all()) if (source.owesAnything()) writeOff(source, nowNanos);
   }
 
   /** The one that holds the newest subscription. */
@@ -330,13 +345,31 @@ final class Puller {
     return isCalm && changes.reason() == Reason.PLANNED ? Stop.SOON : Stop.NOW;
   }
 
-  /** What is held past the snapshot is still of use, unless the lane's history is replaced. */
+  /**
+   * What is held past the snapshot, or requested and on its way, is still of use, unless the lane's
+   * history is replaced.
+   */
   private void startAfresh(Source source, long nowNanos) {
     boolean isReplaced = !source.isOfEpoch(localLane.mark().epoch());
-    detach(nowNanos);
-    if (isReplaced) reassembly.clear();
+    if (isReplaced) {
+      detach(nowNanos);
+      reassembly.clear();
+    } else {
+      unsubscribe(nowNanos);
+    }
     if (!mayPull || (!isReplaced && localLane.mark().equals(contradicted))) return;
-    state = new Snapshotting(new SnapshotPull(context, source, localLane, tally, nowNanos));
+    state =
+        new Snapshotting(
+            new SnapshotPull(context, source, localLane, tally, failedSnapshots, nowNanos));
+  }
+
+  private void unsubscribe(long nowNanos) {
+    for (var source : sources.all()) {
+      if (source.subscription() == null) continue;
+      source.unsubscribe(reassembly);
+      report(source, nowNanos);
+    }
+    state = new Unattached();
   }
 
   private void order(Source source, Subscription subscription, long nowNanos) {
@@ -357,7 +390,8 @@ final class Puller {
 
   private void startOverIfNeeded(long nowNanos) {
     if (reassembly.followLane()) return;
-    if (!(state instanceof Snapshotting)) detach(nowNanos);
+    if (state instanceof Snapshotting) writeOffAll(nowNanos);
+    else detach(nowNanos);
     reassembly.clear();
     mayPull = false; // Until it is known again that no neighbour has more.
   }

@@ -103,6 +103,7 @@ final class RoutePolicy {
       if (move(better, Reason.THIN, nowNanos) instanceof Move away) return away;
     }
     if (isStuck(parent, nowNanos)) {
+      sources.noteFailure(parent, nowNanos);
       return new Move(best(it -> !it.region().equals(parent.region()), nowNanos), Reason.BEHIND);
     }
     // While the home is down, regions level up from whichever has more. But when it comes back, it
@@ -119,7 +120,9 @@ final class RoutePolicy {
       return move(it -> it.region().equals(wanted) && isPuller(it), Reason.PLANNED, nowNanos);
     }
     return move(
-        it -> it.region().equals(wanted) && !hasSlowed(it, parent), Reason.PLANNED, nowNanos);
+        it -> it.region().equals(wanted) && !hasSlowed(it, parent) && !sources.hasFailed(it),
+        Reason.PLANNED,
+        nowNanos);
   }
 
   /** The plan takes a longer delay for a passing queue until it has lasted for seconds. */
@@ -175,6 +178,7 @@ final class RoutePolicy {
     boolean hasRoom = routing.hasRoom(source.region(), advert.rate());
     return delayNanos(source, advert)
         + sources.behindNanos(source, nowNanos)
+        + sources.failureCostNanos(source, nowNanos)
         + (isPuller(source) ? 0 : HOP_NANOS)
         + (sources.isAvoided(source) ? FAR_NANOS / 2 : 0)
         + (isAdvised(source) ? -FAR_NANOS : hasRoom ? 0 : FAR_NANOS / 2)
@@ -205,7 +209,8 @@ final class RoutePolicy {
     var advert = source.advert();
     return advert != null
         && source.link().peer().equals(advert.puller())
-        && !sources.isAvoided(source);
+        && !sources.isAvoided(source)
+        && !sources.hasFailed(source);
   }
 
   private static boolean isFed(Source source) {

@@ -1,5 +1,6 @@
 package lantern.replication.relay;
 
+import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.peer.Service;
 import lantern.replication.relay.Message.Flow;
@@ -12,15 +13,33 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotPull {
   private static final long WINDOW_BYTES = 8 << 20;
 
+  /** A source may have millions of heads to gather before it sends the first. */
+  private static final long STALL_NANOS = 2 * Beats.FORGET_NANOS;
+
+  private static final int MAX_DOUBLINGS = 4;
+
   private final Source source;
   private final LocalLane localLane;
   private final RelayCounters tally;
   private final Link link;
   private final long startedAtNanos;
+  private final LogId startedFrom;
+  private final int doublings;
   private @Nullable Inlet inlet;
 
+  /**
+   * @param failures how many before it have brought nothing. Each doubles its patience with work
+   *     that may only be long, though not with silence
+   */
   SnapshotPull(
-      Context context, Source source, LocalLane localLane, RelayCounters tally, long nowNanos) {
+      Context context,
+      Source source,
+      LocalLane localLane,
+      RelayCounters tally,
+      int failures,
+      long nowNanos) {
+    this.startedFrom = localLane.mark();
+    this.doublings = Math.min(failures, MAX_DOUBLINGS);
     this.source = source;
     this.localLane = localLane;
     this.tally = tally;
@@ -47,12 +66,18 @@ final class SnapshotPull {
       inlet.grant(WINDOW_BYTES, nowNanos);
     }
     link.keepAlive(Beats.FORGET_NANOS, nowNanos);
-    long idleNanos =
-        inlet == null
-            ? nowNanos - startedAtNanos
-            : Math.min(inlet.stalledNanos(nowNanos), link.silenceNanos(nowNanos));
-    boolean isOver = inlet == null ? link.isClosed() : inlet.isOver();
-    return isOver || idleNanos > Beats.FORGET_NANOS + 4 * source.link().roundTripNanos();
+    long patienceNanos = Beats.FORGET_NANOS + 4 * source.link().roundTripNanos();
+    if (inlet == null)
+      return link.isClosed() || nowNanos - startedAtNanos > patienceNanos << doublings;
+    long stalledNanos = inlet.stalledNanos(nowNanos);
+    // Heartbeats are no progress, but the bytes of a large frame that is still arriving are.
+    return inlet.isOver()
+        || Math.min(stalledNanos, link.silenceNanos(nowNanos)) > patienceNanos
+        || stalledNanos - link.behindNanos() > STALL_NANOS << doublings;
+  }
+
+  boolean hasMovedTheLane() {
+    return !localLane.mark().equals(startedFrom);
   }
 
   void close() {

@@ -209,10 +209,14 @@ final class Source {
     subscription = null;
   }
 
-  /** Expects nothing more from it, so that what it owed can be asked of others. */
-  void writeOff(Reassembly reassembly, long nowNanos) {
+  void unsubscribe(Reassembly reassembly) {
     if (subscription != null) subscription.writeOff(reassembly);
     subscription = null;
+  }
+
+  /** Expects nothing more from it, so that what it owed can be asked of others. */
+  void writeOff(Reassembly reassembly, long nowNanos) {
+    unsubscribe(reassembly);
     if (asked.isEmpty()) return;
     releaseRequests(requests, reassembly);
     // A new series cancels the old one's requests, should the source still hear this end.

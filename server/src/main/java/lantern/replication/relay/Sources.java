@@ -40,6 +40,9 @@ final class Sources {
   /** Even if no other will do, so that a lane does not go round replicas that are all thin. */
   private static final long MIN_AVOID_NANOS = SECONDS.toNanos(20);
 
+  /** One that offered the lane and sent none of it is tried last for so long. */
+  private static final long LAST_CHOICE_NANOS = SECONDS.toNanos(30);
+
   /** Who is polled in one region. */
   private static final class Search {
     final List<ReplicaId> preference;
@@ -67,6 +70,7 @@ final class Sources {
   private final Map<Region, Search> searches = new LinkedHashMap<>();
   private final Map<ReplicaId, Source> polled = new LinkedHashMap<>();
   private final Map<ReplicaId, Long> avoidedUntilNanos = new HashMap<>();
+  private final Map<ReplicaId, Long> failedAtNanos = new HashMap<>();
   private long graceNanos;
 
   Sources(Context context, LaneId lane, WanCodec codec) {
@@ -222,12 +226,32 @@ final class Sources {
     return avoidedUntilNanos.containsKey(source.link().peer());
   }
 
+  /** It is heard, and offers the lane, but did not send what it was asked for. */
+  void noteFailure(Source source, long nowNanos) {
+    failedAtNanos.put(source.link().peer(), nowNanos);
+  }
+
+  boolean hasFailed(Source source) {
+    return failedAtNanos.containsKey(source.link().peer());
+  }
+
+  /** More than any other cost of using a source, and the more the later it failed. Or 0. */
+  long failureCostNanos(Source source, long nowNanos) {
+    return failedAtNanos.get(source.link().peer()) instanceof Long atNanos
+        ? 2 * LAST_CHOICE_NANOS - (nowNanos - atNanos)
+        : 0;
+  }
+
+  private boolean isOutOfFavour(ReplicaId id) {
+    return avoidedUntilNanos.containsKey(id) || failedAtNanos.containsKey(id);
+  }
+
   /** Whether to ask it to serve though it is not its region's puller. In the home all do. */
   boolean wantsStandIn(Source source, long nowNanos) {
     var search = search(source.region());
     return !source.isHome()
         && (search.outOfReach.hasLasted(OUT_OF_REACH_NANOS, nowNanos)
-            || avoidedUntilNanos.containsKey(search.puller));
+            || isOutOfFavour(search.puller));
   }
 
   /** Silence proves little while this replica is itself paused or busy. */
@@ -239,6 +263,7 @@ final class Sources {
   List<Source> tend(boolean isPulling, long nowNanos) {
     var ids = new ArrayList<ReplicaId>();
     avoidedUntilNanos.values().removeIf(untilNanos -> nowNanos > untilNanos);
+    failedAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > LAST_CHOICE_NANOS);
     searches.forEach(
         (region, search) -> {
           boolean wantsSecond = (isPulling && region.equals(lane.home())) || hasParentIn(region);
@@ -314,7 +339,7 @@ final class Sources {
     return advert != null
         && advert.side().isMajority()
         && LocalLane.isFed(advert.unfedNanos())
-        && !avoidedUntilNanos.containsKey(id);
+        && !isOutOfFavour(id);
   }
 
   private Search search(Region region) {
