@@ -78,7 +78,7 @@ class CrowdedDiskTest {
       world.runFor(ofMillis(20));
     }
     var log = via.process.lanes.getFirst().log();
-    world.runFor(ofSeconds(120));
+    world.runFor(ofMinutes(2));
     long stalledAt = log.committedThrough();
     world.runFor(ofSeconds(20));
     assertEquals(stalledAt, log.committedThrough(), "nothing commits");
