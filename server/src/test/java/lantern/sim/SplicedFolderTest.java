@@ -2,11 +2,13 @@ package lantern.sim;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
 import java.util.TreeMap;
-import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Backups that are copied over other files. The auditor reads every event back from all. */
 class SplicedFolderTest {
@@ -67,22 +69,44 @@ class SplicedFolderTest {
       work(world, ofSeconds(40), world.machines.getFirst());
 
       world.topology.regions().forEach(world.judge::excuseLoss);
-      for (var machine : world.machines) {
-        var late = machine.kill().snapshot();
-        var journals = new TreeMap<>(late.files());
-        journals.keySet().removeIf(file -> !file.startsWith("lanes/journal-"));
-        var before = early.get(machine.number);
-        machine.restore(
-            new Machine.Snapshot(journals, before.births(), before.markedToken()).over(before));
-      }
+      world.machines.forEach(it -> restoreWithLaterJournals(it, early.get(it.number)));
 
       Auditor.readEverything(world.settle());
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, true", "3, false"})
+  void whatLiesInTheGapOfSuchBackupsComesFromAnotherRegion(int replicas, boolean isItRunning) {
+    try (var world = World.running(Settings.of(replicas, 2).withLanes(1), 1)) {
+      var home = world.in(0);
+      var topic = world.topics.getFirst();
+      work(world, ofSeconds(5), home.getFirst());
+      var early = home.stream().map(Machine::snapshot).toList();
+      work(world, ofSeconds(40), home.getFirst());
+      long head = world.judge.newest(topic).head(topic);
+      world.runFor(ofSeconds(2));
+
+      world.judge.excuseLoss(topic.home());
+      if (!isItRunning) world.in(1).forEach(Machine::cutPower);
+      home.forEach(it -> restoreWithLaterJournals(it, early.get(it.number)));
+      home.forEach(Machine::start);
+      world.runUntil("the home is well", () -> home.stream().allMatch(world::isWell));
+
+      assertEquals(isItRunning, world.judge.newest(topic).head(topic) >= head);
+      Auditor.readEverything(world.settle());
+    }
+  }
+
+  private static void restoreWithLaterJournals(Machine machine, Machine.Snapshot before) {
+    var journals = new TreeMap<>(machine.kill().snapshot().files());
+    journals.keySet().removeIf(file -> !file.startsWith("lanes/journal-"));
+    machine.restore(
+        new Machine.Snapshot(journals, before.births(), before.markedToken()).over(before));
+  }
+
   /** The last release's backups can lack one file of the write-ahead log, so the later one wins. */
   @Test
-  @KnownBug("restore-over-folder")
   void allOfAClustersOverLaterWriteAheadLogs() {
     try (var world = World.running(SETTINGS, 1)) {
       work(world, ofSeconds(5), world.machines.getFirst());

@@ -154,6 +154,11 @@ final class WatchedLog implements LaneLog {
   }
 
   @Override
+  public long cutShortOf() {
+    return log.cutShortOf();
+  }
+
+  @Override
   public long afterGap() {
     return log.afterGap();
   }

@@ -52,6 +52,7 @@ public final class Lane {
   private long eventsApplied;
   private long drops;
   private boolean isInstalling;
+  private boolean hasGivenUpItsEnd;
 
   /** An entry that could not be read here, and that another replica had trimmed, or 0. */
   private long unreadPosition;
@@ -267,6 +268,25 @@ public final class Lane {
     clearIfHeadsAreLost();
     // What is left of the gap is noticed only by a read.
     log.read(first, 0);
+  }
+
+  /**
+   * Whether this is a backup that was {@linkplain LaneLog#cutShortOf cut short}, and other regions
+   * may yet give the rest back. A recovery would end that, so it takes part in none meanwhile.
+   */
+  public boolean awaitsItsEnd() {
+    return !hasGivenUpItsEnd && log.committedThrough() < log.cutShortOf();
+  }
+
+  /** Takes another region's committed entries, as far as they are the end that is awaited. */
+  public void restoreEnd(List<Entry> entries) {
+    for (var entry : entries) {
+      if (awaitsItsEnd() && mayTakeMore() && entry.follows(committed())) adopt(entry);
+    }
+  }
+
+  public void giveUpItsEnd() {
+    hasGivenUpItsEnd = true;
   }
 
   /**

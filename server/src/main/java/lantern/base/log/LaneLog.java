@@ -102,6 +102,11 @@ public interface LaneLog {
     return 0;
   }
 
+  /** Where a backup ended, if opening kept only what lay before a gap in it. Otherwise 0. */
+  default long cutShortOf() {
+    return 0;
+  }
+
   /** Whether all that is known against a damaged position is an error, which may pass. */
   default boolean isUnread(long position) {
     return false;

@@ -82,7 +82,9 @@ final class Candidate implements Role {
   /** Even a non-voter stands, since it may hold the newest log. It then hands over. */
   static boolean mayStand(Group group) {
     var configuration = group.configuration();
-    return group.rivals.allowsStanding() && configuration.holdsForMajority(group.host::reaches);
+    return group.rivals.allowsStanding()
+        && !group.lane.awaitsItsEnd()
+        && configuration.holdsForMajority(group.host::reaches);
   }
 
   @Override

@@ -15,7 +15,10 @@ import lantern.replication.relay.Message.Fetch;
 import lantern.replication.relay.Message.Fetched;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches a lane's damaged entries again: from a neighbour, or failing all, another region. */
+/**
+ * Fetches a lane's damaged entries again: from a neighbour, or failing all, another region. The end
+ * of a backup comes only from another region, since a neighbour's is copied in any case.
+ */
 final class DamageRepair {
   private static final int FETCH_BYTES = 1 << 20;
   private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(100);
@@ -31,6 +34,7 @@ final class DamageRepair {
   private final LaneLog log;
   private final Donors donors;
   private final GapSearch gap;
+  private final EndSearch end;
 
   /** The latest request of each peer, if its entries are still on their way from the disk. */
   private final Map<ReplicaId, Asked> loading = new LinkedHashMap<>();
@@ -60,6 +64,7 @@ final class DamageRepair {
     this.log = localLane.lane().log();
     this.donors = new Donors(context, localLane.id());
     this.gap = new GapSearch(context, localLane.lane());
+    this.end = new EndSearch(context, localLane.lane());
   }
 
   /**
@@ -97,7 +102,10 @@ final class DamageRepair {
     if (!from.equals(link)) return;
     if (fetched.entries().isEmpty() || fetched.position() == wantedPosition) isAwaited = false;
     var damaged = log.damagedPosition();
-    if (damaged.isEmpty()) return;
+    if (damaged.isEmpty()) {
+      if (localLane.lane().awaitsItsEnd()) receiveEnd(from, fetched);
+      return;
+    }
     if (!fetched.entries().isEmpty()) {
       if (fetched.position() != damaged.getAsLong()) return;
       localLane.lane().repair(epoch, fetched.entries());
@@ -107,6 +115,24 @@ final class DamageRepair {
     if (isOurs()) gap.noteLack(from.peer(), fetched.position());
     if (isOurs() && localLane.lane().doWithout(fetched.position())) localLane.timeline().clear();
     if (log.damagedPosition().equals(damaged)) from.close();
+  }
+
+  private void receiveEnd(Link from, Fetched fetched) {
+    if (!context.wan().isOfOtherRegion(from.peer())) {
+      from.close();
+    } else if (fetched.entries().isEmpty()) {
+      end.noteLack(from.peer());
+      from.close();
+    } else if (context.home().wantsCatchUp(localLane.id())) {
+      localLane.lane().restoreEnd(fetched.entries());
+      hasAnswered = true;
+    }
+  }
+
+  /** The first position to fetch, or 0. */
+  private long missingPosition() {
+    return log.damagedPosition()
+        .orElse(localLane.lane().awaitsItsEnd() ? log.committedThrough() + 1 : 0);
   }
 
   /** Now and then: looks for damage, and dials the next donor if there is any. */
@@ -122,8 +148,9 @@ final class DamageRepair {
       link = null;
     }
     gap.tend(link == null, nowNanos);
-    if (link != null || !isDamaged) return;
-    var donor = donors.next();
+    end.tend(link == null, donors.countRemote(), nowNanos);
+    if (link != null || missingPosition() == 0) return;
+    var donor = isDamaged ? donors.next() : donors.nextRemote();
     if (donor.isEmpty()) return;
     link = context.network().dial(donor.get(), Service.RELAY);
     gap.noteCall(donor.get());
@@ -150,7 +177,7 @@ final class DamageRepair {
           .removeIf(it -> !it.link.isUp() || nowNanos > it.untilNanos || tryToAnswer(it, nowNanos));
     }
     if (link == null || !link.isUp()) return;
-    long position = log.damagedPosition().orElse(0);
+    long position = missingPosition();
     boolean isNew = position != wantedPosition;
     wantedPosition = position;
     if (isNew && hasAnswered) donors.helped(link.peer());

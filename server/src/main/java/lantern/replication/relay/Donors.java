@@ -52,6 +52,17 @@ final class Donors {
     return Optional.ofNullable(untried.poll());
   }
 
+  /** The same, passing over the neighbours. */
+  Optional<ReplicaId> nextRemote() {
+    untried.removeAll(neighbours);
+    if (untried.isEmpty()) untried.addAll(remote);
+    return Optional.ofNullable(untried.poll());
+  }
+
+  int countRemote() {
+    return remote.size();
+  }
+
   /** The next search starts with the neighbours again, since they cost no copy between regions. */
   void helped(ReplicaId donor) {
     if (remote.remove(donor)) remote.addFirst(donor);

@@ -218,6 +218,11 @@ final class DiskLog implements LaneLog {
   }
 
   @Override
+  public synchronized long cutShortOf() {
+    return onDisk.cutShortOf();
+  }
+
+  @Override
   public synchronized long afterGap() {
     return onDisk.afterGap();
   }

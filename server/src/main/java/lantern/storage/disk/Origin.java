@@ -45,6 +45,11 @@ final class Origin {
     return isCopy;
   }
 
+  /** Whether a copy was written over a folder of another time, whose stamp is still there. */
+  static boolean isOverlaid(Volume volume) throws IOException {
+    return volume.list().stream().filter(Origin::isStamp).count() > 1;
+  }
+
   /** This removes the signs of a copy, so the write-ahead log must have recorded them first. */
   void renewIfDue(long nowNanos) throws IOException {
     if (nowNanos < renewAtNanos) return;

@@ -49,13 +49,17 @@ record RecoveredLane(
         if (!segment.isSealed()) context.volume().sync(segment.name().logFile());
       }
     }
-    if (current.isPresent()
-        && covers(current.get(), scan)
-        && !(isCopy && skips(current.get(), scan))) {
+    boolean isCovered = current.isPresent() && covers(current.get(), scan);
+    if (isCovered && !(isCopy && skips(current.get(), scan))) {
       return fromWal(context, scan, current.get(), isProven);
     }
-    return fromSegments(
-        context, scan, newest, logged.map(WalRecord::hardState).orElse(HardState.NONE));
+    var found =
+        fromSegments(
+            context, scan, newest, logged.map(WalRecord::hardState).orElse(HardState.NONE));
+    if (isCovered && found.committedThrough > 0) {
+      found.onDisk.noteCutShortOf(current.get().lastPosition());
+    }
+    return found;
   }
 
   private static List<SegmentName> keepWanted(

@@ -41,6 +41,9 @@ final class SegmentScan {
       names = keepOneHistory(names, firstLogged);
       maps = storedIndexes(names);
       load(names, maps, durableThrough);
+      if (isCopy && logged.isPresent() && Origin.isOverlaid(volume)) {
+        load(names.subList(0, countBeforeGap(names)), maps, durableThrough);
+      }
       checkJoins();
     }
     // The last entry has to be in memory, so the log is cut back until it can be read.
@@ -102,6 +105,17 @@ final class SegmentScan {
     if (!checkJoins()) return true;
     return firstLogged.isPresent()
         && (Joins.rulesOut(segments, firstLogged.get()) || (isCopy && !holes.isEmpty()));
+  }
+
+  /** A backup's last segment replaces its longer self, and every replica then has that gap. */
+  private int countBeforeGap(List<SegmentName> names) {
+    for (int i = 1; i < segments.size(); i++) {
+      Segment next = segments.get(i);
+      if (next.firstPosition() > segments.get(i - 1).lastPosition() + 1) {
+        return names.indexOf(next.name());
+      }
+    }
+    return names.size();
   }
 
   /** False if one is broken. One that cannot be checked is a hole, whose repair will tell. */

@@ -61,6 +61,7 @@ final class Segments {
   /** The last damaged position at which another replica's entry did not fit. */
   private volatile long misfitPosition;
 
+  private volatile long cutShortOf;
   private final Object writeLock = new Object();
   private volatile List<Segment> segments;
   private final AtomicLong dirtyBytes = new AtomicLong();
@@ -104,6 +105,15 @@ final class Segments {
   /** Entries through here survive a power loss without the write-ahead log. */
   long durableThrough() {
     return durableThrough;
+  }
+
+  /** See {@link LaneLog#cutShortOf}. */
+  long cutShortOf() {
+    return cutShortOf;
+  }
+
+  void noteCutShortOf(long position) {
+    cutShortOf = position;
   }
 
   /** See {@link LaneLog#afterGap}. */
