@@ -83,6 +83,18 @@ class StrayTest {
     assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
   }
 
+  @Test
+  @KnownBug("stray-before-it-meets-a-neighbour")
+  void norWithAFileOfItsOwnOnceItsNeighboursHaveCalled() {
+    create(Settings.of(3));
+    world.settle();
+
+    stray.wipe().listing(List.of(stray)).start();
+    world.runFor(ofSeconds(10));
+
+    assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
+  }
+
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, false"})
   void aGatewayDoesNotTakeItForTheRegion(boolean listsOnlyItself, boolean gatewayRestarts) {
