@@ -10,6 +10,7 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
@@ -73,12 +74,21 @@ final class CoreThread {
 
   /** Asks for a turn, from any thread. */
   void wake() {
-    if (!turnQueued.getAndSet(true) && !loop.isShuttingDown()) loop.execute(runTurn);
+    if (!turnQueued.getAndSet(true) && !loop.isShuttingDown()) submit(runTurn);
   }
 
   /** Gives the cores input, from any thread. A turn follows. */
   void execute(LongConsumer input) {
-    loop.execute(() -> run(input));
+    submit(() -> run(input));
+  }
+
+  /** Other threads outlive this one by a moment. What they hand it then ends with the process. */
+  private void submit(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException e) {
+      if (!loop.isShuttingDown()) throw e;
+    }
   }
 
   /** The same, on the core thread itself. */
