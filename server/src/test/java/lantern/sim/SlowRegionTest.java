@@ -117,6 +117,23 @@ class SlowRegionTest {
   }
 
   @Test
+  void aLongTimeWithNoLeaderDoesNotUseUpTheHoldOnWhatFollows() {
+    var settings = Settings.of(3, 1).withLanes(1).withRetention(RETENTION, MAX_HOLD);
+    world = World.running(settings, 1).runFor(ofSeconds(5));
+    topic = world.topics.getFirst();
+    var others = world.in(0).subList(1, 3);
+    others.forEach(it -> it.process.pause());
+    world.runFor(MAX_HOLD.plusSeconds(20)).cutOneWay(world.in(0), world.in(1));
+    others.forEach(it -> it.process.resume());
+    world.runUntil(
+        "a publish is stored",
+        () -> world.publish(world.in(0).getFirst(), topic) instanceof Outcome.Stored);
+    long seq = world.judge.head(topic);
+
+    assertFalse(world.runFor(MAX_HOLD.minusSeconds(5)).judge.hasExpired(topic, seq));
+  }
+
+  @Test
   void aShortageEndsItsHoldAsItDoesAnAbsentRegions() {
     begin(ofMinutes(30), 2);
     world.cutOneWay(world.in(0), world.in(1));
