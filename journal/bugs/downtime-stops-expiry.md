@@ -16,4 +16,8 @@ This bug is open.
 | The kernel's uptime, stored with the lane's time | It is sound only within one boot, so it misses the outages that are long. It needs a new field on disk |
 | Another region's uptime | That region cannot tell whether a third has the events, and a cursor ages only once all do |
 
+No fix is safe after a reboot. Take two homes whose disks are the same. One was off for an hour. The other was off for a second, and its clocks came back an hour ahead. Every replica reads the same files and the same clocks in both, so it does the same in both: either it keeps the first's events too long, or it erases the second's too soon. The first can be put right by waiting, and the second cannot.
+
+Within one boot, the lesser of the wall clock's gap and the uptime's would do, unless both were wrong together, as in a cloned machine. That would pass the test and leave the outages that matter, so it was not built.
+
 **Test.** `LateExpiryTest#anEventAgesWhileItsWholeHomeIsDown`, marked as a known bug.

@@ -6,12 +6,15 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import lantern.KnownBug;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
+import lantern.base.log.Room;
 import org.junit.jupiter.api.Test;
 
 /** An expired event is gone from every running replica's disk within five minutes. */
@@ -48,6 +51,24 @@ class ErasureTest {
       world.machines.forEach(machine -> assertFalse(filesWithSecret(machine).isEmpty()));
       world.runFor(ofMinutes(5));
       world.machines.forEach(machine -> assertEquals(List.of(), filesWithSecret(machine)));
+    }
+  }
+
+  @Test
+  @KnownBug("expired-event-in-last-segment")
+  void ofARegionWhoseDiskStaysFull() {
+    var settings = Settings.of(1, 1).withLanes(1).withRetention(ofSeconds(5), ofMinutes(30));
+    try (var world = World.running(settings, 1)) {
+      var topic = world.topics.getFirst();
+      var draft = new Draft(topic, SECRET.getBytes(ISO_8859_1), null, OptionalLong.empty());
+      world.publish(world.in(0).getFirst(), List.of(draft));
+      var full = world.runFor(ofSeconds(4)).in(1).getFirst();
+
+      full.room = Room.FULL;
+
+      assertTrue(world.runFor(ofSeconds(15)).judge.hasExpired(topic, world.judge.head(topic)));
+      world.runFor(ofMinutes(5));
+      assertEquals(List.of(), filesWithSecret(full));
     }
   }
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import lantern.KnownBug;
 import lantern.base.admission.Door;
 import lantern.base.admission.Draft;
 import lantern.base.admission.InFlight;
@@ -35,6 +36,35 @@ class ModestHomeTest {
 
     assertEquals(elections, elections(), "elections");
     assertInstanceOf(Outcome.Stored.class, outcomes.getFirst());
+  }
+
+  @Test
+  @KnownBug("large-array-in-a-large-region")
+  void alsoWhereFollowersPassEntriesOn() {
+    begin(16);
+    capEachHost(40_000_000);
+    world.author.start(ofMillis(25).toNanos());
+    long elections = elections();
+
+    for (int i = 0; i < 6; i++) {
+      var outcomes = world.publish(world.machines.get(i), fourMegabytes());
+      assertInstanceOf(Outcome.Stored.class, outcomes.getFirst());
+      world.runFor(ofSeconds(3));
+    }
+    assertEquals(elections, elections(), "elections");
+  }
+
+  @Test
+  @KnownBug("slow-syncs-get-503")
+  void publishesAreStoredThoughEachSyncTakesMostOfASecond() {
+    begin(3);
+    world.machines.forEach(machine -> machine.syncNanos = ofMillis(900).toNanos());
+    world.runFor(ofSeconds(10));
+
+    for (int i = 0; i < 100; i++) {
+      var topic = world.topics.get(i % world.topics.size());
+      assertInstanceOf(Outcome.Stored.class, world.publish(world.machines.getLast(), topic));
+    }
   }
 
   @Test

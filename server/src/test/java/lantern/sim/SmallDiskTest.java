@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.batch.Packer;
 import lantern.base.log.Room;
@@ -198,6 +199,21 @@ class SmallDiskTest {
     burst(5, world.in(0).getFirst());
     world.author.stop();
     assertFullWithRoomToWork(world.in(1));
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE).multipliedBy(2));
+  }
+
+  @Test
+  @KnownBug("full-region-ignores-a-new-epoch")
+  void aFullRegionErasesWhatExpiresAfterItsHomeHasChangedItsEpoch() {
+    create(LONG_HOLD, 1, 1);
+    shrink(world.in(1), 4);
+    var home = world.settle().in(0).getFirst();
+    burst(5, home);
+    assertFullWithRoomToWork(world.in(1));
+
+    world.judge.excuseLoss(home.region);
+    home.restore(home.kill().snapshot()).start();
+
     assertAllIsWellAfter(RETENTION.plus(TO_ERASE).multipliedBy(2));
   }
 
