@@ -32,12 +32,20 @@ final class GapRequests {
   /** Two regions that measure their distances from the home may differ by this much by chance. */
   private static final long NEARER_NANOS = Beats.FAST_NANOS / 5;
 
+  /** What fills the holes from an offset on may still be on its way over a link. */
+  private record Doubt(WanLink link, long from, long untilNanos) {}
+
   private final Routing routing;
   private final LocalLane localLane;
   private final Sources sources;
 
-  /** The links on which what fills the holes may still be on its way. */
+  /** The links that have passed bytes in this turn, while they missed a datagram. */
   private final Set<WanLink> doubted = new LinkedHashSet<>();
+
+  private final List<Doubt> doubts = new ArrayList<>();
+
+  /** No hole from here on is requested yet. */
+  private long doubtedFrom = Offsets.END;
 
   private @Nullable Source fallback;
   private long askAtNanos;
@@ -89,14 +97,14 @@ final class GapRequests {
 
   /** Returns when to call again. */
   long ask(Reassembly reassembly, @Nullable Source parent, long nowNanos) {
-    if (!doubted.isEmpty()) doubted.removeIf(link -> !link.isInDoubt(nowNanos));
+    reviewDoubts(reassembly.takeFirstReleased(), nowNanos);
     long firstHole = reassembly.firstHole();
     if (firstHole != waitingHole) waitingSinceNanos = nowNanos;
     waitingHole = firstHole;
     if (firstHole == Offsets.END) return Long.MAX_VALUE;
     if (nowNanos < askAtNanos) return askAtNanos;
     askAtNanos = nowNanos + GATHER_NANOS;
-    if (!doubted.isEmpty() && nowNanos - waitingSinceNanos < Beats.PAUSE_NANOS) return askAtNanos;
+    if (firstHole >= doubtedFrom) return askAtNanos;
 
     if (duringOverflow(nowNanos) instanceof Source only) {
       request(only, reassembly, Offsets.END, false, nowNanos);
@@ -104,6 +112,17 @@ final class GapRequests {
       askQuickest(reassembly, parent, nowNanos);
     }
     return reassembly.firstHole() == Offsets.END ? Long.MAX_VALUE : nowNanos + Beats.FAST_NANOS;
+  }
+
+  /** Each hole has its own wait, so a real loss before it does not get it requested too. */
+  private void reviewDoubts(long firstNewHole, long nowNanos) {
+    if (firstNewHole != Offsets.END) {
+      for (var link : doubted) doubts.add(new Doubt(link, firstNewHole, nowNanos + Beats.PAUSE_NANOS));
+    }
+    doubted.clear();
+    doubts.removeIf(it -> nowNanos >= it.untilNanos || !it.link.isInDoubt(nowNanos));
+    doubtedFrom = Offsets.END;
+    for (var doubt : doubts) doubtedFrom = Math.min(doubtedFrom, doubt.from);
   }
 
   /** Whom to ask for everything, if the home is shedding or may be about to. */
@@ -173,13 +192,13 @@ final class GapRequests {
    * A request that is given back has lost a round trip. So a link with a limit is asked only for
    * what it can send at once, and the rest waits here for whichever link has room first.
    */
-  private static void request(
+  private void request(
       Source source, Reassembly reassembly, long before, boolean hasOtherWay, long nowNanos) {
     boolean isMetered = hasOtherWay && source.link().inbound().limited();
     if (isMetered && source.requestWaitNanos(nowNanos) > Beats.POLL_NANOS) return;
     long rate = laneShare(source);
     var holes =
-        reassembly.takeHoles(before, isMetered ? source.allowance(rate, nowNanos) : Long.MAX_VALUE);
+        reassembly.takeHoles(Math.min(before, doubtedFrom), isMetered ? source.allowance(rate, nowNanos) : Long.MAX_VALUE);
     if (holes.ranges().isEmpty()) return;
     if (isMetered) source.spend(holes.bytes(), rate);
     source.request(holes.ranges(), reassembly, nowNanos);

@@ -36,6 +36,7 @@ final class Reassembly {
   private LogId mark;
   private long bytes;
   private long usualEntryBytes = MIN_HOLE_BYTES;
+  private long firstReleased = Offsets.END;
   private boolean broken;
 
   /**
@@ -177,7 +178,17 @@ final class Reassembly {
 
   /** A source owes these no longer. Those that have not arrived are wanted again. */
   void release(long from, long until) {
-    for (var gap : missing(from, until)) wanted.add(gap.from(), gap.until());
+    for (var gap : missing(from, until)) {
+      wanted.add(gap.from(), gap.until());
+      firstReleased = Math.min(firstReleased, gap.from());
+    }
+  }
+
+  /** The first offset that has come to be wanted again since the last call, or the end. */
+  long takeFirstReleased() {
+    long first = firstReleased;
+    firstReleased = Offsets.END;
+    return first;
   }
 
   /** The parts of a range that have not arrived. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The datagrams of a session that are missing, and may only be late. What they held would come
  * twice if it were asked for again. So each is doubted until its path would count as silent, unless
- * something says that it was lost: a queue, a cut, or other losses just before.
+ * something says that it was lost: a queue, a cut, or other losses on a link that has a limit.
  */
 final class Doubts {
   private static final long MAX_NANOS = MILLISECONDS.toNanos(300);
@@ -71,9 +71,12 @@ final class Doubts {
       gaps.put(number, new Gap(number + 1, Long.MIN_VALUE, true, gap.lostAtNanos));
   }
 
-  boolean hasAny(boolean isFull, long nowNanos) {
+  /**
+   * @param isLimited the link has lately been full. On any other, losses say nothing of the next gap
+   */
+  boolean hasAny(boolean isFull, boolean isLimited, long nowNanos) {
     expire(nowNanos);
-    boolean drops = isFull || strayLoss.drops(nowNanos);
+    boolean drops = isFull || (isLimited && strayLoss.drops(nowNanos));
     for (var gap : gaps.values()) {
       if (nowNanos < gap.dueAtNanos || !(drops || gap.isExplained)) return true;
     }

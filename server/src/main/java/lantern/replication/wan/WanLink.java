@@ -79,7 +79,7 @@ public final class WanLink {
 
   /** Whether some datagram that has not come may only have been overtaken. */
   public boolean isInDoubt(long nowNanos) {
-    return receiver != null && receiver.doubts.hasAny(receiver.rates.isFull(), nowNanos);
+    return receiver != null && receiver.doubts.hasAny(receiver.rates.isFull(), inbound().limited(), nowNanos);
   }
 
   /** When it was first heard after its last long silence. */
