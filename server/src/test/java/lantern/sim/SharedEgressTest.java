@@ -7,7 +7,6 @@ import static lantern.sim.Feeds.VIRGINIA;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.stream.Stream;
-import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** One region catches up while every region's way out is capped, with room to spare. */
@@ -15,7 +14,6 @@ class SharedEgressTest {
   private static final int FEED = 600_000;
 
   @Test
-  @KnownBug("known-catch-up-holds-back")
   void theOtherRegionsStayLive() {
     var feeds = new Feeds(Settings.of(3, 2, 2, 2).withLanes(4), LISBON, VIRGINIA, OREGON, SYDNEY);
     try (var world = feeds.world) {

@@ -328,6 +328,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     plan = next;
     hasPlan = true;
     wan.setCrowded(crowdedRegions());
+    wan.setAnyEgressTight(next.bottlenecks().stream().anyMatch(it -> it.to() == null));
     planAtNanos = nowNanos;
     routes.clear();
     for (var route : next.routes())

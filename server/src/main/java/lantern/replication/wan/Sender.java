@@ -52,6 +52,7 @@ final class Sender {
   private final Datagrams datagrams;
   private final Headers headers;
   private final Parity parity = new Parity();
+  private final Comeback comeback;
 
   private ByteBuffer open = ByteBuffer.allocate(0);
   private Priority openPriority = Priority.CONTROL;
@@ -81,6 +82,7 @@ final class Sender {
     this.peer = peer;
     this.datagrams = datagrams;
     this.headers = headers;
+    this.comeback = new Comeback(nowNanos);
     this.sentAtNanos = nowNanos;
     this.pacedUntilNanos = nowNanos;
     this.paidUntilNanos = nowNanos - BURST_NANOS;
@@ -114,9 +116,21 @@ final class Sender {
 
   /** The grant is about to fall, for drops that were other flows' doing. Those have now stopped. */
   void takeFreedRoom(long nowNanos) {
-    double recentRate = fadedBytes(nowNanos) * 1e9 / RECENT_NANOS;
-    freedRate = (long) (FREED_GAIN * Math.max(recentRate, (double) demand));
+    freedRate = (long) (FREED_GAIN * Math.max(recentRate(nowNanos), (double) demand));
     freedUntilNanos = freedRate > 0 ? nowNanos + FREED_NANOS : Long.MIN_VALUE;
+  }
+
+  /** Its region has been away, and is about to ask for all that it has missed. */
+  void comeBack(long nowNanos) {
+    comeback.begin(nowNanos);
+  }
+
+  void noteOthersQueue(long nowNanos) {
+    comeback.backOff(recentRate(nowNanos), demand, nowNanos);
+  }
+
+  private double recentRate(long nowNanos) {
+    return fadedBytes(nowNanos) * 1e9 / RECENT_NANOS;
   }
 
   private double fadedBytes(long nowNanos) {
@@ -239,6 +253,7 @@ final class Sender {
               ? rate * 3 / 4
               : Math.min(rate, Math.max(demand / 2, RateControl.START_RATE / 10));
     }
+    if (priority == Priority.BACKLOG) rate = Math.min(rate, comeback.ceiling(demand, nowNanos));
     if (nowNanos < freedUntilNanos) rate = Math.max(freedRate, RateControl.START_RATE / 4);
     long burstNanos = Math.min(BURST_NANOS, nanosFor(MAX_BURST_BYTES, rate));
     if (nowNanos == resumedAtNanos) burstNanos = Math.max(burstNanos, lateNanos);

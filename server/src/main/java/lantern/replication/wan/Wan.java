@@ -44,6 +44,9 @@ public final class Wan {
   /** The gaps that an overflow leaves are found once the socket has been read up to them. */
   private static final long OVERFLOW_NANOS = RETRY_NANOS;
 
+  /** A region that was not heard for this long comes back with a backlog. */
+  private static final long AWAY_NANOS = 3 * RETRY_NANOS;
+
   private final Datagrams datagrams;
   private final RandomGenerator random;
   private final Map<ReplicaId, WanLink> links = new LinkedHashMap<>();
@@ -53,9 +56,11 @@ public final class Wan {
   private final Set<WanLink> stirred = new LinkedHashSet<>();
 
   private final Map<Region, Long> heardAtNanos = new HashMap<>();
+  private final Map<Region, Long> backAtNanos = new HashMap<>();
   private final Map<Region, StrayLoss> strayLosses = new HashMap<>();
   private final Egress egress;
   private Set<Region> crowded = Set.of();
+  private boolean isAnyEgressTight;
   private long slackNanos;
   private long tendAtNanos;
   private long overflows;
@@ -100,12 +105,25 @@ public final class Wan {
   public void receive(ReplicaId from, byte[] datagram, long nowNanos) {
     var link = links.get(from);
     if (link == null) return;
-    heardAtNanos.put(link.region(), nowNanos);
+    Long lastNanos = heardAtNanos.put(link.region(), nowNanos);
+    if (lastNanos != null && nowNanos - lastNanos > AWAY_NANOS) comeBack(link.region(), nowNanos);
     try {
       link.receive(datagram, nowNanos);
     } catch (WireReader.Malformed e) {
       // As good as lost.
     }
+  }
+
+  /** If it is this region that has been away, there is no live one to spare. */
+  private void comeBack(Region region, long nowNanos) {
+    backAtNanos.put(region, nowNanos);
+    if (!isAnyEgressTight || heardAtNanos.keySet().stream().noneMatch(it -> hasStayed(it, nowNanos))) return;
+    for (var link : links.values()) if (link.region().equals(region)) link.comeBack(nowNanos);
+  }
+
+  private boolean hasStayed(Region region, long nowNanos) {
+    long sinceNanos = nowNanos - AWAY_NANOS;
+    return heardAtNanos(region) > sinceNanos && backAtNanos.getOrDefault(region, Long.MIN_VALUE) < sinceNanos;
   }
 
   /** When any replica of the region was last heard. */
@@ -121,6 +139,11 @@ public final class Wan {
   /** From now on, the links from these regions are known to have no room. */
   public void setCrowded(Set<Region> regions) {
     crowded = regions;
+  }
+
+  /** Says whether the plan knows a limit to some region's egress. The others may be alike. */
+  public void setAnyEgressTight(boolean isTight) {
+    isAnyEgressTight = isTight;
   }
 
   boolean isCrowded(Region region) {

@@ -207,7 +207,12 @@ public final class WanLink {
   }
 
   void yieldTo(Grant.Queue queue, long nowNanos) {
+    sender.noteOthersQueue(nowNanos);
     if (queue.compareTo(outbound().yieldsAt()) >= 0) sender.holdBack(nowNanos);
+  }
+
+  void comeBack(long nowNanos) {
+    sender.comeBack(nowNanos);
   }
 
   void takeFreedRoom(long nowNanos) {
