@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The datagrams of a session that are missing, and may only be late. What they held would come
  * twice if it were asked for again. So each is doubted until its path would count as silent, unless
- * something says that it was lost: a queue, a cut, or other losses on a link that has a limit.
+ * something says that it was lost: a queue, a cut, or other losses that have a known cause.
  */
 final class Doubts {
   private static final long MAX_NANOS = MILLISECONDS.toNanos(300);
@@ -72,11 +72,11 @@ final class Doubts {
   }
 
   /**
-   * @param isLimited the link has lately been full. On any other, losses say nothing of the next gap
+   * @param isStrained something is known to drop datagrams. Otherwise losses say nothing of the next gap
    */
-  boolean hasAny(boolean isFull, boolean isLimited, long nowNanos) {
+  boolean hasAny(boolean isFull, boolean isStrained, long nowNanos) {
     expire(nowNanos);
-    boolean drops = isFull || (isLimited && strayLoss.drops(nowNanos));
+    boolean drops = isFull || (isStrained && strayLoss.drops(nowNanos));
     for (var gap : gaps.values()) {
       if (nowNanos < gap.dueAtNanos || !(drops || gap.isExplained)) return true;
     }

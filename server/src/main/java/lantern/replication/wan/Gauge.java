@@ -119,6 +119,11 @@ final class Gauge {
     this.slackNanos = slackNanos;
   }
 
+  /** Whether the two ends stall for so long that heavy loss would be put down to them. */
+  boolean hostsMayDropMany() {
+    return slackNanos >= LOSSY_SLACK_NANOS / 4;
+  }
+
   /** The part of a datagram's extra delay that is a queue on the link. */
   long queueIn(long extraNanos) {
     return Math.max(0, extraNanos - lastingDelayNanos() - slackNanos);

@@ -79,7 +79,9 @@ public final class WanLink {
 
   /** Whether some datagram that has not come may only have been overtaken. */
   public boolean isInDoubt(long nowNanos) {
-    return receiver != null && receiver.doubts.hasAny(receiver.rates.isFull(), inbound().limited(), nowNanos);
+    if (receiver == null) return false;
+    boolean isStrained = receiver.grant.limited() || receiver.gauge.hostsMayDropMany();
+    return receiver.doubts.hasAny(receiver.rates.isFull(), isStrained, nowNanos);
   }
 
   /** When it was first heard after its last long silence. */
