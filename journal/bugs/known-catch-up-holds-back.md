@@ -1,4 +1,4 @@
-# One region's catching up makes the others late (open)
+# One region's catching up makes the others late (partly fixed)
 
 **Found by** the audit, and by a model that recorded clients' requests.
 
@@ -21,4 +21,21 @@
 
 The limit is 1,250. What was left came with the planner's moves of live lanes. In the last try the returning region also fell further behind for 5 s, since each yield lowered its rates again. So none of it was kept.
 
-**Test.** `SharedEgressTest`, still marked.
+## A ceiling at the sender
+
+A second trace showed that the live lanes stand still for as long as the egress overflows, whatever their rates, since their repairs are dropped too. So the backlog itself must give way, and only its sender hears the nearer regions' reports in time.
+
+| Try, in the same scene | The others' worst lag, ms | The returning region is live after, s |
+|---|---|---|
+| As it was | 3,057 | 8 |
+| Live flows keep 1.3, 2 or 3 times their feeds' rate for 4 s after a region returns | 2,777 to 2,853 | 6 to 8 |
+| Twice, and the backlog starts at its feeds' rate and doubles each second | 1,383 | 9 |
+| [That ceiling, cut by each report of a queue](../../design/relay.md#links), and nothing for live flows. **Kept** | 442 | 10 |
+| The same, telling the receiver that its grant holds nothing back | 1,524 | 9 |
+| A ceiling that lasts for the whole backlog, with no rising floor, cut for as long as a queue stands | 442 | 11; after a cut of 20 s, 21 in place of 13 |
+
+On real processes, with one run each on five shared cores, the others were up to 4.9 s late before, 2.7 s with the ceiling that was kept, and 2.0 s with the last. With either, the first 3 s are on time. What is left comes later, and the planner moves live lanes meanwhile, some of them behind the returning region.
+
+**Cost.** The returning region is live a second or two later where an egress has a known limit. The 18 `recovery` seeds that passed both before and after used 46% of their time allowed, on average, in place of 41%. Their draws shift with any change, so that is rough.
+
+**Test.** `SharedEgressTest#theOtherRegionsStayLive`. `#alsoWithLessToSpare` is marked.

@@ -26,4 +26,4 @@ Regions were still 27 to 42 s behind at worst, in four runs of nine replicas on 
 
 **Left.** Every pair of replicas still needs a trial of its own, so regions are 10 to 15 s behind before they catch up. An idle pair returns to UDP, and a lane that moves onto it is seconds late.
 
-**Test.** In `CarrierTrialTest`: `busyHostsAreNoQueue`, `norAreVeryBusyOnesIfTheDatagramsMeetNone`, `aRateThatSwingsIsNotRising`, `udpThatOnlyRisesToAnotherLimitInATrialIsLeft` and `policedUdpMovesToTcpThoughBothLoseAFewPackets`. `aLinkThatQueuesForTcpTooIsLeftAlone` now queues the datagrams as well, as its name says.
+**Test.** In `CarrierTrialTest`: `busyHostsAreNoQueue`, `norAreVeryBusyOnesIfTheDatagramsMeetNone`, `aRateThatSwingsIsNotRising`, `udpThatOnlyRisesToAnotherLimitInATrialIsLeft` and `policedUdpMovesToTcpThoughBothLoseAFewPackets`. `aLinkThatQueuesForTcpTooIsLeftAlone` now queues the datagrams as well, as its name says. `aPairThatWasIdleForAWhileNeedsNoSecondTrial` is marked.

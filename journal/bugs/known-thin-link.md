@@ -16,6 +16,8 @@
 | Surveys and plans | 2.0 |
 | Progress, orders and answers to requests | 3.0 |
 
+A later measurement gave events 17 kB/s. On a link of 70 kB/s they got about 30, and the region stayed 10 s behind. So the test needs control to shrink to about a third.
+
 **Why it is not fixed.** Control would have to shrink by more than half. Most of it is the four polls a second on each of nine flows. Slowing those on a thin link means lengthening the 1 s lease and the times after which a source is silent, at both ends at once, and a replica of the previous release would not. No change was tried.
 
 **Test.** `AwkwardLinkTest#aThinLinkCarriesAFeedOfThreeFifthsOfItsRate`, still marked.

@@ -10,6 +10,6 @@
 
 **Wrong guesses.** Holding up all that follows a gap for 300 ms stopped the second copies too, but raised p99 on a link with 0.5% loss to 456 ms, where 300 is allowed. Without the rule for a full link, a policer cost 809 ms in place of 672.
 
-**Cost.** The first loss on a quiet link is repaired up to 300 ms later, unless parity covers it. A link that both loses and reorders can still bring a piece twice. Only waiting 300 ms for every loss would stop that.
+**Cost.** The first loss on a quiet link is repaired up to 300 ms later, unless parity covers it. A link that both loses and reorders is [a bug of its own](lossy-reordering-second-copies.md).
 
 **Test.** `AwkwardLinkTest#datagramsThatAreOvertakenAreNotAskedForAgain`.

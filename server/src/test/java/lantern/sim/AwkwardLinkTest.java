@@ -77,6 +77,19 @@ class AwkwardLinkTest {
   }
 
   @Test
+  @KnownBug("lossy-reordering-second-copies")
+  void evenIfItHasLatelyBeenFull() {
+    begin(1, LISBON, VIRGINIA);
+    feeds.loadUnevenly(4 * FEED).change(0, 1, path -> path.loss = 0.01);
+    var lift = Bottleneck.cap(world, world.in(0), world.in(1), 3 * FEED);
+    feeds.run(2);
+    lift.run();
+    feeds.run(3);
+
+    assertOvertakenDatagramsComeOnce();
+  }
+
+  @Test
   void norAreThoseThatALossyLinkOvertakesAsItGrowsShorter() {
     begin(1, LISBON, VIRGINIA);
     feeds.loadUnevenly(4 * FEED).change(0, 1, path -> path.loss = 0.01);

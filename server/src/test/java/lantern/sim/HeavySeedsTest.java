@@ -5,7 +5,7 @@ import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
-/** Worlds whose trouble outlasts its cause. Nobody has traced why. */
+/** Worlds whose trouble outlasts its cause. */
 @EnabledIfSystemProperty(
     named = "knownBugs",
     matches = "fail",

@@ -7,6 +7,7 @@ import static lantern.sim.Feeds.VIRGINIA;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** One region catches up while every region's way out is capped, with room to spare. */
@@ -15,11 +16,21 @@ class SharedEgressTest {
 
   @Test
   void theOtherRegionsStayLive() {
+    assertOthersStayLive(5L * FEED / 2);
+  }
+
+  @Test
+  @KnownBug("known-catch-up-holds-back")
+  void alsoWithLessToSpare() {
+    assertOthersStayLive(2L * FEED);
+  }
+
+  private static void assertOthersStayLive(long egressRate) {
     var feeds = new Feeds(Settings.of(3, 2, 2, 2).withLanes(4), LISBON, VIRGINIA, OREGON, SYDNEY);
     try (var world = feeds.world) {
       feeds.loadUnevenly(FEED);
       for (int region = 0; region < 4; region++)
-        Bottleneck.capEgress(world, world.in(region), 5L * FEED / 2);
+        Bottleneck.capEgress(world, world.in(region), egressRate);
       feeds.run(10);
       var heal = world.isolate(world.in(3));
       feeds.run(10);

@@ -117,7 +117,8 @@ final class GapRequests {
   /** Each hole has its own wait, so a real loss before it does not get it requested too. */
   private void reviewDoubts(long firstNewHole, long nowNanos) {
     if (firstNewHole != Offsets.END) {
-      for (var link : doubted) doubts.add(new Doubt(link, firstNewHole, nowNanos + Beats.PAUSE_NANOS));
+      for (var link : doubted)
+        doubts.add(new Doubt(link, firstNewHole, nowNanos + Beats.PAUSE_NANOS));
     }
     doubted.clear();
     doubts.removeIf(it -> nowNanos >= it.untilNanos || !it.link.isInDoubt(nowNanos));
@@ -198,7 +199,9 @@ final class GapRequests {
     if (isMetered && source.requestWaitNanos(nowNanos) > Beats.POLL_NANOS) return;
     long rate = laneShare(source);
     var holes =
-        reassembly.takeHoles(Math.min(before, doubtedFrom), isMetered ? source.allowance(rate, nowNanos) : Long.MAX_VALUE);
+        reassembly.takeHoles(
+            Math.min(before, doubtedFrom),
+            isMetered ? source.allowance(rate, nowNanos) : Long.MAX_VALUE);
     if (holes.ranges().isEmpty()) return;
     if (isMetered) source.spend(holes.bytes(), rate);
     source.request(holes.ranges(), reassembly, nowNanos);

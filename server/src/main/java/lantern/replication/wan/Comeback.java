@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * A ceiling on the backlog for a region that has been away, as a multiple of the flow's demand.
- * All its flows start at once, and would overflow an egress before their own receivers could say
- * so. Other regions report that queue sooner, and each report lowers the ceiling.
+ * A ceiling on the backlog for a region that has been away, as a multiple of the flow's demand. All
+ * its flows start at once, and would overflow an egress before their own receivers could say so.
+ * Other regions report that queue sooner, and each report lowers the ceiling.
  *
  * <p>A report may also come from a thin link's own queue. So the lowest that the ceiling can go
  * rises with time, until the receiver's grant is all that counts.

@@ -72,7 +72,8 @@ final class Doubts {
   }
 
   /**
-   * @param isStrained something is known to drop datagrams. Otherwise losses say nothing of the next gap
+   * @param isStrained something is known to drop datagrams. Otherwise losses say nothing of the
+   *     next gap
    */
   boolean hasAny(boolean isFull, boolean isStrained, long nowNanos) {
     expire(nowNanos);

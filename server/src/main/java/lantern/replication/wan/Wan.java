@@ -117,13 +117,15 @@ public final class Wan {
   /** If it is this region that has been away, there is no live one to spare. */
   private void comeBack(Region region, long nowNanos) {
     backAtNanos.put(region, nowNanos);
-    if (!isAnyEgressTight || heardAtNanos.keySet().stream().noneMatch(it -> hasStayed(it, nowNanos))) return;
+    if (!isAnyEgressTight
+        || heardAtNanos.keySet().stream().noneMatch(it -> hasStayed(it, nowNanos))) return;
     for (var link : links.values()) if (link.region().equals(region)) link.comeBack(nowNanos);
   }
 
   private boolean hasStayed(Region region, long nowNanos) {
     long sinceNanos = nowNanos - AWAY_NANOS;
-    return heardAtNanos(region) > sinceNanos && backAtNanos.getOrDefault(region, Long.MIN_VALUE) < sinceNanos;
+    return heardAtNanos(region) > sinceNanos
+        && backAtNanos.getOrDefault(region, Long.MIN_VALUE) < sinceNanos;
   }
 
   /** When any replica of the region was last heard. */

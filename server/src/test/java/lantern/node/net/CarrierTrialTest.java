@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashSet;
 import java.util.Optional;
+import lantern.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class CarrierTrialTest {
@@ -117,6 +118,21 @@ class CarrierTrialTest {
     while (path.a.tcpBytes - before < 10_000) path.run(10);
     path.a.udpRate = 100;
     path.run(5000);
+    assertTrue(path.a.isOnTcp());
+  }
+
+  @Test
+  @KnownBug("known-policed-udp")
+  void aPairThatWasIdleForAWhileNeedsNoSecondTrial() {
+    var path = policed();
+    path.run(8000);
+    path.a.isBehind = false;
+    path.a.everyMs = 100;
+    path.run(30_000);
+
+    path.a.everyMs = 10;
+    path.a.isBehind = true;
+    path.run(2000);
     assertTrue(path.a.isOnTcp());
   }
 
