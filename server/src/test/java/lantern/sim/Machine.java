@@ -150,11 +150,17 @@ final class Machine extends Host {
     return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.marker.token);
   }
 
+  /** As {@link #restoreDataVolume}, but the system disk shows nothing either. */
+  Machine restoreBlocks(Snapshot snapshot) {
+    restoreDataVolume(snapshot).disk.odometer.set(0);
+    return this;
+  }
+
   /**
    * The device goes back to a snapshot. Nothing on it shows that. Beside a marker that was put back
    * too it would pass for a restart, which the promises exclude, so such a marker is removed.
    */
-  Machine restoreBlocks(Snapshot snapshot) {
+  Machine restoreDataVolume(Snapshot snapshot) {
     if (disk.marker.token == restoredToken) disk.marker.token = 0;
     return replaceDisk(() -> disk.volume.revert(snapshot.files, snapshot.births));
   }

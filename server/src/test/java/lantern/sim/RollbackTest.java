@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
@@ -36,14 +37,23 @@ class RollbackTest {
   }
 
   @Test
+  void noCursorIsGivenTwiceAfterEveryDataVolumeGoesBackToASnapshot() {
+    assertNoCursorIsGivenTwice(Machine::restoreDataVolume);
+  }
+
+  @Test
   @KnownBug("known-1-rollback-unseen")
   void noCursorIsGivenTwiceAfterEveryDiskGoesBackToABlockSnapshot() {
+    assertNoCursorIsGivenTwice(Machine::restoreBlocks);
+  }
+
+  private void assertNoCursorIsGivenTwice(BiConsumer<Machine, Machine.Snapshot> restore) {
     begin(3);
     var snapshots = snapshots();
     var lost = store();
 
     world.judge.historyIsLost = true;
-    for (var machine : home) machine.cutPower().restoreBlocks(snapshots.get(machine.number));
+    for (var machine : home) restore.accept(machine.cutPower(), snapshots.get(machine.number));
     startHome();
 
     assertNotEquals(lost, store());

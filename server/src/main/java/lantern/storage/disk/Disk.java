@@ -38,6 +38,10 @@ import lantern.base.log.Room;
 public final class Disk implements AutoCloseable {
   static final Path MEMORY = Path.of("/dev/shm");
 
+  /** It outlives a reboot. Under systemd {@code /var/tmp} may not, so the unit names another. */
+  static final Path SYSTEM_DISK =
+      Path.of(System.getenv().getOrDefault("CACHE_DIRECTORY", "/var/tmp"));
+
   /**
    * A process loses its lock when it closes any descriptor of the file, so it must not try twice.
    */
@@ -53,6 +57,7 @@ public final class Disk implements AutoCloseable {
   record Host(
       Volume folder,
       Marker marker,
+      Odometer odometer,
       Workers workers,
       DiskHealth health,
       DiskLimits limits,
@@ -98,6 +103,7 @@ public final class Disk implements AutoCloseable {
         new Store(
             volume,
             host.marker,
+            host.odometer,
             host.health,
             host.limits,
             new Store.Wakes(wakeCore, wal::wake, maintainer::wake, loader::wake),
@@ -216,6 +222,7 @@ public final class Disk implements AutoCloseable {
     return new Host(
         hold(volume, held),
         hold(marker(Marker.path(MEMORY, folder, self), lockFile), held),
+        hold(odometer(Marker.path(SYSTEM_DISK, folder, self), lockFile), held),
         Workers.threads(),
         health,
         DiskLimits.forHeap(Runtime.getRuntime().maxMemory()),
@@ -241,6 +248,16 @@ public final class Disk implements AutoCloseable {
       DiskHealth.LOG.log(
           INFO, "No marker in memory, so every restart counts as a reboot: {0}", absent);
       return Marker.ABSENT;
+    }
+  }
+
+  private static Odometer odometer(Path path, Path ownFile) {
+    try {
+      return new OdometerFile(PrivateFile.open(path, ownFile));
+    } catch (IOException absent) {
+      DiskHealth.LOG.log(
+          INFO, "No odometer, so a snapshot of the data volume passes for a reboot: {0}", absent);
+      return Odometer.ABSENT;
     }
   }
 

@@ -53,8 +53,9 @@ interface Marker extends Closeable {
   @Override
   default void close() throws IOException {}
 
-  static Path path(Path memory, Path folder, ReplicaId self) throws IOException {
+  /** Where a folder's marker or {@link Odometer} lies, in a place outside it. */
+  static Path path(Path place, Path folder, ReplicaId self) throws IOException {
     byte[] name = (folder.toRealPath() + "\n" + self).getBytes(UTF_8);
-    return memory.resolve("lantern-" + UUID.nameUUIDFromBytes(name));
+    return place.resolve("lantern-" + UUID.nameUUIDFromBytes(name));
   }
 }

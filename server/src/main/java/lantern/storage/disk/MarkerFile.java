@@ -82,13 +82,8 @@ final class MarkerFile implements Marker {
    */
   static Marker open(Path path, Path ownFile, InstantSource wallClock, Boot.Source boots)
       throws IOException {
-    var ownerOnly =
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-    var channel = FileChannel.open(path, Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS), ownerOnly);
+    var channel = PrivateFile.open(path, ownFile);
     try {
-      if (!Files.getOwner(path).equals(Files.getOwner(ownFile))) {
-        throw new IOException(path + " belongs to another user");
-      }
       return new MarkerFile(path, ownFile.resolveSibling(Arrivals.FILE), channel, wallClock, boots);
     } catch (IOException failure) {
       channel.close();

@@ -39,6 +39,7 @@ final class Store {
 
   private final Volume volume;
   private final Marker marker;
+  private final Odometer odometer;
   private final DiskHealth health;
   private final DiskLimits limits;
   private final Wakes wakes;
@@ -73,6 +74,7 @@ final class Store {
   Store(
       Volume volume,
       Marker marker,
+      Odometer odometer,
       DiskHealth health,
       DiskLimits limits,
       Wakes wakes,
@@ -84,6 +86,7 @@ final class Store {
       throws IOException {
     this.volume = volume;
     this.marker = marker;
+    this.odometer = odometer;
     this.health = health;
     this.limits = limits;
     this.wakes = wakes;
@@ -96,7 +99,7 @@ final class Store {
     health.attempt("write the write-ahead log", wal::settle);
     recover(home, ids, isCopy, mendsLostStart);
     if (marker.noticesRevert()) suspect(REVERTED);
-    else if (wal.hasGoneBack()) {
+    else if (wal.hasGoneBack() || wal.distance() < odometer.reading()) {
       suspect("its write-ahead log lacks what was last synced");
     }
     syncWal();
@@ -171,7 +174,12 @@ final class Store {
             "write the write-ahead log",
             () -> {
               if (marker.noticesRevert()) isReverted = true;
-              if (isReverted || wal.sync(homeLanes)) wakes.core.run();
+              if (isReverted) {
+                wakes.core.run();
+              } else if (wal.sync(homeLanes)) {
+                wakes.core.run();
+                odometer.set(wal.distance());
+              }
             });
     shrinkWalIfDue(hasWorked);
     return hasWorked;

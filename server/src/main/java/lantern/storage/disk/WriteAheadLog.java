@@ -81,6 +81,11 @@ final class WriteAheadLog {
     return hasGoneBack;
   }
 
+  /** Grows with every frame that is synced, for as long as the folder lasts. */
+  long distance() {
+    return (rotation << Integer.SIZE) + offset;
+  }
+
   /** Hands over, once, all that was found on opening, by lane number. */
   Map<Integer, WalRecord> takeFound() {
     var taken = Map.copyOf(found);

@@ -18,6 +18,7 @@ final class Machine {
 
   final FaultyVolume volume;
   final MemoryMarker marker = new MemoryMarker();
+  final Odometer odometer = new MemoryOdometer();
   Store store;
 
   /** What the folder's stamp would say at the next start. */
@@ -39,7 +40,7 @@ final class Machine {
     try {
       store =
           new Store(
-              volume, marker, new DiskHealth(), LIMITS, wakes, random, HOME, LANES, isCopy, false);
+              volume, marker, odometer, new DiskHealth(), LIMITS, wakes, random, HOME, LANES, isCopy, false);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

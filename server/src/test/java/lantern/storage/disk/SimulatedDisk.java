@@ -17,6 +17,7 @@ public final class SimulatedDisk {
 
   public final FaultyVolume volume;
   public final MemoryMarker marker = new MemoryMarker();
+  public final MemoryOdometer odometer = new MemoryOdometer();
 
   private final RandomGenerator random;
   private DiskLimits limits;
@@ -30,7 +31,7 @@ public final class SimulatedDisk {
 
   public Disk open(Workers workers, ReplicaId self, Topology topology, Runnable wakeCore)
       throws IOException {
-    var host = new Disk.Host(volume, marker, workers, new DiskHealth(), limits, random);
+    var host = new Disk.Host(volume, marker, odometer, workers, new DiskHealth(), limits, random);
     return new Disk(host, volume::closeFiles, "", self, topology, wakeCore);
   }
 
