@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -19,6 +20,7 @@ import lantern.base.batch.AppliedLane;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
+import lantern.base.log.LogId;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
@@ -64,6 +66,8 @@ public final class GatewayService implements Endpoint {
    * @param serves whether slices may be taken of a lane
    * @param takers all that use the replica, through this service and any others
    * @param noteTakersOfAll is told whether any of those needs a replica that has every lane
+   * @param dispute is told of a committed entry that a taker has seen and the lane lacks, again and
+   *     again until the epoch ends
    */
   public record Source(
       Topology topology,
@@ -77,7 +81,8 @@ public final class GatewayService implements Endpoint {
       Supplier<Electorate> electorate,
       Predicate<LaneId> serves,
       Supplier<List<Attached>> takers,
-      Consumer<Boolean> noteTakersOfAll) {}
+      Consumer<Boolean> noteTakersOfAll,
+      BiConsumer<LaneId, LogId> dispute) {}
 
   /** A {@link lantern.base.admission.Publisher} whose time limits began before it was called. */
   public interface TimedPublisher {
@@ -206,6 +211,7 @@ public final class GatewayService implements Endpoint {
             : new Reply.Status(Fitness.NOT_READY, load, homes);
     long room = source.watches.roomToShare(takers.size());
     for (var slicer : rotation) slicer.tell(nowNanos);
+    rotation.forEach(Slicer::dispute);
     for (var gateway : gateways.values()) {
       var own = gateway.takesAllLanes() ? toTakersOfAll : status;
       gateway.send(own.withRoomFor(room).with(source.electorate.get()), nowNanos);

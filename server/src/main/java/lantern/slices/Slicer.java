@@ -122,6 +122,15 @@ final class Slicer {
     for (var follower : followers.values()) follower.tell(id, marks, nowNanos);
   }
 
+  /** Gateways outlive their home's machines, so one may be all that shows a rollback. */
+  void dispute() {
+    var tip = followers.isEmpty() ? null : tip().orElse(null);
+    if (tip == null) return;
+    for (var follower : followers.values()) {
+      follower.entryThatIsLost(tip, marks).ifPresent(it -> source.dispute().accept(id, it));
+    }
+  }
+
   private Optional<AppliedLane.Tip> tip() {
     var tip = lane.tip();
     if (tip.isPresent() && !marks.continueAt(tip.get().id())) mark();
@@ -208,7 +217,8 @@ final class Slicer {
     for (var follower : followers.values()) {
       var at = follower.positionIn(tip);
       if (at == null || at.position() + 1 != from) continue;
-      if (entries.isEmpty() || !follower.isJustBefore(entries.getFirst().entry())) follower.lose();
+      if (entries.isEmpty()) follower.lose();
+      else if (!follower.isJustBefore(entries.getFirst().entry())) follower.part();
     }
     for (var parsed : entries) {
       // What has committed but is not applied would run ahead of the heads.

@@ -1,5 +1,6 @@
 package lantern.slices;
 
+import java.util.Optional;
 import lantern.base.batch.AppliedLane;
 import lantern.base.cluster.LaneId;
 import lantern.base.log.Entry;
@@ -29,6 +30,14 @@ final class TakerCursor {
   /** It cannot be sent all that follows its position. */
   private boolean isLost;
 
+  /** The position that it came with. */
+  private @Nullable LogId brought;
+
+  private long broughtAtNanos;
+
+  /** Another entry has been found here in the place of that one. */
+  private boolean hasParted;
+
   private Reply.@Nullable Position told;
 
   TakerCursor(Downstream gateway) {
@@ -38,7 +47,8 @@ final class TakerCursor {
   void follow(Request.Follow request, long nowNanos) {
     if (isFollowing) throw new WireReader.Malformed("a lane is followed twice");
     isFollowing = true;
-    at = request.after();
+    at = brought = request.after();
+    broughtAtNanos = nowNanos;
     isUnheard = request.isUnheard();
     epochBeganByNanos = nowNanos - request.epochAgeNanos();
   }
@@ -54,6 +64,24 @@ final class TakerCursor {
 
   void lose() {
     isLost = true;
+  }
+
+  /** Its position is in this log's epoch, but is not this log's entry. */
+  void part() {
+    isLost = true;
+    hasParted |= at != null && at.equals(brought);
+  }
+
+  /**
+   * An entry that was committed in the tip's epoch, and that the home now lacks. A replica that is
+   * merely behind cannot tell, until it has heard the home since the gateway came. An expired entry
+   * is left out, since the leader could no longer check it.
+   */
+  Optional<LogId> entryThatIsLost(AppliedLane.Tip tip, Watermarks marks) {
+    return Optional.ofNullable(brought)
+        .filter(it -> it.epoch().equals(tip.id().epoch()) && it.position() > tip.expiredThrough())
+        .filter(it -> hasParted || it.position() > tip.id().position())
+        .filter(_ -> marks.asOfNanos(tip.id()).orElse(broughtAtNanos) - broughtAtNanos > 0);
   }
 
   /** Its position, if that is in this entry's epoch and may advance. */
@@ -84,8 +112,8 @@ final class TakerCursor {
   void restartIfLost(LaneId lane, AppliedLane.Tip tip, Watermarks marks, long nowNanos) {
     if (!isFollowing) return;
     if (at != null && at.epoch().equals(tip.id().epoch())) {
-      boolean isForeign = at.position() == tip.id().position() && !at.equals(tip.id());
-      if (!isLost && !isForeign && at.position() >= tip.expiredThrough()) return;
+      if (at.position() == tip.id().position() && !at.equals(tip.id())) part();
+      if (!isLost && at.position() >= tip.expiredThrough()) return;
     } else if (at == null
         || (isUnheard && tip.id().epoch().seemsLaterThan(at.epoch()))
         || marks.asOfNanos(tip.id()).orElse(epochBeganByNanos) - epochBeganByNanos > 0) {

@@ -186,7 +186,8 @@ final class Instance extends Program {
                       topology.replicas(machine.region).size(), replica.voters(), replica.epoch()),
               lane -> replica.serves(lane, nowNanos()),
               () -> gateways.attached(),
-              replica::noteOldGateways);
+              replica::noteOldGateways,
+              (lane, theirs) -> replica.dispute(lane, theirs, nowNanos()));
       gateways = new GatewayService(source, this::wake, nowNanos());
       indexes.whenApplied(gateways::noteApplied);
     }

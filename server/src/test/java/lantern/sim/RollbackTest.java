@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -57,6 +58,35 @@ class RollbackTest {
     startHome();
 
     assertNotEquals(lost, store());
+  }
+
+  @Test
+  void aGatewayThatIsAheadOfSuchAHomeEndsItsEpoch() {
+    assertAGatewayEndsTheEpoch(ofSeconds(25), ofSeconds(0));
+  }
+
+  @Test
+  void soDoesOneThatReturnsWhenTheHomeHasPassedIt() {
+    assertAGatewayEndsTheEpoch(ofSeconds(1), ofSeconds(10));
+  }
+
+  private void assertAGatewayEndsTheEpoch(Duration snapshotsAge, Duration absence) {
+    begin(3);
+    var gateway = world.addGateway(topic.home());
+    var viewer = world.view(List.of(topic), List.of(gateway));
+    var snapshots = snapshots();
+    var lost = store();
+    world.runFor(snapshotsAge).judge.historyIsLost = true;
+    var heal = world.cut(List.of(gateway), home);
+    for (var machine : home) machine.cutPower().restoreBlocks(snapshots.get(machine.number));
+    startHome();
+    world.runFor(absence);
+
+    heal.run();
+    world.runFor(ofSeconds(5));
+
+    assertNotEquals(lost.epoch(), store().epoch());
+    assertEquals(1, viewer.resets.size());
   }
 
   /** A gateway that breaks one of its invariants throws, as the real one would exit. */

@@ -168,7 +168,8 @@ final class Rig {
               () -> Electorate.UNKNOWN,
               _ -> keepsItsLane && fitness != Fitness.NOT_READY,
               List::of,
-              _ -> {});
+              _ -> {},
+              (_, _) -> {});
       this.service = new GatewayService(source, () -> {}, nowNanos);
     }
 

@@ -20,6 +20,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
+import lantern.base.log.LogId;
 import lantern.base.log.Room;
 import lantern.base.peer.Datagrams;
 import lantern.base.peer.Endpoint;
@@ -292,6 +293,11 @@ public final class Replica {
       case Controls.Change.Vouch(var gone, var acceptsLoss) ->
           consensus.vouch(gone, acceptsLoss, nowNanos);
     };
+  }
+
+  /** Takes a gateway's word that this entry was committed. Only the lane's home can judge it. */
+  public void dispute(LaneId lane, LogId theirs, long nowNanos) {
+    if (lane.home().equals(region)) consensus.dispute(lane, theirs, nowNanos);
   }
 
   /** Starts handing every duty to other replicas. */

@@ -57,7 +57,8 @@ final class GatewayThreads {
                     replica.epoch()),
             replica::serves,
             this::countTakers,
-            isAny -> noteTakersOfAll(isAny, replica));
+            isAny -> noteTakersOfAll(isAny, replica),
+            replica::dispute);
     // Each thread reads every batch, so more of them cost more when all is calm.
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     for (int i = 0; i < count; i++) {

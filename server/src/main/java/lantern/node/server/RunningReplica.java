@@ -29,6 +29,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.Config;
 import lantern.base.log.Lane;
+import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.peer.Service;
 import lantern.base.topic.Epoch;
@@ -179,6 +180,10 @@ final class RunningReplica implements Publisher, Freshness, Controls {
 
   void noteOldGateways(boolean isAnyAttached) {
     core.execute(_ -> replica.noteOldGateways(isAnyAttached));
+  }
+
+  void dispute(LaneId lane, LogId theirs) {
+    core.execute(nowNanos -> replica.dispute(lane, theirs, nowNanos));
   }
 
   void watchViewers(Supplier<OptionalLong> servedAsOfNanos) {
