@@ -16,6 +16,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Rejoining with a bad disk](rejoining-with-a-bad-disk.md)
 - [Telling a copy from the original](telling-a-copy.md)
 - [A snapshot is not a lost disk](a-snapshot-is-not-a-lost-disk.md)
+- [An epoch at every recovery](an-epoch-at-every-recovery.md)
 - [Hiding dead epochs](hiding-dead-epochs.md)
 - [Sick is not dead, and busy is not silent](sick-is-not-dead.md). **Partly gone:** slow hosts are now [judged by their waits](judging-a-slow-host.md).
 - [Judging a slow host](judging-a-slow-host.md)

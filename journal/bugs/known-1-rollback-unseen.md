@@ -18,15 +18,28 @@ One replica of three got back a moment-old backup and its marker, while the othe
 
 Take three replicas, with C down. A is snapshotted, A and B commit an event, B stops, A is reverted, and C returns. Now take a run with no event: B stops just after the snapshot, and C returns. Every byte that A and C can read is the same in both, unless a clock outside the snapshot shows the gap, which Lantern already checks. In the second run they must go on, since any minority may be down. So they go on in the first.
 
-## Most disks go back to block snapshots (open)
+## Most data volumes go back to block snapshots (fixed)
 
-To the home this is a power cut at the moment of the snapshots, by the same argument. If no other region has the later entries, only clients' cursors show them. So cursors given after any recovery would have to differ from those before it, while a power cut still resets nobody.
+**Cause.** Only the marker lay outside the volume, and a reboot clears it.
 
-The design for that is to start an epoch at every recovery, and honour an older epoch's cursor up to the topic's head at that moment. It was worked through against the code and not built:
+**Fix.** The [odometer](../an-epoch-at-every-recovery.md#evidence-that-does-not-go-back), on the system disk, says how far the write-ahead log had come. A log that is short of it is suspect, so the home changes its epoch before it acknowledges anything.
 
-- **Clients in use cannot change epoch without a reset.** An `event` frame has no epoch, and the released JavaScript client drops a connection whose `subscribed` names another epoch than it asked for. A viewer that stays connected through the power cut, or resumes after it, can only be reset or left with the old name. With the old name, its next cursor is past the head at the recovery, and looks just like a lost one.
-- **The head at the recovery must be kept for each topic, for ever,** since a cursor on a quiet topic never ages. The log gives it only for `retention`. That is a new field in every heads file and snapshot, which replicas of the last release would drop during an upgrade.
+**Cost.** A thread, a write of 16 bytes after each sync of the log, an fsync every 10 s, and a file for each folder that stays when the folder is deleted. A folder that was emptied and refilled on another machine, and is then moved back to its old path, is suspect once.
 
-So it takes a new frame, new clients and a new disk format. Without them it turns every power cut of a majority into a reset of young cursors, which breaks promise 3 in a far commoner fault.
+**Test.** `OdometerTest`, and `RollbackTest.noCursorIsGivenTwiceAfterEveryDataVolumeGoesBackToASnapshot`.
+
+## Whole machines go back, and a gateway runs on (fixed)
+
+**Cause.** The gateway's position showed the rollback, and nobody asked.
+
+**Fix.** A home replica disputes the epoch with it. On real processes all 24 lost cursors were reset 0.6 s after the home was ready. As with a region that answers late, numbers can be given out again until then, and those cursors are reset too.
+
+**Cost.** A gateway's key can now end an epoch. It could already reset any topic.
+
+**Test.** `RollbackTest.aGatewayThatIsAheadOfSuchAHomeEndsItsEpoch`, and the one after it.
+
+## Whole machines go back, and nothing outlives them (no fix is possible)
+
+To the home this is a power cut at the moment of the snapshots. An epoch at every recovery [was tried](../an-epoch-at-every-recovery.md). While clients of 0.4.0 must keep working, any scheme either leaves this bug or resets them after every power cut.
 
 **Test.** `RollbackTest.noCursorIsGivenTwiceAfterEveryDiskGoesBackToABlockSnapshot`, marked as a known bug.

@@ -10,7 +10,9 @@
 |---|---|
 | Prove a copy current by the original's marker | Only on the same machine. And the original, or a second copy, could run on with the same proof |
 | Ignore a leap of the clock if a neighbour's link stayed up | In the case shown both had stopped. A reverted machine that restarts looks the same |
-| Honour the old epoch's cursors up to each topic's head | It is the real fix, and [needs new clients and a new disk format](known-1-rollback-unseen.md). The API also says that another epoch's cursor gets `unknown_cursor` |
+| Honour the old epoch's cursors up to each topic's head | [Tried](../an-epoch-at-every-recovery.md): a client of 0.4.0 changes its epoch only by a reset. The API also says that another epoch's cursor gets `unknown_cursor` |
+| Ask a neighbour whether the machine's uptime fell behind its own, as a revert makes it and a step does not | The clock may be set days after the revert, so the neighbour must have watched since the machine booted. One rolling restart ends that |
+| Ignore a leap of the wall clock if the hardware clock has none | A hypervisor that restores the hardware clock too would then hide a revert |
 
 [Moving folders away and back](moved-back-changes-epoch.md) had another cause, and is fixed.
 
