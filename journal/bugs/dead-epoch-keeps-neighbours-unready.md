@@ -8,4 +8,4 @@
 
 **Test.** `RollbackTest.aNeighbourWithADeadEpochKeepsNobodyFromBeingReady`.
 
-**Cost.** None measured. The stale replica still serves its old epoch, and reports its lag, until the home is heard.
+**Cost.** None measured. The stale replica itself was [a bug of its own](gateway-stays-with-stale-replica.md).

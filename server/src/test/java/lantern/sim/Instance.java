@@ -88,7 +88,7 @@ final class Instance extends Program {
             disk::room,
             HEAP_BYTES,
             world.random.split(),
-            () -> world.time.nowNanos() / 1_000_000,
+            () -> world.time.nowNanos() / 1_000_000 - machine.wallBehindMillis,
             nowNanos());
     if (disk.column().count() > 1) {
       upstream = Upstream.ofReplica(upstreamParts(), machine.id, disk.column(), nowNanos());

@@ -42,6 +42,9 @@ final class Machine extends Host {
   /** The config file for its next start, if that is not the world's. */
   Topology ownFile;
 
+  /** How far its wall clock is behind the others'. */
+  long wallBehindMillis;
+
   long syncNanos = USUAL_SYNC_NANOS;
 
   /** The longest that a worker thread waits for a processor. */

@@ -19,6 +19,7 @@ import java.util.function.BiConsumer;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.Start;
 import lantern.replication.relay.Inspection;
@@ -263,6 +264,81 @@ class RollbackTest {
       healthy.kill().start();
       world.runUntil(healthy + " is ready", healthy.process::isReady);
     }
+  }
+
+  @Test
+  void aReplicaWithADeadEpochTakesNoClientsThoughTheHomeIsUnheard() {
+    begin(1, 3);
+    var stale = world.in(1).getLast();
+    changeTheEpochWithout(stale);
+    var mend = world.isolate(world.in(1));
+
+    stale.start();
+    for (int i = 0; i < 100; i++) {
+      world.runFor(ofMillis(100));
+      assertFalse(stale.process.isReady());
+    }
+    assertTrue(world.in(1).subList(0, 2).stream().allMatch(it -> it.process.isReady()));
+
+    mend.run();
+    world.runUntil("it is ready", stale.process::isReady);
+  }
+
+  @Test
+  void norDoesAGatewayStayWithOneThatWasReadyBeforeItMetItsNeighbours() {
+    begin(1, 3);
+    var far = world.in(1);
+    var stale = far.getLast();
+    var epoch = changeTheEpochWithout(stale);
+    world.isolate(home);
+    var heal = world.cut(List.of(stale), far.subList(0, 2));
+    stale.start();
+    var gateway = world.addGateway(stale.region);
+    var healGateway = world.cut(List.of(gateway), far.subList(0, 2));
+    var viewer = world.view(List.of(topic), List.of(gateway));
+    world.runUntil("it follows the topic", () -> !viewer.topicsOn(gateway.running()).isEmpty());
+
+    heal.run();
+    healGateway.run();
+    world.runFor(ofSeconds(20));
+
+    assertFalse(stale.process.isReady());
+    var answer = new Visitor(gateway).ask(topic, new Start.First()).awaitAnswer();
+    assertEquals(new Visitor.Answer("SUBSCRIBED", new Cursor(epoch, 1)), answer);
+  }
+
+  /** The lost epoch's date does not rank it. Neither does that of an epoch of 0.4.0, with none. */
+  @Test
+  @KnownBug("unranked-epoch-resets-twice")
+  void aRegionWithALostEpochThatHasNoEarlierDateDoesNotEndTheNewOne() {
+    begin(1, 1);
+    var only = home.getFirst();
+    world.judge.historyIsLost = true;
+    var far = world.in(1).getFirst().kill();
+    only.wipe().wallBehindMillis = world.time.nowNanos() / 1_000_000;
+    only.start();
+    world.runUntil("it is ready", () -> world.isWell(only));
+    var rebuilt = store();
+    only.cutPower().wallBehindMillis = 0;
+    startHome();
+
+    far.start();
+    world.runFor(ofSeconds(10));
+
+    assertEquals(rebuilt.epoch(), store().epoch());
+  }
+
+  /** Gives the new epoch, in which the topic has one event. That replica has lost ones. */
+  private Epoch changeTheEpochWithout(Machine stale) {
+    var backup = home.getFirst().snapshot();
+    store();
+    world.runFor(ofSeconds(1)).judge.historyIsLost = true;
+    home.getFirst().restore(backup);
+    stale.kill();
+    startHome();
+    var epoch = store().epoch();
+    world.runFor(ofSeconds(5));
+    return epoch;
   }
 
   @Test

@@ -25,7 +25,12 @@ public record Epoch(long value) {
    * By the clocks of those who drew them, which may have been wrong. An undated one has no order.
    */
   public boolean seemsLaterThan(Epoch other) {
-    return other.value < 0 && second() > other.second();
+    return other.value < 0 && isLikelyLaterThan(other);
+  }
+
+  /** The same, but an undated one counts as earlier, though an older release may draw one yet. */
+  public boolean isLikelyLaterThan(Epoch other) {
+    return second() > other.second();
   }
 
   /** Whether its date is yet to come, so that one of the two clocks is wrong. */

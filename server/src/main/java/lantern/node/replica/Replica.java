@@ -20,7 +20,6 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
-import lantern.base.log.LogId;
 import lantern.base.log.Room;
 import lantern.base.peer.Datagrams;
 import lantern.base.peer.Endpoint;
@@ -193,9 +192,14 @@ public final class Replica {
   /** Why this replica takes no clients. Once it has caught up, only its own trouble ends that. */
   public Optional<String> notReady(long nowNanos) {
     return switch (phase) {
-      case Phase.Starting _ -> notCaughtUp(nowNanos).or(() -> Optional.of("starting"));
+      case Phase.Starting _ ->
+          deadEpoch(nowNanos).or(() -> notCaughtUp(nowNanos)).or(() -> Optional.of("starting"));
       case Phase.Draining _ -> Optional.of("stopping");
-      case Phase.Serving _ -> consensus.historyInDoubt(nowNanos).or(() -> trouble(nowNanos));
+      case Phase.Serving _ ->
+          consensus
+              .historyInDoubt(nowNanos)
+              .or(() -> deadEpoch(nowNanos))
+              .or(() -> trouble(nowNanos));
     };
   }
 
@@ -209,7 +213,10 @@ public final class Replica {
    */
   public boolean serves(LaneId lane, long nowNanos) {
     if (lane.home().equals(region)) return notReady(nowNanos).isEmpty();
-    return isStaying() && foreignLanes.serves(lane, nowNanos) && !relay.isOvertaken(lane, nowNanos);
+    return isStaying()
+        && foreignLanes.serves(lane, nowNanos)
+        && !relay.isOvertaken(lane, nowNanos)
+        && !relay.isInDeadEpoch(lane, nowNanos);
   }
 
   /** While such a gateway uses any replica, none of the region's deletes a lane. */
@@ -245,6 +252,12 @@ public final class Replica {
     return room.get() == Room.FULL
         && (consensus.isLeftBehind(nowNanos)
             || lanes.stream().anyMatch(it -> it.isKept() && relay.isOvertaken(it.id(), nowNanos)));
+  }
+
+  private Optional<String> deadEpoch(long nowNanos) {
+    return unless(
+        !relay.isAnyInDeadEpoch(nowNanos),
+        "most of its neighbours hold a later epoch of another home; it waits to hear that home");
   }
 
   private Optional<String> trouble(long nowNanos) {

@@ -47,6 +47,7 @@ final class LaneRelay implements Children.Host {
   private final DamageRepair repair;
   private final Reclaimer reclaimer;
   private final StandIn standIn = new StandIn();
+  private final DeadEpoch deadEpoch = new DeadEpoch();
 
   private Peers peers;
   private @Nullable Region parentRegion;
@@ -139,7 +140,11 @@ final class LaneRelay implements Children.Host {
   }
 
   boolean isCaughtUp() {
-    return copier.isCaughtUp();
+    return copier.isCaughtUp() && !deadEpoch.isSuspected();
+  }
+
+  boolean isInDeadEpoch(long nowNanos) {
+    return deadEpoch.isLasting(nowNanos);
   }
 
   /** Nothing more can be stored here until someone makes room. */
@@ -260,6 +265,7 @@ final class LaneRelay implements Children.Host {
     var neighbourhood = context.neighbourhood();
     peers = Peers.of(context.self(), localLane.id(), neighbourhood.heard());
     copier.heed(homeEpoch(nowNanos));
+    deadEpoch.review(localLane, peers, nowNanos);
     var formerPuller = succession.puller();
     if (!isKept()) succession.observe(peers);
     else if (neighbourhood.isSettled()) reviewDuty(nowNanos);

@@ -211,6 +211,16 @@ public final class Relay implements Endpoint, Wan.Listener {
     return byId.get(lane) instanceof LaneRelay relay && relay.isOvertaken(nowNanos);
   }
 
+  /** See {@link DeadEpoch}. */
+  public boolean isInDeadEpoch(LaneId lane, long nowNanos) {
+    return byId.get(lane) instanceof LaneRelay relay && relay.isInDeadEpoch(nowNanos);
+  }
+
+  public boolean isAnyInDeadEpoch(long nowNanos) {
+    for (var lane : lanes) if (lane.isInDeadEpoch(nowNanos)) return true;
+    return false;
+  }
+
   /** Starts handing this replica's pulling and serving to its neighbours. */
   public void drain(long nowNanos) {
     draining.note(true, nowNanos);

@@ -32,11 +32,19 @@ class EpochTest {
     assertNotEquals(UNDATED, UNDATED.renamedFor(ONE).renamedFor(TWO));
   }
 
+  /** A process of 0.4.0 takes the name in a cursor for the lane's epoch, as it stands. */
+  @Test
+  @KnownBug("going-back-resets-new-epochs")
+  void theLastReleaseKnowsThisOnesCursors() {
+    assertEquals(DATED, DATED.renamedFor(ONE));
+  }
+
   @Test
   void onlyALaterSecondMakesAnEpochSeemLater() {
     assertTrue(Epoch.dated(NOW_MILLIS + 1000, 0).seemsLaterThan(DATED));
     assertFalse(DATED.seemsLaterThan(Epoch.dated(NOW_MILLIS, 0)));
     assertFalse(DATED.seemsLaterThan(UNDATED), "an older release may have drawn it since");
+    assertTrue(DATED.isLikelyLaterThan(UNDATED));
     assertFalse(UNDATED.seemsLaterThan(new Epoch(1)));
   }
 

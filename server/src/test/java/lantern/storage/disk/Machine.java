@@ -40,7 +40,17 @@ final class Machine {
     try {
       store =
           new Store(
-              volume, marker, odometer, new DiskHealth(), LIMITS, wakes, random, HOME, LANES, isCopy, false);
+              volume,
+              marker,
+              odometer,
+              new DiskHealth(),
+              LIMITS,
+              wakes,
+              random,
+              HOME,
+              LANES,
+              isCopy,
+              false);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
