@@ -1,6 +1,6 @@
-# Three open faults around dated epochs
+# Three faults around dated epochs
 
-**Found by** a model attacking [dated epochs](../dated-epochs.md), on real processes. None loses an event, and none has a test or an attempt at a fix yet.
+**Found by** a model attacking [dated epochs](../dated-epochs.md), on real processes. None loses an event. The first [cannot be fixed](going-back-resets-new-epochs.md), and the second [is fixed](gateway-stays-with-stale-replica.md).
 
 | Script | How it showed | Cause |
 |---|---|---|
