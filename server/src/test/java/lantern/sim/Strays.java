@@ -21,6 +21,7 @@ final class Strays {
   private final Machine victim;
   private final List<Folder> folders;
   private boolean active = true;
+  private boolean hasFormed;
 
   /** One region of three, since an empty replica elsewhere could copy what the judge never saw. */
   static Settings draw(RandomGenerator random) {
@@ -64,12 +65,20 @@ final class Strays {
 
   private void strike() {
     if (!active) return;
-    if (world.machines.stream().noneMatch(it -> !it.equals(victim) && it.mayBeSuspect())) {
+    // Beside two empty disks it is no stray: the region rightly forms on the only history it has.
+    hasFormed |= world.machines.stream().anyMatch(Strays::hasCommittedInEveryLane);
+    if (hasFormed
+        && world.machines.stream().noneMatch(it -> !it.equals(victim) && it.mayBeSuspect())) {
       world.trace("a folder that ran apart at " + victim);
       world.count("folders that ran apart");
       victim.restore(world.any(folders).files).start();
     }
     later(this::strike);
+  }
+
+  private static boolean hasCommittedInEveryLane(Machine machine) {
+    return machine.isUp()
+        && machine.logs.values().stream().allMatch(log -> log.committedThrough() > 0);
   }
 
   private void later(Runnable step) {
