@@ -7,9 +7,6 @@ import java.util.List;
 final class Bottleneck {
   private static final Duration USUAL_QUEUE = Duration.ofMillis(100);
 
-  /** Connections drop nothing, but one whose bytes wait this long seems to have fallen silent. */
-  private static final Duration SILENCE = Duration.ofMillis(300);
-
   private static final int MIN_QUEUE_BYTES = 6000;
 
   private final World world;
@@ -72,9 +69,7 @@ final class Bottleneck {
   long enqueue(int bytes) {
     passedBytes += bytes;
     busyUntilNanos = Math.max(busyUntilNanos, world.time.nowNanos()) + nanosFor(bytes);
-    long waitNanos = busyUntilNanos - world.time.nowNanos();
-    if (waitNanos > SILENCE.toNanos()) fullUntilNanos = busyUntilNanos;
-    return waitNanos;
+    return busyUntilNanos - world.time.nowNanos();
   }
 
   private long nanosFor(int bytes) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.log.Entry;
+import lantern.base.topic.Epoch;
 import lantern.replication.relay.Inspection;
 import lantern.replication.relay.Inspection.Slice;
 
@@ -20,7 +21,8 @@ import lantern.replication.relay.Inspection.Slice;
  * that failed or was cut off. No fault of a link excuses a piece that was held and then dropped.
  *
  * <p>The promise does not cover a home that has lost its history. Pieces of two histories cannot be
- * told apart until an entry fails its check, so they are dropped together.
+ * told apart until an entry fails its check, so they are dropped together. That ends for each
+ * replica with the first entry that it stores of the new epoch.
  */
 final class Crossings {
   private static final long REORDER_NANOS = MILLISECONDS.toNanos(15);
@@ -50,6 +52,8 @@ final class Crossings {
 
     /** How far its receiver had stored the lane when it arrived. */
     long storedThrough;
+
+    Epoch storedEpoch = Entry.NONE.epoch();
 
     Fate fate = new InFlight();
 
@@ -86,6 +90,8 @@ final class Crossings {
 
   private long secondCopies;
 
+  boolean toleratesLateNeighbours;
+
   Crossings(World world, Silences silences) {
     this.world = world;
     this.silences = silences;
@@ -115,7 +121,9 @@ final class Crossings {
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
           requireOneCopy(copy);
           if (process.hasEnded()) return;
-          copy.storedThrough = process.lane(lanes.get(slice.laneKey())).log().committedThrough();
+          var log = process.lane(lanes.get(slice.laneKey())).log();
+          copy.storedThrough = log.committedThrough();
+          copy.storedEpoch = log.last().epoch();
           inFlight.computeIfAbsent(process, _ -> new ArrayList<>()).add(copy);
         });
   }
@@ -151,6 +159,10 @@ final class Crossings {
     if (mayHaveMetLostHistory(first)) return;
     boolean wasDropped = first.fate instanceof Held held && wasDropped(first, held);
     if (!wasDropped && isExcused(first, second)) return;
+    if (!wasDropped && toleratesLateNeighbours && wentToLateNeighbours(first, second)) {
+      world.count("pieces sent to two neighbours that hear each other late (a known bug)");
+      return;
+    }
     world.trace(
         "%s: %s came again as %s".formatted(lanes.get(first.slice.laneKey()), first, second));
     require(!wasDropped, "a running replica that keeps its lane drops no piece of it");
@@ -158,7 +170,7 @@ final class Crossings {
   }
 
   private boolean mayHaveMetLostHistory(Copy copy) {
-    return copy.storedThrough <= world.judge.lostThrough(lanes.get(copy.slice.laneKey()));
+    return world.judge.isSuperseded(lanes.get(copy.slice.laneKey()), copy.storedEpoch);
   }
 
   /** An empty lane starts from a snapshot, and has no use for what its last process had ordered. */
@@ -192,9 +204,17 @@ final class Crossings {
 
   /** Whether the replica that it was sent to has failed, or could not pass it to this neighbour. */
   private boolean wasHeldApart(Copy copy, Machine neighbour) {
+    return silences.wasApartSince(askedAtNanos(copy), copy.to, neighbour);
+  }
+
+  private boolean wentToLateNeighbours(Copy first, Copy second) {
+    return silences.wasLateSince(askedAtNanos(first), first.to, second.to)
+        || silences.wasLateSince(askedAtNanos(second), second.to, first.to);
+  }
+
+  private long askedAtNanos(Copy copy) {
     var back = world.wires.path(copy.to, copy.from);
-    long askedAtNanos = copy.sentAtNanos - 2 * LEASE_NANOS - back.delayNanos - back.extraNanos;
-    return silences.wasApartSince(askedAtNanos, copy.to, neighbour);
+    return copy.sentAtNanos - 2 * LEASE_NANOS - back.delayNanos - back.extraNanos;
   }
 
   private boolean holds(Instance process, Copy copy) {

@@ -78,16 +78,18 @@ final class DatagramSocket implements Datagrams {
     var peer = remote.process;
     var path = world.wires.path(process.machine, remote);
     require(datagram.length <= path.largestAllowedBytes, "a datagram fits a packet");
+    long leftAtNanos = world.time.nowNanos();
+    world.relayJudge.left(process.machine, remote);
     if (path.cuts > 0 || peer == null || !hasKeys(peer, path)) return;
     if (datagram.length > path.carriedBytes) return;
     int bytes = datagram.length + PACKET_OVERHEAD_BYTES;
-    if (path.egress == null) cross(path, peer, datagram);
+    if (path.egress == null) cross(path, peer, datagram, leftAtNanos);
     else if (path.egress.admits(bytes)) {
-      world.time.after(path.egress.enqueue(bytes), () -> cross(path, peer, datagram));
+      world.time.after(path.egress.enqueue(bytes), () -> cross(path, peer, datagram, leftAtNanos));
     }
   }
 
-  private void cross(Wires.Path path, Instance peer, byte[] datagram) {
+  private void cross(Wires.Path path, Instance peer, byte[] datagram, long leftAtNanos) {
     long delayNanos = path.delayNanos + path.extraNanos;
     if (path.isTcpOnly) delayNanos += Math.max(0, path.heldUntilNanos - world.time.nowNanos());
     if (path.bottleneck != null) {
@@ -100,16 +102,17 @@ final class DatagramSocket implements Datagrams {
     world.time.after(
         delayNanos,
         () -> {
-          if (path.cuts == 0) peer.socket.arrive(process.machine, datagram, sentAtNanos);
+          if (path.cuts == 0)
+            peer.socket.arrive(process.machine, datagram, leftAtNanos, sentAtNanos);
         });
   }
 
-  private void arrive(Machine from, byte[] datagram, long sentAtNanos) {
+  private void arrive(Machine from, byte[] datagram, long leftAtNanos, long sentAtNanos) {
     if (unread.size() >= process.machine.socketDatagrams) {
       overflows++;
       return;
     }
-    world.relayJudge.arrived(from, process, datagram, sentAtNanos);
+    world.relayJudge.arrived(from, process, datagram, leftAtNanos, sentAtNanos);
     unread.add(new Unread(from, datagram));
     if (unread.size() == 1) process.input(this::read);
   }

@@ -42,6 +42,14 @@ final class RelayJudge implements Watcher {
     return crossings.secondCopies();
   }
 
+  /**
+   * Random worlds meet the known bug {@code late-neighbours-second-copies}, which {@link
+   * LateNeighbourTest} shows. They count its copies, and go on.
+   */
+  void tolerateLateNeighbours() {
+    crossings.toleratesLateNeighbours = true;
+  }
+
   /** A replica has dropped a lane, and its region may have to fetch that again. */
   void noteLoss(Machine machine, LaneId lane) {
     silences.noteFailure(machine);
@@ -70,9 +78,18 @@ final class RelayJudge implements Watcher {
     if (service == Service.BULK) silences.heardNeighbour(from, to);
   }
 
-  /** A datagram has crossed a link, whether or not its process will ever read it. */
-  void arrived(Machine from, Instance to, byte[] datagram, long sentAtNanos) {
-    silences.heardDatagram(from, to.machine);
+  /** A datagram has left its machine, and may never arrive. */
+  void left(Machine from, Machine to) {
+    silences.sentDatagram(from, to);
+  }
+
+  /**
+   * A datagram has crossed a link, whether or not its process will ever read it.
+   *
+   * @param sentAtNanos when it got past its region's egress
+   */
+  void arrived(Machine from, Instance to, byte[] datagram, long leftAtNanos, long sentAtNanos) {
+    silences.heardDatagram(from, to.machine, leftAtNanos);
     crossings.arrived(from, to, datagram, sentAtNanos);
   }
 

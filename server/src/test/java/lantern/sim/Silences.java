@@ -3,6 +3,7 @@ package lantern.sim;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +23,6 @@ final class Silences {
 
   private static final long SILENCE_NANOS = MILLISECONDS.toNanos(300);
   private static final long WITNESSED_SILENCE_NANOS = MILLISECONDS.toNanos(120) - SURVEY_NANOS;
-
-  /** The fastest beat, and 120 ms more. */
-  private static final long BEAT_MISSED_NANOS = MILLISECONDS.toNanos(25) + WITNESSED_SILENCE_NANOS;
 
   /** A choked link may bring other lanes, and none of one lane's four adverts a second. */
   private static final long LANE_SILENCE_NANOS = MILLISECONDS.toNanos(3900);
@@ -50,11 +48,14 @@ final class Silences {
   private final Map<LanePath, Polling> pollings = new HashMap<>();
 
   // By the numbers of machines, the sender's first, and of regions.
+  private final Lateness[][] latenesses;
   private final long[][] heardAtNanos;
   private final long[][] regionHeardAtNanos;
   private final long[][] reportedGoneUntilNanos;
   private final long[][] faultUntilNanos;
   private final long[][] silentUntilNanos;
+  private final long[][] givenUpUntilNanos;
+  private final long[][] lateAtNanos;
   private final long[] failedAtNanos;
   private final long[] frozenAtNanos;
   private final long[] diedAtNanos;
@@ -66,11 +67,15 @@ final class Silences {
     this.regions = world.topology.regions();
     this.regionOf = world.machines.stream().mapToInt(it -> regions.indexOf(it.region)).toArray();
     this.processes = new Instance[machines];
+    this.latenesses = new Lateness[machines][machines];
+    for (var row : latenesses) Arrays.setAll(row, _ -> new Lateness());
     this.heardAtNanos = new long[machines][machines];
     this.regionHeardAtNanos = new long[regions.size()][machines];
     this.reportedGoneUntilNanos = new long[machines][machines];
     this.faultUntilNanos = new long[machines][machines];
     this.silentUntilNanos = new long[machines][machines];
+    this.givenUpUntilNanos = new long[machines][machines];
+    this.lateAtNanos = new long[machines][machines];
     this.failedAtNanos = new long[machines];
     this.frozenAtNanos = new long[machines];
     this.diedAtNanos = new long[machines];
@@ -87,9 +92,13 @@ final class Silences {
     heardAtNanos[from.number][to.number] = world.time.nowNanos();
   }
 
-  void heardDatagram(Machine from, Machine to) {
+  void sentDatagram(Machine from, Machine to) {
+    latenesses[from.number][to.number].expect(world.time.nowNanos());
+  }
+
+  void heardDatagram(Machine from, Machine to, long leftAtNanos) {
     noteSilence(from, to);
-    heardAtNanos[from.number][to.number] = world.time.nowNanos();
+    latenesses[from.number][to.number].heard(leftAtNanos, world.time.nowNanos());
     regionHeardAtNanos[regionOf[from.number]][to.number] = world.time.nowNanos();
   }
 
@@ -133,6 +142,7 @@ final class Silences {
     return diedAtNanos[from.number] >= nanos
         || silentUntilNanos[from.number][to.number] >= nanos
         || silentUntilNanos[to.number][from.number] >= nanos
+        || givenUpUntilNanos[from.number][to.number] >= nanos
         || polling(from, to, laneKey).silentUntilNanos >= nanos;
   }
 
@@ -145,6 +155,11 @@ final class Silences {
   boolean wasApartSince(long nanos, Machine machine, Machine neighbour) {
     return failedAtNanos[machine.number] >= nanos
         || silentUntilNanos[machine.number][neighbour.number] >= nanos;
+  }
+
+  /** Whether a replica's words took over 300 ms to reach this neighbour. */
+  boolean wasLateSince(long nanos, Machine machine, Machine neighbour) {
+    return !machine.equals(neighbour) && lateAtNanos[machine.number][neighbour.number] >= nanos;
   }
 
   /** Whether anything has lately been wrong with a region's replicas, or the paths between them. */
@@ -173,8 +188,11 @@ final class Silences {
                 || isFull(path.egress);
         if (from.region.equals(to.region)) {
           if (isFaulty || isAway) troubledAtNanos[regionOf[from.number]] = nowNanos;
-        } else if (isFaulty) {
-          faultUntilNanos[from.number][to.number] = nowNanos + path.delayNanos + SILENCE_NANOS;
+          if (path.extraNanos > SILENCE_NANOS) lateAtNanos[from.number][to.number] = nowNanos;
+        } else {
+          if (isAway && process != null) sentDatagram(from, to);
+          if (isFaulty)
+            faultUntilNanos[from.number][to.number] = nowNanos + path.delayNanos + SILENCE_NANOS;
         }
         noteSilence(from, to);
       }
@@ -182,26 +200,27 @@ final class Silences {
     world.time.after(SURVEY_NANOS, this::survey);
   }
 
-  /** Within a region, a neighbour that is not heard in time is cut off, whatever the cause. */
+  /** Within a region, a neighbour that is not heard is cut off. One that is heard late is not. */
   private void noteSilence(Machine from, Machine to) {
     long nowNanos = world.time.nowNanos();
-    long quietNanos = nowNanos - heardAtNanos[from.number][to.number];
     if (from.region.equals(to.region)) {
-      long lateNanos = Math.max(quietNanos, world.wires.path(from, to).extraNanos);
-      if (lateNanos <= SILENCE_NANOS || from.equals(to) || !isTroubled(to.region)) return;
+      long quietNanos = nowNanos - heardAtNanos[from.number][to.number];
+      if (quietNanos <= SILENCE_NANOS || from.equals(to) || !isTroubled(to.region)) return;
       silentUntilNanos[from.number][to.number] = nowNanos;
       return;
     }
+    long lateNanos = latenesses[from.number][to.number].nanos(nowNanos);
+    if (lateNanos <= WITNESSED_SILENCE_NANOS) return;
     long regionQuietNanos = nowNanos - regionHeardAtNanos[regionOf[from.number]][to.number];
-    boolean isReportedGone =
-        nowNanos < reportedGoneUntilNanos[from.number][to.number] && quietNanos > BEAT_MISSED_NANOS;
     boolean isSilent =
-        isReportedGone || quietNanos > SILENCE_NANOS || regionQuietNanos > WITNESSED_SILENCE_NANOS;
+        lateNanos > SILENCE_NANOS - SURVEY_NANOS || regionQuietNanos > WITNESSED_SILENCE_NANOS;
+    if (isSilent && isFaulty(from, to))
+      silentUntilNanos[from.number][to.number] = toldAtNanos(from, to);
+    boolean isReportedGone = nowNanos < reportedGoneUntilNanos[from.number][to.number];
     // A sender that froze knows it, and must send nothing, whatever its neighbours have said.
     boolean hasFrozen = nowNanos - frozenAtNanos[from.number] < LEASE_NANOS;
-    if ((isSilent && isFaulty(from, to)) || (isReportedGone && !hasFrozen)) {
-      silentUntilNanos[from.number][to.number] = toldAtNanos(from, to);
-    }
+    if (isReportedGone && (isFaulty(from, to) || !hasFrozen))
+      givenUpUntilNanos[from.number][to.number] = toldAtNanos(from, to);
   }
 
   private boolean isFaulty(Machine from, Machine to) {

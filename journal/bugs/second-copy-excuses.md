@@ -1,0 +1,13 @@
+# The simulator excused second copies that promise 4 does not
+
+**Found by** a model that read every change to a test in 0.4.0.
+
+| The judge excused | Now |
+|---|---|
+| A link that was quiet for 135 ms after a neighbour's report, or for 110 or 300 ms with any fault on it. An idle link is that quiet with nothing wrong | `Lateness` follows what was really sent, or a paused sender would have. That must be 120 or 300 ms late, to within the survey's 10 ms |
+| Both directions between two machines, after a neighbour's report | Only the one from the replica that was reported. The two neighbours must really have been apart, as before |
+| Everything, until a replica had stored past the end of a lost history | Only until it stores an entry of the new epoch. The promises do not cover the loss of a majority's disks |
+| Neighbours that hear each other over 300 ms late | They are not cut off. That showed [a bug](late-neighbours-second-copies.md), which random worlds count by name |
+| Two pullers in a region with a TCP queue of over 300 ms | Nothing |
+
+**Still wider than the promise.** A replica whose disk is short or full counts as failed, though it runs and could hand its pieces on. A silence excuses its path for a second more, which is how long a sender that cannot be told goes on. Any delay or loss within a region suspends the count of its pullers, though not the check on copies.
