@@ -50,6 +50,11 @@ public final class Probe {
     return notReady(report());
   }
 
+  Optional<String> notVoting() throws Stuck {
+    ReplicaReport report = report();
+    return notReady(report).or(report::notVoting);
+  }
+
   Reading read() throws Stuck {
     Config config = parts.config();
     ReplicaReport report = report();

@@ -44,11 +44,7 @@ final class Routes implements Guard.Router {
           case "GET /healthz" -> health();
           case "GET /readyz" -> Reply.readiness(probe.notReady());
           case "GET /votez" ->
-              probe
-                  .report()
-                  .notVoting()
-                  .map(why -> Reply.text(503, why))
-                  .orElse(Reply.text(200, "ok"));
+              probe.notVoting().map(why -> Reply.text(503, why)).orElse(Reply.text(200, "ok"));
           case "GET /stopz" ->
               probe
                   .report()

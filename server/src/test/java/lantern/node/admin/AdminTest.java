@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -92,6 +94,28 @@ class AdminTest {
 
     assertEquals(409, send(request("/stopz")).statusCode());
     assertEquals(503, send(request("/votez")).statusCode());
+  }
+
+  @Test
+  void aRolloutWaitsAtAReplicaThatHasNoTokenKeys() throws Exception {
+    var emptyServer = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    emptyServer.start();
+    try {
+      String auth =
+          "jwks_url: \"http://127.0.0.1:%d/keys\", issuer: us, audience: boards"
+              .formatted(emptyServer.getAddress().getPort());
+      Path file = dir.resolve("lantern.yaml");
+      Files.writeString(file, Files.readString(file).replace("hmac_secret_file: jwt.key", auth));
+      replica.close();
+      replica = new FakeReplica(Config.load(file));
+
+      var reply = send(request("/votez"));
+
+      assertEquals(503, reply.statusCode());
+      assertTrue(reply.body().contains("no token keys"), reply.body());
+    } finally {
+      emptyServer.stop(0);
+    }
   }
 
   @Test
