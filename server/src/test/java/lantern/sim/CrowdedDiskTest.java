@@ -70,7 +70,7 @@ class CrowdedDiskTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void aFullHomeFreesItselfThoughNoOpEntriesHaveTakenTheLastOfItsRoom(int replicas) {
-    world = new World(Settings.of(replicas).withRetention(ofMinutes(3), ofMinutes(30)), 1);
+    world = new World(Settings.of(replicas).withRetention(ofMinutes(4), ofMinutes(30)), 1);
     world.machines.forEach(machine -> machine.disk.staySmall(2L * MIB, RESERVE / 8));
     var via = world.settle().machines.getFirst();
     for (int i = 0; i < 1000; i++) {
@@ -78,7 +78,7 @@ class CrowdedDiskTest {
       world.runFor(ofMillis(20));
     }
     var log = via.process.lanes.getFirst().log();
-    world.runFor(ofMinutes(2));
+    world.runFor(ofMinutes(3)); // By then most of the reserve has gone the same way.
     long stalledAt = log.committedThrough();
     world.runFor(ofSeconds(20));
     assertEquals(stalledAt, log.committedThrough(), "nothing commits");
