@@ -1,6 +1,6 @@
 # Three faults around dated epochs
 
-**Found by** a model attacking [dated epochs](../dated-epochs.md), on real processes. None loses an event. The first [cannot be fixed](going-back-resets-new-epochs.md), and the second [is fixed](gateway-stays-with-stale-replica.md).
+**Found by** a model attacking [dated epochs](../dated-epochs.md), on real processes. None loses an event. The first [cannot be fixed](going-back-resets-new-epochs.md). [The second](gateway-stays-with-stale-replica.md) and [the third](vouch-for-removed-voter.md) are fixed.
 
 | Script | How it showed | Cause |
 |---|---|---|
