@@ -50,7 +50,7 @@ async function editThroughFaults(t: TestContext, topic: string, addresses: strin
   let sockets = 0;
   /** The pages on which one socket has outlived a token. */
   const renewed = new Set<Page>();
-  /** Sockets that were closed as their token ran out. */
+  /** Sockets that were closed as their token ran out, or in answer to a new one. */
   let lapsed = 0;
   for (const own of addresses) {
     const page = await browser.newPage();
@@ -58,13 +58,20 @@ async function editThroughFaults(t: TestContext, topic: string, addresses: strin
     page.on('websocket', (socket) => {
       let expiresAtMs = Number.POSITIVE_INFINITY;
       let lastsUntilMs = Number.POSITIVE_INFINITY;
+      let isRenewing = false;
       sockets++;
       socket.on('close', () => {
-        if (Date.now() > lastsUntilMs - 2_000) lapsed++;
+        if (isRenewing || Date.now() > lastsUntilMs - 2_000) lapsed++;
+      });
+      socket.on('framesent', ({ payload }) => {
+        if (JSON.parse(`${payload}`).type === 'auth') isRenewing = Number.isFinite(lastsUntilMs);
       });
       socket.on('framereceived', ({ payload }) => {
         const { type, expires_in_ms } = JSON.parse(`${payload}`);
-        if (type === 'authed') lastsUntilMs = Date.now() + expires_in_ms;
+        if (type === 'authed') {
+          lastsUntilMs = Date.now() + expires_in_ms;
+          isRenewing = false;
+        }
         expiresAtMs = Math.min(expiresAtMs, lastsUntilMs);
         // Delivery on a token stops within 1 s of its end.
         if (type === 'event' && Date.now() > expiresAtMs + 2_000) renewed.add(page);
