@@ -16,7 +16,9 @@
 | The cipher alone, twice | Broken | Broken | 44 in the one that was counted |
 | Both, twice | Held | Held once, and unsure once | 44, 34 |
 
-The runs had three cores of a busy machine, so they say little. The collections are hardly fewer, so their cause may lie elsewhere. `pressure-tls` and other seeds were not run.
+The runs had three cores of a busy machine, so they say little. The collections are hardly fewer, so their cause may lie elsewhere.
+
+Later, at a load average of 60 to 120, `pressure` and `pressure-tls` ran on seeds 4101, 5202 and 6303. Stalled readers broke no check in any. One run of `pressure-tls`, on 4101, broke `undisturbed`: beside half-sent first requests, one read took 4.2 s while the machine stalled for 1.7. The audit uses the serial collector, for which each collection of the old space is a full one, so their number shows little.
 
 **Test.** Only the audit.
 
