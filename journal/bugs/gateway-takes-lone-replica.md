@@ -6,7 +6,7 @@
 
 **Cause.** [Other regions check](lone-replica-poses-as-home.md) on whose behalf a replica speaks. Takers did not.
 
-**Fix.** A replica's status gives its file's count of the region, its voters and its epoch. A taker uses a link only once those are most of the voters that it last heard of, or are of the same epoch.
+**Fix.** A replica's status gives its file's count of the region, its voters and its epoch. A gateway uses a link only once those are most of the voters that it last heard of, or are of the same epoch.
 
 **Wrong guesses.** Comparing with the taker's config file would cut gateways off from a region of one that is growing, and from one that has shrunk. Comparing voters alone would strand a gateway that missed a shrink.
 

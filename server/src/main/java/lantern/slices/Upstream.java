@@ -98,7 +98,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
     for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
-    var vetting = new Vetting(replicas.size() + (taker.isReplica() ? 1 : 0));
+    var vetting = new Vetting(taker, replicas.size());
     for (var share : shares) {
       var candidates =
           new Candidates(replicas, id -> share.isKeptBy(topology.presumedColumn(id)), parts.random);

@@ -5,12 +5,15 @@ import java.util.Set;
 import lantern.base.cluster.ReplicaId;
 
 /**
- * Keeps a taker from a machine that runs apart from its region, and takes itself for a majority.
+ * Keeps a gateway from a machine that runs apart from its region, and takes itself for a majority.
  * The config file alone would not do, since a region that grows or shrinks has fewer voters.
+ *
+ * <p>A replica may use any neighbour. It takes only other homes' lanes, and publishes through none.
  */
 final class Vetting {
   private static final System.Logger LOG = System.getLogger(Vetting.class.getName());
 
+  private final Taker taker;
   private final int listed;
   private final Set<ReplicaId> warnedOf = new HashSet<>();
 
@@ -18,15 +21,16 @@ final class Vetting {
   private Electorate known = Electorate.UNKNOWN;
 
   /**
-   * @param listed how many replicas the taker's config file gives the region
+   * @param listed how many replicas a gateway's config file gives the region
    */
-  Vetting(int listed) {
+  Vetting(Taker taker, int listed) {
+    this.taker = taker;
     this.listed = listed;
   }
 
   /** Ask until a link has passed. Its process then stays sound, whatever voters it loses. */
   boolean passes(ReplicaId id, Electorate its) {
-    if (its.equals(Electorate.UNKNOWN) || speaksForRegion(its)) return true;
+    if (taker.isReplica() || its.equals(Electorate.UNKNOWN) || speaksForRegion(its)) return true;
     if (warnedOf.add(id)) {
       LOG.log(
           System.Logger.Level.WARNING,

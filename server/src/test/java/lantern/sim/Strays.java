@@ -66,7 +66,7 @@ final class Strays {
   private void strike() {
     if (!active) return;
     // Beside two empty disks it is no stray: the region rightly forms on the only history it has.
-    hasFormed |= world.machines.stream().anyMatch(Strays::hasCommittedInEveryLane);
+    hasFormed |= world.machines.stream().anyMatch(Strays::hasCommitted);
     if (hasFormed
         && world.machines.stream().noneMatch(it -> !it.equals(victim) && it.mayBeSuspect())) {
       world.trace("a folder that ran apart at " + victim);
@@ -76,9 +76,9 @@ final class Strays {
     later(this::strike);
   }
 
-  private static boolean hasCommittedInEveryLane(Machine machine) {
+  private static boolean hasCommitted(Machine machine) {
     return machine.isUp()
-        && machine.logs.values().stream().allMatch(log -> log.committedThrough() > 0);
+        && machine.logs.values().stream().anyMatch(log -> log.committedThrough() > 0);
   }
 
   private void later(Runnable step) {

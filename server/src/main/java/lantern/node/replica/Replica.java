@@ -151,7 +151,6 @@ public final class Replica {
     publishing.publish(drafts, askedAtNanos, answer, nowNanos);
   }
 
-  /** False while a publish to that home would be refused at once, for want of a way to it. */
   public int voters() {
     return consensus.voters().size();
   }
@@ -162,6 +161,7 @@ public final class Replica {
     return first.orElseThrow().committed().epoch();
   }
 
+  /** False while a publish to that home would be refused at once, for want of a way to it. */
   public boolean canPublish(Region home, long nowNanos) {
     return publishing.canPublish(home, nowNanos);
   }
