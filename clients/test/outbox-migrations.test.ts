@@ -270,10 +270,16 @@ test("an idle relay fires none of the application's statement triggers", async (
   const first = rig.startRelay(t); // It deals with whatever earlier tests have left.
   await openEdited(t);
   await end(first);
+  const firesNone = async () => {
+    for (let beats = 0; beats < 3; beats++) await rig.heartbeat();
+    deepEqual((await query('select name from fired')).rows, []);
+  };
   await query('delete from fired');
   rig.startRelay(t);
-  for (let beats = 0; beats < 3; beats++) await rig.heartbeat();
-  deepEqual((await query('select name from fired')).rows, []);
+  await firesNone();
+  await openEdited(t);
+  await query('delete from fired');
+  await firesNone();
 });
 
 test("pages reload after the application's schema is restored under another name", async (t) => {

@@ -27,7 +27,11 @@ const unanswered = ({ signal }: Call) =>
   new Promise<Response>((_, reject) => signal.addEventListener('abort', reject));
 
 /** Event 1 is held on its way, and 2 is published when 1 has failed. Gives what the topic holds. */
-async function giveUpOne({ publisher, home, pass }: ReturnType<typeof scene>, heldSeconds: number) {
+async function giveUpOne(
+  { publisher, home, pass }: ReturnType<typeof scene>,
+  heldSeconds: number,
+  waitSeconds = 21,
+) {
   const topic = `lisbon/${heldSeconds}`;
   home.answer = (call) => {
     if (call.drafts[0]?.data === 2) return home.store(call);
@@ -35,7 +39,7 @@ async function giveUpOne({ publisher, home, pass }: ReturnType<typeof scene>, he
     return unanswered(call);
   };
   const next = publisher.publish(topic, 1).catch(() => publisher.publish(topic, 2));
-  await pass(33_000);
+  await pass(waitSeconds * 1000);
   await next;
   return home.stored(topic);
 }
@@ -131,7 +135,7 @@ test('nor at a slow server that has answered before, behind the address of one t
       await publisher.publish('lisbon/warm', 0);
     }
     home.clockAheadMs = -12_000;
-    notDeepEqual(await giveUpOne({ publisher, home, pass }, heldSeconds), [2, 1]);
+    notDeepEqual(await giveUpOne({ publisher, home, pass }, heldSeconds, 33), [2, 1]);
   }
 });
 
@@ -142,7 +146,7 @@ test('nor at one that it has never met', {
   const publisher = new Publisher({ addresses: ['http://a'], timeoutMs: 5_000 });
   await publisher.publish('lisbon/warm', 0);
   home.clockAheadMs = -12_000;
-  notDeepEqual(await giveUpOne({ publisher, home, pass }, 17), [2, 1]);
+  notDeepEqual(await giveUpOne({ publisher, home, pass }, 17, 33), [2, 1]);
 });
 
 test("a new publisher's first request never lands late, though its clock is fast", async (t) => {
