@@ -106,3 +106,20 @@ test('a board can be made again while its old rows wait', {
   await query(`delete from boards where topic = '${topic}'`);
   await rig.edit(topic);
 });
+
+test("a new board's first edit shows while its snapshots are behind", {
+  todo: 'known bug new-board-waits',
+}, async (t) => {
+  await openEdited(t);
+  const topic = 'lisbon/known/new';
+  const snapshot = await rig.fetchBoard(topic);
+  const page = { state: '', events: 0 };
+  rig.connect(t, 'lisbon').follow(topic, {
+    load: async () => snapshot,
+    onEvent: () => page.events++,
+    onState: (state) => Object.assign(page, { state }),
+  });
+  await until('it is live', () => page.state === 'live');
+  await rig.edit(topic);
+  await soon('the edit shows', () => page.events > 0);
+});

@@ -40,6 +40,15 @@ test('an open page does not stay live when the application moves to a promoted s
   ok(/a standby has left/.test(relay.log));
 });
 
+test('a backup is not taken for a standby, whatever its name', async (t) => {
+  const relay = startRelay(t);
+  await rig.heartbeat();
+  const url = `${rig.postgres.url}?application_name=nightly`;
+  rig.postgres.run('pg_basebackup', '-d', url, '-D', 'nightly', '-r', '6M', '-c', 'fast', '-N');
+  for (let beats = 0; beats < 4; beats++) await rig.heartbeat();
+  ok(!/a standby has left/.test(relay.log));
+});
+
 test('a relay that may not see the standbys says so, and works', async (t) => {
   await query('revoke select on pg_stat_activity from public');
   t.after(() => query('grant select on pg_stat_activity to public'));

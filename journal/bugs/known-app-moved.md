@@ -12,7 +12,7 @@
 
 **Tests.** "moves to a promoted standby" in `outbox-moves.test.ts`, and `StandbysTest`.
 
-**Cost.** A standby that is down for an hour starts up to six generations, if edits pause for 10 s. If it also serves the snapshots, those pages say `catching_up` and show no edits until it is back. Each relay makes two more small queries a second.
+**Cost.** A standby that is down for an hour starts up to six generations, if edits pause for 10 s. So does one [with no slot that reconnects](replaced-standby-hides-promotion.md). If it also serves the snapshots, those pages say `catching_up` and show no edits until it is back. Each relay makes two more small queries a second.
 
 ## What is left, and why
 

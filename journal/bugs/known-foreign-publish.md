@@ -12,7 +12,7 @@ The sweep knows only the boards that exist. So a page whose snapshot is at 0 tak
 
 **Tests.** "a page loses an event that something else published" and the next, in `outbox-strangers.test.ts`.
 
-**Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board [each reset it once](sweeps-reset-each-other.md). A page that is open before its board is made loads once more.
+**Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board [each reset it once](sweeps-reset-each-other.md). A page that is open before its board is made [loads again until a snapshot has the board](new-board-waits.md), and shows no edit until then.
 
 ## What is left
 

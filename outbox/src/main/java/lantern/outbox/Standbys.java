@@ -4,7 +4,9 @@ import static java.lang.System.Logger.Level.WARNING;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Notices when the application may have moved to a promoted standby, and left the relays behind: a
@@ -20,11 +22,19 @@ final class Standbys {
 
   private static final Duration DOUBT_FOR = Duration.ofHours(1);
 
-  /** Any role sees these columns. A sender that names a database is a logical one. */
+  /**
+   * Any role sees these columns. A sender that names a database is a logical one. Only a slot tells
+   * a standby that has come back from another that has joined: names are often shared.
+   */
   private static final String STREAMS =
       """
-      select pid::text from pg_stat_replication sender join pg_stat_activity using (pid)
-      where datid is null and sender.application_name not in ('pg_basebackup', 'pg_receivewal')""";
+      select coalesce('slot ' || slot_name, pid::text)
+      from pg_stat_replication sender join pg_stat_activity using (pid)
+        left join pg_replication_slots on active_pid = pid
+      where datid is null and sender.application_name not in ('pg_basebackup', 'pg_receivewal')
+        and case when current_setting('server_version_num')::int < 130000 then true
+          else pid not in (select pid from pg_stat_get_progress_info('BASEBACKUP')) end
+        and (temporary and starts_with(slot_name, 'pg_basebackup_')) is not true""";
 
   /** Another relay may take a row before this one has seen it, so PostgreSQL's count is used. */
   private static final String ROWS_WRITTEN =
@@ -38,9 +48,8 @@ final class Standbys {
   private String identity = "";
 
   private List<String> streams = List.of();
-  private long present;
-  private long expected;
-  private long leftAtNanos;
+  private List<String> present = List.of();
+  private final Map<String, Long> leftAtNanos = new HashMap<>();
   private long rowsWritten;
   private long editedAtNanos;
   private long lookedAtNanos;
@@ -62,14 +71,13 @@ final class Standbys {
 
   /** A stream counts from its second sighting, since monitors connect in that way for a moment. */
   synchronized void note(String identity, List<String> streams, long rowsWritten, long nowNanos) {
-    long count = streams.stream().filter(this.streams::contains).count();
-    if (count < present) leftAtNanos = nowNanos;
+    for (var stream : present) leftAtNanos.put(stream, nowNanos);
+    present = streams.stream().filter(this.streams::contains).toList();
+    present.forEach(leftAtNanos::remove);
+    leftAtNanos.values().removeIf(left -> nowNanos - left > DOUBT_FOR.toNanos());
     if (rowsWritten != this.rowsWritten || this.identity.isEmpty()) editedAtNanos = nowNanos;
     // With another identity, the relay has followed a failover, and pages reload anyway.
-    boolean isOver =
-        !identity.equals(this.identity) || nowNanos - leftAtNanos > DOUBT_FOR.toNanos();
-    expected = isOver ? count : Math.max(expected, count);
-    present = count;
+    if (!identity.equals(this.identity)) leftAtNanos.clear();
     lookedAtNanos = nowNanos;
     this.identity = identity;
     this.streams = streams;
@@ -81,10 +89,10 @@ final class Standbys {
    * the standby has been away three times as long. All relays therefore ask for the same ones.
    */
   synchronized boolean outdate(Duration generationAge) {
-    var away = Duration.ofNanos(lookedAtNanos - leftAtNanos);
-    return present < expected
-        && away.compareTo(QUIET) >= 0
-        && lookedAtNanos - editedAtNanos >= QUIET.toNanos()
-        && generationAge.compareTo(away.multipliedBy(2).dividedBy(3)) >= 0;
+    return lookedAtNanos - editedAtNanos >= QUIET.toNanos()
+        && leftAtNanos.values().stream()
+            .map(left -> Duration.ofNanos(lookedAtNanos - left))
+            .filter(away -> away.compareTo(QUIET) >= 0)
+            .anyMatch(away -> generationAge.compareTo(away.multipliedBy(2).dividedBy(3)) >= 0);
   }
 }

@@ -34,10 +34,26 @@ class StandbysTest {
   }
 
   @Test
-  void aStandbyThatRestartsReloadsNothing() {
+  void aStandbyThatJoinsDoesNotHideOneThatLeaves() {
+    pass(59, "a");
+    pass(1, "a", "b");
+    pass(20_000, "b");
+    assertEquals(List.of(10, 30, 90, 270, 810, 2_430), generationsAt);
+  }
+
+  @Test
+  void norDoesOneThatJoinsLater() {
     pass(60, "a");
     pass(8);
-    pass(600, "b");
+    pass(100, "b");
+    assertEquals(List.of(10, 30, 90), generationsAt);
+  }
+
+  @Test
+  void aStandbyThatRestartsOnItsSlotReloadsNothing() {
+    pass(60, "slot a");
+    pass(8);
+    pass(600, "slot a");
     assertEquals(List.of(), generationsAt);
   }
 
