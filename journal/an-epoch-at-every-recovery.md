@@ -67,4 +67,4 @@ changed, so a gateway of 0.4.0 is a witness too.
 ## What is left
 
 Whole machines that go back together, with no other region or gateway to contradict them. A pod has no system disk that
-outlives it, so on Kubernetes a data volume's snapshot is such a case.
+outlives it, so on Kubernetes a data volume's snapshot is such a case. The odometer also [misses some snapshots](bugs/odometer-misses.md) of a data volume alone.

@@ -49,6 +49,23 @@ class RollbackTest {
     assertNoCursorIsGivenTwice(Machine::restoreBlocks);
   }
 
+  @Test
+  @KnownBug("odometer-misses")
+  void norIfTheHomeFirstComesUpOnBlankVolumes() {
+    begin(3);
+    writeSegmentsFor(20);
+    var snapshots = snapshots();
+    var lost = store();
+
+    world.judge.historyIsLost = true;
+    home.forEach(machine -> machine.cutPower().wipe());
+    startHome();
+    for (var machine : home) machine.cutPower().restoreDataVolume(snapshots.get(machine.number));
+    startHome();
+
+    assertNotEquals(lost, store());
+  }
+
   private void assertNoCursorIsGivenTwice(BiConsumer<Machine, Machine.Snapshot> restore) {
     begin(3);
     var snapshots = snapshots();

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.HardState;
@@ -24,6 +25,7 @@ class OdometerTest {
   private static final Topology TOPOLOGY =
       new Topology(new LinkedHashMap<>(Map.of(Machine.HOME, List.of(SELF))), 1);
   private static final HardState JOINED = new HardState(3, 11, 5);
+  private static final HardState VOTED = new HardState(4, 11, 5);
 
   @TempDir Path folder;
   private Path odometer;
@@ -38,7 +40,10 @@ class OdometerTest {
       Path file = folder.resolve("lanes").resolve(name);
       snapshot.put(file, Files.readAllBytes(file));
     }
-    acknowledgeAnEntry();
+    // A vote changes only the write-ahead log, so no segment can show that it is gone.
+    try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
+      disk.log(Machine.FIRST).store(VOTED);
+    }
   }
 
   @AfterEach
@@ -53,6 +58,28 @@ class OdometerTest {
 
     assertEquals(JOINED.suspect(), hardStateAfterAReboot());
     acknowledgeAnEntry();
+    assertEquals(JOINED.unproven(), hardStateAfterAReboot());
+  }
+
+  @Test
+  void onlyTheOdometerShowsThat() throws IOException {
+    for (var file : snapshot.entrySet()) Files.write(file.getKey(), file.getValue());
+    Files.delete(odometer);
+
+    assertEquals(JOINED.unproven(), hardStateAfterAReboot());
+  }
+
+  /** The last release keeps no odometer, so a folder that it made may find an earlier folder's. */
+  @Test
+  @KnownBug("stale-odometer")
+  void anotherFoldersOdometerMakesNobodySuspect(@TempDir Path other) throws IOException {
+    byte[] earlierFolders = Files.readAllBytes(odometer);
+    removeWhatLiesOutside();
+    folder = other;
+    acknowledgeAnEntry();
+
+    Files.write(Marker.path(Disk.SYSTEM_DISK, folder, SELF), earlierFolders);
+
     assertEquals(JOINED.unproven(), hardStateAfterAReboot());
   }
 
@@ -75,7 +102,7 @@ class OdometerTest {
     Files.delete(odometer);
     Files.createSymbolicLink(odometer, other);
 
-    assertEquals(JOINED.unproven(), hardStateAfterAReboot());
+    assertEquals(VOTED.unproven(), hardStateAfterAReboot());
     assertEquals("another program's", Files.readString(other));
   }
 
