@@ -246,7 +246,7 @@ public final class Disk implements AutoCloseable {
       return MarkerFile.open(path, ownFile, InstantSource.system(), Boot::ofLinux);
     } catch (IOException absent) {
       DiskHealth.LOG.log(
-          INFO, "No marker in memory, so every restart counts as a reboot: {0}", absent);
+          INFO, "No marker in memory, so every restart counts as a reboot: " + absent);
       return Marker.ABSENT;
     }
   }
@@ -256,7 +256,7 @@ public final class Disk implements AutoCloseable {
       return new OdometerFile(PrivateFile.open(path, ownFile));
     } catch (IOException absent) {
       DiskHealth.LOG.log(
-          INFO, "No odometer, so a snapshot of the data volume passes for a reboot: {0}", absent);
+          INFO, "No odometer, so a snapshot of the data volume passes for a reboot: " + absent);
       return Odometer.ABSENT;
     }
   }

@@ -81,7 +81,7 @@ final class OdometerFile implements Odometer {
         if (!isLast) LockSupport.park();
       }
     } catch (IOException failure) {
-      DiskHealth.LOG.log(System.Logger.Level.DEBUG, "Cannot close the odometer: {0}", failure);
+      DiskHealth.LOG.log(System.Logger.Level.DEBUG, "Cannot close the odometer", failure);
     }
   }
 
