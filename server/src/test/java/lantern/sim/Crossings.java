@@ -11,7 +11,6 @@ import java.util.Map;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.log.Entry;
-import lantern.base.topic.Epoch;
 import lantern.replication.relay.Inspection;
 import lantern.replication.relay.Inspection.Slice;
 
@@ -21,8 +20,7 @@ import lantern.replication.relay.Inspection.Slice;
  * that failed or was cut off. No fault of a link excuses a piece that was held and then dropped.
  *
  * <p>The promise does not cover a home that has lost its history. Pieces of two histories cannot be
- * told apart until an entry fails its check, so they are dropped together. That ends for each
- * replica with the first entry that it stores of the new epoch.
+ * told apart until an entry fails its check, so they are dropped together.
  */
 final class Crossings {
   private static final long REORDER_NANOS = MILLISECONDS.toNanos(15);
@@ -53,7 +51,7 @@ final class Crossings {
     /** How far its receiver had stored the lane when it arrived. */
     long storedThrough;
 
-    Epoch storedEpoch = Entry.NONE.epoch();
+    long arrivedAtNanos;
 
     Fate fate = new InFlight();
 
@@ -121,9 +119,8 @@ final class Crossings {
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
           requireOneCopy(copy);
           if (process.hasEnded()) return;
-          var log = process.lane(lanes.get(slice.laneKey())).log();
-          copy.storedThrough = log.committedThrough();
-          copy.storedEpoch = log.last().epoch();
+          copy.storedThrough = process.lane(lanes.get(slice.laneKey())).log().committedThrough();
+          copy.arrivedAtNanos = world.time.nowNanos();
           inFlight.computeIfAbsent(process, _ -> new ArrayList<>()).add(copy);
         });
   }
@@ -170,14 +167,14 @@ final class Crossings {
   }
 
   private boolean mayHaveMetLostHistory(Copy copy) {
-    return world.judge.isSuperseded(lanes.get(copy.slice.laneKey()), copy.storedEpoch);
+    return copy.storedThrough <= world.judge.lostThrough(lanes.get(copy.slice.laneKey()));
   }
 
   /** An empty lane starts from a snapshot, and has no use for what its last process had ordered. */
   private boolean wasDropped(Copy copy, Held held) {
     var laneCopy = new LaneCopy(copy.to, copy.slice.laneKey());
     boolean keptLane =
-        copy.storedThrough > 0 && droppedAtNanos.getOrDefault(laneCopy, -1L) < held.atNanos;
+        copy.storedThrough > 0 && droppedAtNanos.getOrDefault(laneCopy, -1L) < copy.arrivedAtNanos;
     return !held.by.hasEnded() && keptLane && !holds(held.by, copy);
   }
 

@@ -313,9 +313,10 @@ final class Judge implements Watcher, AutoCloseable {
     return inOrder.contains(one) && inOrder.indexOf(one) < inOrder.indexOf(other);
   }
 
-  /** Whether the lane has changed its epoch, and this is not the present one. */
-  boolean isSuperseded(LaneId lane, Epoch epoch) {
-    return epochs(lane).size() > 1 && !epochs(lane).lastEntry().getKey().equals(epoch);
+  /** The last position of any of the lane's dead epochs, or -1. */
+  long lostThrough(LaneId lane) {
+    var dead = epochs(lane).sequencedValues().reversed().stream().skip(1);
+    return dead.mapToLong(truth -> truth.last().position()).max().orElse(-1);
   }
 
   Truth newest(Topic topic) {

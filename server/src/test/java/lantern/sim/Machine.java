@@ -171,6 +171,7 @@ final class Machine extends Host {
   /** The files are copied back from a backup, and so is the marker. */
   Machine restore(Snapshot snapshot) {
     replaceDisk(() -> disk.volume.restore(snapshot.files));
+    disk.odometer.set(0); // As on a new machine, so that only the folder shows the copy.
     disk.marker.token = restoredToken = snapshot.markedToken;
     return this;
   }

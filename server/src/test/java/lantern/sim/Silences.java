@@ -22,7 +22,7 @@ final class Silences {
   private static final long SURVEY_NANOS = MILLISECONDS.toNanos(10);
 
   private static final long SILENCE_NANOS = MILLISECONDS.toNanos(300);
-  private static final long WITNESSED_SILENCE_NANOS = MILLISECONDS.toNanos(120) - SURVEY_NANOS;
+  private static final long WITNESSED_SILENCE_NANOS = MILLISECONDS.toNanos(120);
 
   /** A choked link may bring other lanes, and none of one lane's four adverts a second. */
   private static final long LANE_SILENCE_NANOS = MILLISECONDS.toNanos(3900);
@@ -213,7 +213,7 @@ final class Silences {
     if (lateNanos <= WITNESSED_SILENCE_NANOS) return;
     long regionQuietNanos = nowNanos - regionHeardAtNanos[regionOf[from.number]][to.number];
     boolean isSilent =
-        lateNanos > SILENCE_NANOS - SURVEY_NANOS || regionQuietNanos > WITNESSED_SILENCE_NANOS;
+        lateNanos > SILENCE_NANOS || regionQuietNanos > WITNESSED_SILENCE_NANOS;
     if (isSilent && isFaulty(from, to))
       silentUntilNanos[from.number][to.number] = toldAtNanos(from, to);
     boolean isReportedGone = nowNanos < reportedGoneUntilNanos[from.number][to.number];
