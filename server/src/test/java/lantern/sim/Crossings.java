@@ -37,7 +37,7 @@ final class Crossings {
   /**
    * @param cameInSilence its path had fallen silent by then, so another may have been asked for it
    */
-  private record Held(Instance by, long atNanos, boolean cameInSilence) implements Fate {}
+  private record Held(Instance by, boolean cameInSilence) implements Fate {}
 
   private static final class Copy {
     final Slice slice;
@@ -131,7 +131,7 @@ final class Crossings {
     if (waiting == null) return;
     for (var copy : waiting) {
       if (holds(process, copy)) {
-        copy.fate = new Held(process, world.time.nowNanos(), wasOnSilentPath(copy));
+        copy.fate = new Held(process, wasOnSilentPath(copy));
       }
     }
     long longAgoNanos = world.time.nowNanos() - 3 * LEASE_NANOS;
