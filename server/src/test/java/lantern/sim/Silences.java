@@ -212,8 +212,7 @@ final class Silences {
     long lateNanos = latenesses[from.number][to.number].nanos(nowNanos);
     if (lateNanos <= WITNESSED_SILENCE_NANOS) return;
     long regionQuietNanos = nowNanos - regionHeardAtNanos[regionOf[from.number]][to.number];
-    boolean isSilent =
-        lateNanos > SILENCE_NANOS || regionQuietNanos > WITNESSED_SILENCE_NANOS;
+    boolean isSilent = lateNanos > SILENCE_NANOS || regionQuietNanos > WITNESSED_SILENCE_NANOS;
     if (isSilent && isFaulty(from, to))
       silentUntilNanos[from.number][to.number] = toldAtNanos(from, to);
     boolean isReportedGone = nowNanos < reportedGoneUntilNanos[from.number][to.number];
