@@ -6,7 +6,7 @@
 
 **Cause.** Entries yet to come may name a dictionary of the lane's last 20 s, so the log was not trimmed past it. The lane's clock stands still while there is no room, so those 20 s never passed.
 
-**Fix.** A leader carries its dictionary again after 4 MiB, and a replica holds only the newest one for entries yet to come. So about 4 MiB of a lane stay, whatever its rate. A leader that has trained none carries a blank one. No format changes. On real processes, a disk of 256 MiB took publishes again within 31 s of the burst; before, it still refused them after 151 s.
+**Fix.** A leader carries its dictionary again after 4 MiB, and a replica holds only the newest one for entries yet to come. So about 4 MiB of a lane stay while its dictionary is in use. A leader that has trained none carries a blank one in place of one that is still alive. No format changes. On real processes, a disk of 256 MiB took publishes again within 31 s of the burst; before, it still refused them after 151 s.
 
 | Not chosen | |
 |---|---|
@@ -17,6 +17,6 @@
 
 **Cost.** Up to 16 KiB more for each 4 MiB of a lane that has a dictionary, and one more read for a replay to cross.
 
-**Left.** A leader of 0.4.0 does not carry it again. A replica that restarts with no batch in its newest run holds the run before's oldest dictionary, as it did.
+**Left.** A dictionary that has lapsed is not replaced, and [can still keep the whole lane](dead-dictionary.md). A leader of 0.4.0 does not carry it again. A replica that restarts with no batch in its newest run holds the run before's oldest dictionary, as it did.
 
 **Test.** `SmallDiskTest#aFullRegionErasesEventsThatShareADictionaryToo`, whose disks scale the 4 MiB as they do the reserve, and `BatchTest`.

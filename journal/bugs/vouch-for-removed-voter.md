@@ -12,4 +12,4 @@
 
 **Cost.** If one of two voters dies just as a removed one is added again, publishing waits until it is started, on an empty folder if need be. A removal that 0.4.0 made is not remembered, and behaves as before.
 
-**Test.** `MissedChangeTest#vouchingForARemovedVoterLosesNothing` and `#sinceHalfOfTheVotersCannotMissItsReturn`. That class's first test made its newcomer by a removal. It now forms the region without it, and asserts the same.
+**Test.** `MissedChangeTest#vouchingForARemovedVoterLosesNothing` and `#sinceHalfOfTheVotersCannotMissItsReturn`. That class's first test made its newcomer by a removal. It now forms the region without it, and asserts the same. `#norIfTheNewVoterHadBeenRemovedBefore` keeps the return of a removed voter, from 3 to 4.

@@ -26,11 +26,23 @@ class MissedChangeTest {
     var settings = Settings.of(Math.max(before, after)).withLanes(1).changingVoters();
     world = new World(settings, 1);
     world.judge.historyIsLost = true;
-    var last = world.machines.getLast();
     var founders = world.machines.subList(0, before);
     founders.forEach(it -> it.listing(founders).start());
     world.runFor(ofSeconds(5));
     founders.forEach(it -> it.kill().ownFile = null);
+    assertNoCursorIsGivenTwice(before, after, survivors);
+  }
+
+  @Test
+  void norIfTheNewVoterHadBeenRemovedBefore() {
+    world = World.running(Settings.of(4).withLanes(1).changingVoters(), 1);
+    world.judge.historyIsLost = true;
+    FailoverTest.order(world, new Change.Remove(world.machines.getLast().id), 3);
+    assertNoCursorIsGivenTwice(3, 4, 1);
+  }
+
+  private void assertNoCursorIsGivenTwice(int before, int after, int survivors) {
+    var last = world.machines.getLast();
     var lane = world.topology.lanes().getFirst();
     var leader = world.settle().leaders(lane).getFirst();
     var others =

@@ -202,6 +202,29 @@ class SmallDiskTest {
     assertAllIsWellAfter(RETENTION.plus(TO_ERASE).multipliedBy(2));
   }
 
+  /** The retention is long enough for a run of 60 s, in which the dictionary lapses. */
+  @Test
+  @KnownBug("dead-dictionary")
+  void andThoseThatFollowADictionaryWhichHasLapsed() {
+    var retention = ofMinutes(4);
+    world = new World(Settings.of(1, 1).withLanes(1).withRetention(retention, LONG_HOLD), 1);
+    shrink(world.in(1), 12);
+    world.settle().author.fields = 40;
+    world.author.start(ofMillis(10).toNanos());
+    world.runFor(ofSeconds(5));
+    world.author.stop();
+    var home = world.in(0).getFirst();
+    for (int second = 0; second < 50; second++) {
+      world.publish(home, world.topics.getFirst());
+      world.runFor(ofSeconds(1));
+    }
+
+    burst(4, home, home, home, home);
+
+    assertFullWithRoomToWork(world.in(1));
+    assertAllIsWellAfter(retention.plus(TO_ERASE).multipliedBy(2));
+  }
+
   @Test
   @KnownBug("full-region-ignores-a-new-epoch")
   void aFullRegionErasesWhatExpiresAfterItsHomeHasChangedItsEpoch() {

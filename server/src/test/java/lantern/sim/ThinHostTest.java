@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.AutoClose;
@@ -87,6 +88,25 @@ class ThinHostTest {
 
     long lagMillis = feeds.run(5).worstLagMillis(List.of(sound), 5);
     assertTrue(lagMillis < 2000, lagMillis + " ms behind");
+  }
+
+  @Test
+  @KnownBug("choke-moves")
+  void orThroughThoseThatReceivedTooLittleBefore() {
+    begin(Settings.of(1, 3).withLanes(8));
+    var mended = world.in(1).subList(0, 2);
+    var last = world.in(1).subList(2, 3);
+    var lifts =
+        mended.stream()
+            .map(it -> Bottleneck.cap(world, world.in(0), List.of(it), FEED / 6))
+            .toList();
+    assertLiveInTheEnd(last);
+    lifts.forEach(Runnable::run);
+    assertLiveInTheEnd(world.in(1));
+
+    Bottleneck.cap(world, world.in(0), last, FEED / 6);
+
+    assertLiveInTheEnd(mended);
   }
 
   @Test
