@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.AutoClose;
@@ -90,12 +89,14 @@ class ThinHostTest {
     assertTrue(lagMillis < 2000, lagMillis + " ms behind");
   }
 
-  @Test
-  @KnownBug("choke-moves")
-  void orThroughThoseThatReceivedTooLittleBefore() {
-    begin(Settings.of(1, 3).withLanes(8));
-    var mended = world.in(1).subList(0, 2);
-    var last = world.in(1).subList(2, 3);
+  @ParameterizedTest
+  @CsvSource({"3, 2", "3, 1", "2, 1"})
+  void orThroughThoseThatReceivedTooLittleBefore(int receivers, int mendedCount) {
+    begin(Settings.of(1, receivers).withLanes(8));
+    var mended = world.in(1).subList(0, mendedCount);
+    var last = world.in(1).subList(receivers - 1, receivers);
+    for (var staysThin : world.in(1).subList(mendedCount, receivers - 1))
+      Bottleneck.cap(world, world.in(0), List.of(staysThin), FEED / 6);
     var lifts =
         mended.stream()
             .map(it -> Bottleneck.cap(world, world.in(0), List.of(it), FEED / 6))
