@@ -12,6 +12,6 @@ On real processes the region then fell behind again, in one run of two. A thin r
 
 **Cost.** One small message after each status, only while the plan is contradicted. A replica of the previous release skips it and sends none, so it clears nobody. A policer with no queue may spare a replica that pulls nothing, which is then left its neighbours' lanes though the link is to blame.
 
-**Left.** Those that yielded go on yielding after they are mended, [even to a replica that is choked in its turn](choke-moves.md).
+**Later.** Those that yielded went on yielding after they were mended, [even to a replica that was choked in its turn](choke-moves.md).
 
 **Test.** `ThinHostTest#orThroughTheOnlyOneThatReceivesEnough`, `#whichKeepsTheLanesThoughItStallsForAMoment`, and `#aThinLinkIsBlamedOnNoReplica` with and without a queue.
