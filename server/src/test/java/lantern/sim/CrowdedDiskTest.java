@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.log.Room;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,11 @@ class CrowdedDiskTest {
   @AutoClose private World world;
 
   private void homeWithEvents(int count, int bytes) {
-    world = new World(Settings.of(3).withRetention(ofSeconds(60), ofMinutes(30)), 1);
+    homeWithEvents(count, bytes, ofSeconds(60));
+  }
+
+  private void homeWithEvents(int count, int bytes, Duration retention) {
+    world = new World(Settings.of(3).withRetention(retention, ofMinutes(30)), 1);
     world.machines.forEach(machine -> machine.disk.staySmall(16L * MIB, RESERVE));
     var via = world.settle().machines.getFirst();
     for (int i = 0; i < count; i++)
@@ -57,12 +60,24 @@ class CrowdedDiskTest {
   }
 
   @Test
-  @KnownBug("crowded-disk-frees-late")
   void aHomeIsSoonWellAfterAProgramHasWrittenForLong() {
     homeWithEvents(50, 100_000);
     crowdFor(ofMinutes(8));
 
     world.runFor(ofMinutes(2));
+
+    for (var machine : world.machines) assertEquals(Room.PLENTY, machine.process.disk.room());
+  }
+
+  /** Nothing has expired by the end of the pause, so that frees nothing. */
+  @Test
+  void norDoesOneThatPausesGetAllOfIt() {
+    homeWithEvents(50, 100_000, ofMinutes(4));
+    crowdFor(ofSeconds(5));
+    world.runFor(ofMinutes(3));
+    crowdFor(ofSeconds(60));
+
+    world.runFor(ofMinutes(3));
 
     for (var machine : world.machines) assertEquals(Room.PLENTY, machine.process.disk.room());
   }

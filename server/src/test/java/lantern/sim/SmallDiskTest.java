@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.batch.Packer;
 import lantern.base.log.Room;
@@ -203,9 +202,9 @@ class SmallDiskTest {
   }
 
   /** The retention is long enough for a run of 60 s, in which the dictionary lapses. */
-  @Test
-  @KnownBug("dead-dictionary")
-  void andThoseThatFollowADictionaryWhichHasLapsed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andThoseThatFollowADictionaryWhichHasLapsed(boolean homeRestarts) {
     var retention = ofMinutes(4);
     world = new World(Settings.of(1, 1).withLanes(1).withRetention(retention, LONG_HOLD), 1);
     shrink(world.in(1), 12);
@@ -218,6 +217,8 @@ class SmallDiskTest {
       world.publish(home, world.topics.getFirst());
       world.runFor(ofSeconds(1));
     }
+    if (homeRestarts) home.kill().start();
+    world.runFor(ofSeconds(2));
 
     burst(4, home, home, home, home);
 
@@ -225,10 +226,10 @@ class SmallDiskTest {
     assertAllIsWellAfter(retention.plus(TO_ERASE).multipliedBy(2));
   }
 
-  @Test
-  @KnownBug("full-region-ignores-a-new-epoch")
-  void aFullRegionErasesWhatExpiresAfterItsHomeHasChangedItsEpoch() {
-    create(LONG_HOLD, 1, 1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aFullRegionErasesWhatExpiresAfterItsHomeHasChangedItsEpoch(int replicas) {
+    create(LONG_HOLD, 1, replicas);
     shrink(world.in(1), 4);
     var home = world.settle().in(0).getFirst();
     burst(5, home);
@@ -238,6 +239,40 @@ class SmallDiskTest {
     home.restore(home.kill().snapshot()).start();
 
     assertAllIsWellAfter(RETENTION.plus(TO_ERASE).multipliedBy(2));
+  }
+
+  /** All that it takes after the cut is of the old epoch, and the home must count that. */
+  @Test
+  void alsoIfItFillsOnlyAfterTheChange() {
+    create(LONG_HOLD, 1, 1);
+    shrink(world.in(1), 4);
+    Runnable heal = world.settle().isolate(world.in(1));
+    var home = world.in(0).getFirst();
+    burst(5, home);
+    world.judge.excuseLoss(home.region);
+    home.restore(home.kill().snapshot()).start();
+    world.runFor(ofSeconds(15));
+
+    heal.run();
+
+    world.runFor(ofSeconds(15));
+    assertFullWithRoomToWork(world.in(1));
+    assertAllIsWellAfter(RETENTION.plus(TO_ERASE).multipliedBy(2));
+  }
+
+  @Test
+  void orIfTheHomeHasLostWhatFilledIt() {
+    create(LONG_HOLD, 1, 1);
+    shrink(world.in(1), 4);
+    var home = world.settle().in(0).getFirst();
+    var backup = home.snapshot();
+    burst(5, home);
+    assertFullWithRoomToWork(world.in(1));
+
+    world.judge.excuseLoss(home.region);
+    home.kill().restore(backup).start();
+
+    assertAllIsWellAfter(TO_ERASE);
   }
 
   /** The judge fails the test if the restart takes the trimmed start for lost. */

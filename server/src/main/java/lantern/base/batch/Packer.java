@@ -32,7 +32,10 @@ public final class Packer implements AutoCloseable {
   private static final int MAX_FRAMING_BYTES = 64;
   private static final byte[] NONE = {};
 
-  /** Ends another dictionary's reach. To carry that one again would keep its text for too long. */
+  /**
+   * Ends another dictionary's reach, also after that has lapsed, since replicas hold it for longer.
+   * To carry that one again would keep its text for too long.
+   */
   private static final byte[] BLANK = new byte[16];
 
   private final Trainer trainer;
@@ -72,14 +75,15 @@ public final class Packer implements AutoCloseable {
       bytesSinceNamed = 0;
     }
     var alive = committed != null && committed.isAliveAfter(applied) ? committed : null;
-    byte[] trained = trainer.dictionaryAt(clockMillis).orElse(alive == null ? NONE : BLANK);
+    boolean isSpent = committed != null && bytesSinceNamed >= reachBytes;
+    byte[] trained = trainer.dictionaryAt(clockMillis).orElse(isSpent ? BLANK : NONE);
     int maxBytes = MAX_FRAMING_BYTES + trained.length;
     for (var event : events) {
       trainer.see(event.data(), clockMillis);
       maxBytes += MAX_FRAMING_BYTES + event.data().length;
     }
     var out = ByteBuffer.allocate(maxBytes).put(Batch.VERSION);
-    if (alive != null && bytesSinceNamed < reachBytes) {
+    if (alive != null && !isSpent) {
       Batch.putNumber(out, alive.position() + 1);
       load(alive.bytes());
     } else if (trained.length > 0) {

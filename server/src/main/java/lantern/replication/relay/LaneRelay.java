@@ -220,7 +220,9 @@ final class LaneRelay implements Children.Host {
     if (message instanceof Report report) bulletins.addAll(report.bulletins(), link::toLocalNanos);
     if (message instanceof Advert advert) {
       bulletins.addAll(advert.bulletins(), link::toLocalNanos);
-      reclaimer.hear(advert.epoch(), advert.expiredThrough());
+      boolean continues = !late && intake.puller() instanceof Puller it && it.isContinuedBy(link);
+      reclaimer.hear(
+          continues ? localLane.mark().epoch() : advert.epoch(), advert.expiredThrough());
     }
     switch (message) {
       case Upstream request -> {

@@ -125,6 +125,16 @@ final class LocalLane {
     };
   }
 
+  /** The mark under this copy's epoch, if it is of an earlier one that this copy goes on from. */
+  LogId inPresentEpoch(LogId other, long toldAtNanos) {
+    var epoch = mark().epoch();
+    boolean isEarlier =
+        other.position() > 0
+            && !other.epoch().equals(epoch)
+            && continues(other, toldAtNanos) == Continuation.YES;
+    return isEarlier ? new LogId(epoch, other.position(), other.chain()) : other;
+  }
+
   /** Whether this copy is known to hold all that the home had at some time after this one. */
   private boolean isNewerThan(long nanos) {
     var newest = timeline.newest();

@@ -39,7 +39,8 @@ final class News {
       if (isOutrankedOnAnyLane(bulletin, nowNanos)) continue;
       if (bulletin.atNanos() <= toldThroughNanos[id.number()]) continue;
       toldThroughNanos[id.number()] = bulletin.atNanos();
-      home.heard(region, id, bulletin.shownMark(), bulletin.room(), nowNanos);
+      var shown = lane.localLane().inPresentEpoch(bulletin.shownMark(), bulletin.atNanos());
+      home.heard(region, id, shown, bulletin.room(), nowNanos);
     }
   }
 

@@ -106,6 +106,13 @@ final class Puller {
     return parent != null && isAcceptedBy(parent) ? parent.link().peer() : null;
   }
 
+  /** Whether that replica has this copy's entries, though it may have gone on to a later epoch. */
+  boolean isContinuedBy(WanLink link) {
+    return sources.on(link) instanceof Source source
+        && source.subscription() instanceof Subscription subscription
+        && subscription.wasAcceptedIn(localLane.mark().epoch());
+  }
+
   @Nullable Epoch homeEpoch(long nowNanos) {
     return sources.homeEpoch(nowNanos);
   }
@@ -303,7 +310,7 @@ final class Puller {
     state = new Following(parent);
     report(parent, nowNanos); // The sender must know which side of the region is asking.
     int id = context.random().nextInt(1, Integer.MAX_VALUE);
-    parent.subscribe(id, reassembly.takeTail(), nowNanos);
+    parent.subscribe(id, localLane.mark().epoch(), reassembly.takeTail(), nowNanos);
   }
 
   /** Decides whether a source should go on with what it owes. */
@@ -323,7 +330,17 @@ final class Puller {
     } else if (source.subscription() instanceof Subscription subscription) {
       if (subscription.verdict() == Verdict.NEEDS_SNAPSHOT) startAfresh(source, nowNanos);
       else if (!stays) subscription.stop(whenToStop(source, subscription, nowNanos));
+      else if (needsNewVerdict(source, subscription)) subscription.stop(Stop.NOW);
     }
+  }
+
+  /** A lane with no room takes word of expiry from another epoch only on proof that it is later. */
+  private boolean needsNewVerdict(Source parent, Subscription subscription) {
+    var own = localLane.mark().epoch();
+    return !localLane.lane().log().hasRoom()
+        && !parent.isOfEpoch(own)
+        && isAcceptedBy(parent)
+        && !subscription.wasAcceptedIn(own);
   }
 
   /**

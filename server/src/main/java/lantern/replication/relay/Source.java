@@ -159,8 +159,8 @@ final class Source {
     return subscription != null || !asked.isEmpty();
   }
 
-  Subscription subscribe(int id, long from, long nowNanos) {
-    subscription = new Subscription(id, from, nowNanos);
+  Subscription subscribe(int id, Epoch askedIn, long from, long nowNanos) {
+    subscription = new Subscription(id, askedIn, from, nowNanos);
     return subscription;
   }
 

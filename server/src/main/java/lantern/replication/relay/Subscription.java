@@ -1,6 +1,7 @@
 package lantern.replication.relay;
 
 import lantern.base.log.LogId;
+import lantern.base.topic.Epoch;
 import lantern.replication.relay.WanMessage.Order;
 import lantern.replication.relay.WanMessage.Piece;
 import lantern.replication.relay.WanMessage.Progress;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Subscription {
   private final int id;
+  private final Epoch askedIn;
   private long next;
   private long fence = Offsets.END;
   private Verdict verdict = Verdict.PARKED;
@@ -27,8 +29,12 @@ final class Subscription {
   private @Nullable Order sent;
   private long orderAtNanos;
 
-  Subscription(int id, long from, long nowNanos) {
+  /**
+   * @param askedIn the epoch that the puller's copy ends in
+   */
+  Subscription(int id, Epoch askedIn, long from, long nowNanos) {
     this.id = id;
+    this.askedIn = askedIn;
     this.next = from;
     this.movedAtNanos = nowNanos;
     this.orderAtNanos = nowNanos;
@@ -40,6 +46,11 @@ final class Subscription {
 
   Verdict verdict() {
     return verdict;
+  }
+
+  /** Whether the parent has shown that its log passes through this epoch, as the puller's does. */
+  boolean wasAcceptedIn(Epoch epoch) {
+    return verdict == Verdict.ACCEPTED && askedIn.equals(epoch);
   }
 
   Shedding shedding() {

@@ -15,8 +15,11 @@ final class FreeSpace {
   private static final long MIB = 1 << 20;
   private static final int RESERVE_RETRY_CHECKS = 100;
 
-  /** About a minute. */
-  private static final int FIRST_RELEASE_CHECKS = 600;
+  /** About ten seconds. */
+  private static final int CHECKS_PER_RELEASE = 100;
+
+  /** The first halving takes a minute. */
+  private static final int RELEASES_TO_HALVE = 6;
 
   private final Volume volume;
   private final DiskHealth health;
@@ -29,7 +32,7 @@ final class FreeSpace {
   private volatile long reservedBytes;
   private int checksUntilRetry;
   private long checksWhileFull;
-  private long releaseAtCheck;
+  private long keptAtFirstBytes;
 
   FreeSpace(Volume volume, DiskHealth health, int reserveBytes) throws IOException {
     this.volume = volume;
@@ -101,21 +104,26 @@ final class FreeSpace {
     }
     measured = now;
     if (room() == Room.FULL) {
-      if (checksWhileFull++ >= releaseAtCheck) releaseSome();
+      if (checksWhileFull % CHECKS_PER_RELEASE == 0) release(checksWhileFull / CHECKS_PER_RELEASE);
+      checksWhileFull++;
     } else {
       checksWhileFull = 0;
-      releaseAtCheck = 0;
       if (reservedBytes < reserveBytes && --checksUntilRetry < 0) takeReserve();
     }
   }
 
   /**
-   * A program that is filling the disk takes whatever is given up. So the last quarter goes by
-   * halves, ever more slowly, and some is left when that program stops.
+   * A program that is filling the disk takes whatever is given up. So the last quarter trickles out
+   * ever more slowly, and some is left when that program stops. Room that stays free shows that it
+   * has, and is matched with as much again. In case it has only paused, half is still kept.
    */
-  private void releaseSome() throws IOException {
-    releaseAtCheck = 2 * releaseAtCheck + FIRST_RELEASE_CHECKS;
-    if (hasAnyReserve()) cutReserve(Math.min(reservedBytes / 2, reserveBytes / 4));
+  private void release(long round) throws IOException {
+    if (round == 0) keptAtFirstBytes = Math.min(reservedBytes / 2, reserveBytes / 4);
+    if (!hasAnyReserve()) return;
+    long age = RELEASES_TO_HALVE + round;
+    long least = keptAtFirstBytes * RELEASES_TO_HALVE / age / 2;
+    long trickled = reservedBytes * (age - 1) / age;
+    cutReserve(round == 0 ? keptAtFirstBytes : Math.max(least, trickled - freeBytes));
   }
 
   private void takeReserve() throws IOException {

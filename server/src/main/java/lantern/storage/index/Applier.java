@@ -55,7 +55,7 @@ final class Applier implements AutoCloseable {
   /**
    * Takes up a history that was just restored, before the apply thread has had a job.
    *
-   * @param dictionaryPosition of the entry that carries the last batch's dictionary, or 0
+   * @param dictionaryPosition of the entry that carries the newest dictionary that was named, or 0
    */
   void resume(History restored, long dictionaryPosition) {
     long committed = laneFiles.log().committedThrough();

@@ -104,7 +104,8 @@ final class Indexer implements LaneIndex, AutoCloseable {
           startOverIfUnfit();
           break;
         }
-        if (batch != null) dictionaryPosition = batch.dictionaryPosition();
+        if (batch != null)
+          dictionaryPosition = Math.max(dictionaryPosition, batch.dictionaryPosition());
       }
       // With no checkpoint to start from, the log may name more topics than fit in memory.
       if (history.heads.recent.size() > shared.topics.get().max() / 2) flusher.spill(history.heads);

@@ -36,7 +36,7 @@ class SourceTest {
     var source = new Source(child.link(PARENT), CODEC, true, random);
     hearANewProcess();
     source.receive(new Head(1, 0, Beats.FAST_NANOS));
-    source.subscribe(1, 0, nowNanos);
+    source.subscribe(1, Epoch.NONE, 0, nowNanos);
     source.spoke(nowNanos);
     assertTrue(source.dueAtNanos(nowNanos) < nowNanos + Beats.SLOW_NANOS);
 
