@@ -1,13 +1,17 @@
-# A disk that another program crowded for long frees itself late
+# A disk that another program had crowded for long freed itself late
 
-This bug is open. It is what [reserve-lost-to-other-program](reserve-lost-to-other-program.md) left.
+It is what [reserve-lost-to-other-program](reserve-lost-to-other-program.md) left.
 
 **Found by** a model writing a test for a line of the known issues.
 
-**How it shows.** In the simulator, another program took every free byte for 8 minutes and then stopped. The home was still full 5 minutes later, and well after 12.
+**How it showed.** In the simulator, another program took every free byte for 8 minutes and then stopped. The home was still full 5 minutes later, and well after 12.
 
-**Cause.** A trim needs a checkpoint, which needs room. The reserve is given up after 1, 3, 7, 15 minutes and so on, so the wait can be as long again as the crowding was.
+**Cause.** A trim needs a checkpoint, which needs room. The reserve was given up after 1, 3, 7, 15 minutes and so on, so the wait could be as long again as the crowding.
 
-**Not built.** While the program writes, no fix is possible, since it takes whatever is freed. Afterwards one block could be given up each minute, and more if that stayed free. Lantern's own failing writes take such a block too, so that was not tried.
+**Fix.** The same shares are given up, but a little every 10 s. Whatever is still free by then is matched with as much again, so the room doubles once the program has stopped. That takes at most half of what is left, since the program may only have paused.
 
-**Test.** `CrowdedDiskTest#aHomeIsSoonWellAfterAProgramHasWrittenForLong`, marked as a known bug.
+**No more is possible** while the program writes, since it takes whatever is freed. The longer it has written, the less is left: about 130 KiB after half an hour. A checkpoint that needs more than half of that still waits, or needs an operator.
+
+**Cost.** After a pause in the writing, half as much of the reserve is left as before.
+
+**Test.** `CrowdedDiskTest#aHomeIsSoonWellAfterAProgramHasWrittenForLong`, and `norDoesOneThatPausesGetAllOfIt`, which fails if no half is kept.

@@ -1,13 +1,15 @@
-# A dictionary that has lapsed keeps a full lane from freeing itself
-
-This bug is open.
+# A dictionary that had lapsed kept a full lane from freeing itself
 
 **Found by** a model testing the fix of [dictionary-pins-a-full-lane](dictionary-pins-a-full-lane.md). The last release freed no full disk at all.
 
-**How it shows.** A lane has many small events and then few, so its dictionary lapses. Soon afterwards a burst of large events fills another region. That region hears that all has expired, but keeps the events and refuses its own home's publishes with 429. On real processes, with 120 s of retention, it was still full 210 s after the burst. It was well after about 130 s if the lane never had a dictionary, or if the small events went on.
+**How it showed.** A lane has many small events and then few, so its dictionary lapses. Soon afterwards a burst of large events fills another region. That region hears that all has expired, but keeps the events and refuses its own home's publishes with 429. On real processes, with 120 s of retention, it was still full 210 s after the burst. It was well after about 130 s if the lane never had a dictionary, or if the small events went on.
 
-**Cause,** from reading. `Packer.pack` carries a blank dictionary only in place of one that is alive, so nothing replaces one that has lapsed. `Runs.oldestNeededDictionary` asks whether the run's last clock is within 20 s, not the dictionary's. So it holds the newest dictionary, though no batch may name it, for the rest of that run (up to 60 s or 24 MiB) and 20 s more. If the disk fills in that time, the lane's clock stands still and the hold stays.
+**Cause.** A replica holds the newest dictionary for the rest of its run (up to 60 s or 24 MiB) and 20 s more, by a clock that stands still once the disk is full. A leader replaced a dictionary after 4 MiB only while it was alive. A leader that had restarted did not know of one that its last batch did not name.
 
-**Idea,** not tried. Keep the newest dictionary's own clock, and let it go once that is `LIFE_MILLIS` old. A burst that begins 17 to 20 s after the last carry would still need a blank one.
+**Fix.** A leader carries a blank dictionary after 4 MiB, however old the last one is. A restart takes up the newest that was named.
 
-**Test.** `SmallDiskTest#andThoseThatFollowADictionaryWhichHasLapsed`, marked as a known bug. The disk is still full 640 s after the burst, with 240 s of retention. It failed with each of five lulls from 46 to 56 s, and passed with lulls of 0, 30 and 90 s, and with no dictionary.
+**Not chosen.** Replicas could let a dictionary go 20 s after it was carried. That leaves no margin for a batch that was packed just before a pause, whose events could then not be read. It would also still need the blank one.
+
+**Cost.** A lane that has had a dictionary goes on carrying 16 bytes for each 4 MiB, and the batches of the next 17 s name them. Its expired events may therefore stay 80 s longer, as with any dictionary. A leader of 0.4.0 still pins the lane.
+
+**Test.** `SmallDiskTest#andThoseThatFollowADictionaryWhichHasLapsed`, with and without a restart of the home.

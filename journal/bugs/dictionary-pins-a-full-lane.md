@@ -17,6 +17,6 @@
 
 **Cost.** Up to 16 KiB more for each 4 MiB of a lane that has a dictionary, and one more read for a replay to cross.
 
-**Left.** A dictionary that has lapsed is not replaced, and [can still keep the whole lane](dead-dictionary.md). A leader of 0.4.0 does not carry it again. A replica that restarts with no batch in its newest run holds the run before's oldest dictionary, as it did.
+**Left.** A dictionary that had lapsed was not replaced, which was [a bug of its own](dead-dictionary.md). A leader of 0.4.0 does not carry it again. A replica that restarts with no batch in its newest run holds the run before's oldest dictionary, as it did.
 
 **Test.** `SmallDiskTest#aFullRegionErasesEventsThatShareADictionaryToo`, whose disks scale the 4 MiB as they do the reserve, and `BatchTest`.
