@@ -8,6 +8,6 @@
 
 **Fix.** In a folder that is a copy, a write-ahead log that starts past the end of a lane's segments is not used for that lane. It opens as an earlier backup would.
 
-**Cost.** The backup counts as of when that lane's segments were read. What came during the rest of the copy is given up, unless [another region has it](live-backup-keeps-too-little.md). A neighbour that has the entries still passes them on. Folders that are not copies keep everything, and wait for a repair.
+**Cost.** The backup counts as of when that lane's segments were read. What came during the rest of the copy is given up, unless [another region has it](restore-keeps-too-little.md). A neighbour that has the entries still passes them on. Folders that are not copies keep everything, and wait for a repair.
 
 **Test.** `SplicedFolderTest#allOfAClustersThatWereMadeWhileItRan`.
