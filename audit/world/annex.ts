@@ -63,7 +63,11 @@ export class Annex {
       '--data',
       this.file(region),
     ];
-    const env = { ...process.env, JAVA_OPTS: `-Xmx128m ${SMALL_JVM}` };
+    const env = {
+      ...process.env,
+      CACHE_DIRECTORY: this.folder,
+      JAVA_OPTS: `-Xmx128m ${SMALL_JVM}`,
+    };
     this.#processes.set(
       region,
       spawn('prlimit', [`--nofile=${openFiles}`, './lantern', ...serve], {

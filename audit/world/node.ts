@@ -66,6 +66,7 @@ export abstract class Node {
       stdio: ['ignore', log, log],
       env: {
         ...process.env,
+        CACHE_DIRECTORY: this.folder,
         JAVA_OPTS: process.env.JAVA_OPTS ?? `-Xmx${this.blueprint.heapMib}m ${SMALL_JVM}`,
         LD_PRELOAD: fakeTimeLibrary(),
         FAKETIME_TIMESTAMP_FILE: this.file('clock'),

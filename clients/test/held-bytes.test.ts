@@ -96,7 +96,11 @@ async function startReplica() {
     ['serve', '--config', config, '--replica', 'lisbon-1', '--data', data],
     {
       stdio: 'ignore',
-      env: { ...process.env, JAVA_OPTS: `-Xms32m -Xmx${HEAP_MIB}m -XX:ActiveProcessorCount=1` },
+      env: {
+        ...process.env,
+        CACHE_DIRECTORY: folder,
+        JAVA_OPTS: `-Xms32m -Xmx${HEAP_MIB}m -XX:ActiveProcessorCount=1`,
+      },
     },
   );
   await until('the replica is ready', () => answers(`http://127.0.0.1:${admin}/readyz`));

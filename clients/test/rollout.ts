@@ -23,7 +23,11 @@ const processes: ChildProcess[] = [];
 export let token: string;
 
 async function start(args: string, admin: string): Promise<ChildProcess> {
-  const env = { ...process.env, JAVA_OPTS: '-Xmx256m -XX:TieredStopAtLevel=1' };
+  const env = {
+    ...process.env,
+    CACHE_DIRECTORY: folder,
+    JAVA_OPTS: '-Xmx256m -XX:TieredStopAtLevel=1',
+  };
   const started = spawn(LAUNCHER, args.split(' '), { cwd: folder, env, stdio: 'ignore' });
   processes.push(started);
   await until(`${admin} is ready`, () => answers(`${admin}/readyz`));

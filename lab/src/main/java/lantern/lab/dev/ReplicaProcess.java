@@ -107,8 +107,11 @@ public final class ReplicaProcess {
     try {
       Files.createDirectories(log().getParent());
       if (!isGateway()) Files.createDirectories(data());
+      var builder = new ProcessBuilder(command);
+      Path odometers = Files.createDirectories(plan.folder().resolve("odometers"));
+      builder.environment().put("CACHE_DIRECTORY", odometers.toString());
       process =
-          new ProcessBuilder(command)
+          builder
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
               .start();
