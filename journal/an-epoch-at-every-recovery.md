@@ -54,7 +54,7 @@ Only evidence that did not go back can tell the runs apart.
 | The drive's serial number | A cloud's snapshot, which comes back as a new volume | Not built. We could not check that each cloud keeps it through a stop and start, and a wrong guess resets everybody after a power cut |
 | The gap between the last write and the boot | Nothing: a power cut may last as long | |
 
-**The odometer** is the write-ahead log's rotation and offset, in a file outside the folder. A token, as in the marker,
+**The odometer** is [how far each lane has come in each epoch](bugs/odometer-misses.md), in a file outside the folder. A token, as in the marker,
 would not do: after a power cut the file lags, and an old token cannot be told from a lost one. A number that lags is merely
 low. So it can be written by a thread of its own, and a hung system disk holds nothing up. It only ever accuses, so a
 missing or damaged one changes nothing.
@@ -67,4 +67,4 @@ changed, so a gateway of 0.4.0 is a witness too.
 ## What is left
 
 Whole machines that go back together, with no other region or gateway to contradict them. A pod has no system disk that
-outlives it, so on Kubernetes a data volume's snapshot is such a case. The odometer also [misses some snapshots](bugs/odometer-misses.md) of a data volume alone.
+outlives it, so on Kubernetes a data volume's snapshot is such a case.

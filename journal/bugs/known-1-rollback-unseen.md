@@ -18,13 +18,13 @@ One replica of three got back a moment-old backup and its marker, while the othe
 
 Take three replicas, with C down. A is snapshotted, A and B commit an event, B stops, A is reverted, and C returns. Now take a run with no event: B stops just after the snapshot, and C returns. Every byte that A and C can read is the same in both, unless a clock outside the snapshot shows the gap, which Lantern already checks. In the second run they must go on, since any minority may be down. So they go on in the first.
 
-## Most data volumes go back to block snapshots (partly fixed)
+## Most data volumes go back to block snapshots (fixed)
 
 **Cause.** Only the marker lay outside the volume, and a reboot clears it.
 
-**Fix.** The [odometer](../an-epoch-at-every-recovery.md#evidence-that-does-not-go-back), on the system disk, says how far the write-ahead log had come. A log that is short of it is suspect, so the home changes its epoch before it acknowledges anything. It [misses three cases](odometer-misses.md).
+**Fix.** The [odometer](../an-epoch-at-every-recovery.md#evidence-that-does-not-go-back), on the system disk, says how far each lane had come. A log that is short of it is suspect, so the home changes its epoch before it acknowledges anything. At first it [missed three cases](odometer-misses.md).
 
-**Cost.** A thread, a write of 16 bytes after each sync of the log, an fsync every 10 s, and a file for each folder that stays when the folder is deleted. A folder that was emptied and refilled on another machine, and is then moved back to its old path, is suspect once.
+**Cost.** A thread, a small write every 100 ms, an fsync every 10 s, and a file for each folder that stays when the folder is deleted.
 
 **Test.** `OdometerTest`, and `RollbackTest.noCursorIsGivenTwiceAfterEveryDataVolumeGoesBackToASnapshot`.
 

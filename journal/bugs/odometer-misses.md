@@ -1,4 +1,4 @@
-# The odometer forgets, or is another folder's (open)
+# The odometer forgot, or was another folder's
 
 **Found by** a model attacking [the odometer](../an-epoch-at-every-recovery.md#evidence-that-does-not-go-back), on real processes. Data volumes went back to snapshots, and the system disks stayed. 24 of 24 cursors were given out twice, as they were before there was an odometer, if:
 
@@ -6,12 +6,21 @@
 - an older snapshot had been tried first; or
 - the volumes were mounted at another path.
 
-The manual had promised to detect all three, and no longer does.
+[The reverse](stale-odometer.md) reset viewers with nothing lost.
 
-**Cause.** The odometer belongs to a path, and names no folder. The first sync of a shorter log lowers it.
+**Cause.** The odometer belonged to a path, and said nothing of what ran there. The first sync of a shorter log lowered it.
 
-**The reverse, `stale-odometer`.** This release runs at a path, the folder is emptied, and 0.4.0 runs there for less long. The upgrade then finds the first folder's odometer. A home of one reset 24 of 24 cursors with nothing lost. This one is new with the odometer. Deleting the file with its folder avoids it.
+**Fix.** It holds a reading for each lane and epoch, and a suspect lane writes none. A blank volume draws epochs of its own, and an older snapshot is suspect until it has caught up or the epoch has changed, so neither lowers anything. A replica reads the files that it has left for every path. This also shows volumes that were replaced one by one, and then all came back.
 
-**Not built.** A log could take up its rotations from the odometer's, which then never falls. That would end the first two cases. But a sound folder would become suspect once a blank one had run in its place, and a suspect gives way to a rival history more easily. That needs a sweep and an attack of its own. A random name for each folder, with a reading for each name, would end the first, the third and the reverse, and needs a new file in the folder.
+| Also considered | Why not |
+|---|---|
+| A random name in each folder, with a reading for each name | A snapshot from before the upgrade has no name, and that is the likeliest snapshot. An older snapshot has the same name, so it needs a second rule |
+| One reading that never falls, from which each log takes up its rotations | A sound folder would be suspect once a blank one had run in its place, and could then give way to the blank one's history |
 
-**Test.** `RollbackTest.norIfTheHomeFirstComesUpOnBlankVolumes` and `OdometerTest.anotherFoldersOdometerMakesNobodySuspect`, marked as known bugs.
+**Wrong guesses.** Both were built, and failed tests. The committed position alone missed an event that was acknowledged just before the machine stopped. Nor is any position enough by itself: a sound log may drop entries, and stop before the odometer follows. So a log must also be behind in its term or its write-ahead log, neither of which ever falls.
+
+**Cost.** A start reads one small file for each path at which that replica id has run on the machine. The file is written every 100 ms, where it was written after each sync. A drill on unmarked block snapshots, on the same machines, now changes the epoch of the folders that return, as it should: it may have given out their cursors.
+
+**What is left.** The odometer lags by up to 10 s after a power cut, and 0.4.0 does not advance it.
+
+**Test.** `OdometerTest`, and `RollbackTest.norIfTheHomeFirstComesUpOnBlankVolumes` with the three after it. `StoreModelTest` now clears the odometer after it has damaged a folder, since its lanes join again without catching up.

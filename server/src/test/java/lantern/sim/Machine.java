@@ -155,7 +155,7 @@ final class Machine extends Host {
 
   /** As {@link #restoreDataVolume}, but the system disk shows nothing either. */
   Machine restoreBlocks(Snapshot snapshot) {
-    restoreDataVolume(snapshot).disk.odometer.set(0);
+    restoreDataVolume(snapshot).disk.odometer.clear();
     return this;
   }
 
@@ -171,7 +171,7 @@ final class Machine extends Host {
   /** The files are copied back from a backup, and so is the marker. */
   Machine restore(Snapshot snapshot) {
     replaceDisk(() -> disk.volume.restore(snapshot.files));
-    disk.odometer.set(0); // As on a new machine, so that only the folder shows the copy.
+    disk.odometer.clear(); // As on a new machine, so that only the folder shows the copy.
     disk.marker.token = restoredToken = snapshot.markedToken;
     return this;
   }

@@ -50,7 +50,6 @@ class RollbackTest {
   }
 
   @Test
-  @KnownBug("odometer-misses")
   void norIfTheHomeFirstComesUpOnBlankVolumes() {
     begin(3);
     writeSegmentsFor(20);
@@ -60,10 +59,62 @@ class RollbackTest {
     world.judge.historyIsLost = true;
     home.forEach(machine -> machine.cutPower().wipe());
     startHome();
-    for (var machine : home) machine.cutPower().restoreDataVolume(snapshots.get(machine.number));
-    startHome();
+    restoreDataVolumes(snapshots);
 
     assertNotEquals(lost, store());
+  }
+
+  @Test
+  void norIfAnOlderSnapshotIsTriedFirst() {
+    begin(3);
+    var older = snapshots();
+    writeSegmentsFor(20);
+    var newer = snapshots();
+    var lost = store();
+
+    world.judge.historyIsLost = true;
+    restoreDataVolumes(older);
+    restoreDataVolumes(newer);
+
+    assertNotEquals(lost, store());
+  }
+
+  @Test
+  void norIfVolumesThatWereReplacedOneByOneAllComeBack() {
+    begin(3);
+    var replaced = new ArrayList<Machine.Snapshot>();
+    for (var machine : home) {
+      replaced.add(machine.kill().snapshot());
+      machine.wipe();
+      world.settle();
+    }
+    var lost = store();
+
+    world.judge.historyIsLost = true;
+    restoreDataVolumes(replaced);
+
+    assertNotEquals(lost, store());
+  }
+
+  @Test
+  void volumesThatAreMountedLateKeepTheirEpochThoughBlankOnesRanForLonger() {
+    begin(3);
+    var acknowledged = store();
+    home.forEach(Machine::kill);
+    var own = snapshots();
+
+    world.judge.historyIsLost = true;
+    home.forEach(machine -> machine.cutPower().wipe());
+    startHome();
+    writeSegmentsFor(20);
+    restoreDataVolumes(own);
+
+    assertEquals(new Cursor(acknowledged.epoch(), acknowledged.seq() + 1), store());
+  }
+
+  private void restoreDataVolumes(List<Machine.Snapshot> snapshots) {
+    for (var machine : home) machine.cutPower().restoreDataVolume(snapshots.get(machine.number));
+    startHome();
   }
 
   private void assertNoCursorIsGivenTwice(BiConsumer<Machine, Machine.Snapshot> restore) {

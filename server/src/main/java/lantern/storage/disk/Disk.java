@@ -39,7 +39,7 @@ public final class Disk implements AutoCloseable {
   static final Path MEMORY = Path.of("/dev/shm");
 
   /** It outlives a reboot. Under systemd {@code /var/tmp} may not, so the unit names another. */
-  static final Path SYSTEM_DISK =
+  private static final Path SYSTEM_DISK =
       Path.of(System.getenv().getOrDefault("CACHE_DIRECTORY", "/var/tmp"));
 
   /**
@@ -130,10 +130,26 @@ public final class Disk implements AutoCloseable {
   public static Disk open(
       Path folder, String cluster, ReplicaId self, Topology topology, Runnable wakeCore)
       throws IOException {
+    return open(folder, SYSTEM_DISK, cluster, self, topology, wakeCore);
+  }
+
+  static Disk open(
+      Path folder,
+      Path systemDisk,
+      String cluster,
+      ReplicaId self,
+      Topology topology,
+      Runnable wakeCore)
+      throws IOException {
     var held = new ArrayDeque<Closeable>();
     try {
       return new Disk(
-          host(folder, self, held), () -> release(held), cluster, self, topology, wakeCore);
+          host(folder, systemDisk, self, held),
+          () -> release(held),
+          cluster,
+          self,
+          topology,
+          wakeCore);
     } catch (IOException failure) {
       release(held);
       // The JDK's own messages are often just a path, with the reason in the exception's name.
@@ -215,14 +231,15 @@ public final class Disk implements AutoCloseable {
     return new Worker(host.workers.executor(name), period);
   }
 
-  private static Host host(Path folder, ReplicaId self, Deque<Closeable> held) throws IOException {
+  private static Host host(Path folder, Path systemDisk, ReplicaId self, Deque<Closeable> held)
+      throws IOException {
     var health = new DiskHealth();
     var volume = new FileVolume(folder, health::countFsync);
     Path lockFile = lock(folder, held);
     return new Host(
         hold(volume, held),
         hold(marker(Marker.path(MEMORY, folder, self), lockFile), held),
-        hold(odometer(Marker.path(SYSTEM_DISK, folder, self), lockFile), held),
+        hold(odometer(systemDisk, folder, self, lockFile), held),
         Workers.threads(),
         health,
         DiskLimits.forHeap(Runtime.getRuntime().maxMemory()),
@@ -251,9 +268,9 @@ public final class Disk implements AutoCloseable {
     }
   }
 
-  private static Odometer odometer(Path path, Path ownFile) {
+  private static Odometer odometer(Path place, Path folder, ReplicaId self, Path ownFile) {
     try {
-      return new OdometerFile(PrivateFile.open(path, ownFile));
+      return OdometerFile.open(place, folder, self, ownFile);
     } catch (IOException absent) {
       DiskHealth.LOG.log(
           INFO, "No odometer, so a snapshot of the data volume passes for a reboot: " + absent);

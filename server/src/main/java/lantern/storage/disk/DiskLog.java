@@ -308,6 +308,22 @@ final class DiskLog implements LaneLog {
     wal.sync(change);
   }
 
+  /** A suspect log acknowledges nothing, and must not lower the reading that it is short of. */
+  synchronized void advance(Odometer odometer, long walDistance) {
+    var reading = new Odometer.Reading(syncedThrough(), hardState.term(), walDistance);
+    if (reading.position() > 0 && !hardState.isSuspect()) odometer.set(history(), reading);
+  }
+
+  /** Whether it lacks entries that it once held, and does not know that yet. */
+  synchronized boolean isShortOf(Odometer odometer, long walDistance) {
+    var reading = new Odometer.Reading(tail.last().position(), hardState.term(), walDistance);
+    return !hardState.isSuspect() && reading.isBehind(odometer.reading(history()));
+  }
+
+  private Odometer.History history() {
+    return new Odometer.History(number, tail.last().epoch());
+  }
+
   /**
    * For the writer: brings the segments up to date, and returns the bytes written. In the home they
    * follow the write-ahead log and never run ahead of it, which keeps all changes in order.

@@ -53,7 +53,7 @@ interface Marker extends Closeable {
   @Override
   default void close() throws IOException {}
 
-  /** Where a folder's marker or {@link Odometer} lies, in a place outside it. */
+  /** Where a folder's marker lies, in a place outside it. */
   static Path path(Path place, Path folder, ReplicaId self) throws IOException {
     byte[] name = (folder.toRealPath() + "\n" + self).getBytes(UTF_8);
     return place.resolve("lantern-" + UUID.nameUUIDFromBytes(name));

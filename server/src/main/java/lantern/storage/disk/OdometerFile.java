@@ -1,61 +1,133 @@
 package lantern.storage.disk;
 
+import static java.lang.System.Logger.Level.DEBUG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.topic.Epoch;
 
 /**
- * An odometer in a file. A thread of its own writes it, so that a slow or failing system disk holds
- * up no acknowledgement.
+ * An odometer in files. Each path at which the replica has run has one, so that no two processes
+ * write the same, and all are read, so that a volume may come back at any path. A thread of its own
+ * writes, so that a slow or failing system disk holds up no acknowledgement.
  */
 final class OdometerFile implements Odometer {
-  private static final int BYTES = Envelope.HEADER_BYTES + Long.BYTES;
+  private static final int BODY_BYTES = Integer.BYTES + 4 * Long.BYTES;
+  private static final int READING_BYTES = Envelope.HEADER_BYTES + BODY_BYTES;
 
-  /** A power cut takes no more than this off the reading. */
+  /** Sixteen epochs of each lane. The oldest are forgotten. */
+  private static final int KEPT = 128;
+
+  /** A power cut takes no more than this off the readings. */
   private static final Duration SYNC_EVERY = Duration.ofSeconds(10);
 
+  private static final Duration WRITE_EVERY = Duration.ofMillis(100);
   private static final Duration CLOSE_WITHIN = Duration.ofSeconds(2);
 
   private final FileChannel channel;
+  private final Map<History, Reading> elsewhere;
   private final Thread writer;
 
   /** Apart from the data folder's, which counts as full while anything in it fails. */
   private final DiskHealth health = new DiskHealth();
 
-  private volatile long reading;
+  /** Oldest first. Guarded by this. */
+  private final SequencedMap<History, Reading> own;
+
   private volatile boolean isClosed;
   private long syncAtNanos = System.nanoTime();
 
   /** It takes the channel over. */
-  OdometerFile(FileChannel channel) throws IOException {
+  private OdometerFile(FileChannel channel, Map<History, Reading> elsewhere) throws IOException {
     this.channel = channel;
-    var found = ByteBuffer.allocate(BYTES);
+    this.elsewhere = elsewhere;
+    this.own = read(channel);
+    ByteBuffer found = encode();
+    writer = Thread.ofPlatform().name("disk-odometer").daemon().start(() -> follow(found));
+  }
+
+  /**
+   * @param ownFile one that this user made
+   */
+  static Odometer open(Path place, Path folder, ReplicaId self, Path ownFile) throws IOException {
+    Path path = path(place, folder, self);
+    var channel = PrivateFile.open(path, ownFile);
     try {
-      channel.read(found, 0);
+      return new OdometerFile(channel, readOthers(path, self, ownFile));
     } catch (IOException failure) {
       channel.close();
       throw failure;
     }
-    long first =
-        Envelope.open(found.flip())
-            .filter(body -> body.remaining() == Long.BYTES)
-            .map(ByteBuffer::getLong)
-            .orElse(0L);
-    reading = first;
-    writer = Thread.ofPlatform().name("disk-odometer").daemon().start(() -> follow(first));
+  }
+
+  static Path path(Path place, Path folder, ReplicaId self) throws IOException {
+    return place.resolve(prefix(self) + digest(folder.toRealPath().toString()));
+  }
+
+  private static String prefix(ReplicaId self) {
+    return "lantern-" + digest(self.name()) + ".";
+  }
+
+  private static UUID digest(String name) {
+    return UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
+  }
+
+  private static Map<History, Reading> readOthers(Path path, ReplicaId self, Path ownFile) {
+    var furthest = new HashMap<History, Reading>();
+    try (var files = Files.newDirectoryStream(path.resolveSibling(""), prefix(self) + "*")) {
+      for (Path file : files) {
+        if (file.getFileName().equals(path.getFileName())) continue;
+        try (var channel = PrivateFile.open(file, ownFile)) {
+          read(channel).forEach((history, it) -> furthest.merge(history, it, Reading::orFurther));
+        } catch (IOException failure) {
+          DiskHealth.LOG.log(DEBUG, "Cannot read the odometer {0}: {1}", file, failure);
+        }
+      }
+    } catch (IOException | DirectoryIteratorException failure) {
+      DiskHealth.LOG.log(DEBUG, "Cannot list the odometers: {0}", failure);
+    }
+    return furthest;
+  }
+
+  private static SequencedMap<History, Reading> read(FileChannel channel) throws IOException {
+    var file = ByteBuffer.allocate(KEPT * READING_BYTES);
+    int length = channel.read(file, 0);
+    var readings = new LinkedHashMap<History, Reading>();
+    for (int at = 0; at + READING_BYTES <= length; at += READING_BYTES) {
+      Envelope.open(file.slice(at, READING_BYTES))
+          .filter(body -> body.remaining() == BODY_BYTES)
+          .ifPresent(
+              in ->
+                  readings.putIfAbsent(
+                      new History(in.getInt(), new Epoch(in.getLong())),
+                      new Reading(in.getLong(), in.getLong(), in.getLong())));
+    }
+    return readings;
   }
 
   @Override
-  public long reading() {
-    return reading;
+  public synchronized Reading reading(History history) {
+    return own.getOrDefault(history, Reading.NONE)
+        .orFurther(elsewhere.getOrDefault(history, Reading.NONE));
   }
 
   @Override
-  public void set(long distance) {
-    reading = distance;
-    LockSupport.unpark(writer);
+  public synchronized void set(History history, Reading reading) {
+    own.put(history, reading);
+    if (own.size() > KEPT) own.pollFirstEntry();
   }
 
   @Override
@@ -69,25 +141,39 @@ final class OdometerFile implements Odometer {
     }
   }
 
-  private void follow(long found) {
+  private synchronized ByteBuffer encode() {
+    var file = ByteBuffer.allocate(own.size() * READING_BYTES);
+    own.forEach((history, reading) -> file.put(encode(history, reading)));
+    return file.flip();
+  }
+
+  private static ByteBuffer encode(History history, Reading reading) {
+    return Envelope.wrap(
+        BODY_BYTES,
+        out -> {
+          out.putInt(history.lane()).putLong(history.epoch().value());
+          out.putLong(reading.position()).putLong(reading.term()).putLong(reading.distance());
+        });
+  }
+
+  private void follow(ByteBuffer found) {
     try (channel) {
-      long written = found;
+      ByteBuffer written = found;
       for (boolean isLast = false; !isLast; ) {
         isLast = isClosed;
-        long next = reading;
-        if (next != written && health.attempt("write the odometer", () -> write(next))) {
+        ByteBuffer next = encode();
+        if (!next.equals(written) && health.attempt("write the odometer", () -> write(next))) {
           written = next;
         }
-        if (!isLast) LockSupport.park();
+        if (!isLast) LockSupport.parkNanos(WRITE_EVERY.toNanos());
       }
     } catch (IOException failure) {
-      DiskHealth.LOG.log(System.Logger.Level.DEBUG, "Cannot close the odometer", failure);
+      DiskHealth.LOG.log(DEBUG, "Cannot close the odometer", failure);
     }
   }
 
-  /** The first is synced at once, since it may replace a higher one that has been acted on. */
-  private void write(long distance) throws IOException {
-    channel.write(Envelope.wrap(Long.BYTES, body -> body.putLong(distance)), 0);
+  private void write(ByteBuffer readings) throws IOException {
+    channel.write(readings.duplicate(), 0);
     if (System.nanoTime() - syncAtNanos < 0) return;
     channel.force(false);
     syncAtNanos = System.nanoTime() + SYNC_EVERY.toNanos();

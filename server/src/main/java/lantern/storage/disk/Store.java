@@ -99,7 +99,7 @@ final class Store {
     health.attempt("write the write-ahead log", wal::settle);
     recover(home, ids, isCopy, mendsLostStart);
     if (marker.noticesRevert()) suspect(REVERTED);
-    else if (wal.hasGoneBack() || wal.distance() < odometer.reading()) {
+    else if (wal.hasGoneBack() || isShortOfOdometer()) {
       suspect("its write-ahead log lacks what was last synced");
     }
     syncWal();
@@ -120,6 +120,10 @@ final class Store {
   DiskReport report() {
     long usedBytes = lanes.values().stream().mapToLong(lane -> lane.onDisk().usedBytes()).sum();
     return health.report(usedBytes + wal.usedBytes(), space.freeBytes());
+  }
+
+  private boolean isShortOfOdometer() {
+    return homeLanes.stream().anyMatch(lane -> lane.isShortOf(odometer, wal.distance()));
   }
 
   /** The home's lanes may lack entries that they acknowledged, so they must join again. */
@@ -178,7 +182,7 @@ final class Store {
                 wakes.core.run();
               } else if (wal.sync(homeLanes)) {
                 wakes.core.run();
-                odometer.set(wal.distance());
+                homeLanes.forEach(lane -> lane.advance(odometer, wal.distance()));
               }
             });
     shrinkWalIfDue(hasWorked);

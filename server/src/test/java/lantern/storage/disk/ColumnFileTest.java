@@ -40,7 +40,7 @@ class ColumnFileTest {
         new Region("sydney"),
         IntStream.range(first, end).mapToObj(i -> new ReplicaId("sydney-" + i)).toList());
     var topology = new Topology(regions, 4, new Layout(16, 32, 3, 16, 6));
-    try (var disk = Disk.open(folder, "", SELF, topology, () -> {})) {
+    try (var disk = Disks.open(folder, "", SELF, topology, () -> {})) {
       return disk.column();
     }
   }

@@ -248,14 +248,14 @@ class CopiesTest {
   }
 
   private void acknowledgeAnEntry() throws IOException {
-    try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
+    try (Disk disk = Disks.open(folder, "", SELF, TOPOLOGY, () -> {})) {
       disk.log(Machine.FIRST).store(JOINED);
       Entries.add(disk.log(Machine.FIRST), 1, 10);
     }
   }
 
   private HardState hardStateOnOpening() throws IOException {
-    try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
+    try (Disk disk = Disks.open(folder, "", SELF, TOPOLOGY, () -> {})) {
       assertTrue(disk.log(Machine.FIRST).last().position() > 0, "it keeps its entries");
       return disk.log(Machine.FIRST).hardState();
     }

@@ -43,7 +43,7 @@ public final class DiskBench {
     topology = new Topology(replicas, HOME_LANES);
     Thread core = Thread.currentThread();
     long startNanos = System.nanoTime();
-    disk = Disk.open(folder, "", new ReplicaId("a"), topology, () -> LockSupport.unpark(core));
+    disk = Disks.open(folder, "", new ReplicaId("a"), topology, () -> LockSupport.unpark(core));
     System.out.printf(
         "opened %.1f GB in %.0f ms%n", disk.report().usedBytes() / 1e9, since(startNanos) * 1e3);
     logs = topology.lanes().stream().map(disk::log).toList();

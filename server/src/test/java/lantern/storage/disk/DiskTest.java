@@ -130,15 +130,15 @@ class DiskTest {
     open().close();
     assertRefused("belongs to replica lisbon-1", "", new ReplicaId("lisbon-2"), TOPOLOGY);
     assertRefused("another cluster", "", SELF, topology("lisbon-1", "lisbon-7"));
-    Disk.open(folder, "staging", SELF, TOPOLOGY, () -> {}).close();
+    Disks.open(folder, "staging", SELF, TOPOLOGY, () -> {}).close();
     assertRefused("belongs to cluster \"staging\"", "production", SELF, TOPOLOGY);
   }
 
   @Test
   void followsAClusterThatChangesBitByBit() throws IOException {
     open().close();
-    Disk.open(folder, "", SELF, topology("lisbon-1", "lisbon-2", "mumbai-1"), () -> {}).close();
-    try (Disk disk = Disk.open(folder, "", SELF, topology("lisbon-1", "mumbai-1"), () -> {})) {
+    Disks.open(folder, "", SELF, topology("lisbon-1", "lisbon-2", "mumbai-1"), () -> {}).close();
+    try (Disk disk = Disks.open(folder, "", SELF, topology("lisbon-1", "mumbai-1"), () -> {})) {
       assertEquals(0, disk.log(new LaneId(new Region("mumbai"), 0)).committedThrough());
     }
   }
@@ -183,7 +183,8 @@ class DiskTest {
 
   private void assertRefused(String reason, String cluster, ReplicaId self, Topology topology) {
     var refusal =
-        assertThrows(IOException.class, () -> Disk.open(folder, cluster, self, topology, () -> {}));
+        assertThrows(
+            IOException.class, () -> Disks.open(folder, cluster, self, topology, () -> {}));
     assertTrue(refusal.getMessage().contains(reason), refusal.getMessage());
   }
 
@@ -192,7 +193,7 @@ class DiskTest {
   }
 
   private Disk open() throws IOException {
-    return Disk.open(folder, "", SELF, TOPOLOGY, wakes::release);
+    return Disks.open(folder, "", SELF, TOPOLOGY, wakes::release);
   }
 
   private static Topology topology(String... ids) {

@@ -18,7 +18,7 @@ final class Machine {
 
   final FaultyVolume volume;
   final MemoryMarker marker = new MemoryMarker();
-  final Odometer odometer = new MemoryOdometer();
+  final MemoryOdometer odometer = new MemoryOdometer();
   Store store;
 
   /** What the folder's stamp would say at the next start. */

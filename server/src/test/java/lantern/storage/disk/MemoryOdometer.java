@@ -1,16 +1,23 @@
 package lantern.storage.disk;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /** An odometer that never lags. */
 public final class MemoryOdometer implements Odometer {
-  private long reading;
+  private final Map<History, Reading> readings = new HashMap<>();
 
   @Override
-  public long reading() {
-    return reading;
+  public Reading reading(History history) {
+    return readings.getOrDefault(history, Reading.NONE);
   }
 
   @Override
-  public void set(long distance) {
-    reading = distance;
+  public void set(History history, Reading reading) {
+    readings.put(history, reading);
+  }
+
+  public void clear() {
+    readings.clear();
   }
 }

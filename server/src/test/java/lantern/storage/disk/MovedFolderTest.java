@@ -32,7 +32,7 @@ class MovedFolderTest {
       for (String name : List.of("usual", "elsewhere", "usual")) {
         folder = Files.move(folder, temporary.resolve(name));
         markers.add(Marker.path(Disk.MEMORY, folder, SELF));
-        try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
+        try (Disk disk = Disks.open(folder, "", SELF, TOPOLOGY, () -> {})) {
           var log = disk.log(Machine.FIRST);
           assertFalse(markers.size() > 1 && log.hardState().isSuspect(), "suspect at " + name);
           log.store(new HardState(3, 11, 5));
@@ -60,7 +60,7 @@ class MovedFolderTest {
       acknowledgeAnEntry(folder);
       for (var file : earlier.entrySet()) Files.write(file.getKey(), file.getValue());
 
-      try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
+      try (Disk disk = Disks.open(folder, "", SELF, TOPOLOGY, () -> {})) {
         assertTrue(disk.log(Machine.FIRST).hardState().isSuspect());
       }
     } finally {
@@ -69,7 +69,7 @@ class MovedFolderTest {
   }
 
   private static void acknowledgeAnEntry(Path folder) throws IOException {
-    try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
+    try (Disk disk = Disks.open(folder, "", SELF, TOPOLOGY, () -> {})) {
       disk.log(Machine.FIRST).store(new HardState(3, 11, 5));
       Entries.add(disk.log(Machine.FIRST), 1, 10);
     }

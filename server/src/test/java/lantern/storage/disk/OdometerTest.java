@@ -1,20 +1,23 @@
 package lantern.storage.disk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import lantern.KnownBug;
+import java.util.function.Consumer;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.log.Entry;
 import lantern.base.log.HardState;
-import org.junit.jupiter.api.AfterEach;
+import lantern.base.log.LaneLog;
+import lantern.base.topic.Epoch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,36 +28,29 @@ class OdometerTest {
   private static final Topology TOPOLOGY =
       new Topology(new LinkedHashMap<>(Map.of(Machine.HOME, List.of(SELF))), 1);
   private static final HardState JOINED = new HardState(3, 11, 5);
-  private static final HardState VOTED = new HardState(4, 11, 5);
 
-  @TempDir Path folder;
+  @TempDir Path systemDisk;
+  @TempDir Path mounts;
+  private Path folder;
   private Path odometer;
   private final Map<Path, byte[]> snapshot = new HashMap<>();
 
   @BeforeEach
-  void goOnFromASnapshot() throws IOException {
-    assumeTrue(Files.isWritable(Disk.SYSTEM_DISK), "needs a place for the odometer");
-    odometer = Marker.path(Disk.SYSTEM_DISK, folder, SELF);
+  void acknowledgeAnEntryAfterASnapshot() throws IOException {
+    folder = mounts.resolve("data");
     acknowledgeAnEntry();
-    for (String name : WriteAheadLog.FILES) {
-      Path file = folder.resolve("lanes").resolve(name);
-      snapshot.put(file, Files.readAllBytes(file));
+    odometer = OdometerFile.path(systemDisk, folder, SELF);
+    try (var files = Files.list(folder.resolve("lanes"))) {
+      for (Path file : files.filter(OdometerTest::holdsEntries).toList()) {
+        snapshot.put(file, Files.readAllBytes(file));
+      }
     }
-    // A vote changes only the write-ahead log, so no segment can show that it is gone.
-    try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
-      disk.log(Machine.FIRST).store(VOTED);
-    }
-  }
-
-  @AfterEach
-  void removeWhatLiesOutside() throws IOException {
-    Files.deleteIfExists(Marker.path(Disk.MEMORY, folder, SELF));
-    Files.deleteIfExists(Marker.path(Disk.SYSTEM_DISK, folder, SELF));
+    acknowledgeAnEntry();
   }
 
   @Test
-  void aLogThatWentBackIsSuspectUntilItJoins() throws IOException {
-    for (var file : snapshot.entrySet()) Files.write(file.getKey(), file.getValue());
+  void aLogThatLacksAnAcknowledgedEntryIsSuspectUntilItJoins() throws IOException {
+    goBack();
 
     assertEquals(JOINED.suspect(), hardStateAfterAReboot());
     acknowledgeAnEntry();
@@ -63,22 +59,49 @@ class OdometerTest {
 
   @Test
   void onlyTheOdometerShowsThat() throws IOException {
-    for (var file : snapshot.entrySet()) Files.write(file.getKey(), file.getValue());
+    goBack();
     Files.delete(odometer);
+
+    assertEquals(JOINED.unproven(), hardStateAfterAReboot());
+  }
+
+  @Test
+  void itShowsThatEachTimeTheSnapshotComesBack() throws IOException {
+    goBack();
+    hardStateAfterAReboot();
+    goBack();
+
+    assertEquals(JOINED.suspect(), hardStateAfterAReboot());
+  }
+
+  @Test
+  void andAtAnotherPath() throws IOException {
+    goBack();
+    folder = Files.move(folder, mounts.resolve("restored"));
+
+    assertEquals(JOINED.suspect(), hardStateAfterAReboot());
+  }
+
+  @Test
+  void whereASoundLogIsNotSuspect() throws IOException {
+    folder = Files.move(folder, mounts.resolve("moved"));
 
     assertEquals(JOINED.unproven(), hardStateAfterAReboot());
   }
 
   /** The last release keeps no odometer, so a folder that it made may find an earlier folder's. */
   @Test
-  @KnownBug("stale-odometer")
-  void anotherFoldersOdometerMakesNobodySuspect(@TempDir Path other) throws IOException {
+  void anotherFoldersOdometerMakesNobodySuspect() throws IOException {
     byte[] earlierFolders = Files.readAllBytes(odometer);
-    removeWhatLiesOutside();
-    folder = other;
-    acknowledgeAnEntry();
+    Files.move(folder, mounts.resolve("earlier"));
+    run(
+        log -> {
+          var stamp = new Entry.Stamp(new Epoch(8), 1, 0, 0, 0, 0);
+          log.store(JOINED);
+          log.append(Entry.NONE.next(Entry.Kind.CONFIGURATION, stamp, 0, new byte[10]));
+        });
 
-    Files.write(Marker.path(Disk.SYSTEM_DISK, folder, SELF), earlierFolders);
+    Files.write(odometer, earlierFolders);
 
     assertEquals(JOINED.unproven(), hardStateAfterAReboot());
   }
@@ -87,7 +110,7 @@ class OdometerTest {
   void anOdometerThatLagsOrIsDamagedMakesNobodySuspect() throws IOException {
     byte[] lagging = Files.readAllBytes(odometer);
     byte[] damaged = lagging.clone();
-    damaged[Envelope.HEADER_BYTES] = Byte.MAX_VALUE;
+    Arrays.fill(damaged, damaged.length - 3 * Long.BYTES, damaged.length, Byte.MAX_VALUE);
 
     for (byte[] found : List.of(lagging, damaged, new byte[3])) {
       acknowledgeAnEntry();
@@ -97,26 +120,61 @@ class OdometerTest {
   }
 
   @Test
+  void itForgetsTheOldestEpochsAndSoStaysSmall() throws IOException {
+    try (var many = OdometerFile.open(systemDisk, folder, SELF, odometer)) {
+      for (int epoch = 1; epoch <= 1_000; epoch++) {
+        many.set(new Odometer.History(0, new Epoch(epoch)), new Odometer.Reading(epoch, 1, 1));
+      }
+    }
+
+    assertTrue(Files.size(odometer) <= 8_192);
+    try (var many = OdometerFile.open(systemDisk, folder, SELF, odometer)) {
+      assertEquals(1_000, many.reading(new Odometer.History(0, new Epoch(1_000))).position());
+    }
+  }
+
+  @Test
   void aLinkInItsPlaceIsNotFollowed() throws IOException {
     Path other = Files.writeString(folder.resolve("other"), "another program's");
     Files.delete(odometer);
     Files.createSymbolicLink(odometer, other);
 
-    assertEquals(VOTED.unproven(), hardStateAfterAReboot());
+    assertEquals(JOINED.unproven(), hardStateAfterAReboot());
     assertEquals("another program's", Files.readString(other));
   }
 
-  private void acknowledgeAnEntry() throws IOException {
-    try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
-      disk.log(Machine.FIRST).store(JOINED);
-      Entries.add(disk.log(Machine.FIRST), 1, 10);
+  private static boolean holdsEntries(Path file) {
+    String name = file.getFileName().toString();
+    return WriteAheadLog.FILES.contains(name) || name.endsWith(".log") || name.endsWith(".map");
+  }
+
+  private void goBack() throws IOException {
+    try (var files = Files.list(folder.resolve("lanes"))) {
+      for (Path file : files.filter(OdometerTest::holdsEntries).toList()) Files.delete(file);
     }
+    for (var file : snapshot.entrySet()) Files.write(file.getKey(), file.getValue());
+  }
+
+  private void acknowledgeAnEntry() throws IOException {
+    run(
+        log -> {
+          log.store(JOINED);
+          Entries.add(log, 1, 10);
+        });
   }
 
   private HardState hardStateAfterAReboot() throws IOException {
-    Files.deleteIfExists(Marker.path(Disk.MEMORY, folder, SELF));
-    try (Disk disk = Disk.open(folder, "", SELF, TOPOLOGY, () -> {})) {
-      return disk.log(Machine.FIRST).hardState();
+    var found = new HardState[1];
+    run(log -> found[0] = log.hardState());
+    return found[0];
+  }
+
+  /** From a start to the next reboot. */
+  private void run(Consumer<LaneLog> work) throws IOException {
+    try (Disk disk = Disk.open(folder, systemDisk, "", SELF, TOPOLOGY, () -> {})) {
+      work.accept(disk.log(Machine.FIRST));
+    } finally {
+      Files.deleteIfExists(Marker.path(Disk.MEMORY, folder, SELF));
     }
   }
 }

@@ -61,7 +61,7 @@ public final class SampleFolder implements AutoCloseable {
 
   SampleFolder(Path folder) throws IOException {
     this.folder = folder;
-    disk = Disk.open(folder, "sample", SELF, TOPOLOGY, () -> {});
+    disk = Disks.open(folder, "sample", SELF, TOPOLOGY, () -> {});
     indexes = Indexes.open(disk, HOME, TOPOLOGY, Duration.ofMinutes(10), LIMITS, () -> {});
     for (LaneId id : TOPOLOGY.lanes()) lanes.put(id, new Lane(id, disk.log(id), indexes.of(id)));
   }

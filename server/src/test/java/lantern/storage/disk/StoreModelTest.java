@@ -147,6 +147,8 @@ class StoreModelTest {
         }
       }
       volume.onChange = () -> {};
+      // These lanes join again without catching up, so what was lost would count at each start.
+      if (fault == Fault.DAMAGE) machine.odometer.clear();
       for (LaneModel lane : lanes) {
         lane.restarted(fault);
         lane.check();
