@@ -8,6 +8,6 @@
 
 **Fix.** `status` names it for 15 minutes. Under `lantern dev`, which knows its processes, the header is red for as long as none runs.
 
-**Cost.** No file lists gateways, so `status` cannot know of one after the replicas that heard it have restarted. `LanternGatewayOut` does.
+**Cost.** No file lists gateways, so `status` knows only of those that [a replica remembers](status-forgets-lost-gateway.md).
 
 **Test.** In `console-slips.test.ts`.

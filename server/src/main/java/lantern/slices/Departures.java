@@ -21,7 +21,7 @@ public final class Departures {
   /** The oldest first. */
   private final LinkedHashMap<String, Departed> byName = new LinkedHashMap<>();
 
-  synchronized void add(Departed gateway) {
+  public synchronized void add(Departed gateway) {
     byName.putLast(gateway.name, gateway);
     if (byName.size() > MAX_KEPT) byName.pollFirstEntry();
   }

@@ -20,7 +20,16 @@ export function bottlenecksPanel(bottlenecks) {
     );
   });
   return [
-    h('h2', {}, 'Bottlenecks', h('small', {}, 'each has been full, so routes spare it')),
+    h(
+      'h2',
+      {},
+      'Bottlenecks',
+      h(
+        'small',
+        {},
+        'each has been full, so routes spare it. Rates leave out headers and control messages',
+      ),
+    ),
     h('ul', {}, rows),
   ];
 }

@@ -53,6 +53,17 @@ class SparingAVoterTest {
     assertEquals(List.of(), spared(region.subList(0, 2)));
   }
 
+  @Test
+  void rebootedReplicasThatWaitForTheLastOneAreNeeded() {
+    var region = regionOfThree();
+    region.forEach(Machine::cutPower);
+    var back = region.subList(0, 2);
+    back.forEach(Machine::start);
+    world.runFor(ofSeconds(10));
+
+    assertEquals(List.of(), spared(back));
+  }
+
   /** Only a restart changes the number of columns, so the refusal must leave room for one. */
   @Test
   void aRegionThatHasShrunkAsFarAsItMayCanStillBeRestarted() {

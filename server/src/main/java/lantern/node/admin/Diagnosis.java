@@ -78,7 +78,7 @@ final class Diagnosis {
     for (Lane lane : state.lanes()) {
       if (lane.trouble() != null) {
         String effect = isDetoured(state) ? "publishes through a neighbour: " : "cannot publish: ";
-        note(state, effect + lane.trouble());
+        noteOutOfReach(state, effect + lane.trouble());
       } else if (lane.voters().contains(state.replica()) && !lane.confirmed()) {
         note(
             state,
@@ -140,7 +140,7 @@ final class Diagnosis {
     note(
         it.from(),
         it.from(),
-        "has a full %s, at %s; the feeds need %s, %s"
+        "has a full %s, at %s of events; the feeds need %s, %s"
             .formatted(
                 it.to() == null ? "egress" : "link to " + it.to(),
                 BottleneckView.describeRate(it.capacity()),
@@ -163,9 +163,9 @@ final class Diagnosis {
   private void checkDetours(ReplicaState state) {
     var far = state.detouredHomes().stream().filter(home -> !home.equals(state.region())).toList();
     if (far.isEmpty()) return;
-    note(
+    noteOutOfReach(
         state,
-        "publishes through a neighbour: cannot reach %s as its neighbours can; check its firewall and its routes to their peer ports"
+        "publishes through a neighbour: cannot reach %s as its neighbours can; if that lasts, check its firewall and its routes to their peer ports"
             .formatted(String.join(", ", far)));
   }
 
@@ -182,7 +182,7 @@ final class Diagnosis {
             .filter(home -> home.region().equals(standing.home()) && !isStalled(home))
             .findFirst()
             .flatMap(home -> new Reach(region, home).trouble(standing))
-            .ifPresent(what -> note(state, what));
+            .ifPresent(what -> noteOutOfReach(state, what));
       }
     }
   }
@@ -281,11 +281,16 @@ final class Diagnosis {
 
   private void checkNeighbours(RegionView region) {
     var unheard =
-        region.states().stream().flatMap(s -> s.silentNeighbours().stream()).collect(toSet());
+        region.states().stream()
+            .filter(s -> !Reach.hasJustStarted(s))
+            .flatMap(s -> s.silentNeighbours().stream())
+            .collect(toSet());
     if (new Reach(region, region).lacksAddresses()) return;
     for (ReplicaState state : region.states()) {
-      if (!unheard.contains(state.replica())) continue;
-      note(state, "runs, but a neighbour cannot hear it; check its peer port, and peer_tls");
+      boolean isDialling = Reach.hasJustStarted(state) && !state.silentNeighbours().isEmpty();
+      if (!isDialling && !unheard.contains(state.replica())) continue;
+      noteOutOfReach(
+          state, "runs, but a neighbour cannot hear it; check its peer port, and peer_tls");
     }
   }
 
@@ -353,6 +358,14 @@ final class Diagnosis {
       if (commonest.equals(Optional.of(trait.apply(state)))) continue;
       note(state, "has another " + what + " than most; finish the rolling restart");
     }
+  }
+
+  private void noteOutOfReach(ReplicaState state, String what) {
+    note(
+        state,
+        Reach.hasJustStarted(state)
+            ? "has just started, and is still connecting; look again in a few seconds"
+            : what);
   }
 
   private void note(ReplicaState state, String what) {

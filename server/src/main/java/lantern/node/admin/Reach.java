@@ -7,6 +7,13 @@ import lantern.node.admin.ClusterView.RegionView;
 
 /** How one region gets a home's events, and why not, judged from what the replicas of both say. */
 record Reach(RegionView region, RegionView home) {
+  private static final long DIALLING_MS = 5000;
+
+  /** It is too early to blame anything for the peers that it lacks. */
+  static boolean hasJustStarted(ReplicaState state) {
+    return state.uptimeMs() < DIALLING_MS;
+  }
+
   /** What is wrong with one replica's standing, and what to do. */
   Optional<String> trouble(ReplicaState.Home standing) {
     String name = home.region();
@@ -16,7 +23,7 @@ record Reach(RegionView region, RegionView home) {
     }
     if (standing.state().equals("lagging")) {
       return Optional.of(
-          "over 1 s behind %s; if that lasts, look for a full link or a busy processor"
+          "over 1 s behind %s; if that lasts, look for a full or slow link, or a busy processor"
               .formatted(name));
     }
     return Optional.of("cut off from " + name + cutOffAdvice());
@@ -31,6 +38,9 @@ record Reach(RegionView region, RegionView home) {
             .anyMatch(
                 feed -> feed.home().equals(home.region()) && !feed.parent().equals(feed.home()));
     if (!isDetoured || isHeard() || isHomeMostlyDown()) return Optional.empty();
+    if (hasHomeJustStarted() || region.states().stream().allMatch(Reach::hasJustStarted))
+      return Optional.of(
+          "has no link to %s yet; look again in a few seconds".formatted(home.region()));
     return Optional.of(
         "has no link to %s, whose events come by a detour%s"
             .formatted(home.region(), networkAdvice()));
@@ -47,6 +57,7 @@ record Reach(RegionView region, RegionView home) {
 
   private String cutOffAdvice() {
     if (isHomeMostlyDown()) return ", where too few replicas answer; start them";
+    if (hasHomeJustStarted()) return ", which has just started; look again in a few seconds";
     if (!isHeard()) return networkAdvice();
     return ", though its region reaches it; if it is catching up, wait, or else check its disk and its links to its neighbours";
   }
@@ -64,6 +75,11 @@ record Reach(RegionView region, RegionView home) {
 
   private boolean isHomeMostlyDown() {
     return 2 * home.states().size() <= home.replicas().size();
+  }
+
+  private boolean hasHomeJustStarted() {
+    long settled = home.states().stream().filter(state -> !hasJustStarted(state)).count();
+    return 2 * settled <= home.replicas().size();
   }
 
   private static boolean lacksAddresses(RegionView dialling, RegionView dialled) {

@@ -131,7 +131,8 @@ final class StatusScreen {
                         BottleneckView.describeRate(it.load()),
                         it.describeLanes()));
     return table(List.of("BOTTLENECK", "NOW", "CAPACITY", "FEEDS NEED", "CARRIES"), rows)
-        + rest(all, BOTTLENECKS_MAX);
+        + rest(all, BOTTLENECKS_MAX)
+        + "\nRates count compressed events, without headers and control messages.";
   }
 
   private static String rest(List<?> all, int shown) {

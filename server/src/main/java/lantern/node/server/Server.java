@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lantern.base.access.Origins;
@@ -47,6 +49,7 @@ public final class Server {
   private final RunningReplica replica;
   private final ClientPort gateway;
   private final GatewayThreads gateways;
+  private final DepartureBook departures;
 
   private Server(Config config, ReplicaId self, Path data, Optional<String> bindHost)
       throws IOException {
@@ -98,6 +101,10 @@ public final class Server {
     gateways =
         new GatewayThreads(
             config, self, security.peerTls(), indexes, replica, gateway.publishBytes());
+    departures = new DepartureBook(data.resolve("gateways"), gateways::departed);
+    Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("departures").daemon().factory())
+        .scheduleWithFixedDelay(departures::save, 1, 1, TimeUnit.SECONDS);
     replica.start(peerAddress, gateways.networks());
     Admin.start(
         binding.of(listed.admin()),
@@ -112,7 +119,7 @@ public final class Server {
             indexes::report,
             replica::network,
             gateways::gateways,
-            gateways::departed,
+            departures::recent,
             () ->
                 others
                     .map(OtherColumns::report)
@@ -165,6 +172,7 @@ public final class Server {
   }
 
   private void closeFiles() {
+    departures.save();
     gateways.stop();
     indexes.close();
     disk.close();

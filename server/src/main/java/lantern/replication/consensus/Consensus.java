@@ -338,12 +338,19 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         !group.isConfigurationCommitted(),
         group.isConfirmed(),
         group.hasMetAll(),
-        group.isConfirmed()
+        (group.isConfirmed() || (leader == null && waitsWithOthers(group)))
             && group.configuration().voters().size() > 2
             && !group.role().isSpare(nowNanos),
         group.log.committedThrough(),
         group.elections(),
         leader == null ? trouble(group, hearsay, nowNanos) : null);
+  }
+
+  /** A recovery needs the voters that cannot prove their disks, too. */
+  private boolean waitsWithOthers(Group group) {
+    var voters = group.configuration().ids();
+    return voters.contains(host.self)
+        && voters.stream().anyMatch(id -> !id.equals(host.self) && host.reaches(id));
   }
 
   private String trouble(Group group, Hearsay hearsay, long nowNanos) {

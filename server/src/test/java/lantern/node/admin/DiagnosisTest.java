@@ -46,6 +46,28 @@ class DiagnosisTest {
   }
 
   @Test
+  void whileReplicasAreStillDiallingNothingElseIsBlamed() {
+    sydney.trouble = "no majority: start or reconnect [sydney-1, sydney-3]";
+    sydney.silentNeighbours = List.of("sydney-2");
+    sydney.homes = List.of(new Home("lisbon", "cut_off", 9000L, 0, 0, 0, 0));
+    sydney.uptimeMs = 1000;
+    assertProblems("has just started, and is still connecting; look again in a few seconds");
+
+    sydney.uptimeMs = 6000;
+    assertProblems(
+        "cannot publish: no majority: start or reconnect [sydney-1, sydney-3]",
+        "cut off from lisbon; check the network to its peer ports, and peer_tls",
+        "runs, but a neighbour cannot hear it; check its peer port, and peer_tls");
+  }
+
+  @Test
+  void aHomeThatHasJustStartedIsNotBlamedOnTheNetwork() {
+    sydney.homes = List.of(new Home("lisbon", "cut_off", 9000L, 0, 0, 0, 0));
+    lisbon.uptimeMs = 1000;
+    assertProblems("cut off from lisbon, which has just started; look again in a few seconds");
+  }
+
+  @Test
   void aDiskThatRefusesWritesIsCalledNeitherFullNorHung() {
     sydney.disk = new ReplicaState.Disk("full", 0, 50_000_000_000L, true);
     sydney.secondIsSick = "its disk hangs; check the device";

@@ -24,6 +24,8 @@ public final class States {
   public List<ReplicaState.Bottleneck> bottlenecks = List.of();
   public List<String> detouredHomes = List.of();
   public ReplicaState.Column column;
+  public long uptimeMs = 60_000;
+  public List<String> silentNeighbours = List.of();
   public String version = "1.0";
   public String configId = "same";
   public List<Home> homes = List.of();
@@ -55,11 +57,11 @@ public final class States {
         region,
         version,
         configId,
-        0,
+        uptimeMs,
         null,
         lanes,
         homes,
-        List.of(),
+        silentNeighbours,
         detouredHomes,
         peers,
         new ReplicaState.Clients(10_000, 0, 0, 0, 0),

@@ -45,7 +45,7 @@ class StatusScreenTest {
         ! lisbon-40: is down
         ! sydney-20, sydney-21, sydney-22 and 18 more: is down
         ! sydney-1, sydney-2, sydney-3 and 16 more: over 1 s behind lisbon; \
-        if that lasts, look for a full link or a busy processor\
+        if that lasts, look for a full or slow link, or a busy processor\
         """,
         StatusScreen.of(view));
   }
@@ -168,8 +168,8 @@ class StatusScreenTest {
 
     assertEquals(
         List.of(
-            "! lisbon: has a full egress, at 28.0 Mbit/s; the feeds need 12.0 Mbit/s, and a backlog takes the rest",
-            "! virginia: has a full link to sydney, at 4.0 Mbit/s; the feeds need 6.0 Mbit/s, so if that lasts, give it more room"),
+            "! lisbon: has a full egress, at 28.0 Mbit/s of events; the feeds need 12.0 Mbit/s, and a backlog takes the rest",
+            "! virginia: has a full link to sydney, at 4.0 Mbit/s of events; the feeds need 6.0 Mbit/s, so if that lasts, give it more room"),
         screen.lines().filter(line -> line.startsWith("!")).toList());
   }
 
@@ -222,8 +222,9 @@ class StatusScreenTest {
         BOTTLENECK                       NOW        CAPACITY     FEEDS NEED   CARRIES
         the egress of lisbon             full       4.0 Mbit/s   5.2 Mbit/s   3 lanes of lisbon, 1 lane of mumbai
         the link from lisbon to mumbai   has room   2.0 Mbit/s   0.8 Mbit/s   1 lane of lisbon
+        Rates count compressed events, without headers and control messages.
 
-        ! lisbon: has a full egress, at 4.0 Mbit/s; the feeds need 5.2 Mbit/s, \
+        ! lisbon: has a full egress, at 4.0 Mbit/s of events; the feeds need 5.2 Mbit/s, \
         so if that lasts, give it more room\
         """,
         screen.substring(screen.indexOf("BOTTLENECK")));
