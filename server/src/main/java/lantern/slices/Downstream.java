@@ -29,9 +29,6 @@ final class Downstream {
    */
   private static final int HOPELESS_BYTES = 64 << 20;
 
-  /** Each takes some 200 bytes. A gateway with 15,000 viewers sends a twentieth in a storm. */
-  private static final int MAX_CHORES = 1 << 20;
-
   private static final long SILENT_NANOS = SECONDS.toNanos(10);
 
   /** Its number in the watch tables. */
@@ -57,6 +54,9 @@ final class Downstream {
 
   /** The reader bounds these. */
   private final ArrayDeque<Reply.Paged> pages = new ArrayDeque<>();
+
+  /** The reads in both queues, and the filters' topics. */
+  private long chores;
 
   private long sliceCreditBytes;
   private long pageCreditBytes;
@@ -105,8 +105,7 @@ final class Downstream {
       case Request.Filter filter when filter.verb() == Request.Verb.RESUME ->
           filter(filter, nowNanos);
       case Request.DeferredRequest deferred -> {
-        if (deferredRequests.size() + reads.size() == MAX_CHORES)
-          throw new WireReader.Malformed("too many requests wait");
+        chores += deferred instanceof Request.Filter filter ? choresOf(filter) : 1;
         (deferred instanceof Request.Read read && !read.isUrgent() ? reads : deferredRequests)
             .add(deferred);
       }
@@ -118,20 +117,24 @@ final class Downstream {
   }
 
   /** Takes up watches and reads for about that many topics. Returns whether more wait. */
-  boolean work(int atMost, long nowNanos) {
-    for (int done = 0; done < atMost && hasChores(); ) {
+  boolean work(long atMost, long nowNanos) {
+    for (long until = chores - atMost; chores > until && hasChores(); ) {
       switch ((deferredRequests.isEmpty() ? reads : deferredRequests).removeFirst()) {
         case Request.Filter filter -> {
+          chores -= choresOf(filter);
           filter(filter, nowNanos);
-          done += filter.topics().size();
         }
         case Request.Read request -> {
+          chores--;
           read(request);
-          done++;
         }
       }
     }
     return hasChores();
+  }
+
+  long chores() {
+    return chores;
   }
 
   /** Whether it may be sent its slices of another entry. */
@@ -184,6 +187,10 @@ final class Downstream {
     return !deferredRequests.isEmpty() || !reads.isEmpty();
   }
 
+  private static int choresOf(Request.Filter filter) {
+    return Math.max(1, filter.topics().size());
+  }
+
   private void sendPage(Reply.Paged paged, long nowNanos) {
     pageCreditBytes -= paged.creditBytes();
     batcher.add(paged, nowNanos);
@@ -204,6 +211,7 @@ final class Downstream {
     census = null;
     deferredRequests.clear();
     reads.clear();
+    chores = 0;
     pages.clear();
   }
 

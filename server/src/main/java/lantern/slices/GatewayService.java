@@ -62,6 +62,7 @@ public final class GatewayService implements Endpoint {
    * The replica. All of it is safe on any thread.
    *
    * @param readers gives a new one for each gateway
+   * @param maxChores how many watches and reads may wait on one service for their turn
    * @param freshness of the lanes that it keeps
    * @param serves whether slices may be taken of a lane
    * @param takers all that use the replica, through this service and any others
@@ -74,6 +75,7 @@ public final class GatewayService implements Endpoint {
       Function<LaneId, AppliedLane> lanes,
       Supplier<Topics.Reader> readers,
       WatchLimit watches,
+      long maxChores,
       Freshness freshness,
       TimedPublisher publisher,
       Predicate<Region> canPublish,
@@ -149,6 +151,14 @@ public final class GatewayService implements Endpoint {
   public void receive(Link link, WireReader in, long nowNanos) {
     var gateway = gateways.computeIfAbsent(link, _ -> admit(link, nowNanos));
     in.forEachMessage(message -> gateway.receive(Request.readFrom(message), nowNanos));
+    workOffExcess(gateway, nowNanos);
+  }
+
+  /** Links are not read meanwhile, so what comes faster than it is taken up waits in them. */
+  private void workOffExcess(Downstream gateway, long nowNanos) {
+    if (gateway.chores() <= source.maxChores / gateways.size()) return;
+    long waiting = gateways.values().stream().mapToLong(Downstream::chores).sum();
+    gateway.work(waiting - source.maxChores, nowNanos);
   }
 
   @Override

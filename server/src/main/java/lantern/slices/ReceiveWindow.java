@@ -2,6 +2,8 @@ package lantern.slices;
 
 import java.util.ArrayDeque;
 import java.util.function.ToLongFunction;
+import lantern.base.batch.HeldDictionaries;
+import lantern.base.topic.Topics.Page;
 
 /**
  * What one replica has sent a gateway that is still compressed. It is unpacked only as fast as the
@@ -14,6 +16,10 @@ final class ReceiveWindow {
   /** What handling a message costs, in bytes of unpacking. */
   private static final int MESSAGE_BYTES = 64;
 
+  /** Four times what a link's slots hold. Credit does not count them, since older peers do not. */
+  private static final int MAX_DICTIONARY_BYTES = 8 << 20;
+
+  private final HeldDictionaries dictionaries = new HeldDictionaries();
   private final ArrayDeque<Reply.Streamed> stream = new ArrayDeque<>();
   private final ArrayDeque<Reply.Paged> pages = new ArrayDeque<>();
 
@@ -45,7 +51,15 @@ final class ReceiveWindow {
   }
 
   void add(Reply.Paged page, boolean isUrgent) {
-    (isUrgent ? urgentPages : pages).add(page);
+    var kept = page;
+    if (dictionaries.hold(page.page()) > 0
+        && !isUrgent
+        && dictionaries.bytes() > MAX_DICTIONARY_BYTES) {
+      dictionaries.release(page.page());
+      kept = new Reply.Paged(page.readId(), new Page.Unavailable());
+      pageBytes += page.creditBytes() - kept.creditBytes();
+    }
+    (isUrgent ? urgentPages : pages).add(kept);
   }
 
   boolean isEmpty() {
@@ -76,6 +90,7 @@ final class ReceiveWindow {
       var page = urgentPages.isEmpty() && portHasRoom ? pages.poll() : urgentPages.poll();
       if (page == null) return;
       pageBytes += page.creditBytes();
+      dictionaries.release(page.page());
       bytes += MESSAGE_BYTES + take.applyAsLong(page);
     }
   }

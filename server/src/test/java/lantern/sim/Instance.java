@@ -30,7 +30,6 @@ import lantern.storage.index.Indexes;
 
 /** One run of the production cores on a machine, driven as the server drives them. */
 final class Instance extends Program {
-  private static final long HEAP_BYTES = 512 << 20;
 
   final Machine machine;
   final Topology topology;
@@ -86,7 +85,7 @@ final class Instance extends Program {
             (peer, service) -> world.wires.dial(this, peer, service),
             socket,
             disk::room,
-            HEAP_BYTES,
+            world.heapBytes,
             world.random.split(),
             () -> world.time.nowNanos() / 1_000_000 - machine.wallBehindMillis,
             nowNanos());
@@ -177,6 +176,7 @@ final class Instance extends Program {
               indexes::applied,
               () -> indexes.packedReader(2000),
               new WatchLimit(3000),
+              3000,
               this::keptStanding,
               this::publish,
               home -> replica.canPublish(home, nowNanos()),

@@ -44,6 +44,8 @@ final class World implements AutoCloseable {
   final List<Topic> topics = new ArrayList<>();
 
   /** For the processes that start from now on. */
+  long heapBytes = 1 << 30;
+
   IndexLimits indexLimits = new IndexLimits(1 << 20, 1 << 20, 1 << 20, 1 << 20, 1);
 
   /** The same. Only its layout ever changes. */

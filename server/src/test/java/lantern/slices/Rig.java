@@ -55,11 +55,15 @@ final class Rig {
 
   /** Runs until the gateway uses {@link #first}, with {@link #second} as its spare. */
   Rig() {
+    this(1 << 20);
+  }
+
+  Rig(long maxChores) {
     var ids = List.of(new ReplicaId("a"), new ReplicaId("b"));
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     regions.put(HOME, ids);
     var topology = new Topology(regions, 1);
-    replicas = ids.stream().map(id -> new Replica(id, topology)).toList();
+    replicas = ids.stream().map(id -> new Replica(id, topology, maxChores)).toList();
     gateway =
         Upstream.ofGateway(
             new Upstream.Parts(
@@ -153,7 +157,7 @@ final class Rig {
     long sentBytes;
     private boolean isDead;
 
-    Replica(ReplicaId id, Topology topology) {
+    Replica(ReplicaId id, Topology topology, long maxChores) {
       this.id = id;
       var source =
           new GatewayService.Source(
@@ -161,6 +165,7 @@ final class Rig {
               _ -> topics,
               () -> new PlainReader(topics.stored),
               watches,
+              maxChores,
               _ -> new Standing(OptionalLong.of(stalledAtNanos.orElse(nowNanos)), false),
               this::publish,
               _ -> canPublish,

@@ -41,6 +41,9 @@ record PortLimits(
 
   private static final int HEAP_BYTES_PER_SUBSCRIPTION = 2 * 1024;
 
+  /** A shard has room for two of the largest requests however small the heap is. */
+  private static final int HEAP_BYTES_PER_SHARD = 64 << 20;
+
   /** A second of a busy replica's publishes. More would only wait, and lengthen collections. */
   private static final long MAX_PUBLISH_BYTES = 32 << 20;
 
@@ -57,7 +60,7 @@ record PortLimits(
   }
 
   static PortLimits of(int cores, long heapBytes, long files, boolean tls) {
-    int shards = Math.min(cores, 8);
+    int shards = Math.clamp(heapBytes / HEAP_BYTES_PER_SHARD, 1, Math.min(cores, 8));
     long filesForClients = files - Math.min(FILES_RESERVED, files * 3 / 4);
     return new PortLimits(
         shards,

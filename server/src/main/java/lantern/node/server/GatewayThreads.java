@@ -23,6 +23,9 @@ final class GatewayThreads {
   /** A topic takes 36 to 72 bytes of a watch table. */
   private static final int HEAP_BYTES_PER_TOPIC = 256;
 
+  /** A read that waits for its turn takes some 200 bytes, so they get a twentieth of the heap. */
+  private static final int HEAP_BYTES_PER_CHORE = 4096;
+
   /** Of one gateway's pages, those that have been read and wait for its link. */
   private static final int MAX_PAGE_BYTES = 8 << 20;
 
@@ -40,12 +43,15 @@ final class GatewayThreads {
       Indexes indexes,
       RunningReplica replica,
       InFlight publishBytes) {
+    // Each thread reads every batch, so more of them cost more when all is calm.
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     var source =
         new GatewayService.Source(
             config.topology(),
             indexes::applied,
             () -> indexes.packedReader(() -> pageBudgetBytes),
             new WatchLimit(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC),
+            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CHORE / count,
             replica,
             publishBytes.bound(replica)::publish,
             replica::canPublish,
@@ -59,8 +65,6 @@ final class GatewayThreads {
             this::countTakers,
             isAny -> noteTakersOfAll(isAny, replica),
             replica::dispute);
-    // Each thread reads every batch, so more of them cost more when all is calm.
-    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     for (int i = 0; i < count; i++) {
       threads.add(
           new LinkThread<>(

@@ -96,7 +96,7 @@ public final class Relay implements Endpoint, Wan.Listener {
             new Scheduler(),
             new DiskThrottle(nowNanos),
             new ThinEnd(),
-            new Window.Reserve(heapBytes),
+            new Window.Reserve(heapBytes, topology),
             new Encoder<>(MessageCodec::write));
     this.tendAtNanos = nowNanos;
     this.spreadAtNanos = nowNanos;

@@ -20,6 +20,7 @@ final class SnapshotPull {
 
   private final Source source;
   private final LocalLane localLane;
+  private final long windowBytes;
   private final RelayCounters tally;
   private final Link link;
   private final long startedAtNanos;
@@ -42,6 +43,7 @@ final class SnapshotPull {
     this.doublings = Math.min(failures, MAX_DOUBLINGS);
     this.source = source;
     this.localLane = localLane;
+    this.windowBytes = context.reserve().fitInHeap(WINDOW_BYTES);
     this.tally = tally;
     this.link = context.network().dial(source.link().peer(), Service.RELAY);
     this.startedAtNanos = nowNanos;
@@ -54,16 +56,16 @@ final class SnapshotPull {
   void receive(Link from, Flow flow, long nowNanos) {
     if (inlet == null || !inlet.owns(from, flow)) return;
     inlet.receive(flow, nowNanos);
-    inlet.grant(WINDOW_BYTES, nowNanos);
+    inlet.grant(windowBytes, nowNanos);
   }
 
   /** Returns whether it is over, done or not. */
   boolean tend(long nowNanos) {
     if (inlet == null && link.isUp())
-      inlet = new Inlet(link, localLane, tally, WINDOW_BYTES, nowNanos);
+      inlet = new Inlet(link, localLane, tally, windowBytes, nowNanos);
     if (inlet != null) {
       inlet.store(nowNanos);
-      inlet.grant(WINDOW_BYTES, nowNanos);
+      inlet.grant(windowBytes, nowNanos);
     }
     link.keepAlive(Beats.FORGET_NANOS, nowNanos);
     long patienceNanos = Beats.FORGET_NANOS + 4 * source.link().roundTripNanos();

@@ -1,5 +1,7 @@
 package lantern.replication.relay;
 
+import lantern.base.cluster.Topology;
+
 /**
  * How far one lane's parent may be ahead of its log. That bounds what is in flight as well as what
  * is held out of order or for a slow disk, so a lane carries at most one window in a round trip. A
@@ -10,11 +12,20 @@ final class Window {
   static final class Reserve {
     private static final long MAX_BYTES = 64 << 20;
 
+    private static final long MIN_LANE_BYTES = 64 << 10;
+
     private final long sizeBytes;
+    private final long laneBytes;
     private long lentBytes;
 
-    Reserve(long heapBytes) {
+    Reserve(long heapBytes, Topology topology) {
       this.sizeBytes = Math.min(MAX_BYTES, heapBytes / 8);
+      this.laneBytes = Math.max(MIN_LANE_BYTES, heapBytes / 4 / foreignLanes(topology));
+    }
+
+    /** Behind a hung disk every lane's window fills, so together they get a quarter of the heap. */
+    long fitInHeap(long windowBytes) {
+      return Math.min(windowBytes, laneBytes);
     }
   }
 
@@ -31,29 +42,33 @@ final class Window {
   private static final int REPAID_PART = 64;
 
   private final Reserve reserve;
+  private final long fullShareBytes;
   private final long shareBytes;
   private long loanBytes;
 
   Window(Context context) {
     var topology = context.topology();
-    long lanes = Math.max(1, topology.regions().size() - 1L) * topology.lanesPerHome();
-    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / lanes;
+    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / foreignLanes(topology);
     this.reserve = context.reserve();
-    this.shareBytes = Math.clamp(share, MIN_SHARE_BYTES, MAX_SHARE_BYTES);
+    this.fullShareBytes = Math.clamp(share, MIN_SHARE_BYTES, MAX_SHARE_BYTES);
+    this.shareBytes = reserve.fitInHeap(fullShareBytes);
   }
 
   long bytes() {
     return shareBytes + loanBytes;
   }
 
-  /** Credit counts only what has arrived, so the holes that are then filled come on top of it. */
+  /**
+   * Credit counts only what has arrived, so the holes that are then filled come on top of it. So do
+   * entries that are larger than a small heap's share.
+   */
   long mostHeldBytes() {
-    return 3 * shareBytes + 2 * loanBytes;
+    return 3 * fullShareBytes + 2 * loanBytes;
   }
 
   /** The last puller may have borrowed all that it could. */
   long mostInheritedBytes() {
-    return 3 * shareBytes + 2 * reserve.sizeBytes;
+    return 3 * fullShareBytes + 2 * reserve.sizeBytes;
   }
 
   /** Call it whenever the lane is tended. */
@@ -67,6 +82,10 @@ final class Window {
 
   void repay() {
     borrow(0);
+  }
+
+  private static long foreignLanes(Topology topology) {
+    return Math.max(1, topology.regions().size() - 1L) * topology.lanesPerHome();
   }
 
   private void borrow(long bytes) {

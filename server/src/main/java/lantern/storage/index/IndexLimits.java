@@ -10,6 +10,8 @@ import lantern.base.batch.Packer;
  * @param topicsInMemory well before this many, the heads of idle topics go to disk
  * @param filterBytes on the heap, to tell without a read that a topic is not on disk
  * @param tapBytes uncompressed, that a tap has been given and has not yet taken
+ * @param runsBytes of all lanes' runs that are not yet on disk. While the disk keeps up, they take
+ *     a fifth of it
  * @param threads that apply entries, and again that number and compress events
  * @param dictionaryReachBytes see {@link Packer#DICTIONARY_REACH_BYTES}
  */
@@ -18,16 +20,24 @@ public record IndexLimits(
     long topicsInMemory,
     long filterBytes,
     long tapBytes,
+    long runsBytes,
     int threads,
     int dictionaryReachBytes) {
   private static final int MAX_THREADS = 8;
 
   public IndexLimits(long keys, long topicsInMemory, long filterBytes, long tapBytes, int threads) {
-    this(keys, topicsInMemory, filterBytes, tapBytes, threads, Packer.DICTIONARY_REACH_BYTES);
+    this(
+        keys,
+        topicsInMemory,
+        filterBytes,
+        tapBytes,
+        Long.MAX_VALUE,
+        threads,
+        Packer.DICTIONARY_REACH_BYTES);
   }
 
   public IndexLimits withDictionaryReach(int bytes) {
-    return new IndexLimits(keys, topicsInMemory, filterBytes, tapBytes, threads, bytes);
+    return new IndexLimits(keys, topicsInMemory, filterBytes, tapBytes, runsBytes, threads, bytes);
   }
 
   /** By default the heap is 40% of the memory, and keys and heads get an eighth each. */
@@ -42,6 +52,8 @@ public record IndexLimits(
         entries,
         heapBytes / 8,
         Math.min(heapBytes / 64, 16 << 20),
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS));
+        heapBytes / 3,
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS),
+        Packer.DICTIONARY_REACH_BYTES);
   }
 }

@@ -102,6 +102,7 @@ public final class Indexes implements AutoCloseable {
               isHome,
               isOnlyCopy,
               retention,
+              limits.runsBytes() / topology.lanes().size(),
               workers::nanoTime);
       var reader = readers.get(lanes.size() % READ_THREADS);
       var transfers = new Transfers(reader, wakeCore, this::topicsInMemory);

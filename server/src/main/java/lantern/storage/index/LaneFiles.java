@@ -17,9 +17,10 @@ record LaneFiles(
     boolean isHome,
     boolean isOnlyCopy,
     Duration retention,
+    long runsBytes,
     LongSupplier nanoTime) {
   Runs newRuns() {
-    return new Runs(folder, log, retention, nanoTime);
+    return new Runs(folder, log, retention, runsBytes, nanoTime);
   }
 
   @Nullable Keys newKeys() {

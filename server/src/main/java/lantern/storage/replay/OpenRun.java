@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** A run in memory: the one that is growing, or one that waits to be stored. */
 final class OpenRun implements Run {
   /** Just under 4 MiB of them, since the collector gives a large array whole regions. */
-  private static final int FULL_POSTINGS = 104_000;
+  private static final int MAX_POSTINGS = 104_000;
+
+  private static final int MIN_POSTINGS = 1024;
+
+  /** With its place in the hash chains. */
+  private static final int POSTING_BYTES = (Posting.WORDS + 1) * Long.BYTES;
 
   /** Bounds the log that a restart must read again. */
   private static final long FULL_LOG_BYTES = 24 << 20;
@@ -25,6 +30,7 @@ final class OpenRun implements Run {
   /** The log is kept from a run's oldest dictionary on, until the whole run has expired. */
   private static final long DICTIONARY_RUN_MILLIS = 60_000;
 
+  private final int fullPostings;
   private final long firstPosition;
   private final long previousChain;
   private final long firstClockMillis;
@@ -40,10 +46,11 @@ final class OpenRun implements Run {
   private int[] olderInBucket = {};
   private int chainedCount;
 
-  OpenRun(Entry first, int expectedPostings) {
+  OpenRun(Entry first, int expectedPostings, long maxBytes) {
+    fullPostings = Math.clamp(maxBytes / POSTING_BYTES, MIN_POSTINGS, MAX_POSTINGS);
     words =
         new long
-            [Math.clamp(expectedPostings * 9L / 8, FIRST_CAPACITY, FULL_POSTINGS) * Posting.WORDS];
+            [Math.clamp(expectedPostings * 9L / 8, FIRST_CAPACITY, fullPostings) * Posting.WORDS];
     firstPosition = first.position();
     previousChain = first.previousChain();
     firstClockMillis = first.clockMillis();
@@ -62,7 +69,7 @@ final class OpenRun implements Run {
       words =
           Arrays.copyOf(
               words,
-              Math.max(neededWords, Math.min(2 * words.length, FULL_POSTINGS * Posting.WORDS)));
+              Math.max(neededWords, Math.min(2 * words.length, fullPostings * Posting.WORDS)));
     }
     for (var group : batch.groups()) {
       Posting.of(batch, group).write(words, count++ * Posting.WORDS);
@@ -70,12 +77,12 @@ final class OpenRun implements Run {
   }
 
   /** Whether this entry belongs here, rather than at the start of a new run. */
-  synchronized boolean hasRoomFor(Entry entry, long maxMillis) {
+  synchronized boolean hasRoomFor(Entry entry, @Nullable Batch batch, long maxMillis) {
     long limitMillis =
         oldestDictionary == NO_DICTIONARY ? maxMillis : Math.min(maxMillis, DICTIONARY_RUN_MILLIS);
     boolean isOld = count > 0 && entry.clockMillis() - firstClockMillis >= limitMillis;
     return !isOld
-        && count + entry.eventCount() <= FULL_POSTINGS
+        && count + (batch == null ? 0 : batch.groups().size()) <= fullPostings
         && logBytes < FULL_LOG_BYTES
         && entry.position() - firstPosition < FULL_ENTRIES;
   }

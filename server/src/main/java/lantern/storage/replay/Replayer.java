@@ -15,6 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import lantern.base.batch.HeldDictionaries;
 import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Topology;
@@ -36,14 +37,15 @@ import org.jspecify.annotations.Nullable;
  * cursors then go to threads of their own, so a wait for the disk delays only those who need it.
  */
 public final class Replayer implements AutoCloseable {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
   /** One that waits takes about 400 bytes. */
-  private static final long MAX_WAITING_READS =
-      Math.min(2_000_000, Runtime.getRuntime().maxMemory() / 2048);
+  private static final long MAX_WAITING_READS = Math.min(2_000_000, HEAP_BYTES / 2048);
 
   /** Further ones join the crowd. */
   private static final int MAX_LONE_READS = 128;
 
-  private static final long OWN_BUDGET_BYTES = 16 << 20;
+  private static final long OWN_BUDGET_BYTES = Math.min(16 << 20, HEAP_BYTES / 16);
   private static final long CACHE_BYTES_PER_THREAD = 8 << 20;
 
   /** An answer with no event takes memory too. */
@@ -87,7 +89,7 @@ public final class Replayer implements AutoCloseable {
     this.workers = workers;
     this.topology = topology;
     this.views = views;
-    this.cache = new EventCache((sweepers + 1) * CACHE_BYTES_PER_THREAD);
+    this.cache = new EventCache(Math.min((sweepers + 1) * CACHE_BYTES_PER_THREAD, HEAP_BYTES / 16));
     this.loneOld = new Lone("replay-old", ANY_AGE, old::add, old::add);
     this.loneRecent = new Lone("replay", RECENT, loneOld::add, this::addToRecent);
     for (int i = 0; i < sweepers; i++) {
@@ -117,6 +119,7 @@ public final class Replayer implements AutoCloseable {
   /** As a {@link Topics.Reader}, for a caller that has looked the topic up. */
   public final class PackedReader {
     private final Account account;
+    private final HeldDictionaries dictionaries = new HeldDictionaries();
 
     private PackedReader(Account account) {
       this.account = account;
@@ -125,14 +128,14 @@ public final class Replayer implements AutoCloseable {
     public void read(Read read, Optional<View> view, Consumer<Answer> callback) {
       Consumer<Answer> charging =
           answer -> {
-            charge(account, ANSWER_BYTES + answer.heapBytes());
+            charge(account, ANSWER_BYTES + answer.heapBytes() + dictionaries.hold(answer));
             callback.accept(answer);
           };
       Replayer.this.read(account, read, view, charging);
     }
 
     public void release(Answer answer) {
-      charge(account, -ANSWER_BYTES - answer.heapBytes());
+      charge(account, -ANSWER_BYTES - answer.heapBytes() - dictionaries.release(answer));
     }
 
     public void close() {

@@ -32,7 +32,7 @@ public final class Runs {
   private static final int MIN_QUIET_RUNS = 4;
   private static final int MAX_QUIET_RUNS = 16;
 
-  /** Each takes up to 4 MiB. While the disk takes no more, the log must stand in for the rest. */
+  /** While the disk takes no more, the log must stand in for the rest. */
   private static final int MAX_UNSTORED_RUNS = 4;
 
   private static final int REBUILD_READ_BYTES = 1 << 20;
@@ -40,6 +40,7 @@ public final class Runs {
   private final Volume folder;
   private final LaneReader log;
   private final long maxRunMillis;
+  private final long maxRunBytes;
   private final LongSupplier nanoTime;
   private final Timeline timeline = new Timeline();
   private final Object identity = new Object();
@@ -53,7 +54,12 @@ public final class Runs {
 
   private long restoredThrough;
 
-  public Runs(Volume folder, LaneReader log, Duration retention, LongSupplier nanoTime) {
+  /**
+   * @param heapBytes for the run that is growing and those that wait to be stored
+   */
+  public Runs(
+      Volume folder, LaneReader log, Duration retention, long heapBytes, LongSupplier nanoTime) {
+    this.maxRunBytes = heapBytes / (MAX_UNSTORED_RUNS + 1);
     this.nanoTime = nanoTime;
     this.folder = folder;
     this.log = log;
@@ -99,8 +105,8 @@ public final class Runs {
     if (batch != null && batch.dictionaryPosition() > 0)
       newestDictionary = batch.dictionaryPosition();
     var run = growing;
-    if (run == null || !run.hasRoomFor(entry, maxRunMillis)) {
-      var next = new OpenRun(entry, run == null ? 0 : run.count());
+    if (run == null || !run.hasRoomFor(entry, batch, maxRunMillis)) {
+      var next = new OpenRun(entry, run == null ? 0 : run.count(), maxRunBytes);
       growing = next;
       edit(list -> list.add(next));
       forgetOldestUnstored();
@@ -230,7 +236,7 @@ public final class Runs {
     while (log.read(next, REBUILD_READ_BYTES) instanceof LaneLog.Read.Entries(var entries)
         && !entries.isEmpty()) {
       for (var entry : entries) {
-        if (run == null) run = new OpenRun(entry, 0);
+        if (run == null) run = new OpenRun(entry, 0, maxRunBytes);
         run.add(entry, Batch.parse(entry).orElse(null));
         if (entry.logId().equals(span.last())) return Optional.of(run);
         if (++next > span.last().position()) return Optional.empty();

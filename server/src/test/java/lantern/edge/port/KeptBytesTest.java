@@ -138,6 +138,16 @@ class KeptBytesTest {
   }
 
   @Test
+  void manyCoresDoNotMultiplyWhatHalfSentRequestsMayTakeOfASmallHeap() {
+    for (long heapBytes = 64 << 20; heapBytes <= 4L << 30; heapBytes += 32 << 20) {
+      var limits = PortLimits.of(32, heapBytes, 20_000, false);
+      int threads = limits.shards() + Math.ceilDiv(limits.shards(), 2);
+
+      assertTrue(threads * limits.inputBytes() <= heapBytes / 4, "a heap of " + heapBytes);
+    }
+  }
+
+  @Test
   void anIdLongerThanAnyThatIsGivenIsNotKept() throws Exception {
     try (var port = new Port()) {
       port.grants.put("good", Grant.EVERYTHING);

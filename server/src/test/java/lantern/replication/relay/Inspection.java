@@ -30,6 +30,11 @@ public final class Inspection {
     return relay.lane(lane).status(nowNanos).claim() == LaneStatus.Claim.PULLER;
   }
 
+  /** Of the pieces that have yet to reach the log. */
+  public static long heldBytes(Relay relay, List<LaneId> lanes) {
+    return lanes.stream().mapToLong(it -> relay.lane(it).intake().reassembly().heldBytes()).sum();
+  }
+
   public static int keyOf(LaneId lane) {
     return WanCodec.keyOf(lane);
   }

@@ -41,7 +41,7 @@ class RunsTest {
     var log = new Log(new ArrayList<>());
     try (var folder = new FileVolume(dir, _ -> {});
         var warnings = new Warnings(Runs.class)) {
-      var runs = new Runs(folder, log, Duration.ofMinutes(10), () -> 0);
+      var runs = new Runs(folder, log, Duration.ofMinutes(10), Long.MAX_VALUE, () -> 0);
       var entry = Entry.NONE;
       for (int position = 0; position < 8 * OpenRun.FULL_ENTRIES; position++) {
         var stamp = new Entry.Stamp(new Epoch(1), 1, position, position, 0, 0);
