@@ -8,6 +8,6 @@
 
 **Fix.** A hold for readers ends once the disk is half full. Starting none on a short disk was tried first, and 184 of 1,589 were still refused, since the trim came too late.
 
-**Cost.** On such a disk a slow replay is reset, as it used to be.
+**Cost.** On such a disk a slow replay is reset, as it used to be. [Other programs' files](slow-replay-moved.md) no longer count.
 
 **Test.** `ReplayTest#butOnAHalfFullDiskItKeepsNothing`.

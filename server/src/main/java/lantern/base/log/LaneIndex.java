@@ -58,6 +58,12 @@ public interface LaneIndex {
   /** Takes word of expiry from a replica that has later entries. It counts once it is stored. */
   void hearExpiry(Epoch epoch, long throughPosition);
 
+  /** Whether a replay has lately read expired events here. */
+  boolean isReplayingExpired();
+
+  /** Keeps expired entries for a while, since such a replay may move here from a neighbour. */
+  void expectReplay();
+
   /**
    * Has a worker number and encode a batch. Call it with nothing else being prepared or applied.
    */

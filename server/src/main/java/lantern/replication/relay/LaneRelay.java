@@ -287,6 +287,7 @@ final class LaneRelay implements Children.Host {
     children.tend(nowNanos);
     repair.tend(nowNanos);
     reclaimer.tend(peers, nowNanos);
+    if (peers.any(it -> it.status().isReplayingExpired())) localLane.lane().index().expectReplay();
   }
 
   LaneStatus status(long nowNanos) {
@@ -305,7 +306,8 @@ final class LaneRelay implements Children.Host {
         intake.piecesWith(),
         !localLane.lane().index().isWhole(),
         reclaimer.expiredThrough(),
-        ownPath());
+        ownPath(),
+        localLane.lane().index().isReplayingExpired());
   }
 
   private Path ownPath() {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param isRefilling its copy began with a snapshot and is not yet whole, so it can give none
  * @param expiredThrough how far its copy has expired, for a neighbour with no room for entries
  * @param path how the lane reaches it from other regions, for a neighbour that stands in for it
+ * @param isReplayingExpired a replay reads expired events there, and may move to a neighbour
  */
 record LaneStatus(
     LaneId lane,
@@ -34,7 +35,8 @@ record LaneStatus(
     @Nullable ReplicaId piecesWith,
     boolean isRefilling,
     long expiredThrough,
-    Path path) {
+    Path path,
+    boolean isReplayingExpired) {
 
   /** How good a puller it would make, best first. The order is part of the peer format. */
   enum Fitness {

@@ -147,7 +147,8 @@ final class MessageCodec {
     out.number(status.turn()).choice(status.claim());
     write(write(out, status.puller()).flag(status.disputed()), status.bulletins());
     write(out, status.piecesWith()).flag(status.isRefilling()).number(status.expiredThrough());
-    if (!status.path().equals(Path.NONE)) write(out, status.path());
+    if (!status.path().equals(Path.NONE) || status.isReplayingExpired()) write(out, status.path());
+    if (status.isReplayingExpired()) out.flag(true);
   }
 
   private static LaneStatus laneStatus(WireReader in) {
@@ -164,7 +165,8 @@ final class MessageCodec {
         in.hasMore() ? optionalReplica(in) : null,
         in.hasMore() && in.flag(),
         in.hasMore() ? in.count() : 0,
-        in.hasMore() ? path(in) : Path.NONE);
+        in.hasMore() ? path(in) : Path.NONE,
+        in.hasMore() && in.flag());
   }
 
   static void write(WireWriter out, Path path) {

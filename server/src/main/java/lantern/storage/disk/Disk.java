@@ -304,6 +304,11 @@ public final class Disk implements AutoCloseable {
     }
 
     @Override
+    public long reachedAsOf(long clockMillis) {
+      return lane.reachedAsOf(clockMillis);
+    }
+
+    @Override
     public boolean isDiskHalfFull() {
       return store.isHalfFull();
     }

@@ -44,10 +44,14 @@ final class FreeSpace {
   /** A level is left only with half as much again as it is entered at, so it does not flap. */
   static Room judge(Room before, long freeBytes, long totalBytes, long reserveBytes) {
     long fullBelow = fullBelow(totalBytes, reserveBytes);
-    long shortBelow = Math.clamp(totalBytes / 10, 8 * reserveBytes, 4096 * MIB);
+    long shortBelow = shortBelow(totalBytes, reserveBytes);
     if (freeBytes < (before == Room.FULL ? fullBelow * 3 / 2 : fullBelow)) return Room.FULL;
     if (freeBytes < (before == Room.PLENTY ? shortBelow : shortBelow * 3 / 2)) return Room.SHORT;
     return Room.PLENTY;
+  }
+
+  private static long shortBelow(long totalBytes, long reserveBytes) {
+    return Math.clamp(totalBytes / 10, 8 * reserveBytes, 4096 * MIB);
   }
 
   private static long fullBelow(long totalBytes, long reserveBytes) {
@@ -59,8 +63,10 @@ final class FreeSpace {
     return health.isFailing() ? Room.FULL : measured;
   }
 
-  boolean isHalfFull() {
-    return room() != Room.PLENTY || freeBytes < totalBytes / 2;
+  /** Other programs' files alone do not make it so, while the logs have room to double. */
+  boolean isHalfFull(long logBytes) {
+    boolean mayDouble = freeBytes - shortBelow(totalBytes, reserveBytes) > logBytes;
+    return room() != Room.PLENTY || (freeBytes < totalBytes / 2 && !mayDouble);
   }
 
   boolean hasAnyReserve() {

@@ -20,7 +20,13 @@ public interface LaneReader extends EntryParts {
     return true;
   }
 
-  /** If so, nothing should be kept that need not be: a trim comes too late once it is short. */
+  /** See {@link LaneLog#reachedAsOf}. It never waits. */
+  long reachedAsOf(long clockMillis);
+
+  /**
+   * Whether the disk is half full, and the logs also have half of the room that they could. Then
+   * nothing should be kept that need not be: a trim comes too late once it is short.
+   */
   default boolean isDiskHalfFull() {
     return false;
   }

@@ -114,12 +114,15 @@ final class Store {
   }
 
   boolean isHalfFull() {
-    return space.isHalfFull();
+    return space.isHalfFull(usedBytes());
   }
 
   DiskReport report() {
-    long usedBytes = lanes.values().stream().mapToLong(lane -> lane.onDisk().usedBytes()).sum();
-    return health.report(usedBytes + wal.usedBytes(), space.freeBytes());
+    return health.report(usedBytes(), space.freeBytes());
+  }
+
+  private long usedBytes() {
+    return lanes.values().stream().mapToLong(it -> it.onDisk().usedBytes()).sum() + wal.usedBytes();
   }
 
   private boolean isShortOfOdometer() {

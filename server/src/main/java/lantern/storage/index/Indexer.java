@@ -71,7 +71,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
   private volatile boolean isApplying;
   private boolean hasStopped;
   private @Nullable Prepared<?> lastPrepared;
-  private ReplayHold replayHold = new ReplayHold();
+  private ReplayHold replayHold;
 
   /** The append thread's. */
   private @Nullable Packer packer;
@@ -84,6 +84,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     this.flusher = new IndexFlusher(laneFiles);
     this.applier = new Applier(laneFiles, watches, threads.unpacker);
     this.history = laneFiles.newHistory(new Heads(), 0);
+    this.replayHold = newReplayHold();
   }
 
   /** Reads the lane's files and then its log, as far as that is committed and sound. */
@@ -235,8 +236,9 @@ final class Indexer implements LaneIndex, AutoCloseable {
     long needed = history.runs.oldestNeededDictionary(expiredThrough(), last.clockMillis());
     // That hold ends by the lane's clock, which stands still while there is no room.
     if (laneFiles.log().hasRoom()) {
-      if (history.runs.takeWasExpiredRead()) replayHold.holdForReader(last);
-      if (laneFiles.log().isDiskHalfFull()) replayHold.giveUpOnReaders();
+      noteReaders();
+      if (replayHold.isForReaders(last) && laneFiles.log().isDiskHalfFull())
+        replayHold.giveUpOnReaders();
       needed =
           replayHold.oldestNeeded(last, needed, shared.isReplayBacklogged.test(laneFiles.lane()));
     }
@@ -258,6 +260,26 @@ final class Indexer implements LaneIndex, AutoCloseable {
     if (through > Math.max(expiredThrough(), history.unstoredExpiry.throughPositionIn(last))) {
       history.unstoredExpiry = new HeardExpiry(epoch, through);
     }
+  }
+
+  @Override
+  public boolean isReplayingExpired() {
+    noteReaders();
+    return replayHold.hasOwnReader(history.last());
+  }
+
+  @Override
+  public void expectReplay() {
+    replayHold.holdForReader(history.last());
+  }
+
+  private ReplayHold newReplayHold() {
+    long retentionMillis = laneFiles.retention().toMillis();
+    return new ReplayHold(millis -> laneFiles.log().reachedAsOf(millis - retentionMillis));
+  }
+
+  private void noteReaders() {
+    if (history.runs.takeWasExpiredRead()) replayHold.noteOwnReader(history.last());
   }
 
   @Override
@@ -382,6 +404,6 @@ final class Indexer implements LaneIndex, AutoCloseable {
     history = next;
     old.close();
     hasStopped = false;
-    replayHold = new ReplayHold();
+    replayHold = newReplayHold();
   }
 }

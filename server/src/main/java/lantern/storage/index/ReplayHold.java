@@ -2,6 +2,7 @@ package lantern.storage.index;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 
@@ -22,10 +23,34 @@ final class ReplayHold {
   private record Sample(long clockMillis, long position, long dictionary) {}
 
   private final List<Sample> samples = new ArrayList<>();
+  private final LongUnaryOperator expiredAsOf;
   private long untilMillis;
   private long forReadersUntilMillis;
+  private long ownReaderUntilMillis;
 
-  /** A replay has just read expired events. */
+  /**
+   * @param expiredAsOf a position that had expired by a lane time, for times before this process
+   */
+  ReplayHold(LongUnaryOperator expiredAsOf) {
+    this.expiredAsOf = expiredAsOf;
+  }
+
+  /** A replay has just read expired events here. */
+  void noteOwnReader(Entry applied) {
+    ownReaderUntilMillis = applied.clockMillis() + AFTER_BACKLOG_MILLIS;
+    holdForReader(applied);
+  }
+
+  /** Only these are told to neighbours, or they would keep up each other's holds for ever. */
+  boolean hasOwnReader(Entry applied) {
+    return applied.clockMillis() < ownReaderUntilMillis;
+  }
+
+  boolean isForReaders(Entry applied) {
+    return applied.clockMillis() < forReadersUntilMillis;
+  }
+
+  /** A replay reads expired events, here or on a neighbour. */
   void holdForReader(Entry applied) {
     forReadersUntilMillis = applied.clockMillis() + AFTER_BACKLOG_MILLIS;
   }
@@ -52,7 +77,12 @@ final class ReplayHold {
     if (isBacklogged) untilMillis = nowMillis + AFTER_BACKLOG_MILLIS;
     if (nowMillis >= Math.max(untilMillis, forReadersUntilMillis))
       return Math.min(oldestDictionary, dictionaryInGrace(nowMillis));
-    return Math.min(oldestDictionary, samples.getFirst().position);
+    var first = samples.getFirst();
+    long held = Math.min(oldestDictionary, first.position);
+    // A replay may be older than this process, if it has come from a neighbour.
+    boolean reachesBack = nowMillis - first.clockMillis >= MAX_MILLIS;
+    if (reachesBack || !isForReaders(applied)) return held;
+    return Math.min(held, expiredAsOf.applyAsLong(nowMillis - MAX_MILLIS) + 1);
   }
 
   /** Entries that have only just expired stay, and are of no use without their dictionary. */

@@ -58,7 +58,8 @@ class DutyTest {
             null,
             false,
             0,
-            WanMessage.Path.NONE);
+            WanMessage.Path.NONE,
+            false);
     var neighbour =
         new Peer(null, new Peer.Rank(true, Fitness.FIT, 1, new ReplicaId("sydney-2")), status);
     duty.review(

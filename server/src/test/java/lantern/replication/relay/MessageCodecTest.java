@@ -48,7 +48,8 @@ class MessageCodecTest {
                       ID,
                       true,
                       7,
-                      new WanMessage.Path(List.of(REGION), 4)))),
+                      new WanMessage.Path(List.of(REGION), 4),
+                      true))),
           new Message.Held(
               LANE, ENTRY.epoch(), 9, new WanMessage.Piece(0, 3, 8, new byte[] {1, 2}, 0, 2)),
           new Message.Clear(List.of(REGION)),

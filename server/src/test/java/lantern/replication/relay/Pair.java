@@ -154,7 +154,7 @@ final class Pair {
             (_, method, _) ->
                 switch (method.getName()) {
                   case "appliedThrough" -> appliedThrough;
-                  case "isWhole" -> false;
+                  case "isWhole", "isReplayingExpired" -> false;
                   case "wholeAtPosition" -> 0L;
                   default -> null;
                 });

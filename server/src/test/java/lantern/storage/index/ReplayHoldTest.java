@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class ReplayHoldTest {
   private static final long NO_DICTIONARY = Long.MAX_VALUE;
 
-  private final ReplayHold hold = new ReplayHold();
+  private final ReplayHold hold = new ReplayHold(clockMillis -> Math.max(0, clockMillis / 1_000));
 
   @Test
   void aBacklogKeepsWhatWasUnexpiredWhenItBeganButNotForEver() {
@@ -26,14 +26,25 @@ class ReplayHoldTest {
     assertEquals(22, neededAt(45, 39, false));
   }
 
+  @Test
+  void aReplayFromANeighbourKeepsAsMuchInAProcessThatHasJustStarted() {
+    hold.holdForReader(entryAt(500));
+    assertEquals(366, neededAt(500, false));
+    assertEquals(381, neededAt(515, false));
+    assertEquals(NO_DICTIONARY, neededAt(530, false));
+  }
+
   private long neededAt(int second, boolean isBacklogged) {
     return neededAt(second, NO_DICTIONARY, isBacklogged);
   }
 
-  /** One entry expires each second. */
   private long neededAt(int second, long oldestDictionary, boolean isBacklogged) {
+    return hold.oldestNeeded(entryAt(second), oldestDictionary, isBacklogged);
+  }
+
+  /** One entry expires each second. */
+  private static Entry entryAt(int second) {
     var stamp = new Entry.Stamp(new Epoch(1), 1, second * 1_000L, second, second, second);
-    var applied = Entry.NONE.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]);
-    return hold.oldestNeeded(applied, oldestDictionary, isBacklogged);
+    return Entry.NONE.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]);
   }
 }

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
-import lantern.KnownBug;
 import lantern.base.batch.Batch;
 import lantern.base.log.Entry;
 import lantern.base.topic.Cursor;
@@ -75,20 +74,6 @@ final class ReplayTest {
     }
     for (int i = 0; i < 6; i++) passTenSeconds();
     assertTrue(rig.log.firstPosition() > 12);
-  }
-
-  /** Its first minute was read from another replica. */
-  @Test
-  @KnownBug("slow-replay-moved")
-  void alsoIfItsGatewayMovesHereOnTheWay() {
-    for (int seq = 1; seq <= 12; seq++) rig.publish(BOARD, Integer.toString(seq));
-    for (int i = 0; i < 60; i++) passTenSeconds();
-    rig.expiredThrough = rig.log.committedThrough();
-    for (int i = 0; i < 6; i++) passTenSeconds();
-
-    var next = new Topics.Read(BOARD, new Cursor(rig.epoch, 6), 1, 1000, true);
-
-    assertInstanceOf(Page.Events.class, rig.ask(next).join());
   }
 
   @Test

@@ -224,6 +224,13 @@ final class Rig implements AutoCloseable {
 
   private final class Reader implements LaneReader {
     @Override
+    public long reachedAsOf(long clockMillis) {
+      synchronized (Rig.this) {
+        return log.reachedAsOf(clockMillis);
+      }
+    }
+
+    @Override
     public boolean isDiskHalfFull() {
       return isDiskHalfFull;
     }

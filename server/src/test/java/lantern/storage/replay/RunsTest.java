@@ -21,6 +21,11 @@ import org.junit.jupiter.api.io.TempDir;
 class RunsTest {
   private record Log(List<Entry> entries) implements LaneReader {
     @Override
+    public long reachedAsOf(long clockMillis) {
+      return 0;
+    }
+
+    @Override
     public long firstPosition() {
       return 1;
     }
