@@ -84,6 +84,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Requests that arrive late](requests-that-arrive-late.md)
 - [What an outbox relay has not seen counts as late](outbox-coverage.md)
 - [Last resorts for what the outbox cannot see](outbox-last-resorts.md)
+- [A page may be `live` behind its topic](snapshots-newer-than-their-topic.md)
 - [The shape of the client](client-design.md). **Partly gone:** a user is [no longer a token's `sub`](earning-live.md).
 - [Earning `live`, and knowing the user](earning-live.md)
 - [How the publishers keep order through retries](publisher-retries.md)

@@ -104,3 +104,40 @@ for (const [name, change] of Object.entries({
     ok(head > seq, `the reset is ${head}, and a snapshot may have ${seq}`);
   });
 }
+
+for (const [name, change] of Object.entries({
+  deleted: 'delete from boards',
+  renamed: `update boards set topic = topic || '/elsewhere'`,
+  'numbered-back': `update boards set seq = 0, cards = '{}'`,
+})) {
+  test(`a board that was ${name} can be edited while its old rows wait`, async (t) => {
+    const topic = `lisbon/remade/${name}`;
+    const life = async () => (await query('table public_lantern.lantern_incarnation')).rows;
+    const before = await life();
+    await rig.edit(topic, 2);
+    await query(`${change} where topic = '${topic}'`);
+    await rig.edit(topic, 3);
+
+    deepEqual(await life(), before, 'that is no loss of history');
+    rig.startRelay(t);
+    await rig.open(t, 'sydney', [topic]);
+    await rig.drained();
+  });
+}
+
+test('a deletion commits though a relay has taken a row that it still sees', async (t) => {
+  const topic = 'lisbon/remade/repeatable';
+  await rig.edit(topic);
+  const session = await rig.postgres.pool.connect();
+  t.after(() => session.release());
+  await session.query(`begin isolation level repeatable read;
+    delete from boards where topic = '${topic}'`);
+  await query(`set local lantern.relay = 'on'; delete from outbox where topic = '${topic}'`);
+
+  await session.query('set constraints all immediate');
+
+  const { rows } = await session.query(`select current_setting('lantern.relay', true) as flag`);
+  notEqual(rows[0].flag, 'on');
+  await session.query('commit');
+  equal(await rig.waiting(topic), 1);
+});

@@ -101,7 +101,8 @@ for (const isOld of [true, false]) {
     await rig.heartbeat();
     const pages = await rig.open(t, 'sydney', [topic], isOld ? 'live' : 'catching_up');
     await rig.heartbeat();
-    await rig.agree(pages, isOld ? 'live' : 'catching_up');
+    deepEqual(pages[0]?.cards, isOld ? { own: 'todo' } : {});
+    await rig.agree(pages);
     await rig.edit(topic);
     await rig.agree(pages);
   });

@@ -34,6 +34,22 @@ async function openEdited(t: TestContext, options?: RelayOptions) {
   return { topic, relay, pages: await rig.open(t, 'sydney', [topic]) };
 }
 
+test("a new board's first edit shows while its snapshots are behind", async (t) => {
+  await openEdited(t);
+  const topic = 'lisbon/strangers/new';
+  const snapshot = await rig.fetchBoard(topic);
+  equal(JSON.parse(snapshot.generation).number, 0, 'in a later one, a first edit is a reset');
+  const page = { state: '', events: 0 };
+  rig.connect(t, 'lisbon').follow(topic, {
+    load: async () => snapshot,
+    onEvent: () => page.events++,
+    onState: (state) => Object.assign(page, { state }),
+  });
+  await until('it is live', () => page.state === 'live');
+  await rig.edit(topic);
+  await soon('the edit shows', () => page.events > 0);
+});
+
 test('a page loses an event that something else published, and other boards are left alone', async (t) => {
   const { topic, pages } = await openEdited(t);
   // It takes the relay more than one step to reach the page's board.
@@ -147,4 +163,29 @@ test('a database that still holds a board gives way to the one that edits it', a
   for (let beats = 0; beats < 4; beats++) await rig.heartbeat();
   await rig.agree(pages);
   deepEqual([await seqIn(former), await seqIn(postgres.pool)], expected);
+});
+
+test('a page is live again after its board is copied into a second database', async (t) => {
+  const { postgres } = rig;
+  await query('create database second');
+  const url = postgres.url.replace(/postgres$/, 'second');
+  postgres.run('psql', url, '-c', rig.cluster.example('outbox.md', 'outbox.sql'));
+  const second = postgres.connect(url);
+  t.after(() => second.end());
+  const topic = 'lisbon/strangers/copied';
+  rig.startRelay(t);
+  rig.startRelay(t, { url });
+  const seqIn = async (db: object) => (await rig.docs.fetchBoard(db, topic).catch(() => ({}))).seq;
+  await rig.edit(topic);
+  await rig.drained(topic);
+  const pages = await rig.open(t, 'sydney', [topic]);
+  const seq = await seqIn(postgres.pool);
+  await until('its relay has begun', async () => (await seqIn(second)) === 0);
+  await second.query(`insert into boards values ($1, $2, '{}')`, [topic, seq]);
+  await until('both have reset it', async () => (await seqIn(second)) > seq + 10_000);
+  await rig.agree(pages, 'catching_up');
+  await rig.heartbeat();
+  await rig.agree(pages);
+  await rig.edit(topic);
+  await rig.agree(pages);
 });

@@ -8,11 +8,11 @@
 
 **Fix.** [A sweep](../outbox-last-resorts.md) compares every board with its topic, and resets one that is behind.
 
-The sweep knows only the boards that exist. So a page whose snapshot is at 0 takes no event, and loads again instead.
+The sweep knows only the boards that exist. So a page whose snapshot is at 0 takes no event on trust, and loads again.
 
 **Tests.** "a page loses an event that something else published" and the next, in `outbox-strangers.test.ts`.
 
-**Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board [each reset it once](sweeps-reset-each-other.md). A page that is open before its board is made [loads again until a snapshot has the board](new-board-waits.md), and shows no edit until then.
+**Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board [each reset it once](sweeps-reset-each-other.md). A page that is open before its board is made [loads again until a snapshot has the board](new-board-waits.md).
 
 ## What is left
 

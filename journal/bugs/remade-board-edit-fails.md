@@ -1,9 +1,15 @@
-# A deleted board cannot be made again while its old rows wait (open)
+# A deleted board could not be made again while its old rows waited
 
 **Found by** a model testing the clients and the outbox. With the home frozen, the manual's `moveCard` made a board, it was deleted, and `moveCard` then failed on the outbox's key until the home was back. Nothing is lost, and no page is wrong.
 
 **Cause.** The new board starts at 1, where the old one's row still waits. The deletion's reset would clear that row, but the relay is busy sending it, or no relay runs.
 
-**What a fix needs.** The deletion's trigger would have to remove the board's waiting rows, unseen by the trigger that takes such a removal for lost history. That replaces a function which the relay may not own, so it needs a step in the upgrade. It was not tried.
+**Fix.** The trigger that asks for the reset also deletes the rows that the reset would replace. It sets the relay's flag meanwhile, so that this is not taken for lost history. A rename, and an update that takes `seq` back, had the same fault and get the same fix. The upgrade from 0.4.0 replaces both functions anyway.
 
-**Test.** `outbox-known-bugs.test.ts`, marked as expected to fail.
+If the deletion fails, the commit goes on without it. Under `repeatable read` it fails whenever a relay has just taken one of the rows.
+
+**Tests.** "can be edited while its old rows wait", and the next, in `outbox-deletions.test.ts`.
+
+**Cost.** One more lookup by index for each board that is deleted. Its pages get the reset in place of its last edits.
+
+**What is left.** The triggers run at commit, so a transaction that deletes a board and makes it again can still fail in this way. So can any, if the functions' owner may not delete from `outbox`.

@@ -14,4 +14,4 @@ The first fix had a challenge and an answer, told by the size of the gap alone. 
 
 **Cost.** Such a board's pages reload, and are not `live` until the answer. That comes again after about 900,000 edits, or a new generation. If a stranger leaves a topic 50,000 to 1,000,000 ahead of a board that the sweep has just reset, only the board's next edit mends it.
 
-**What is left.** A row that is copied into a second database is the board's latest change, so that database wins, as it should if the application follows. If it stays, its pages say `catching_up` until the next edit. The same can happen if two idle databases first sweep together. A test in `outbox-known-bugs.test.ts` is marked `idle-copy-wins`.
+**What was left.** The wrong database could still win, after [a copy](idle-copy-wins.md) or [a new generation](edited-database-gives-way.md). Pages now do without the last word.

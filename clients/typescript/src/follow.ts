@@ -2,7 +2,8 @@ import { backoffMs, reconnectMs, STABLE_MS } from './backoff.ts';
 import { type Moment, now, steadyMs } from './clock.ts';
 import type { Connection } from './connection.ts';
 import { LanternError, notify } from './error.ts';
-import { Heartbeats } from './heartbeat.ts';
+import { type Generation, Heartbeats } from './heartbeat.ts';
+import { Landmark } from './landmark.ts';
 import { type Checked, type Loaded, Loader } from './snapshot.ts';
 import type {
   LanternEvent,
@@ -51,6 +52,8 @@ const PREVIEW_AFTER_MS = 1_000;
 const CROWD_MS = 10_000;
 /** A backend may store an event's number a moment after the event has gone out. */
 const RECHECK_AFTER_MS = 1_000;
+/** A load takes events that are in doubt off the page, so a standby is given time to get them. */
+const RECHECK_NEW_BOARD_AFTER_MS = 5_000;
 const LONGEST_REFUSED_MS = 60_000;
 /** A misspelt home is unknown everywhere, and each move interrupts the connection's other topics. */
 const MAX_MOVES = 3;
@@ -68,6 +71,7 @@ export class Follower {
   readonly #loader: Loader;
   #subscription: Subscription | undefined;
   #heartbeats: Heartbeats | undefined;
+  #landmark: Landmark | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
   /** Counts the steps that were left, so that what one of them was waiting for is ignored. */
   #step = 0;
@@ -76,6 +80,8 @@ export class Follower {
   #loadedAtMs = Number.POSITIVE_INFINITY;
   /** The last snapshot that was ahead of the replica, with the epoch that the topic then had. */
   #ahead: { readonly epoch: string; readonly seq: number } | undefined;
+  /** The last snapshot's generation, while none has had the board since its topic was empty. */
+  #lastEmpty: Generation | undefined;
   #failures = 0;
   #refusals = 0;
   #isRefused = false;
@@ -96,6 +102,7 @@ export class Follower {
   close(): void {
     this.#closed = true;
     this.#leave();
+    this.#landmark?.close();
     this.#loader.close();
     this.#host.forget(this);
   }
@@ -153,14 +160,21 @@ export class Follower {
 
   #readAfter({ seq, cursor, generation }: Checked, latest: Position, askedAt: Moment): void {
     const cursorAt = (seq: number) => latest.cursor.replace(/\d+$/, `${seq}`);
-    // Events up to the generation's number are of a history that the database may have lost. The
-    // board's next edit comes as a reset, which takes it past them.
-    const fence = generation?.number ?? 0;
-    // No sweep visits a board that the database lacks, so only a snapshot can vouch for its events.
-    const isAbsent = generation && seq === 0;
-    if (isAbsent && latest.seq > fence) {
-      this.#startOver();
-      return;
+    // Events up to the generation's number are of a history that the database may have lost, and
+    // those up to a landmark are in the snapshot or not its database's.
+    const fence = generation
+      ? Math.max(generation.number, this.#landmark?.coveredBy(generation, latest) ?? 0)
+      : 0;
+    // The next edit of a board below its fence comes as a reset, and no sweep visits one that the
+    // database lacks. So only a snapshot can vouch for their events.
+    const needsSnapshot = generation && seq < Math.max(fence, 1);
+    const mayLag = this.#mayLackNewBoard(seq === 0 && fence === 0 ? generation : undefined, latest);
+    if (needsSnapshot && latest.seq > fence) {
+      this.#markUnreached(latest, generation);
+      if (!mayLag) {
+        this.#startOver();
+        return;
+      }
     }
     const isOfOtherEpoch = cursor !== cursorAt(seq) && `${cursor}`.endsWith(`-${seq}`);
     if (!generation && isOfOtherEpoch && seq < latest.seq) {
@@ -171,12 +185,13 @@ export class Follower {
     const isProven =
       generation || cursor === cursorAt(seq) || (!isOfOtherEpoch && this.#hasGrown(seq, latest));
     let isInDoubt = false;
-    const skipped = () => {
-      if (isProven || isInDoubt) return;
+    const doubt = (forMs: number) => {
+      if (isInDoubt) return;
       isInDoubt = true;
-      this.#timer = setTimeout(() => this.#startOver(), RECHECK_AFTER_MS);
+      this.#timer = setTimeout(() => this.#startOver(), forMs);
       changed();
     };
+    const step = this.#step;
     let boardState: TopicState = 'catching_up';
     const changed = () => {
       const caughtUp = isInDoubt ? 'catching_up' : (this.#heartbeats?.state ?? 'live');
@@ -190,16 +205,23 @@ export class Follower {
       // so they are read and skipped.
       cursor: cursorAt(latest.seq <= fence ? latest.seq : Math.min(seq, latest.seq)),
       onEvent: (event) => {
-        if (event.seq <= Math.max(seq, fence)) skipped();
-        else if (isAbsent) this.#startOver();
-        else this.#deliver(event);
+        if (event.seq <= Math.max(seq, fence)) {
+          if (!isProven) doubt(RECHECK_AFTER_MS);
+          return;
+        }
+        if (mayLag) doubt(RECHECK_NEW_BOARD_AFTER_MS);
+        else if (needsSnapshot) this.#startOver();
+        if (step === this.#step) this.#deliver(event);
       },
       onCaughtUp: this.#options.onCaughtUp,
       onState: (state) => {
         boardState = state;
         changed();
       },
-      onReset: (reset) => this.#reset(reset),
+      onReset: (reset) => {
+        if (generation && reset.cursor === latest.cursor) this.#markUnreached(latest, generation);
+        this.#reset(reset);
+      },
       onError: this.#refused,
     });
     if (!generation) return;
@@ -211,6 +233,24 @@ export class Follower {
         else this.#startOver(waitMs);
       },
       refused: this.#refused,
+    });
+  }
+
+  /** A standby or a cache is slow to get a new board, so its events are shown, but not as `live`. */
+  #mayLackNewBoard(empty: Generation | undefined, latest: Position): boolean {
+    const last = this.#lastEmpty;
+    this.#lastEmpty = last || latest.seq === 0 ? empty : undefined;
+    if (!this.#lastEmpty) return false;
+    const { runIfRecent, beat, ageMs } = this.#lastEmpty;
+    return Boolean(runIfRecent) || (ageMs !== null && ageMs === last?.ageMs && beat === last.beat);
+  }
+
+  #markUnreached(latest: Position, snapshot: Generation): void {
+    if (this.#landmark?.position.cursor === latest.cursor && this.#landmark.isAheadOf(snapshot))
+      return;
+    this.#landmark?.close();
+    this.#landmark = new Landmark(latest, snapshot, this.#host.subscribe, () => {
+      if (this.#state === 'catching_up') this.#startOver(reconnectMs(0));
     });
   }
 

@@ -46,15 +46,22 @@ begin
   -- replaced. docs/outbox.md prints the first two, for a relay that does not own `boards`. If their
   -- owner loses its rights, edits go on, and a new generation stands for the changes that went unseen.
   -- No poll would find an event with an older transaction's `txid`, so that counts as none.
-  -- A row far below 0 holds a number that its board has left, which its reset must pass.
+  -- A row far below 0 holds a number that its board has left, which its reset must pass. That
+  -- reset replaces the board's waiting rows, so they go at once, as the relay's would, and free their
+  -- numbers. If they cannot, as when a relay took one during a repeatable read, the commit goes on.
   for missing in select * from (values
-    ('board_deleted', 'boards', '', $$ begin
+    ('board_deleted', 'boards', 'set enable_seqscan = off', $$ begin
       if not exists (with recursive up (id) as (
         select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
         select from up where id = 'boards'::regclass::oid) then return null; end if;
       insert into outbox (topic, seq, data)
       select old.topic, -1000000000000000000 - greatest(old.seq, 0), '{"lantern": "reset"}'
       where old.topic is not null on conflict do nothing;
+      declare flag text := pg_catalog.current_setting('lantern.relay', true); begin
+        perform pg_catalog.set_config('lantern.relay', 'on', true);
+        delete from outbox where topic::text = old.topic::text and seq between 1 and old.seq;
+        perform pg_catalog.set_config('lantern.relay', flag, true);
+      exception when others then null; end;
       return null;
     exception when insufficient_privilege then delete from lantern_incarnation; return null;
     end $$),
@@ -73,6 +80,12 @@ begin
         (case when old.topic::text <> new.topic::text or old.seq > new.seq or new.topic is null then old.topic end,
           -1000000000000000000 - greatest(old.seq, 0))) touched (topic, seq)
       where topic is not null on conflict do nothing;
+      if old.topic::text = new.topic::text and old.seq <= new.seq then return null; end if;
+      declare flag text := pg_catalog.current_setting('lantern.relay', true); begin
+        perform pg_catalog.set_config('lantern.relay', 'on', true);
+        delete from outbox where topic::text = old.topic::text and seq between 1 and old.seq;
+        perform pg_catalog.set_config('lantern.relay', flag, true);
+      exception when others then null; end;
       return null;
     exception when insufficient_privilege then delete from lantern_incarnation; return null;
     end $$),
