@@ -111,7 +111,18 @@ export function subOf(token: string): string | undefined {
 function claimsOf(token: string): { sub?: string; exp: number; iat: number } {
   const payload = token.split('.')[1];
   if (!payload) throw new TypeError('it did not return a JWT');
-  return JSON.parse(atob(payload.replaceAll('-', '+').replaceAll('_', '/')));
+  return JSON.parse(fromUtf8(atob(payload.replaceAll('-', '+').replaceAll('_', '/'))));
+}
+
+/** Some runtimes have no `TextDecoder`. Bytes that are not UTF-8 are for the replica to judge. */
+function fromUtf8(bytes: string): string {
+  try {
+    return decodeURIComponent(
+      bytes.replace(/[%\x80-\xff]/g, (byte) => `%${byte.charCodeAt(0).toString(16)}`),
+    );
+  } catch {
+    return bytes;
+  }
 }
 
 /** This device's clock is believed only where it falls within the token's life. */

@@ -184,6 +184,18 @@ test('a failure waits for the 3 s in which a home may write what it has taken', 
   deepEqual([await result, await behind, home.calls.length], [['outcome_unknown'], ['aborted'], 1]);
 });
 
+test("so does a reset's, even with a seq, as that may skip later events", async (t) => {
+  const { publisher, home, pass } = scene(t);
+  home.answer = unanswered;
+  const failed: string[] = [];
+  publisher.reset('lisbon/a', { seq: 100 }).catch(() => failed.push('reset'));
+  publisher.publish('lisbon/b', 1, { seq: 1 }).catch(() => failed.push('event'));
+  await pass(13_000);
+  deepEqual(failed, ['event']);
+  await pass(1_500);
+  deepEqual(failed, ['event', 'reset']);
+});
+
 test('replicas whose clocks are far apart each take a publish', async (t) => {
   const { publisher, home, pass } = scene(t);
   for (const i of range(4)) {

@@ -3,7 +3,8 @@ import { test } from 'node:test';
 import { TokenOwners } from '../src/token-owners.ts';
 import { fakeTime, range } from './fakes.ts';
 
-const jwt = (sub?: string, nonce = 0) => `h.${btoa(JSON.stringify({ sub, nonce }))}.s`;
+const jwt = (sub?: string, nonce = 0) =>
+  `h.${Buffer.from(JSON.stringify({ sub, nonce })).toString('base64url')}.s`;
 
 /** Whether each user may use the token beside it, in turn. */
 function verdicts(...pairs: [string | number | null, string][]) {
@@ -41,6 +42,15 @@ test('a sub that is her id is hers, though she left before any token came', () =
   const owners = new TokenOwners();
   owners.guardFor('ann');
   deepEqual([jwt('ann'), jwt('bob')].map(owners.guardFor('bob')), [false, true]);
+});
+
+test('so it is in any script', () => {
+  for (const id of ['josé', '李', '🦊']) {
+    const owners = new TokenOwners();
+    owners.guardFor(id);
+    equal(owners.guardFor('bob')(jwt(id)), false);
+    equal(owners.guardFor(id)(jwt(id)), true);
+  }
 });
 
 test("a second hook's sub is the same user's, unless that hook took the first one's place", () => {

@@ -28,6 +28,8 @@ export interface Reply {
 /** It is encoded with its key, so that every attempt is the same. */
 export interface Pending extends Encoded {
   readonly seq: number | undefined;
+  /** It has a `seq`, and is no reset, which could skip to that over later events. */
+  readonly hasOnePlace: boolean;
   readonly deadline: Moment;
   /** An attempt may have been stored, so no later refusal can show that it was not. */
   inDoubt: boolean;
@@ -208,10 +210,10 @@ export class Backlog {
     });
   }
 
-  /** An event with a `seq` can land only in its own place, so nothing need wait for it. */
+  /** Nothing need wait for an event that can land only in its own place. */
   #giveUp(queue: Queue, failure: Failure, now: Moment): void {
     const untilMs = queue.waiting.reduce(
-      (latest, { seq, landsByMs }) => (seq === undefined ? Math.max(latest, landsByMs) : latest),
+      (latest, { hasOnePlace, landsByMs }) => (hasOnePlace ? latest : Math.max(latest, landsByMs)),
       now.steadyMs,
     );
     this.#ready.delete(queue);

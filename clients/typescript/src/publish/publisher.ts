@@ -31,6 +31,7 @@ export interface PublishOptions {
 const LONGEST_TIMEOUT_MS = 240_000;
 /** What an event costs beyond its text, so that the limit also holds for tiny ones. */
 const EVENT_OVERHEAD_BYTES = 256;
+const RESET = '"reset":true';
 
 /**
  * Publishes in batches, in each topic's order, and retries without storing anything twice. Homes
@@ -82,7 +83,7 @@ export class Publisher {
 
   /** Tells a topic's viewers to reload. It takes the next number, or any `seq` above the last. */
   reset(topic: string, options?: PublishOptions): Promise<Receipt> {
-    return this.#enqueue(topic, '"reset":true', options);
+    return this.#enqueue(topic, RESET, options);
   }
 
   /** Resolves when no event is pending: each has been acknowledged or has failed. */
@@ -124,6 +125,7 @@ export class Publisher {
         content,
         bytes,
         seq,
+        hasOnePlace: seq !== undefined && member !== RESET,
         deadline: plus(now(), this.#timeoutMs),
         inDoubt: false,
         landsByMs: 0,

@@ -205,11 +205,11 @@ final class Backlog {
     return true;
   }
 
-  /** An event with a seq can land only in its own place, so nothing need wait for it. */
+  /** Nothing need wait for an event that can land only in its own place. */
   private void giveUp(Queue queue, Failure failure, Moment now) {
     long untilMillis = now.steadyMillis();
     for (var event : queue.waiting) {
-      if (event.seq == null) untilMillis = Math.max(untilMillis, event.landsByMillis);
+      if (!event.hasOnePlace) untilMillis = Math.max(untilMillis, event.landsByMillis);
     }
     var topic = new GivenUp(queue, failure, untilMillis);
     if (untilMillis > now.steadyMillis()) givenUp.add(topic);

@@ -12,6 +12,10 @@ final class Pending {
   final byte[] json;
 
   final @Nullable Long seq;
+
+  /** It has a seq, and is no reset, which could skip to that over later events. */
+  final boolean hasOnePlace;
+
   final Moment deadline;
   final CompletableFuture<Receipt> future = new CompletableFuture<>();
 
@@ -21,9 +25,10 @@ final class Pending {
   /** Until when such an attempt may still be stored, on the steady clock. */
   long landsByMillis = Long.MIN_VALUE;
 
-  Pending(byte[] json, @Nullable Long seq, Moment deadline) {
+  Pending(byte[] json, @Nullable Long seq, boolean isReset, Moment deadline) {
     this.json = json;
     this.seq = seq;
+    this.hasOnePlace = seq != null && !isReset;
     this.deadline = deadline;
   }
 

@@ -80,7 +80,7 @@ class BacklogTest {
   @ParameterizedTest
   @CsvSource({"0, outcome_unknown", "1, outcome_unknown", "2, wrong_seq", "3, wrong_seq"})
   void aWrongSeqEndsTheDoubtOnlyIfTheNumberIsUsed(long head, String code) {
-    var event = new Pending(new byte[10], 2L, at(DEADLINE));
+    var event = new Pending(new byte[10], 2L, false, at(DEADLINE));
     backlog.add("a/x", event);
     backlog.resume(backlog.settle(take(0), new Reply.Whole("outcome_unknown", ""), at(0)), at(0));
     var refusal = new Failure("wrong_seq", "", OptionalLong.of(head));
@@ -102,6 +102,18 @@ class BacklogTest {
     backlog.fail(topic);
     assertEquals(List.of("outcome_unknown", "aborted"), describe(List.of(first, second)));
     assertTrue(backlog.isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWithASeqIsWaitedForOnlyIfItIsAReset(boolean isReset) {
+    var event = new Pending(new byte[10], 100L, isReset, at(DEADLINE));
+    backlog.add("a/x", event);
+    var batch = take(DEADLINE - 1);
+    event.landsByMillis = DEADLINE + 14_000;
+    backlog.settle(batch, new Reply.Whole("outcome_unknown", ""), at(DEADLINE));
+    assertEquals(isReset, outcomes.isEmpty());
+    assertEquals(isReset ? 1 : 0, backlog.takeGivenUp().size());
   }
 
   @Test
@@ -150,7 +162,7 @@ class BacklogTest {
     var waits = List.of(new ArrayList<Long>(), new ArrayList<Long>());
     for (int publisher = 0; publisher < 100; publisher++) {
       var own = new Backlog(new RetryBudget(), random, (event, result) -> {});
-      own.add("a/x", new Pending(new byte[10], null, at(DEADLINE)));
+      own.add("a/x", new Pending(new byte[10], null, false, at(DEADLINE)));
       for (int attempt = 0; attempt < 5; attempt++) {
         var hold = own.settle(own.take(at(0), 1_000), reply, at(0));
         if (attempt % 4 == 0) waits.get(attempt / 4).add(hold.waitMillis());
@@ -232,7 +244,7 @@ class BacklogTest {
   }
 
   private Pending add(String topic, int bytes) {
-    var event = new Pending(new byte[bytes], null, at(DEADLINE));
+    var event = new Pending(new byte[bytes], null, false, at(DEADLINE));
     topics.put(event, topic);
     backlog.add(topic, event);
     return event;
