@@ -1,6 +1,6 @@
 // Bugs of the outbox that are still open.
 
-import { ok } from 'node:assert/strict';
+import { equal, ok } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { isDeepStrictEqual } from 'node:util';
 import { Publisher } from 'lantern-client';
@@ -62,6 +62,20 @@ test('a live page never shows an event that something else published', {
   await new Publisher({ addresses, token: rig.cluster.token(600) }).publish(topic, 'foreign');
   await until('it reloads', () => page.loads > loads);
   ok(!page.shown.includes('live'));
+});
+
+test('a standby with no slot that reconnects reloads no page', {
+  todo: 'known bug backup-starts-generations',
+}, async (t) => {
+  const standby = await rig.postgres.standby(t);
+  const { page } = await openEdited(t);
+  await rig.heartbeat();
+  await rig.heartbeat();
+  const { loads } = page;
+  await standby.query(`alter system set primary_conninfo = '${rig.postgres.url}'`);
+  await standby.query('select pg_reload_conf()');
+  await soon('it reloads', () => page.loads > loads, 30_000).catch(() => {});
+  equal(page.loads, loads);
 });
 
 test('an open page does not stay live when the application moves to a copy and the relay does not', {

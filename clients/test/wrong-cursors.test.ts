@@ -1,4 +1,4 @@
-// Cursors of the right epoch that were never given for their topic.
+// Cursors of the right epoch that were never given for their topic, or were taken too early.
 
 import { deepEqual } from 'node:assert/strict';
 import { after, before, test } from 'node:test';
@@ -51,4 +51,32 @@ test('a cursor from the future is reset, though its client already follows the t
   await until('the second subscriber is reset', () => second.length > 0);
 
   deepEqual(second, ['unknown_cursor']);
+});
+
+test('a reader that takes an id with its line misses no event, wherever its stream is cut', {
+  todo: 'known bug eventsource-2-skips',
+}, async () => {
+  const topic = 'lisbon/cut';
+  const publisher = new Publisher({ addresses });
+  for (const data of ['first', 'last']) await publisher.publish(topic, data);
+  const readFrom = async (cursor: string) => {
+    const headers = { 'last-event-id': cursor };
+    const { body } = await fetch(`${addresses[0]}/v1/events?topic=${topic}`, { headers });
+    let text = '';
+    for await (const bytes of body as AsyncIterable<Uint8Array>) {
+      text += Buffer.from(bytes);
+      if (/"last".*\n\n/s.test(text)) break;
+    }
+    return text;
+  };
+  // As version 2 of the npm package `eventsource` reads it.
+  const lastId = (text: string) => [...text.matchAll(/^id: ?(.*)\n/gm)].at(-1)?.[1] ?? '0';
+  const delivered = (text: string) => text.split('\n\n').slice(0, -1).join();
+
+  const whole = await readFrom('0');
+  for (let cut = whole.indexOf('"first"'); cut < whole.indexOf('"last"'); cut++) {
+    const before = whole.slice(0, cut);
+    const all = delivered(before) + delivered(await readFrom(lastId(before)));
+    deepEqual(all.match(/"(first|last)"/g), ['"first"', '"last"'], JSON.stringify(before));
+  }
 });

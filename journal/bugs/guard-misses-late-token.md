@@ -13,4 +13,6 @@
 
 The token is one that the application itself gave this browser, and gave the hook with `user: 'bob'`. A `sub` that is the user's id settles it.
 
+A quick switch from Ann to Bob and back is the same case. The guard was given all 48 ways in which their three calls of `token` can end after she is back. With ids for `sub`s, none went wrong. With others, 19 did: in each, her last call gave his token before any call of his had been granted it. It then stays hers, so he is also locked out until the page is reloaded. Those are the inputs of a Bob who is offered her token, and must be refused it.
+
 **Test.** The last in `token-owners.test.ts`, marked as expected to fail.

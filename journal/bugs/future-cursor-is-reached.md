@@ -1,0 +1,14 @@
+# A cursor from the future passes if its topic soon reaches it (open)
+
+**Found by** a model testing the clients. It is what [an earlier fix](shared-topic-future-cursor.md) left.
+
+**Why no fix can close it.** A cursor is an epoch and a number. Once the topic has reached that number, the wrong cursor is the very text that the home gives out. Only a home that is asked before then can tell, and a question takes time.
+
+The 2 s of a shared topic could shrink to that round trip:
+
+| Idea | Why not |
+|---|---|
+| Ask for the stream with the suspect cursor at once | A receipt's cursor is often ahead for a moment. Each would stall the topic's other subscriptions, and hide from them the events up to it until the stream went back |
+| Ask `/v1/history` | It is one more request for each such receipt, and the race remains |
+
+**Test.** The last in `sharing.test.ts`, marked as expected to fail.
