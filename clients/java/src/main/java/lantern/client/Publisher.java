@@ -103,7 +103,11 @@ public final class Publisher implements AutoCloseable {
       String topic, @Nullable String json, @Nullable String key, @Nullable Long seq) {
     if (key == null) key = drawKey();
     var pending =
-        new Pending(Wire.encode(topic, json, key, seq), seq, json == null, Moment.now().plus(timeoutMillis));
+        new Pending(
+            Wire.encode(topic, json, key, seq),
+            seq,
+            json == null,
+            Moment.now().plus(timeoutMillis));
     if (pending.json.length > Backlog.BATCH_MAX_BYTES) {
       throw refusal("too_large", topic + ": data is over 256 KiB");
     }
