@@ -4,6 +4,6 @@
 
 **Cause.** This release names an epoch differently for each topic, so that [another topic's cursor is refused](known-2-other-topics-cursor.md).
 
-**Why it stays.** 0.4.0 accepts one name for all of a lane's topics. So a cursor that it accepts says nothing of its topic, and the two bugs cannot both be fixed. Zeros before the number could carry the topic, but a client builds its cursors from an epoch and a number, and would drop them. We kept the reset, since the other bug skips events in silence.
+**Why it stays.** 0.4.0 accepts one name for all of a lane's topics. So a cursor that it accepts says nothing of its topic, and the two bugs cannot both be fixed. Zeros before the number could carry the topic, but a client builds its cursors from an epoch and a number, and would drop them. Drawing epochs in the old way until going back is ruled out would only move the choice: nothing ever rules it out, and each such epoch would have the other bug for life. We kept the reset, since the other bug skips events in silence.
 
 **Test.** `EpochTest.theLastReleaseKnowsThisOnesCursors`, marked as a known bug.

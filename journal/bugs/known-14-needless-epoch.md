@@ -1,6 +1,6 @@
-# Copied folders or a stepped clock reset young cursors (open)
+# Copied folders, a stepped clock or a paused machine reset young cursors (no fix is possible)
 
-**Found by** a model testing lost histories, from a caveat in the manual. Two folders of three were moved by copying, or their clocks were stepped, and 24 of 24 young cursors were reset with nothing lost.
+**Found by** a model testing lost histories, from a caveat in the manual. Two folders of three were moved by copying, or their clocks were stepped, and 24 of 24 young cursors were reset with nothing lost. A virtual machine that held all 15 replicas of a test was later paused as a whole, with the same result. Live migration can do that too.
 
 **Cause.** Two of three look restored, and could have committed an event that the third never saw. The third cannot rule that out: to it, being cut off from both for a moment looks the same as their stopping. So the epoch must change, as the promises say.
 
@@ -16,4 +16,25 @@
 
 [Moving folders away and back](moved-back-changes-epoch.md) had another cause, and is fixed.
 
-**Test.** `RollbackTest.copyingMostOfTheFoldersResetsNobody`, marked as a known bug.
+## Why a pause cannot be told from a revert
+
+Take two runs that are the same until time 0, when a topic is at 5.
+
+- In one, most of the home's machines are paused until time T.
+- In the other, they are snapshotted with their memory and cut off from everything but one publisher. They acknowledge event 6, as a home that is cut off must. At T they go back to the snapshots, and the cut heals.
+
+At T they have the same memory and disks in both runs, and their clocks leap by the same amount. Every other process has had the same silence from them, and so holds the same bytes. In the second run the epoch must change, or `E-6` is given twice. So it changes in the first. A clock that was T behind and is stepped is the same again, once every process that saw it fall behind has restarted.
+
+| Evidence | Why it does not part the two |
+|---|---|
+| The marker, the odometer, the data folder | They go back with the machine |
+| Neighbours, other regions and gateways all hold nothing that the home lacks | They can show a loss, and are asked. They cannot rule one out, since an acknowledgement needs none of them |
+| A TCP connection has outlived the leap | Nothing crossed it in either run. It shows no more if both ends went back together |
+| A peer watched the uptime keep pace through the step | It clears only a revert in the time that it watched. The step may be the late correction of an earlier one |
+| The hypervisor's generation id, which a restore changes and a pause does not | A change would prove a revert. Only its staying the same would help here, and that proves nothing unless every tool that can restore the machine changes it, which a guest cannot know. We had no hypervisor to try it on |
+
+One change would part them: to acknowledge only under a lease from a process outside the home. A home that is cut off would then stop, and a cluster of one region has no such process.
+
+A machine that suspends itself should not be affected: Linux counts that time in `/proc/uptime`, so nothing leaps. That was not tried.
+
+**Test.** `RollbackTest.copyingMostOfTheFoldersResetsNobody` and `norDoesALeapOfEveryClock`, marked as a known bug. `butAfterARevertThatLooksTheSameNoCursorIsGivenTwice` is the second run.

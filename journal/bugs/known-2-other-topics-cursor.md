@@ -6,8 +6,8 @@
 
 **Fix.** The client port mixes the topic's digest into a [dated epoch](../dated-epochs.md) as it prints it, and again as it reads it. Another topic's cursor then names an unknown epoch. Nothing behind the port sees the mixed name. The outbox stores no epoch.
 
-**Still open.** An epoch that an earlier release drew keeps its name, so a cluster that was upgraded has the bug until a lane's epoch changes. No fix is possible for those: `E-3` of one topic is the very string that is good on another, and must stay so. Giving out mixed names beside them was rejected: processes of the last release would reset those during the upgrade, and the clients take two names for two histories.
+**Still open** [in an epoch that an earlier release drew](old-epoch-takes-other-topics-cursor.md).
 
 **Cost.** If an epoch changes in the middle of the upgrade, old and new processes name it differently. A client that moves between them is then reset.
 
-**Test.** `EpochTest`, and "another topic's cursor is refused" in `clients/test/wrong-cursors.test.ts`. The rest is marked as the known bug `old-epoch-takes-other-topics-cursor`.
+**Test.** `EpochTest`, and "another topic's cursor is refused" in `clients/test/wrong-cursors.test.ts`.

@@ -18,7 +18,7 @@
 
 **What is left.**
 
-- A taker that knows the replica by another address than the replica's own file does, as behind NAT, is served unchecked. Refusing it would stop deployments that 0.4.0 allows. This is `unnamed-stranger-behind-nat`.
+- A taker that knows the replica by another address than the replica's own file does, as behind NAT, is served unchecked. Refusing it would stop deployments that 0.4.0 allows. This is [`unnamed-stranger-behind-nat`](unnamed-stranger-behind-nat.md).
 - Where two files agree on half of the other addresses, or list no other, every input is that of one cluster whose machines were replaced or moved. Only a name can tell them apart.
 
 **Test.** `UnnamedClustersTest#itServesOnlyAGatewayWhoseFileAgreesOnHalfOfTheOthers`. It replaces the marked test, whose case is its first row.

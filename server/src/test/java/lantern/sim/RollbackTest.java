@@ -214,6 +214,25 @@ class RollbackTest {
   }
 
   @Test
+  @KnownBug("known-14-needless-epoch")
+  void norDoesALeapOfEveryClock() {
+    begin(3);
+    var viewer = world.view(List.of(topic), home);
+    store();
+    world.runFor(ofSeconds(1)).judge.excuseLoss(topic.home());
+
+    home.forEach(machine -> machine.disk.marker.hasClockLeapt = true);
+    world.runFor(ofSeconds(5)).settle();
+
+    assertEquals(List.of(), viewer.resets);
+  }
+
+  @Test
+  void butAfterARevertThatLooksTheSameNoCursorIsGivenTwice() {
+    assertNoCursorIsGivenTwice(Machine::revert);
+  }
+
+  @Test
   void aHomeOfOneFetchesItsOldestEventsBackFromAnotherRegion() {
     var settings = Settings.of(1, 1).withLanes(1).withRetention(ofSeconds(60), ofMinutes(30));
     world = World.running(settings, 1);
@@ -350,6 +369,26 @@ class RollbackTest {
 
     mend.run();
     world.runUntil("it is ready", stale.process::isReady);
+  }
+
+  @Test
+  @KnownBug("unranked-epoch-resets-twice")
+  void norDoMostOfARegionsReplicasServeADeadEpoch() {
+    begin(1, 3);
+    var stale = world.in(1).subList(1, 3);
+    stale.getLast().kill();
+    var epoch = changeTheEpochWithout(stale.getFirst());
+    world.isolate(home);
+    world.runFor(ofSeconds(30)).in(1).getFirst().kill();
+
+    stale.forEach(Machine::start);
+    world.runFor(ofSeconds(5)).in(1).getFirst().start();
+    world.runFor(ofSeconds(20));
+
+    for (var machine : world.in(1)) {
+      var held = machine.logs.get(topic.lane(world.topology)).last().epoch();
+      assertTrue(held.equals(epoch) || !machine.process.isReady(), machine + " serves " + held);
+    }
   }
 
   @Test
