@@ -184,6 +184,22 @@ class OtherHistoryTest {
   }
 
   @Test
+  void norDoesOneThatHoldsMoreOfTheEpochThatARestoreEnded() {
+    create(Settings.of(1, 1));
+    var backup = world.settle().in(0).getFirst().snapshot();
+    world.runFor(ofSeconds(30));
+    far.kill();
+    var restored = store(first.restore(backup).start());
+    first.cutPower();
+    far.start();
+    world.runFor(ofSeconds(1));
+
+    world.settle().runFor(ofSeconds(3));
+
+    assertEquals(restored.epoch(), store(first).epoch());
+  }
+
+  @Test
   void newcomersThatCannotReachTheVotersDoNotTakeTheirFeed() {
     create(Settings.of(3, 1));
     first.listing(List.of(first)).start();

@@ -223,9 +223,13 @@ final class Candidate implements Role {
   }
 
   private boolean lacks(LogId logId) {
-    if (group.hasReplaced(logId.epoch())) return false;
+    // What an epoch has lost is no reason to end the one that replaced it.
+    if (!logId.epoch().equals(last.epoch())) {
+      return logId.position() > 0
+          && !group.knows(logId.epoch())
+          && !group.hasReplaced(logId.epoch());
+    }
     return logId.position() > last.position()
-        || (logId.position() > 0 && !group.knows(logId.epoch()))
         || group.log.recent(logId.position()).filter(it -> it.chain() != logId.chain()).isPresent();
   }
 
