@@ -10,4 +10,4 @@
 
 **Wrong guesses.** Comparing config files alone cuts a growing home off during the rolling restart. Comparing voters alone cuts off for good a region that was away while the home shrank.
 
-**Cost.** A few bytes in each advert and beat. A home that is restored from a backup with half its voters or fewer is believed only while most of its replicas are in touch. At first it was not believed at all, which a model attacking the fix found. The lone machine itself still takes its own clients' publishes, since it refuses calls from replicas that it does not list, and so never learns of them.
+**Cost.** A few bytes in each advert and beat. A home that is restored from a backup with half its voters or fewer is believed only while most of its replicas are in touch. At first it was not believed at all, which a model attacking the fix found. The lone machine itself takes its own clients' publishes [until its neighbours reach it](stray-before-it-meets-a-neighbour.md).

@@ -1,10 +1,12 @@
-# A machine that runs apart acknowledges its own clients' publishes (open)
+# A machine that runs apart acknowledges its own clients' publishes (partly fixed)
 
 **Found by** a model reading [the fix for strays](restarted-stray-takes-publishes.md), and since shown in the simulator.
 
 **With a config file that lists only itself,** on an empty folder, no fix is possible while no neighbour reaches it. Every input is that of a new cluster of one. On its region's folder it lacks a majority, and acknowledges nothing.
 
-Once its neighbours call, a fix is possible, and has not been tried. The call alone proves nothing: a sound region of one gets the same from a newcomer that was started early, or a removed voter that still runs. The greeting would have to say that the caller's region has a working majority without the callee, which would then stop acknowledging. It would still acknowledge until the first call.
+**Once its neighbours call, it stops.** The call alone proves nothing: a sound region of one gets the same from a newcomer that was started early, or a removed voter that still runs. So the first lane's leader makes a [roll call](../../design/consensus.md#rival-histories) of its own to each neighbour that it does not hear, and names its voters once they have committed an entry that was written during the call. A replica whose file lacks most of them is a stray until it stops. A flag in the greeting was the first design, but a leader that had been paused, and removed meanwhile, would have sent a stale one.
+
+**Cost.** One more dial every 500 ms for each neighbour that is down. A replica now admits this one service from a caller that its file lacks, if the cluster's name and the certificate are right. In a cluster with no name the two files must agree on half of the other addresses. So an unnamed cluster of one that takes over an address from another such cluster stops, and says why. Nothing is stored, so after each restart the machine acknowledges until the next call.
 
 **Gateways** used to take such a machine for their region. [That is fixed](gateway-takes-lone-replica.md), so only clients that call it directly are affected.
 
@@ -12,4 +14,4 @@ Once its neighbours call, a fix is possible, and has not been tried. The call al
 
 **Considered.** Such a voter could wait until it has heard most of its file. That stops publishing in both of those steps, and a rollout that waits for the replica never gets to the step that would end it. Other regions cannot be asked instead: a home that is cut off must go on, and they already refuse such a replica.
 
-**Test.** `StrayTest#itAcknowledgesNothingBeforeItHasMetANeighbour` and `#norWithAFileOfItsOwnOnceItsNeighboursHaveCalled`, marked as a known bug.
+**Test.** `StrayTest#norWithAFileOfItsOwnOnceItsNeighboursHaveCalled` and the three after it. `#itAcknowledgesNothingBeforeItHasMetANeighbour` is marked as a known bug.

@@ -1,5 +1,6 @@
 package lantern.slices;
 
+import lantern.base.cluster.Voters;
 import lantern.base.topic.Epoch;
 
 /**
@@ -9,7 +10,7 @@ import lantern.base.topic.Epoch;
  * @param voters those that vote in its log
  * @param epoch that of the home's first lane
  */
-public record Electorate(int listed, int voters, Epoch epoch) {
+public record Electorate(int listed, Voters voters, Epoch epoch) {
   /** An older release does not say. */
-  public static final Electorate UNKNOWN = new Electorate(0, 0, Epoch.NONE);
+  public static final Electorate UNKNOWN = new Electorate(0, Voters.NONE, Epoch.NONE);
 }

@@ -11,6 +11,7 @@ import lantern.base.admission.PublishCodec;
 import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Voters;
 import lantern.base.log.LogId;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
@@ -147,7 +148,8 @@ sealed interface Reply extends Message {
               .list(homes.entrySet(), it -> write(it, out))
               .number(roomForTopics)
               .number(electorate.listed())
-              .number(electorate.voters())
+              .number(electorate.voters().count())
+              .number(electorate.voters().changes())
               .int64(electorate.epoch().value());
     }
   }
@@ -211,7 +213,9 @@ sealed interface Reply extends Message {
     return in.hasMore()
         ? status.with(
             new Electorate(
-                in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE), new Epoch(in.int64())))
+                in.below(Integer.MAX_VALUE),
+                new Voters(in.below(Integer.MAX_VALUE), in.count()),
+                new Epoch(in.int64())))
         : status;
   }
 

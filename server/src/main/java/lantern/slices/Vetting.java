@@ -38,7 +38,7 @@ final class Vetting {
               + " this config file or, if the region has shrunk, restart this process with the new",
           id,
           its.listed(),
-          its.voters());
+          its.voters().count());
     }
     return false;
   }
@@ -48,10 +48,14 @@ final class Vetting {
     if (!its.equals(Electorate.UNKNOWN)) known = its;
   }
 
-  /** What ran apart has an epoch of its own, so fewer voters in the same one have only shrunk. */
+  /**
+   * A region that has shrunk keeps its epoch. So does an image from before it grew, but that has
+   * had fewer changes.
+   */
   private boolean speaksForRegion(Electorate its) {
     if (known.equals(Electorate.UNKNOWN)) return 2 * its.listed() > listed;
-    return its.epoch().equals(known.epoch())
-        || 2 * Math.min(its.listed(), its.voters()) > Math.min(listed, known.voters());
+    return (its.epoch().equals(known.epoch()) && its.voters().changes() > known.voters().changes())
+        || 2 * Math.min(its.listed(), its.voters().count())
+            > Math.min(listed, known.voters().count());
   }
 }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Optional;
 import lantern.base.admission.Outcome;
+import lantern.base.log.Entry;
 import lantern.base.topic.Cursor;
 import lantern.node.replica.Controls.Change;
 import org.junit.jupiter.api.AutoClose;
@@ -78,6 +79,46 @@ class MissedChangeTest {
     }
 
     assertEquals(new Cursor(before.epoch(), before.seq() + 1), store(survivor));
+  }
+
+  @Test
+  void norAfterAnElection() {
+    var removed = shrinkToTwo().kill();
+    world.leaders(world.topology.lanes().getFirst()).getFirst().kill().start();
+    var survivor = world.machines.getFirst();
+    store(survivor);
+    world.machines.get(1).wipe().start();
+    world.runFor(ofSeconds(3));
+
+    var refusal = survivor.process.change(new Change.Vouch(List.of(removed.id), false));
+
+    assertEquals(Optional.empty(), refusal);
+  }
+
+  /** Such a leader starts its term with a no-op entry, and may then add the voter unseen. */
+  @Test
+  void butItIsRefusedOnceALeaderOfTheLastReleaseHasLed() {
+    var removed = shrinkToTwo().kill();
+    var survivor = world.machines.getFirst();
+    world.machines.get(1).kill();
+    world.runFor(ofSeconds(3)).judge.historyIsLost = true;
+    var log = survivor.logs.get(world.topology.lanes().getFirst());
+    var last = log.last();
+    var stamp =
+        new Entry.Stamp(
+            last.epoch(),
+            log.hardState().term() + 1,
+            last.clockMillis(),
+            last.committedThrough(),
+            last.reachedThrough(),
+            last.expiredThrough());
+    log.append(last.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]));
+    world.machines.get(1).wipe().start();
+    world.runFor(ofSeconds(3));
+
+    var refusal = survivor.process.change(new Change.Vouch(List.of(removed.id), false));
+
+    assertTrue(refusal.orElse("").contains("--accept-loss"), refusal.toString());
   }
 
   @Test

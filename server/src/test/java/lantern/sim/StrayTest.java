@@ -84,7 +84,6 @@ class StrayTest {
   }
 
   @Test
-  @KnownBug("stray-before-it-meets-a-neighbour")
   void norWithAFileOfItsOwnOnceItsNeighboursHaveCalled() {
     create(Settings.of(3));
     world.settle();
@@ -93,6 +92,68 @@ class StrayTest {
     world.runFor(ofSeconds(10));
 
     assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
+    assertIsRefused();
+  }
+
+  @Test
+  void norDoesWhatItReceivesEndItsRegionsHold() {
+    create(Settings.of(3, 1).withRetention(ofSeconds(2), ofMinutes(30)));
+    var far = world.settle().machines.getLast();
+    var board = world.topicsOf(world.topology.lanes().getLast()).getLast();
+    var viewer = world.view(List.of(board), rest);
+    stray.wipe().listing(List.of(stray));
+    var leaders = world.runFor(ofSeconds(3)).leaders(topic.lane(world.topology));
+    // The judge allows a region a second puller only beside a fault that it knows of.
+    world.cut(List.of(stray), rest.stream().filter(it -> !leaders.contains(it)).toList());
+    var meet = world.cut(List.of(stray), leaders);
+    store(stray.start());
+    world.runFor(ofSeconds(5));
+    meet.run();
+    var heal = world.runFor(ofSeconds(5)).cutOneWay(List.of(far), rest);
+
+    for (int i = 0; i < 35; i++) {
+      world.publish(far, board);
+      world.runFor(ofSeconds(1));
+    }
+    heal.run();
+    world.runFor(ofSeconds(10));
+
+    assertEquals(List.of(), viewer.resets);
+  }
+
+  @Test
+  void butARegionOfOneGoesOnBesideNewcomersThatWereStartedEarly() {
+    create(Settings.of(3));
+    var acknowledged = store(stray.listing(List.of(stray)).start());
+
+    rest.forEach(Machine::start);
+    world.runFor(ofSeconds(10));
+
+    assertEquals(new Cursor(acknowledged.epoch(), acknowledged.seq() + 1), store(stray));
+  }
+
+  @Test
+  void andBesideFormerVotersOfWhichOneWasPausedAsItLed() {
+    create(Settings.of(3).changingVoters());
+    var paused = world.settle().leaders(topic.lane(world.topology)).getFirst();
+    var others = home.stream().filter(it -> !it.equals(paused)).toList();
+    var last = others.getFirst();
+    paused.process.pause();
+    for (var leaving : List.of(paused, others.getLast())) {
+      world.runUntil(
+          leaving + " is removed",
+          () -> {
+            others.forEach(it -> it.process.change(new Change.Remove(leaving.id)));
+            return !world.group(last, topic.lane(world.topology)).voters().contains(leaving.id);
+          });
+      world.runFor(ofSeconds(1));
+    }
+    last.kill().listing(List.of(last)).start();
+
+    paused.process.resume();
+    world.runFor(ofSeconds(10));
+
+    store(last);
   }
 
   @ParameterizedTest
@@ -114,6 +175,39 @@ class StrayTest {
     stray.kill();
     heal.run();
     assertEquals(new Cursor(acknowledged.epoch(), acknowledged.seq() + 1), store(gateway));
+  }
+
+  @Test
+  void norAnImageFromBeforeTheRegionGrew() {
+    create(Settings.of(3));
+    store(stray.listing(List.of(stray)).start());
+    var image = stray.kill().snapshot();
+    grow();
+    var gateway = world.addGateway(stray.region);
+    var acknowledged = store(gateway);
+    var heal = world.runFor(ofSeconds(1)).cut(List.of(stray, gateway), rest);
+
+    stray.cutPower().restoreBlocks(image).listing(List.of(stray)).start();
+    world.runFor(ofSeconds(10));
+
+    assertInstanceOf(Outcome.Refused.class, world.publish(gateway, topic));
+    stray.kill();
+    heal.run();
+    assertEquals(new Cursor(acknowledged.epoch(), acknowledged.seq() + 1), store(gateway));
+  }
+
+  /** From the one replica, which is stopped, to all three. */
+  private void grow() {
+    stray.ownFile = null;
+    world.settle();
+    for (var newcomer : rest) {
+      world.runUntil(
+          "it is a voter",
+          () -> {
+            home.forEach(it -> it.process.change(new Change.Add(newcomer.id)));
+            return world.group(newcomer, topic.lane(world.topology)).confirmed();
+          });
+    }
   }
 
   @Test
@@ -253,16 +347,7 @@ class StrayTest {
     stray.listing(List.of(stray)).start();
     store(stray);
     var ofOne = stray.kill().snapshot();
-    stray.ownFile = null;
-    world.settle();
-    for (var newcomer : rest) {
-      world.runUntil(
-          "it is a voter",
-          () -> {
-            home.forEach(it -> it.process.change(new Change.Add(newcomer.id)));
-            return world.group(newcomer, topic.lane(world.topology)).confirmed();
-          });
-    }
+    grow();
     var acknowledged = store(rest.getFirst());
     stray.restore(ofOne);
     runAlone(ofSeconds(10));

@@ -18,5 +18,8 @@ public enum Service {
   GATEWAY,
 
   /** A link that the other end asked for, since it cannot dial this one. */
-  CALL_BACK
+  CALL_BACK,
+
+  /** A leader's word to a neighbour that it does not hear. That one need not list the caller. */
+  ROLL_CALL
 }

@@ -192,7 +192,8 @@ final class Acceptor {
     if (isGateway != greeting.isFromGateway()) {
       throw new WireReader.Malformed("it asks for a service that is not for its kind");
     }
-    if (!isGateway && (!topology.has(greeting.from()) || greeting.from().equals(self))) {
+    boolean mayCall = topology.has(greeting.from()) || greeting.isRollCall();
+    if (!isGateway && (!mayCall || greeting.from().equals(self))) {
       throw new WireReader.Malformed("it is not in this replica's config file");
     }
     if (!greeting.to().equals(self)) {

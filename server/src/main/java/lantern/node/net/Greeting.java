@@ -71,6 +71,10 @@ record Greeting(
     return service().equals(Optional.of(Service.GATEWAY));
   }
 
+  boolean isRollCall() {
+    return service().equals(Optional.of(Service.ROLL_CALL));
+  }
+
   Greeting withPurpose(long other) {
     return new Greeting(format, from, to, cluster, other, sender);
   }

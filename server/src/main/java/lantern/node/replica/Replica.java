@@ -18,6 +18,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.cluster.Voters;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.log.Room;
@@ -67,6 +68,7 @@ public final class Replica {
   private final CallBacks callBacks;
   private final Witnesses witnesses;
   private final Consensus consensus;
+  private final Endpoint rollCall;
   private final Publishing publishing;
   private final Relay relay;
   private final Column column;
@@ -118,6 +120,7 @@ public final class Replica {
             random,
             wallMillis,
             nowNanos);
+    rollCall = consensus.newRollCall(network);
     publishing =
         new Publishing(self, topology, homeLanes, consensus, wan, health, room, random, nowNanos);
     relay =
@@ -137,6 +140,7 @@ public final class Replica {
       case RELAY -> relay;
       case RECOVERY -> witnesses;
       case CALL_BACK -> callBacks;
+      case ROLL_CALL -> rollCall;
       case GATEWAY -> throw new IllegalArgumentException("gateways have threads of their own");
     };
   }
@@ -151,8 +155,8 @@ public final class Replica {
     publishing.publish(drafts, askedAtNanos, answer, nowNanos);
   }
 
-  public int voters() {
-    return consensus.voters().size();
+  public Voters voters() {
+    return new Voters(consensus.voters().size(), consensus.voterChanges());
   }
 
   /** That of its home's first lane. */
@@ -181,6 +185,7 @@ public final class Replica {
     for (var lane : lanes) moreToApply |= lane.apply();
     next = Math.min(next, publishing.turn(nowNanos));
     next = Math.min(next, consensus.turn(nowNanos));
+    next = Math.min(next, rollCall.turn(nowNanos));
     next = Math.min(next, witnesses.turn(nowNanos));
     next = Math.min(next, relay.turn(nowNanos));
     wasOvertaken = isOvertaken(nowNanos);

@@ -27,6 +27,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.cluster.Voters;
 import lantern.base.config.Config;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
@@ -63,7 +64,7 @@ final class RunningReplica implements Publisher, Freshness, Controls {
   private volatile Map<Region, Standing> standings = Map.of();
   private volatile boolean ready;
   private volatile boolean sick;
-  private volatile int voters;
+  private volatile Voters voters = Voters.NONE;
   private volatile Epoch epoch = Epoch.NONE;
   private volatile int dismissalsPerSecond;
   private volatile List<Region> reachable = List.of();
@@ -194,7 +195,7 @@ final class RunningReplica implements Publisher, Freshness, Controls {
     return dismissalsPerSecond;
   }
 
-  int voters() {
+  Voters voters() {
     return voters;
   }
 

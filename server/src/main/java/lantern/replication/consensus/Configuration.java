@@ -29,12 +29,14 @@ import lantern.replication.history.Lineage;
  * @param lineage kept here for the same reason
  * @param removed former voters. One is added again only with most of these voters, so no half of
  *     them can miss that.
+ * @param changes how often a voter has been added or removed. The last release forgets it.
  */
 record Configuration(
     SortedMap<ReplicaId, Voter> voters,
     List<Absence> absences,
     Lineage lineage,
-    List<ReplicaId> removed) {
+    List<ReplicaId> removed,
+    long changes) {
   /**
    * @param trusted the incarnation may take the join token before the configuration commits,
    *     because no earlier incarnation needs ruling out: every replica took part in the election,
@@ -48,7 +50,7 @@ record Configuration(
   static Configuration seed(Collection<ReplicaId> ids) {
     var voters = new TreeMap<ReplicaId, Voter>();
     ids.forEach(id -> voters.put(id, Voter.VACANT));
-    return new Configuration(voters, List.of(), Lineage.NONE, List.of());
+    return new Configuration(voters, List.of(), Lineage.NONE, List.of(), 0);
   }
 
   /** The voters run to the end, or to an empty name that the rest follows. */
@@ -62,11 +64,11 @@ record Configuration(
         var lineage = in.hasMore() ? Lineage.read(in) : Lineage.NONE;
         List<ReplicaId> removed =
             in.hasMore() ? in.packed(() -> new ReplicaId(in.text())) : List.of();
-        return new Configuration(voters, absences, lineage, removed);
+        return new Configuration(voters, absences, lineage, removed, in.hasMore() ? in.count() : 0);
       }
       voters.put(new ReplicaId(name), new Voter(in.int64(), in.int64(), in.flag()));
     }
-    return new Configuration(voters, List.of(), Lineage.NONE, List.of());
+    return new Configuration(voters, List.of(), Lineage.NONE, List.of(), 0);
   }
 
   /** The one in force at a lane's newest committed entry. It has no voters if there is none. */
@@ -86,7 +88,7 @@ record Configuration(
                 .int64(voter.joinToken)
                 .flag(voter.trusted));
     lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
-    if (!removed.isEmpty()) out.packed(removed, id -> out.text(id.name()));
+    if (changes > 0) out.packed(removed, id -> out.text(id.name())).number(changes);
     return out.toBytes();
   }
 
@@ -105,11 +107,6 @@ record Configuration(
 
   boolean has(ReplicaId id) {
     return voters.containsKey(id);
-  }
-
-  /** Whether a replica could be made a voter while half of these voters know nothing of it. */
-  boolean mayAddUnseen(ReplicaId id) {
-    return !has(id) && !removed.contains(id);
   }
 
   /** Whether most of these voters must hold the next configuration before it commits. */
@@ -137,8 +134,8 @@ record Configuration(
   Configuration with(ReplicaId id, Voter voter) {
     var changed = new TreeMap<>(voters);
     changed.put(id, voter);
-    return new Configuration(
-        changed, absences, lineage, removed.stream().filter(it -> !it.equals(id)).toList());
+    var former = removed.stream().filter(it -> !it.equals(id)).toList();
+    return new Configuration(changed, absences, lineage, former, has(id) ? changes : changes + 1);
   }
 
   /**
@@ -148,15 +145,16 @@ record Configuration(
     var changed = new TreeMap<>(voters);
     changed.remove(id);
     var former = Stream.concat(removed.stream().filter(isListed), Stream.of(id)).toList();
-    return new Configuration(changed, absences, lineage, former);
+    return new Configuration(changed, absences, lineage, former, changes + 1);
   }
 
   Configuration with(List<Absence> absences) {
-    return new Configuration(voters, absences, lineage, removed);
+    return new Configuration(voters, absences, lineage, removed, changes);
   }
 
   /** For the first entry of a recovery or of a new epoch, which follows {@code last}. */
   Configuration branching(Entry last, long term, Epoch epoch) {
-    return new Configuration(voters, absences, lineage.branching(last, term, epoch), removed);
+    return new Configuration(
+        voters, absences, lineage.branching(last, term, epoch), removed, changes);
   }
 }

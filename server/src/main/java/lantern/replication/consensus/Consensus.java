@@ -22,6 +22,7 @@ import lantern.base.log.RegionRoom;
 import lantern.base.log.Room;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
+import lantern.base.peer.Network;
 import lantern.base.peer.WireReader;
 import lantern.replication.health.Health;
 import lantern.replication.history.Mandates;
@@ -173,6 +174,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   /** An empty log does not know who votes, so then only all the replicas will do. */
   @Override
   public boolean areMostVoters(Predicate<ReplicaId> replicas) {
+    if (!host.goneOnWithout.isEmpty()) return false;
     var group = groups.getFirst();
     return group.log.last().position() == 0
         ? group.configuration().ids().stream().allMatch(replicas)
@@ -265,6 +267,16 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         .flatMap(group -> group.configuration().ids().stream())
         .distinct()
         .toList();
+  }
+
+  /** How often its lanes have gained or lost a voter, in all. */
+  public long voterChanges() {
+    return groups.stream().mapToLong(group -> group.configuration().changes()).sum();
+  }
+
+  /** Give it a turn after each of this one's. */
+  public Endpoint newRollCall(Network network) {
+    return new RollCall(groups.getFirst(), network);
   }
 
   private boolean hasStuckLane() {

@@ -336,9 +336,15 @@ final class Group {
     // This log may have missed the addition of a voter, which then made a majority with these.
     boolean isAnotherLost =
         Stream.concat(everyone().stream(), gone.stream())
-            .anyMatch(id -> configuration.mayAddUnseen(id) && isLost.test(id));
+            .anyMatch(id -> mayBeAddedUnseen(id) && isLost.test(id));
     if (isAnotherLost && 2 * lost == configuration.voters().size()) return true;
     return lost >= configuration.majority();
+  }
+
+  /** A leader of the last release takes a removed voter back like any newcomer. */
+  private boolean mayBeAddedUnseen(ReplicaId id) {
+    boolean isRemovalKept = configurationEntry.term() == last.term();
+    return !configuration.has(id) && !(isRemovalKept && configuration.removed().contains(id));
   }
 
   /** Whether this log is in that epoch, or is known to have been. */

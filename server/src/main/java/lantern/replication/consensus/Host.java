@@ -40,6 +40,9 @@ final class Host {
   /** The operator wants to go on without them, even if they hold the only copy of some events. */
   boolean acceptsLoss;
 
+  /** Most of a working region's voters, if this replica's config file lacks them. For good. */
+  List<ReplicaId> goneOnWithout = List.of();
+
   Host(
       ReplicaId self,
       Topology topology,

@@ -70,11 +70,16 @@ final class Leader implements Role, Appender {
     this.clockZeroNanos = group.grewAtNanos() - MILLISECONDS.toNanos(written.clockMillis());
   }
 
-  /** A first entry of its own term is what lets a leader commit those before it. */
+  /**
+   * A first entry of its own term is what lets a leader commit those before it. One that repeats
+   * the removed voters also shows that this leader knows the rule for adding them again.
+   */
   static void start(Group group, long nowNanos) {
     var leader = new Leader(group, nowNanos);
     group.become(leader);
-    leader.noOp(leader.written.epoch(), nowNanos);
+    var configuration = group.configuration();
+    if (configuration.removed().isEmpty()) leader.noOp(leader.written.epoch(), nowNanos);
+    else leader.reconfigure(configuration, leader.written.epoch(), nowNanos);
   }
 
   /** One entry admits the voters and sets the epoch, so nothing commits under the wrong one. */

@@ -174,27 +174,32 @@ final class Rivals {
    * different voters they can, so one goes on only if it is plainly the region's.
    */
   boolean isStray() {
-    return isStray;
+    return isStray || !host.goneOnWithout.isEmpty();
   }
 
   /** Voters that are not most of the config file may be a stray's, so they first hear the rest. */
   boolean allowsStanding() {
-    return !isStray
+    return !isStray()
         && (hasListened || 2 * group.configuration().voters().size() > host.neighbours.size() + 1);
   }
 
   /** Whether clients are better off at a neighbour, since this history may be the wrong one. */
   boolean isInDoubt() {
-    if (rivals.isEmpty()) return false;
+    if (rivals.isEmpty()) return isStray();
     long left = rivals.stream().filter(this::hasLeft).count();
-    return isStray || left > host.neighbours.stream().filter(this::isOnThisSide).count();
+    return isStray() || left > host.neighbours.stream().filter(this::isOnThisSide).count();
   }
 
   /** What is wrong and what to do, if any rival is in the way. */
   Optional<String> trouble() {
+    String cure = "move its data folder aside, and start it on an empty one";
+    if (!host.goneOnWithout.isEmpty()) {
+      return Optional.of(
+          "it runs apart from its region: %s work without it, and its config file lacks them. Stop this replica, give it their file, %s"
+              .formatted(host.goneOnWithout, cure));
+    }
     var others = rivals.stream().filter(id -> isStray || has(id)).toList();
     if (others.isEmpty()) return Optional.empty();
-    String cure = "move its data folder aside, and start it on an empty one";
     if (others.stream().filter(this::hasLeft).count() * 2 > host.neighbours.size() + 1) {
       return Optional.of(
           "its folder is a stray: it holds another history than %s. If theirs is the right one, stop this replica, %s"

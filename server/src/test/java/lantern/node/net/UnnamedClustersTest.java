@@ -191,6 +191,24 @@ class UnnamedClustersTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"ROLL_CALL, 11, true", "ROLL_CALL, 21, false", "CONTROL, 11, false"})
+  void anUnlistedReplicaMayOnlyCallTheRollAndOnlyIfTheFilesAgreeOnTheOthers(
+      Service service, int thirdsPort, boolean isAdmitted, @TempDir Path folder) throws Exception {
+    int port = new FreePorts().next();
+    var ofCaller = withOthers(folder, "127.0.0.1", port, thirdsPort + " 12");
+    try (var b = new Loopback(withOthers(folder, "127.0.0.1", port, "11"), B, _ -> {});
+        var caller = new Loopback(ofCaller, new ReplicaId("r2"))) {
+      for (int calls = 0; isAdmitted ? b.frames.get() == 0 : calls < 5; calls++) {
+        assertTrue(calls < 1_000, "it is never admitted");
+        var link = caller.loop.submit(() -> caller.network.dial(B, service)).get();
+        while (!caller.loop.submit(link::isClosed).get()) Thread.sleep(10);
+      }
+
+      assertEquals(isAdmitted, b.frames.get() > 0);
+    }
+  }
+
   private static Config withOthers(Path folder, String host, int b, String others)
       throws IOException {
     var text =
