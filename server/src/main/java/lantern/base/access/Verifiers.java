@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.bouncycastle.jcajce.provider.asymmetric.ec.BCECPublicKey;
 import org.bouncycastle.jce.provider.BouncyCastleProvider;
 import org.jspecify.annotations.Nullable;
@@ -81,19 +80,22 @@ final class Verifiers {
   }
 
   static Verifiers ofKeySet(String json) throws ParseException {
-    var keys = JSONObjectUtils.getJSONObjectArray(JSONObjectUtils.parse(json), "keys");
+    var keys = JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(json), "keys");
     if (keys == null) throw new ParseException("the answer has no `keys`", 0);
-    return new Verifiers(Stream.of(keys).flatMap(fields -> usable(fields).stream()).toList());
+    return new Verifiers(keys.stream().flatMap(entry -> usable(entry).stream()).toList());
   }
 
   /** RFC 7517, section 5: a key that is malformed, or of another kind or use, is passed over. */
-  private static Optional<Key> usable(Map<String, Object> fields) {
+  @SuppressWarnings("unchecked") // A JSON object's keys are text.
+  private static Optional<Key> usable(@Nullable Object entry) {
+    if (!(entry instanceof Map<?, ?> fields)) return Optional.empty();
     try {
-      JWK jwk = JWK.parse(fields);
+      JWK jwk = JWK.parse((Map<String, Object>) fields);
       return jwk instanceof AsymmetricJWK pair
           ? key(jwk.getKeyID(), pair.toPublicKey()).filter(key -> isMeantFor(jwk, key.algorithm()))
           : Optional.empty();
-    } catch (ParseException | JOSEException e) {
+    } catch (ParseException | JOSEException | RuntimeException e) {
+      // The parser meets some malformed fields with an unchecked exception.
       return Optional.empty();
     }
   }

@@ -33,6 +33,11 @@ public record Epoch(long value) {
     return second() > other.second();
   }
 
+  /** Whether its date is nearer to the second's than to the first's, or past both. */
+  public boolean isPastHalfway(Epoch earlier, Epoch later) {
+    return 2 * second() > earlier.second() + later.second();
+  }
+
   /** Whether its date is yet to come, so that one of the two clocks is wrong. */
   public boolean isDatedAfter(long wallMillis) {
     return second() > wallMillis / 1000;

@@ -2,6 +2,7 @@ package lantern.replication.relay;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Collection;
 import lantern.base.topic.Epoch;
 
 /**
@@ -15,14 +16,14 @@ final class DeadEpoch {
 
   private final Streak outnumbered = new Streak();
 
-  void review(LocalLane copy, Peers peers, long nowNanos) {
+  void review(LocalLane copy, Peers peers, Collection<Neighbour> heard, long nowNanos) {
     var own = copy.mark().epoch();
     boolean isStale =
         !copy.isHome()
             && copy.lane().isKept()
             && !own.equals(Epoch.NONE)
             && !LocalLane.isFed(copy.unfedNanos(nowNanos));
-    outnumbered.note(isStale && haveMostLeft(own, peers), nowNanos);
+    outnumbered.note(isStale && haveMostLeft(copy, peers, heard), nowNanos);
   }
 
   boolean isSuspected() {
@@ -33,11 +34,27 @@ final class DeadEpoch {
     return outnumbered.hasLasted(LASTING_NANOS, nowNanos);
   }
 
-  private static boolean haveMostLeft(Epoch own, Peers peers) {
-    long later =
+  /** Most of the lane's keepers have, or some of them and most of the region. */
+  private static boolean haveMostLeft(LocalLane copy, Peers peers, Collection<Neighbour> heard) {
+    var own = copy.mark().epoch();
+    var newer =
         peers.all().stream()
-            .filter(peer -> peer.status().mark().epoch().isLikelyLaterThan(own))
+            .map(peer -> peer.status().mark().epoch())
+            .filter(epoch -> epoch.isLikelyLaterThan(own))
+            .toList();
+    long later = newer.size();
+    if (later == 0) return false;
+    if (2 * later > peers.all().size() + 1) return true;
+    // A home's lanes draw their epochs together, though not always in the same second.
+    long inOtherColumns =
+        heard.stream()
+            .filter(neighbour -> neighbour.in(copy.id()) == null)
+            .filter(
+                neighbour ->
+                    neighbour
+                        .epochsOf(copy.id().home())
+                        .anyMatch(epoch -> epoch.isPastHalfway(own, newer.getFirst())))
             .count();
-    return 2 * later > peers.all().size() + 1;
+    return 2 * (later + inOtherColumns) > heard.size() + 1;
   }
 }

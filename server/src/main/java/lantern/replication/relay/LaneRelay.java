@@ -267,7 +267,7 @@ final class LaneRelay implements Children.Host {
     var neighbourhood = context.neighbourhood();
     peers = Peers.of(context.self(), localLane.id(), neighbourhood.heard());
     copier.heed(homeEpoch(nowNanos));
-    deadEpoch.review(localLane, peers, nowNanos);
+    deadEpoch.review(localLane, peers, neighbourhood.heard(), nowNanos);
     var formerPuller = succession.puller();
     if (!isKept()) succession.observe(peers);
     else if (neighbourhood.isSettled()) reviewDuty(nowNanos);

@@ -3,11 +3,13 @@ package lantern.replication.relay;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Room;
 import lantern.base.peer.Link;
+import lantern.base.topic.Epoch;
 import lantern.replication.relay.Message.Status;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,13 @@ final class Neighbour {
 
   void receive(Message.Clear clear) {
     clearFrom = clear.from();
+  }
+
+  /** Of the lanes of that home which it keeps. */
+  Stream<Epoch> epochsOf(Region home) {
+    return status.lanes().stream()
+        .filter(lane -> lane.lane().home().equals(home))
+        .map(lane -> lane.mark().epoch());
   }
 
   /** Null if it does not keep the lane, or its config file lacks the lane's home. */

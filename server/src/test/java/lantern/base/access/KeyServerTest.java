@@ -181,6 +181,9 @@ class KeyServerTest {
     publish(
         "{\"kty\":\"oct\",\"k\":\"" + encoded + "\"}",
         "{\"kty\":\"future\"}",
+        "null",
+        "\"no object\"",
+        "{\"kty\":\"RSA\",\"n\":\"AQAB\",\"e\":\"AQAB\",\"oth\":[{}]}",
         "{\"kty\":\"RSA\",\"kid\":\"lacks its numbers\"}",
         jwk(second, "two", KeyUse.ENCRYPTION),
         jwk(first, "one", KeyUse.SIGNATURE));
