@@ -18,6 +18,7 @@ import lantern.base.access.Authority;
 import lantern.base.access.PeerTls;
 import lantern.base.config.Config;
 import lantern.base.config.Config.KeyFile;
+import lantern.base.config.Config.TokenKeys;
 import lantern.base.config.ConfigException;
 import lantern.base.config.Notation;
 import picocli.CommandLine.Command;
@@ -39,7 +40,6 @@ import picocli.CommandLine.Parameters;
     })
 final class InitCommand implements Callable<Void> {
   private static final String CONFIG = "lantern.yaml";
-  private static final String NEXT_SECRET = "jwt.key.next";
   private static final String GATEWAY_FOLDER = "gateway";
   private static final String SETTINGS =
       """
@@ -88,6 +88,7 @@ final class InitCommand implements Callable<Void> {
             new KeyFile(dir.resolve("ca.key"), "the authority"));
     for (Config.Replica replica : config.replicas()) {
       String id = replica.id().name();
+      copyTokenKeys(config, id);
       fillFolder(id, id, List.of(replica.client().getHostString()), false, authority);
     }
     fillGatewayFolder(config, authority);
@@ -189,7 +190,29 @@ final class InitCommand implements Callable<Void> {
       throw new ConfigException("a replica named gateway has the gateways' folder; rename it");
     }
     var hosts = gatewayHosts.isEmpty() ? List.of("localhost", "127.0.0.1") : gatewayHosts;
+    copyTokenKeys(config, GATEWAY_FOLDER);
     fillFolder(GATEWAY_FOLDER, PeerTls.GATEWAY_NAME, hosts, !gatewayHosts.isEmpty(), authority);
+  }
+
+  /**
+   * One that the config names outside {@link #dir}, or that is not there, is the operator's job.
+   */
+  private void copyTokenKeys(Config config, String folder) throws IOException {
+    var named =
+        switch (config.auth().map(Config.Auth::keys).orElse(null)) {
+          case TokenKeys.HmacSecret secret -> secret.file().path();
+          case TokenKeys.PublicKeys keys -> keys.file().path();
+          case null, default -> null;
+        };
+    if (named == null) return;
+    Path name = dir.toAbsolutePath().normalize().relativize(named.toAbsolutePath().normalize());
+    if (name.startsWith("..") || Files.notExists(named)) return;
+    write(dir.resolve(folder).resolve(name), Files.readAllBytes(named));
+    // A copy that outlived its rotation would keep a secret valid after it had been replaced.
+    Path next = dir.resolve(name + ".next");
+    Path nextCopy = dir.resolve(folder).resolve(name + ".next");
+    if (Files.notExists(next)) Files.deleteIfExists(nextCopy);
+    else write(nextCopy, Files.readAllBytes(next));
   }
 
   private void fillFolder(
@@ -200,13 +223,9 @@ final class InitCommand implements Callable<Void> {
       Authority authority)
       throws IOException, GeneralSecurityException {
     Path folder = dir.resolve(name);
-    for (String shared : List.of(CONFIG, "jwt.key", "ca.pem")) {
+    for (String shared : List.of(CONFIG, "ca.pem")) {
       write(folder.resolve(shared), Files.readAllBytes(dir.resolve(shared)));
     }
-    // A copy that outlived its rotation would keep a secret valid after it had been replaced.
-    if (Files.notExists(dir.resolve(NEXT_SECRET)))
-      Files.deleteIfExists(folder.resolve(NEXT_SECRET));
-    else write(folder.resolve(NEXT_SECRET), Files.readAllBytes(dir.resolve(NEXT_SECRET)));
     Path peerCert = folder.resolve("peer-cert.pem");
     Path peerKey = folder.resolve("peer-key.pem");
     if (renew || lacksPair(peerCert, peerKey)) {

@@ -59,6 +59,20 @@ class InitCommandTest {
   }
 
   @Test
+  void aPublicKeyReachesEveryFolder() throws IOException {
+    init();
+    Files.copy(dir.resolve("ca.pem"), dir.resolve("pub.pem"));
+    Files.writeString(
+        dir.resolve("lantern.yaml"),
+        read("lantern.yaml").replace("hmac_secret_file: jwt.key", "public_key_file: pub.pem"));
+
+    assertEquals(0, init());
+
+    assertEquals(read("pub.pem"), read("local-3/pub.pem"));
+    assertEquals(read("pub.pem"), read("gateway/pub.pem"));
+  }
+
+  @Test
   void aSecretThatIsBeingRotatedInReachesEveryFolder() throws IOException {
     init();
     Files.writeString(dir.resolve("jwt.key.next"), "n".repeat(43));
