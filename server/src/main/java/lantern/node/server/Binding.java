@@ -4,6 +4,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -19,6 +20,8 @@ import lantern.node.net.AddressBook;
  */
 record Binding(Optional<String> bindHost, UnaryOperator<InetSocketAddress> resolver) {
   private static final System.Logger LOG = System.getLogger(Binding.class.getName());
+
+  private static final int TRIES_PER_WARNING = 60;
 
   static final Binding AS_LISTED = new Binding(Optional.empty(), AddressBook.none());
 
@@ -48,6 +51,19 @@ record Binding(Optional<String> bindHost, UnaryOperator<InetSocketAddress> resol
       LOG.log(System.Logger.Level.WARNING, outOfReach(listed, address));
     }
     return address;
+  }
+
+  /** For a process that keeps no addresses: a name that is not found may be DNS's fault. */
+  void awaitName(InetSocketAddress listed, Duration pause) throws InterruptedException {
+    for (int tries = 0; resolver.apply(listed).isUnresolved(); tries++) {
+      if (tries % TRIES_PER_WARNING == 0) {
+        LOG.log(
+            System.Logger.Level.WARNING,
+            "cannot find the address of {0}, and will keep trying; check the name and DNS, or listen on 0.0.0.0",
+            listed.getHostString());
+      }
+      Thread.sleep(pause);
+    }
   }
 
   /** Refuses a peer port that replicas on other machines could not reach. */

@@ -3,7 +3,9 @@ package lantern.node.server;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -83,6 +85,7 @@ public final class GatewayServer {
       Config config, Region region, InetSocketAddress client, InetSocketAddress admin)
       throws IOException, InterruptedException {
     Server.prepareProcess();
+    for (var own : List.of(client, admin)) Binding.AS_LISTED.awaitName(own, Duration.ofSeconds(1));
     var server = new GatewayServer(config, region, client, admin);
     Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
     LOG.log(System.Logger.Level.INFO, "a gateway of {0} started", region);

@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -30,6 +32,19 @@ class BindingTest {
     assertEquals("127.0.1.1", peerPort(Optional.empty(), "own", "twin"));
     assertEquals("127.0.0.1", peerPort(Optional.empty(), "127.0.0.1", "far"));
     assertEquals("127.0.1.1", peerPort(Optional.of("own"), "own", "far"));
+  }
+
+  @Test
+  void aNameIsWaitedForWhileDnsIsDown() throws IOException, InterruptedException {
+    var failures = new AtomicInteger(3);
+    var binding =
+        new Binding(
+            Optional.empty(), named -> failures.getAndDecrement() > 0 ? named : resolve(named));
+    var far = InetSocketAddress.createUnresolved("far", 8080);
+
+    binding.awaitName(far, Duration.ZERO);
+
+    assertEquals("10.0.0.2", binding.of(far).getAddress().getHostAddress());
   }
 
   private static String peerPort(Optional<String> bind, String own, String other)
