@@ -22,8 +22,8 @@
 
 **Cost.** While commits take over 200 ms, lanes do not go back to their preferred leaders. A candidate that is heard but whose disk hangs can hold a repeated election up for 3.6 s, or up to 6.5 s where commits were slow, in place of 450 ms. When slow disks go on to hang, 503s come at once only 1.9 s after the last commit has ended: at 2.0 s in a run with fsyncs of 500 ms, where the last release took 1.0 s.
 
-**Left.** With fsyncs of 800 ms or more, commits can be over 1.9 s apart, and publishes get 503 until the next one. Nothing tells that from disks that have all hung, which must be refused within 2 s.
+**Left.** With fsyncs of 800 ms or more, commits can be over 1.9 s apart, and [publishes got 503](slow-syncs-get-503.md) until the next one.
 
 One replica dead beside another with fsyncs of 900 ms, which had given 95% of publishes a 503, now stores all of them.
 
-**Test.** `ModestHomeTest`, the three tests of slow disks. `#publishesAreStoredThoughEachSyncTakesMostOfASecond` shows what is left, and is marked as the known bug `slow-syncs-get-503`.
+**Test.** `ModestHomeTest`, the three tests of slow disks.

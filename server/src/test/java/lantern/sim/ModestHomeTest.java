@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import lantern.KnownBug;
@@ -54,6 +55,36 @@ class ModestHomeTest {
     assertEquals(elections, elections(), "elections");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 2"})
+  void aHomeIsNotTakenForLostBetweenSlowCommits(int replicas, int quick) {
+    assertNeverLostWithSlowSyncs(replicas, quick);
+  }
+
+  @Test
+  @KnownBug("slow-syncs-get-503")
+  void norWhereItsLeadersAreAsSlow() {
+    assertNeverLostWithSlowSyncs(3, 0);
+  }
+
+  /** Of several replicas the first dies, so that every commit needs a slow one. */
+  private void assertNeverLostWithSlowSyncs(int replicas, int quick) {
+    begin(replicas);
+    var slow = world.runFor(ofSeconds(40)).machines.subList(quick, replicas);
+    slow.forEach(machine -> machine.syncNanos = ofMillis(1200).toNanos());
+    world.runFor(ofSeconds(10));
+    if (replicas > 1) world.machines.getFirst().kill();
+    world.runFor(ofSeconds(20));
+
+    var outcomes = new ArrayList<Outcome>();
+    for (int i = 0; i < 400; i++) {
+      var draft = world.author.draft(world.topics.get(i % world.topics.size()));
+      world.author.publish(world.machines.getLast(), List.of(draft), outcomes::addAll);
+      world.runFor(ofMillis(200));
+    }
+    assertEquals(0, Collections.frequency(outcomes, Outcome.Refused.HOME_UNREACHABLE));
+  }
+
   @Test
   @KnownBug("slow-syncs-get-503")
   void publishesAreStoredThoughEachSyncTakesMostOfASecond() {
@@ -65,6 +96,28 @@ class ModestHomeTest {
       var topic = world.topics.get(i % world.topics.size());
       assertInstanceOf(Outcome.Stored.class, world.publish(world.machines.getLast(), topic));
     }
+  }
+
+  /** Two of three disks hang, or their machines die, at each of several points of a commit. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "450, false", "900, false", "1350, false", "450, true", "1350, true"})
+  void aHomeWithSuchDisksIsStillRefusedPromptlyOnceItIsLost(int afterMillis, boolean die) {
+    begin(3);
+    world.machines.forEach(machine -> machine.syncNanos = ofMillis(900).toNanos());
+    world.runFor(ofSeconds(10).plusMillis(afterMillis));
+    for (var machine : world.machines.subList(0, 2)) {
+      if (die) machine.cutPower();
+      else machine.syncNanos = ofSeconds(60).toNanos();
+    }
+    // The fsyncs that are under way still end, and the next begin within 200 ms.
+    world.runFor(ofMillis(die ? 2000 : 900 + 200 + 2000));
+
+    var outcomes = new ArrayList<Outcome>();
+    var draft = world.author.draft(world.topics.getFirst());
+    world.author.publish(world.machines.getLast(), List.of(draft), outcomes::addAll);
+    world.runFor(ofMillis(10));
+
+    assertEquals(List.of(Outcome.Refused.HOME_UNREACHABLE), outcomes);
   }
 
   @Test

@@ -207,6 +207,15 @@ public final class Health implements Endpoint {
             || overNanos > Math.min(link.behindNanos(), MAX_QUEUED_NANOS));
   }
 
+  /**
+   * At most how long ago a replica that serves was heard, with its disk idle or ending an fsync.
+   */
+  public long unprovenNanos(ReplicaId id, long nowNanos) {
+    if (isAway(id)) return Waits.UNKNOWN;
+    if (id.equals(self)) return vitals.diskStillNanos();
+    return Math.min(silenceNanos(id, nowNanos), Waits.UNKNOWN) + neighbours.diskStillNanos(id);
+  }
+
   /** Its network has lately been too thin for its duties. */
   public boolean isChoked(ReplicaId neighbour, long nowNanos) {
     return chokes.isPassedOver(neighbour, nowNanos);
@@ -336,7 +345,8 @@ public final class Health implements Endpoint {
             state(),
             lanesLed + lanesPulled,
             sickness.sickAtNanos(),
-            vitals.toTell());
+            vitals.toTell(),
+            vitals.diskStillNanos());
     if (own.isNewsAfter(told, nowNanos - toldAtNanos)) {
       told = own;
       toldAtNanos = nowNanos;

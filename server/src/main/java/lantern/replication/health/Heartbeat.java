@@ -15,10 +15,18 @@ import lantern.base.peer.WireWriter;
  * @param lostNanos to pauses, lately. The release that has no waits judges itself against this.
  * @param duties how many lanes it leads or pulls
  * @param sickAtNanos its wait for a processor when it fell sick; 0 while it is well
+ * @param diskStillNanos its disk has had work and ended none of it for no longer than this
  */
 record Heartbeat(
-    boolean isBusy, long lostNanos, State state, int duties, long sickAtNanos, Waits waits) {
-  static final Heartbeat UNHEARD = new Heartbeat(false, 0, State.AWAY, 0, 0, Waits.NONE);
+    boolean isBusy,
+    long lostNanos,
+    State state,
+    int duties,
+    long sickAtNanos,
+    Waits waits,
+    long diskStillNanos) {
+  static final Heartbeat UNHEARD =
+      new Heartbeat(false, 0, State.AWAY, 0, 0, Waits.NONE, Waits.UNKNOWN);
 
   /** A release that has no waits notices none shorter, so it is taken to wait this long. */
   private static final long UNNOTICED_NANOS = MILLISECONDS.toNanos(10);
@@ -48,7 +56,13 @@ record Heartbeat(
     if (!in.hasMore()) {
       long waitNanos = Math.max(UNNOTICED_NANOS, lostNanos / 4);
       return new Heartbeat(
-          isBusy, lostNanos, State.WELL, 0, 0, new Waits(waitNanos, waitNanos, Map.of()));
+          isBusy,
+          lostNanos,
+          State.WELL,
+          0,
+          0,
+          new Waits(waitNanos, waitNanos, Map.of()),
+          Waits.UNKNOWN);
     }
     return new Heartbeat(
         isBusy,
@@ -56,13 +70,14 @@ record Heartbeat(
         in.choice(State.values()),
         in.below(Integer.MAX_VALUE),
         Waits.readFigure(in),
-        Waits.read(in));
+        Waits.read(in),
+        in.hasMore() ? Waits.readFigure(in) : Waits.UNKNOWN);
   }
 
   byte[] encode() {
     var out = new WireWriter().flag(isBusy).number(lostNanos).choice(state).number(duties);
     waits.write(out.number(sickAtNanos));
-    return out.toBytes();
+    return out.number(diskStillNanos).toBytes();
   }
 
   /**
@@ -74,6 +89,7 @@ record Heartbeat(
         || state != told.state
         || duties != told.duties
         || sickAtNanos != told.sickAtNanos
+        || diskStillNanos != told.diskStillNanos
         || !waits.isNear(told.waits, toldNanos < SMALL_NEWS_EVERY_NANOS ? LARGE : SMALL);
   }
 }

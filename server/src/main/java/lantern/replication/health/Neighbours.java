@@ -75,6 +75,10 @@ final class Neighbours {
     return said.getOrDefault(id, Heartbeat.UNHEARD).waits().processorNanos();
   }
 
+  long diskStillNanos(ReplicaId id) {
+    return heard.getOrDefault(id, Heartbeat.UNHEARD).diskStillNanos();
+  }
+
   int takingViewers() {
     return count(it -> it.state() == State.WELL || it.state() == State.SICK);
   }

@@ -109,6 +109,14 @@ final class Vitals {
     return tickedAtNanos < hungUntilNanos;
   }
 
+  /** Rounded up, so that it is seldom news, and never on a quick disk. */
+  long diskStillNanos() {
+    long stillNanos = diskWatch.stillNanos();
+    return stillNanos > HUNG_NANOS
+        ? Waits.UNKNOWN
+        : (stillNanos / SLOW_SYNC_NANOS + 1) * SLOW_SYNC_NANOS;
+  }
+
   /** To judge this replica by. Its lags are the latest, so that a catch-up shows at once. */
   Waits own() {
     return new Waits(processor.nanos(), disk.nanos(), lagNanos);

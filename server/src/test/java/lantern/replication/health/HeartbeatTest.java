@@ -17,7 +17,8 @@ class HeartbeatTest {
   @Test
   void itBeginsWithWhatTheLastReleaseReads() {
     var heartbeat =
-        new Heartbeat(true, LOST_NANOS, State.SICK, 3, 40, new Waits(5, 6, Map.of("lisbon", 7L)));
+        new Heartbeat(
+            true, LOST_NANOS, State.SICK, 3, 40, new Waits(5, 6, Map.of("lisbon", 7L)), 8);
     var old = new WireReader(heartbeat.encode());
 
     assertTrue(old.flag());
