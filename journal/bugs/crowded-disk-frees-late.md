@@ -10,7 +10,9 @@ It is what [reserve-lost-to-other-program](reserve-lost-to-other-program.md) lef
 
 **Fix.** The same shares are given up, but a little every 10 s. Whatever is still free by then is matched with as much again, so the room doubles once the program has stopped. That takes at most half of what is left, since the program may only have paused.
 
-**No more is possible** while the program writes, since it takes whatever is freed. The longer it has written, the less is left: about 130 KiB after half an hour. A checkpoint that needs more than half of that still waits, or needs an operator.
+On real processes, after 230 s of crowding, the home took publishes again in 22 s. Before, it took 255 s.
+
+**No more is possible** while the program writes, since it takes whatever is freed. That includes the room of expired events, if a checkpoint gets a released block first, which now has more chances. Lantern then has nothing left to free, as happened in one real run of three. The longer it has written, the less is left: about 130 KiB after half an hour. A checkpoint that needs more than half of that still waits, or needs an operator.
 
 **Cost.** After a pause in the writing, half as much of the reserve is left as before.
 

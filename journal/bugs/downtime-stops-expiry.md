@@ -14,7 +14,7 @@ This bug is open.
 |---|---|
 | The wall clock | Machines that boot together may all take the same wrong time. One step forward would erase every event |
 | The kernel's uptime, stored with the lane's time | It is sound only within one boot, so it misses the outages that are long. It needs a new field on disk |
-| Another region's uptime | That region cannot tell whether a third has the events, and a cursor ages only once all do |
+| Another region's uptime | It is sound, since each entry says what all regions had by then. But the home writes its first entries before it hears any region, so the lane's clock would have to leap later. And it does nothing for a cluster of one region |
 
 No fix is safe after a reboot. Take two homes whose disks are the same. One was off for an hour. The other was off for a second, and its clocks came back an hour ahead. Every replica reads the same files and the same clocks in both, so it does the same in both: either it keeps the first's events too long, or it erases the second's too soon. The first can be put right by waiting, and the second cannot.
 

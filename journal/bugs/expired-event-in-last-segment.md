@@ -8,6 +8,8 @@ This bug is open.
 
 **Cause.** A log keeps its last entry, by which it asks for the next, and a segment is deleted whole.
 
-**Not built.** The last entry could go into a segment of its own, but that needs room, and the entry may hold events itself. Dropping the lane would make it wait for a snapshot, and reset its viewers.
+**Not built.** The last entry could go into a segment of its own, but that needs room, and the entry may hold events itself. Dropping the lane would make it wait for a snapshot, and reset its viewers. Zeros over the segment's start need no room, but the next start would take them for damage and cut the lane there. Taking one more entry would begin a new segment, but in a busy lane that entry holds events too.
+
+By the code, it ends when the region's hold does, since a snapshot then replaces the lane. What [a dictionary](expired-text-in-a-dictionary.md) and [the index](unwritable-index-keeps-events.md) can keep are bugs of their own.
 
 **Test.** `ErasureTest#ofARegionWhoseDiskStaysFull`, marked as a known bug.

@@ -14,4 +14,4 @@ A snapshot's limits for dialling and for its next piece double with each one tha
 
 **Cost.** After a parent has been stuck, a lane may take a longer way for 30 s. None of this was run on real processes: it needs reads that hang while writes go on.
 
-**Test.** The first three of `FailingSourceTest`.
+**Test.** The first four of `FailingSourceTest`, of which the third needs the doubling.

@@ -11,7 +11,7 @@
 - The region takes the word of a parent that accepted its subscription in the epoch that the lane now ends in. That parent's log passes through the epoch, so its own is the later. If the subscription is older than that, the lane asks again.
 - The home counts a position of an earlier epoch if its own log has that entry, by its chain hash.
 
-If the home has lost what filled the region, a snapshot already freed it.
+If the home has lost what filled the region, a snapshot already freed it. On real processes, with 40 s of retention, the region was well after 37 s. Before, it was still full after 200 s.
 
 **Wrong guess.** That any accepted subscription would do. One that began with an empty lane shows nothing about epochs.
 

@@ -8,12 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import lantern.KnownBug;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
+import lantern.base.batch.Batch;
+import lantern.base.batch.Unpacker;
+import lantern.base.log.Entry;
 import lantern.base.log.Room;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +74,45 @@ class ErasureTest {
       world.runFor(ofMinutes(5));
       assertEquals(List.of(), filesWithSecret(full));
     }
+  }
+
+  /** Later events were compressed with that dictionary, and are held for a region that is away. */
+  @Test
+  @KnownBug("expired-text-in-a-dictionary")
+  void alsoWhatManyEventsHadInCommon() {
+    var settings = Settings.of(1, 1).withLanes(1).withRetention(ofSeconds(20), ofMinutes(30));
+    try (var world = World.running(settings, 1)) {
+      var home = world.in(0).getFirst();
+      var topic = world.topics.getFirst();
+      world.author.fields = 40;
+      for (int i = 0; i < 500; i++) world.publish(home, topic);
+      long last = world.judge.head(topic);
+      world.runFor(ofSeconds(5)).isolate(world.in(1));
+      world.publish(home, List.of(world.author.noise(topic, 100)));
+
+      world.runUntil("they expire", () -> world.judge.hasExpired(topic, last));
+      world.runFor(ofMinutes(5));
+
+      assertFalse(dictionariesOf(home).contains("in progress"));
+    }
+  }
+
+  private static String dictionariesOf(Machine machine) {
+    var text = new StringBuilder();
+    var volume = machine.disk.volume;
+    try (var unpacker = new Unpacker()) {
+      for (String path : volume.paths()) {
+        if (!path.endsWith(".log")) continue;
+        var in = ByteBuffer.wrap(volume.bytesOf(path)).position(Integer.BYTES);
+        while (Entry.read(in).orElse(null) instanceof Entry entry) {
+          if (Batch.parse(entry).filter(Batch::carriesDictionary).isEmpty()) continue;
+          try (var dictionary = unpacker.dictionaryIn(entry)) {
+            text.append(new String(dictionary.bytes(), ISO_8859_1));
+          }
+        }
+      }
+    }
+    return text.toString();
   }
 
   @Test

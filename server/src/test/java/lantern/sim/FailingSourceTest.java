@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import lantern.base.cluster.LaneId;
+import lantern.base.peer.Service;
 import lantern.replication.consensus.Retention;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -64,6 +67,34 @@ class FailingSourceTest {
     heal.run();
 
     assertCatchesUp(away);
+  }
+
+  /** Each attempt starts that work again, and the first is given up after 8 s. */
+  @Test
+  void aSnapshotWhoseOnlySourceNeedsTwelveSecondsToBeginStillComes() {
+    begin(ofSeconds(30), ofSeconds(5), 1, 1);
+    var home = world.in(0).getFirst();
+    var away = world.in(1).getFirst();
+    Runnable heal = world.isolate(world.in(1));
+    publishFor(90, 1000);
+    var attempts = new HashSet<Wires.End>();
+    var slowUntilNanos = new long[1];
+    Runnable mendReads = home.hangReads();
+    world.wires.rewrite =
+        (from, frame, _) -> {
+          if (from.process.host == away && from.service == Service.RELAY && attempts.add(from))
+            slowUntilNanos[0] = world.time.nowNanos() + ofSeconds(12).toNanos();
+          return List.of(frame);
+        };
+    heal.run();
+
+    world.runUntil(
+        "an attempt lasts", () -> !attempts.isEmpty() && world.time.nowNanos() > slowUntilNanos[0]);
+    mendReads.run();
+
+    int made = attempts.size();
+    assertCatchesUp(away);
+    assertEquals(made, attempts.size(), "that attempt brought it");
   }
 
   @ParameterizedTest

@@ -98,6 +98,22 @@ class ReadErrorTest {
     spoilIdleHeads(world.machines.getLast());
   }
 
+  /** No majority is left without it, so nothing shows that its copy can be spared. */
+  @Test
+  void aHomeOfTwoKeepsSuchALaneUntilAnOperatorEmptiesTheFolder() {
+    begin(2);
+    var victim = world.machines.getLast();
+    filesOf(victim, ".idle").forEach(file -> victim.disk.volume.spoilSector(file, 0));
+    victim.wasHarmed = true;
+    askForHeads(victim);
+    assertTrue(world.runFor(ofSeconds(30)).machines.getLast().process.lane(lane).isStuck());
+    assertFalse(victim.logs.get(lane).wasInstalled);
+
+    victim.wipe();
+
+    Auditor.readEverything(world.settle());
+  }
+
   private void spoilIdleHeads(Machine victim) {
     for (String file : filesOf(victim, ".idle")) {
       if (file.contains("lisbon")) victim.disk.volume.spoilSector(file, 0);

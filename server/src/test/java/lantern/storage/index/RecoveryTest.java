@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
+import lantern.KnownBug;
 import lantern.base.batch.Batch;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
@@ -145,6 +146,17 @@ final class RecoveryTest {
     Files.createDirectory(laneFolder);
     rig.expireAll();
     assertTrue(rig.log.firstPosition() > 4);
+  }
+
+  @Test
+  @KnownBug("unwritable-index-keeps-events")
+  void norShouldItKeepExpiredEvents() throws IOException {
+    rig.indexes.tend();
+    Files.delete(rig.folder.resolve("home.0"));
+
+    rig.expireAll();
+
+    assertTrue(rig.log.firstPosition() > 3);
   }
 
   @Test

@@ -1,0 +1,15 @@
+# Expired events stay while `index/` cannot be written
+
+This bug is open.
+
+**Found by** a model reading the manual for what it admits.
+
+**How it shows.** The replica warns once for each lane, and goes on serving. It trims nothing until the folder can be written again, and then catches up by itself.
+
+**Cause.** Each topic's last number is in the log until a checkpoint has it, and numbers may never be given out twice.
+
+**Not built.** The replica could drop the lane and fetch it again, but a snapshot's numbers need the same folder. Trimming with no checkpoint would lose them at the next restart, and in a home whose replicas share the fault, for good.
+
+The `index/` of a region that has left the config file is another matter. It holds digests of topics' names, numbers, positions and checksums, and no event's bytes.
+
+**Test.** `RecoveryTest#norShouldItKeepExpiredEvents`, marked as a known bug.
