@@ -1,12 +1,22 @@
-# Past its capacity a home refuses late, or is slow to be well again
-
-**Open.** The marked test is `HeavySeedsTest.aHomeOfFiveIsWellSoonAfterAnOverload`.
+# Past its capacity a home refuses late, or is slow to be well again (partly open)
 
 **Found by** a model recording three replicas that shared one core, and by `overload` seeds.
 
-**On real processes** it passed one run of two. In the other, 415 of 10,623 refusals took over 1 s, up to 3.9 s, and 41 of a quiet project's 350 publishes failed. Other load shared the machine. That was not traced.
+## Slow to be well again (fixed)
 
-**In the simulator** 2 of 72 seeds failed, both with five replicas, one project, and 3.8 times the capacity.
+About one seed in 36 failed, nearly all with five replicas, one project and arrays. Seed 128 had [uneven leaders](uneven-leaders.md). A line for each half second, with every door's window, showed two more causes.
 
-- Seed 128 had [uneven leaders](uneven-leaders.md).
-- In seed 115 the 64 topics fall unevenly on the lanes, so that the calm load takes 55% of one host's egress. Retries keep that host full. When the overload ends, five doors each open a window of over 1 MB, and its queue makes answers late for another second or two. A door knows only the home, and not the lane. No fix was tried.
+| Seeds | Cause | Fix |
+|---|---|---|
+| 115, 15115027, 15117036 | After the load had fallen to 60% of what the home stores, a third of first attempts were still refused, because retries had filled the window. Each was then retried for 4 s | Retries fill only half of the window, or as much as lets the rate grow |
+| 7200003 | An overload ended at ten refused retries in a round. Ten arrays were three times what was stored, so each door opened over 1 MB at once, and answers took 1.5 s | It also goes on while more bytes of retries are refused than are stored |
+
+**Wrong guess.** Seed 115 was put down to topics that fall unevenly on the lanes. That only leaves it less to spare.
+
+**Tests.** `DoorTest.retriesTakeWhatIsLeftAndCostNoFirstAttemptItsPlace`, and `#aFewLargeRetriesDoNotEndAnOverload`.
+
+**Cost.** A retry is refused a little sooner. What is stored during the overload itself did not change in the seeds that were compared.
+
+## Late on real processes (open)
+
+Three replicas that share one core of a busy machine still refuse late. In one run before these fixes, 1,487 of 12,723 refusals took over 1 s, 235 of 17,558 answers took over 5 s, and a quiet project failed in 154 of 505 publishes. The late refusals took about 3.3 s, which is a publish's deadline, so they came from behind the door.

@@ -93,7 +93,7 @@ final class Line {
     if (!isRefused) return false;
     demand.noteOffered(own, bytes);
     if (isRetry) {
-      window.noteRetryRefused();
+      window.noteRetryRefused(bytes);
     } else {
       window.noteRefused(bytes);
       retriesFromNanos = nowNanos + RETRIES_WAIT_NANOS;
@@ -181,7 +181,9 @@ final class Line {
 
   /** They leave some of the window free, or first attempts would be refused for their sake. */
   private boolean hasRoomForRetries(long nowNanos) {
-    return isEmpty() && nowNanos - retriesFromNanos >= 0 && insideBytes < window.bytes(1, nowNanos);
+    return isEmpty()
+        && nowNanos - retriesFromNanos >= 0
+        && insideBytes < window.bytesForRetries(nowNanos);
   }
 
   private boolean hasRoomFor(Party party, long nowNanos) {

@@ -112,6 +112,7 @@ final class Window {
   private long promptBytes;
   private boolean isRefusedInside;
   private int refusedRetries;
+  private long refusedRetryBytes;
   private boolean beganWaiting;
   private long firstInsideNanos;
   private long firstAheadBytes;
@@ -138,6 +139,12 @@ final class Window {
     double bytes =
         Math.max(least, rate * baseNanos()) + Math.max(least, rate * queueNanos()) * queuePart;
     return Math.max(minBytes, (long) bytes);
+  }
+
+  /** Half of the window, or more if the rate could not grow with that. */
+  long bytesForRetries(long nowNanos) {
+    long all = bytes(1, nowNanos);
+    return Math.clamp(bytesStoredIn(quickestNanos + QUEUE_NANOS / 2), all / 2, all);
   }
 
   long bytesStoredIn(long nanos) {
@@ -177,8 +184,14 @@ final class Window {
   }
 
   /** Retries keep an overload going, but do not make it a flood: they are its after-effect. */
-  void noteRetryRefused() {
+  void noteRetryRefused(long bytes) {
     refusedRetries++;
+    refusedRetryBytes += bytes;
+  }
+
+  /** A few arrays may be more than the home stores. */
+  private boolean hasRefusedManyRetries() {
+    return refusedRetries > FEW_RETRIES || refusedRetryBytes > storedBytes;
   }
 
   /** A queue behind the door has refused these, which is as bad as being late. */
@@ -273,7 +286,7 @@ final class Window {
    */
   private void endOverloadIfLoadHasFallen(long nowNanos) {
     peakPerNano = isOverloaded(nowNanos) ? Math.max(peakPerNano, bytesPerNano) : 0;
-    if (refusedRetries > FEW_RETRIES || bytesPerNano + refusedPerNano >= peakPerNano / 2) return;
+    if (hasRefusedManyRetries() || bytesPerNano + refusedPerNano >= peakPerNano / 2) return;
     overloadedUntilNanos = nowNanos;
     lateRounds = 0;
     peakPerNano = 0;
@@ -292,12 +305,12 @@ final class Window {
     endOverloadIfLoadHasFallen(nowNanos);
     isRefusingMuch =
         isOverloaded(nowNanos) && refusedBytes > 0 && refusedPerNano > bytesPerNano * FEW_REFUSALS;
-    if (staysLate() || isRefusingMuch || refusedRetries > FEW_RETRIES) noteOverload(nowNanos);
+    if (staysLate() || isRefusingMuch || hasRefusedManyRetries()) noteOverload(nowNanos);
     beganWaiting = waiting.getAsLong() > 0 || refusedBytes > 0;
     wasFull |= waiting.getAsLong() > 0 || refusedBytes > 0 || refusedRetries > 0;
     if (nowNanos - reviewedAtNanos >= REVIEW_BASE_NANOS) reviewBase(nowNanos);
     sinceNanos = nowNanos;
-    storedBytes = refusedBytes = lateBytes = promptBytes = 0;
+    storedBytes = refusedBytes = refusedRetryBytes = lateBytes = promptBytes = 0;
     isRefusedInside = false;
     refusedRetries = 0;
   }

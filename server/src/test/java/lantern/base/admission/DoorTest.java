@@ -259,6 +259,47 @@ final class DoorTest {
     assertFalse(door.turnsAway(Party.of(List.of(QUIET)), 1000, true, nowNanos()));
   }
 
+  /** Each first attempt that is refused is retried for seconds, and so prolongs the overload. */
+  @Test
+  void retriesTakeWhatIsLeftAndCostNoFirstAttemptItsPlace() {
+    capacity = 2;
+    flood();
+    var party = Party.of(List.of(FLOOD));
+    var first = new Answers();
+    var retried = new Answers();
+    Runnable load =
+        () -> {
+          for (int i = 0; nowMillis % 200 == 0 && i < 100 * capacity; i++) offer(FLOOD, first);
+          for (int i = 0; i < 5 * capacity; i++) {
+            if (!door.turnsAway(party, FLOOD.sizeBytes(), true, nowNanos())) offer(FLOOD, retried);
+          }
+        };
+    run(2000, load);
+    List.of(first.refused, first.stored, retried.stored).forEach(List::clear);
+
+    run(4000, load);
+
+    assertEquals(0, first.refused.size());
+    assertTrue(first.stored.size() + retried.stored.size() > 0.95 * 4000 * capacity);
+  }
+
+  @Test
+  void aFewLargeRetriesDoNotEndAnOverload() {
+    capacity = 2;
+    flood();
+    var array = Collections.nCopies(150, FLOOD);
+    run(
+        4000,
+        () -> {
+          offer(FLOOD, new Answers());
+          if (nowMillis % 20 != 0) return;
+          if (!door.turnsAway(Party.of(array), Draft.sizeBytes(array), true, nowNanos())) {
+            array.forEach(it -> offer(it, new Answers()));
+          }
+          assertTrue(door.isRefusing(), "at " + nowMillis + " ms");
+        });
+  }
+
   @Test
   void aFloodThatPosesAsAnotherProjectWaitsUnderItsOwnName() {
     flood();
