@@ -14,13 +14,17 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config.KeyFile;
 import lantern.base.config.ConfigException;
@@ -34,6 +38,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -183,6 +188,27 @@ class TlsTest {
     assertEquals(List.of(), security.troubles());
   }
 
+  /** Under one key and nonce, equal stretches of two payloads are encrypted alike. */
+  @Test
+  @EnabledIfSystemProperty(
+      named = "knownBugs",
+      matches = "fail",
+      disabledReason = "it forks the JVM")
+  @KnownBug("revert-repeats-tls-nonces")
+  void aSenderThatGoesBackToASnapshotOfItsMemoryUsesNoKeystreamTwice() throws Exception {
+    SslHandler sender = peer(ours, "lisbon-1").dialling(ALLOCATOR);
+    assertTrue(handshake(sender, peer(ours, "lisbon-2").accepting(ALLOCATOR)));
+    Path[] records = {folder.dir.resolve("first"), folder.dir.resolve("second")};
+    seal(sender, 0, records[0]);
+
+    Twin.run(() -> seal(sender, 1, records[1]));
+    seal(sender, 2, records[0]);
+
+    assertFalse(
+        Arrays.equals(
+            Files.readAllBytes(records[0]), 64, 128, Files.readAllBytes(records[1]), 64, 128));
+  }
+
   @Test
   void aFileCutAnywhereIsNamedAndNeverQuoted() throws Exception {
     Authority.Issued issued = ours.issue(List.of("a.example"));
@@ -234,6 +260,12 @@ class TlsTest {
     installSelfSigned(KeyPurposeId.id_kp_clientAuth);
     String message = assertThrows(ConfigException.class, this::openForClients).getMessage();
     assertTrue(message.contains("key usage lacks serverAuth"), message);
+  }
+
+  private static Path seal(SslHandler sender, int lastByte, Path file) throws IOException {
+    var record = ByteBuffer.allocate(1000);
+    sender.engine().wrap(ByteBuffer.allocate(200).put(199, (byte) lastByte), record);
+    return Files.write(file, Arrays.copyOf(record.array(), record.position()));
   }
 
   private void installSelfSigned(KeyPurposeId use) throws Exception {

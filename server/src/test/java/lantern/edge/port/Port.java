@@ -15,13 +15,13 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import javax.net.SocketFactory;
@@ -65,12 +65,13 @@ final class Port implements AutoCloseable {
   /** Asked before each write to the spill file. */
   volatile BooleanSupplier diskHasRoom = () -> true;
 
+  volatile Runnable beforeTokenCheck = () -> {};
   volatile Duration clockJump = Duration.ZERO;
   final Path folder = Files.createTempDirectory("lantern-port");
   volatile Publisher publisher = (drafts, _, answer) -> answer.accept(store(drafts));
 
   private SocketFactory sockets = SocketFactory.getDefault();
-  private final List<Caller> callers = new ArrayList<>();
+  private final List<Caller> callers = new CopyOnWriteArrayList<>();
 
   Port(PortLimits limits, Transport transport) throws IOException {
     this(limits, transport, false);
@@ -87,6 +88,7 @@ final class Port implements AutoCloseable {
 
           @Override
           public Verdict verify(String token) {
+            beforeTokenCheck.run();
             tokensChecked.incrementAndGet();
             if (token.equals(FAULTY_TOKEN)) throw new IllegalStateException("a fault, on purpose");
             if (!isOn()) return Verdict.ANYONE;
@@ -127,8 +129,9 @@ final class Port implements AutoCloseable {
   }
 
   Caller connect() throws IOException {
-    callers.add(new Caller(sockets.createSocket(), gateway.address()));
-    return callers.getLast();
+    var caller = new Caller(sockets.createSocket(), gateway.address());
+    callers.add(caller);
+    return caller;
   }
 
   /** Even if the port has TLS. */
