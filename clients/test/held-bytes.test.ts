@@ -81,7 +81,7 @@ before(() => {
 });
 after(() => rmSync(folder, { recursive: true }));
 
-async function startReplica() {
+async function startReplica(cores: number) {
   const [client, peer, admin] = [await freePort(), await freePort(), await freePort()];
   const at = (port: number) => `"127.0.0.1:${port}"`;
   const config = join(folder, 'lantern.yaml');
@@ -99,7 +99,7 @@ async function startReplica() {
       env: {
         ...process.env,
         CACHE_DIRECTORY: folder,
-        JAVA_OPTS: `-Xms32m -Xmx${HEAP_MIB}m -XX:ActiveProcessorCount=1`,
+        JAVA_OPTS: `-Xms32m -Xmx${HEAP_MIB}m -XX:ActiveProcessorCount=${cores}`,
       },
     },
   );
@@ -107,8 +107,8 @@ async function startReplica() {
   return { server, client };
 }
 
-async function survives(bytesOf: (n: number) => string): Promise<void> {
-  const { server, client } = await startReplica();
+async function survives(bytesOf: (n: number) => string, cores = 1): Promise<void> {
+  const { server, client } = await startReplica(cores);
   const sockets: Socket[] = [];
   const publishes = (topic: string, data: string) => () => {
     assert.equal(server.exitCode, null, 'the replica has exited');
@@ -146,6 +146,15 @@ async function survives(bytesOf: (n: number) => string): Promise<void> {
 for (const [way, bytesOf] of Object.entries(WAYS)) {
   test(`a replica outlives sockets that all hold ${way}`, () => survives(bytesOf));
 }
+
+test('a replica with many cores and the same heap outlives half-sent publishes', () =>
+  survives(
+    (n) =>
+      (n % 3 === 0 ? '' : head('GET /v1/homes', bearer(token(`${n}`)))) +
+      head('POST /v1/publish', bearer(token(`${n}`)), 'Content-Length: 99999') +
+      filler(),
+    8,
+  ));
 
 test('a replica outlives a mixture of them all', () => {
   const ways = Object.values(WAYS);

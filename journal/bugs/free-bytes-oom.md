@@ -20,7 +20,7 @@ With 128 MiB, the fourth mixture now stops at 56 MB of live heap. Ordinary viewe
 
 Two more places follow the heap now: the pages that wait for gateways, which had 8 MiB for each and no total, and those who wait for an idle topic's number.
 
-**Not done.** The budgets for bytes in passing (input, pages, unsent writes) are still apart. All of them at their limits, beside this one, would be more than the heap. No run has shown that.
+**Not done.** The budgets for bytes in passing (input, pages, unsent writes) are still apart. All of them at their limits, beside this one, would be more than the heap. A later run [showed it for input alone](small-heap-oom.md).
 
 **Tests.** `KeptBytesTest`, and the last case of `held-bytes.test.ts`.
 

@@ -22,6 +22,7 @@ final class Copier {
   private static final long LEVEL_WITHIN_ENTRIES = 1000;
 
   private final LocalLane localLane;
+  private final long windowBytes;
   private final RelayCounters tally = new RelayCounters();
   private final Streak owed = new Streak();
 
@@ -43,8 +44,9 @@ final class Copier {
   private boolean level;
   private boolean mayBeFinishedHere = true;
 
-  Copier(LocalLane localLane, long nowNanos) {
+  Copier(LocalLane localLane, Window.Reserve reserve, long nowNanos) {
     this.localLane = localLane;
+    this.windowBytes = reserve.fitInHeap(WINDOW_BYTES);
     this.targetAtNanos = nowNanos;
     this.reachedAsOfNanos = nowNanos - LEVEL_WITHIN_NANOS;
   }
@@ -120,11 +122,11 @@ final class Copier {
     if (source == null) return;
     if (inlet != null && inlet.isOver()) noteEnd(source, nowNanos);
     if (inlet == null) {
-      inlet = new Inlet(source.link(), localLane, tally, WINDOW_BYTES, nowNanos);
+      inlet = new Inlet(source.link(), localLane, tally, windowBytes, nowNanos);
       inletFromPosition = localLane.position();
     }
     inlet.store(nowNanos);
-    inlet.grant(WINDOW_BYTES, nowNanos);
+    inlet.grant(windowBytes, nowNanos);
     if (localLane.position() != inletFromPosition) fruitless.reset();
     if (owed.note(hasMore(source) && !willServeLater(source), nowNanos)
             .hasLasted(STALL_NANOS, nowNanos)
@@ -173,7 +175,7 @@ final class Copier {
   void receive(Link link, Flow flow, long nowNanos) {
     if (inlet == null || !inlet.owns(link, flow)) return;
     inlet.receive(flow, nowNanos);
-    inlet.grant(WINDOW_BYTES, nowNanos);
+    inlet.grant(windowBytes, nowNanos);
   }
 
   void measure(Peers peers, long nowNanos) {
