@@ -152,12 +152,19 @@ public final class Health implements Endpoint {
     lanesPulled = lanes;
   }
 
-  /** Whether the two would be more evenly loaded if this replica gave that neighbour a lane. */
+  /**
+   * Whether giving that neighbour a lane is a step towards an even load. It may have only one duty
+   * fewer, since it may hold the lane that the idlest is waiting for.
+   */
   public boolean evensLoadToGive(ReplicaId neighbour) {
-    return lanesLed + lanesPulled > neighbours.duties(neighbour) + 1;
+    int theirs = neighbours.duties(neighbour);
+    int own = lanesLed + lanesPulled;
+    return own > theirs && own > Math.min(theirs, neighbours.fewestDuties()) + 1;
   }
 
-  /** The same, if it took one. */
+  /**
+   * Whether the two would be more evenly loaded if this replica took a lane from that neighbour.
+   */
   public boolean evensLoadToTake(ReplicaId neighbour) {
     return neighbours.duties(neighbour) > lanesLed + lanesPulled + 1;
   }
