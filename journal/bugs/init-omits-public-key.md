@@ -6,8 +6,10 @@
 
 **Cause.** `init` copied a fixed list of files, and not the one that the config names.
 
-**Fix.** It copies the token key that the config names, if that lies in its folder, and no other.
+**Fix.** It also copies the token key that the config names, if that lies in its folder.
 
-**Cost.** None. A copy of `jwt.key` from an earlier run stays where it is.
+**Cost.** None.
+
+**Wrong guess.** See [init-skips-absolute-secret](init-skips-absolute-secret.md).
 
 **Test.** `InitCommandTest#aPublicKeyReachesEveryFolder`.

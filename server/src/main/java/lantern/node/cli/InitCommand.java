@@ -198,16 +198,20 @@ final class InitCommand implements Callable<Void> {
    * One that the config names outside {@link #dir}, or that is not there, is the operator's job.
    */
   private void copyTokenKeys(Config config, String folder) throws IOException {
+    copyWithItsNext(Path.of("jwt.key"), folder);
     var named =
         switch (config.auth().map(Config.Auth::keys).orElse(null)) {
           case TokenKeys.HmacSecret secret -> secret.file().path();
           case TokenKeys.PublicKeys keys -> keys.file().path();
           case null, default -> null;
         };
-    if (named == null) return;
+    if (named == null || Files.notExists(named)) return;
     Path name = dir.toAbsolutePath().normalize().relativize(named.toAbsolutePath().normalize());
-    if (name.startsWith("..") || Files.notExists(named)) return;
-    write(dir.resolve(folder).resolve(name), Files.readAllBytes(named));
+    if (!name.startsWith("..")) copyWithItsNext(name, folder);
+  }
+
+  private void copyWithItsNext(Path name, String folder) throws IOException {
+    write(dir.resolve(folder).resolve(name), Files.readAllBytes(dir.resolve(name)));
     // A copy that outlived its rotation would keep a secret valid after it had been replaced.
     Path next = dir.resolve(name + ".next");
     Path nextCopy = dir.resolve(folder).resolve(name + ".next");

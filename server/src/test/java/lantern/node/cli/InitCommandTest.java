@@ -73,6 +73,19 @@ class InitCommandTest {
   }
 
   @Test
+  void soDoesANewSecretThatTheConfigNamesByItsInstalledPath() throws IOException {
+    init();
+    Files.writeString(dir.resolve("jwt.key"), "n".repeat(43));
+    Files.writeString(
+        dir.resolve("lantern.yaml"),
+        read("lantern.yaml").replace("jwt.key", "/etc/lantern/jwt.key"));
+
+    assertEquals(0, init());
+
+    assertEquals("n".repeat(43), read("local-3/jwt.key"));
+  }
+
+  @Test
   void aSecretThatIsBeingRotatedInReachesEveryFolder() throws IOException {
     init();
     Files.writeString(dir.resolve("jwt.key.next"), "n".repeat(43));
