@@ -19,4 +19,12 @@ About one seed in 36 failed, nearly all with five replicas, one project and arra
 
 ## Late on real processes (open)
 
-Three replicas that share one core of a busy machine still refuse late. In one run before these fixes, 1,487 of 12,723 refusals took over 1 s, 235 of 17,558 answers took over 5 s, and a quiet project failed in 154 of 505 publishes. The late refusals took about 3.3 s, which is a publish's deadline, so they came from behind the door.
+Three replicas that share one core of a busy machine still refuse late. In one run before these fixes, 1,487 of 12,723 refusals took over 1 s, 235 of 17,558 answers took over 5 s, and a quiet project failed in 154 of 505 publishes. The late refusals took about 3.3 s, which is a publish's deadline, so they came from behind the door. After the fixes it was no better: 820 of 2,735, and 274 of 4,708.
+
+In that second run the home stored almost nothing for the flood's first 8 s, and answered 503 as if it had no majority. It then stored more each second, perhaps as its code was compiled. All was well once the load ended.
+
+**One cause** shows in the simulator. Until a door knows of an overload, it takes the home to store 10 MB/s, and lets in about 1 MB. A home that stores a tenth of that needs seconds for its doors' windows, and refuses at the deadline.
+
+**Not tried.** A smaller first window would refuse the bursts and slow hosts that [ordinary-load-refused](ordinary-load-refused.md) is about. Even the least window is about a second's work for such a home.
+
+**Test.** `SuddenFloodTest`, which is marked. Its slowest refusal takes 2.9 s.

@@ -26,4 +26,6 @@
 
 One replica dead beside another with fsyncs of 900 ms, which had given 95% of publishes a 503, now stores all of them.
 
+A few 429s were also seen when the MTU fell, and when hosts stalled. Neither showed in the simulator, with 2 MB/s of publishes and an MTU that took 2.5 s to be found, or with every host stalling for up to 700 ms at a time. Only the audit's part `links` has shown the first.
+
 **Test.** `ModestHomeTest`, the three tests of slow disks.

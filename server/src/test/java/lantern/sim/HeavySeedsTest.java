@@ -9,13 +9,12 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 @EnabledIfSystemProperty(
     named = "knownBugs",
     matches = "fail",
-    disabledReason = "each shows a known bug, in minutes and may need a heap of 10 GB")
+    disabledReason = "each takes minutes, and may need a heap of 10 GB")
 class HeavySeedsTest {
   @Test
-  @KnownBug("known-overload")
   void aHomeOfFiveIsWellSoonAfterAnOverload() {
     // Each of these has failed on some build.
-    for (long seed : List.of(14000020, 101, 115, 120, 128, 132, 155, 15115027, 15117036))
+    for (long seed : List.of(14000020, 101, 115, 120, 128, 132, 155, 15115027, 15117036, 7200003))
       Overload.run(seed);
   }
 
