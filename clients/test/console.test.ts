@@ -83,30 +83,6 @@ test('the admin port shows the cluster to an admin token only, with no controls'
   equal(await page.getByRole('button', { name: /kill|cut/ }).count(), 0);
 });
 
-test('a gateway shows in its region, and its clients count', async (t) => {
-  const [client, admin] = [`127.0.0.1:${await freePort()}`, `127.0.0.1:${await freePort()}`];
-  const config = join(cluster.folder, 'dev', 'mumbai.yaml');
-  const options = ['--config', config, '--region', 'mumbai', '--client', client, '--admin', admin];
-  const gateway = spawn(LAUNCHER, ['gateway', ...options], { stdio: 'ignore' });
-  const lantern = new Lantern({
-    addresses: [`http://${client}`],
-    token: adminToken,
-    WebSocket,
-    onError() {},
-  });
-  t.after(() => {
-    lantern.close();
-    return end(gateway);
-  });
-  const { page, logIn } = await open(t, cluster.replicas[0]?.admin ?? '');
-  await logIn();
-  await page.getByRole('row', { name: 'mumbai-1' }).getByRole('button', { name: admin }).waitFor();
-  await page
-    .locator('dl div')
-    .filter({ hasText: /^1connections$/ })
-    .waitFor();
-});
-
 test('a topic and a payload that hold HTML show as text', async (t) => {
   const topic = `lisbon/">${MARKUP}`;
   const { page, logIn } = await open(t, devUrl);
@@ -309,4 +285,29 @@ test('at 360 px the drawing can be read, and every button pressed', async (t) =>
     ok(height >= 40 && width >= 40 && left >= 0 && right <= 360, `${[height, width, left, right]}`);
   }
   equal(await page.evaluate('document.documentElement.scrollWidth'), 360);
+});
+
+// Last, since its region remembers the stopped gateway as a problem.
+test('a gateway shows in its region, and its clients count', async (t) => {
+  const [client, admin] = [`127.0.0.1:${await freePort()}`, `127.0.0.1:${await freePort()}`];
+  const config = join(cluster.folder, 'dev', 'mumbai.yaml');
+  const options = ['--config', config, '--region', 'mumbai', '--client', client, '--admin', admin];
+  const gateway = spawn(LAUNCHER, ['gateway', ...options], { stdio: 'ignore' });
+  const lantern = new Lantern({
+    addresses: [`http://${client}`],
+    token: adminToken,
+    WebSocket,
+    onError() {},
+  });
+  t.after(() => {
+    lantern.close();
+    return end(gateway);
+  });
+  const { page, logIn } = await open(t, cluster.replicas[0]?.admin ?? '');
+  await logIn();
+  await page.getByRole('row', { name: 'mumbai-1' }).getByRole('button', { name: admin }).waitFor();
+  await page
+    .locator('dl div')
+    .filter({ hasText: /^1connections$/ })
+    .waitFor();
 });
