@@ -1,6 +1,8 @@
 // Pages and `lantern outbox` while PostgreSQL is restarted and restored.
 
 import { equal, ok } from 'node:assert/strict';
+import { writeFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { after, before, test } from 'node:test';
 import { isDeepStrictEqual } from 'node:util';
 import { BACKUPS } from './backups.ts';
@@ -120,4 +122,25 @@ test('boards whose rows were put back in place are found too', async (t) => {
   await rig.edit(gone as string);
   await rig.agree(pages);
   ok((await rig.fetchBoard(gone as string)).seq > 3);
+});
+
+test("a home's new epoch starts one generation, though it lost no heartbeat", async (t) => {
+  const generation = async () =>
+    JSON.parse((await rig.fetchBoard('lisbon/epoch/board')).generation).number;
+  const first = rig.startRelay(t);
+  await rig.heartbeat();
+  await rig.heartbeat();
+  await end(first);
+  const old = await generation();
+  await rig.cluster.control('kill', 'lisbon-1');
+  writeFileSync(join(rig.cluster.folder, 'dev/data/lisbon-1/lanes/restored'), '');
+  await rig.cluster.restart('lisbon-1');
+
+  rig.startRelay(t);
+  await rig.heartbeat();
+
+  const next = await generation();
+  ok(next > old);
+  await rig.heartbeat();
+  equal(await generation(), next);
 });

@@ -59,18 +59,23 @@ record Beat(
         insert into lantern_generations as saved
         select split_part(topic, '/', 1), *, clock_timestamp()
         from (values (?, ?, ?, ?, ?, ?, ?::text)) given (topic) on conflict (home) do update
-        set (topic, generation, identity, stamp, run, beat, key, written_at, stored_at) = (
+        set (topic, generation, identity, stamp, run, beat, key, written_at, stored_at, epoch) = (
           excluded.topic, excluded.generation, excluded.identity, excluded.stamp,
           excluded.run, excluded.beat, excluded.key, excluded.written_at,
-          case when saved.run = excluded.run then saved.stored_at end)""";
+          case when saved.run = excluded.run then saved.stored_at end,
+          case when saved.generation = excluded.generation then saved.epoch end)""";
     sql.execute(
         upsert, topic, generation, incarnation.identity(), incarnation.stamp(), run, seq, key);
     return this;
   }
 
-  void markStored(Sql sql) throws SQLException {
-    var update = "update lantern_generations set key = null, stored_at = now() where key = ?";
-    sql.execute(update, key);
+  /** Returns false, and marks nothing, if this generation's earlier ones were in another epoch. */
+  boolean markStored(Sql sql, String epoch) throws SQLException {
+    var update =
+        """
+        update lantern_generations set key = null, stored_at = now(), epoch = ?
+        where key = ? and (epoch = ?) is not false returning home""";
+    return !sql.texts(update, epoch, key, epoch).isEmpty();
   }
 
   /** Whether the database is still in the life and the generation that this speaks of. */

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import lantern.client.Event;
 import lantern.client.PublishException;
+import lantern.client.Receipt;
 import lantern.outbox.Schema.Incarnation;
 import org.jspecify.annotations.Nullable;
 
@@ -112,9 +113,9 @@ final class Heartbeat {
     }
     try {
       var event = new Event(beat.topic(), data(beat), beat.key(), beat.seq());
-      publishers.heartbeats().publish(event).join();
+      var receipt = publishers.heartbeats().publish(event).join();
       announce(beat);
-      database.change(beat::markStored);
+      database.change(sql -> stored(sql, beat, receipt));
     } catch (CompletionException failure) {
       if (!(failure.getCause() instanceof PublishException e)) throw failure;
       if (e.head().isEmpty()) throw new IOException(e.getMessage(), e);
@@ -196,6 +197,13 @@ final class Heartbeat {
       return new Beat(last.topic(), last.generation(), now, nextSeq).save(sql);
     }
     return ageMillis < EVERY.toMillis() ? last : last.next().save(sql);
+  }
+
+  /** A home that goes back only a little may lose boards' events, and no heartbeat. */
+  private void stored(Sql sql, Beat beat, Receipt receipt) throws SQLException {
+    var epoch = receipt.cursor().substring(0, receipt.cursor().lastIndexOf('-'));
+    if (isLatest(sql, beat) && !beat.markStored(sql, epoch))
+      startGeneration(sql, beat, beat.seq() + 1, "that home has a new epoch");
   }
 
   private void refused(Sql sql, Beat beat, long head) throws SQLException {
