@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>TCP is tried when the sender falls behind, at a rate that is not rising. A link that is full
  * for everyone queues or drops TCP's packets too, and padding would only take room from feeds. So
  * no trial starts while both carriers meet a queue, and TCP's ends at the first sign of either.
+ *
+ * <p>A trial takes seconds, in which the feeds fall behind. So where {@link Policing} is known, a
+ * sender that falls behind and loses datagrams moves with none.
  */
 final class CarrierTrial {
   /** Enough for TCP to be clearly better. UDP need only be as good, and gets one. */
@@ -50,10 +53,14 @@ final class CarrierTrial {
   private static final long REST_MIN_NANOS = SECONDS.toNanos(15);
   private static final long REST_MAX_NANOS = MINUTES.toNanos(4);
 
+  private final Policing policing;
   private boolean prefersTcp;
   private boolean isRunning;
   private long beganAtNanos;
   private long restNanos = REST_MIN_NANOS;
+
+  /** How long it stays on TCP after its next move with no trial. */
+  private long stayNanos = REST_MIN_NANOS;
 
   /** When the trial that is running ends, or else the rest. */
   private long untilNanos;
@@ -91,7 +98,8 @@ final class CarrierTrial {
   private long baseNanos = Long.MAX_VALUE;
   private long olderBaseNanos = Long.MAX_VALUE;
 
-  CarrierTrial(long nowNanos) {
+  CarrierTrial(Policing policing, long nowNanos) {
+    this.policing = policing;
     this.untilNanos = nowNanos;
     this.baseSinceNanos = nowNanos;
   }
@@ -106,7 +114,8 @@ final class CarrierTrial {
 
   /** Whether it wants a receipt every tick, as it does in a trial and on the way to one. */
   boolean isWatching(long nowNanos) {
-    return isRunning || ((periods > 0 || fellBehind) && nowNanos - untilNanos >= 0);
+    boolean mayMove = nowNanos - untilNanos >= 0 || policing.isKnown(nowNanos);
+    return isRunning || ((periods > 0 || fellBehind) && mayMove);
   }
 
   void fallsBehind(boolean queues) {
@@ -150,7 +159,9 @@ final class CarrierTrial {
     // Flows that share a policer take turns, so a rate rises only if it beats its recent best.
     boolean rises = udpRate > RISING * Math.max(lastUdpRate, earlierUdpRate);
     double loss = 1 - udpRate * seconds / (double) Math.max(1, udpSentBytes);
-    if (isRunning) {
+    if (!prefersTcp && fellBehind && !queues && loss > STRAY_SHARE && policing.isKnown(nowNanos)) {
+      moveWithNoTrial(nowNanos);
+    } else if (isRunning) {
       // UDP would lose for the part of a period in which it was sent nothing.
       boolean isWhole = start.report().sentAtNanos() - beganAtNanos >= 0;
       // UDP may have risen to a new limit, as when other flows have left the policer to it.
@@ -171,6 +182,14 @@ final class CarrierTrial {
     lastUdpRate = udpRate;
   }
 
+  /** Pairs that share a limit each pass it alone, so one that keeps coming back stays longer. */
+  private void moveWithNoTrial(long nowNanos) {
+    end(true, nowNanos);
+    restNanos = stayNanos;
+    untilNanos = nowNanos + stayNanos;
+    stayNanos = Math.min(REST_MAX_NANOS, 2 * stayNanos);
+  }
+
   /**
    * TCP must also beat what UDP did alone, or it may only have pushed UDP off a shared link.
    *
@@ -181,10 +200,15 @@ final class CarrierTrial {
     if (!prefersTcp) {
       // TCP's slow start looks like a queue too, but takes nothing from UDP.
       boolean isFull = losesPadding() || (queues && udpRate < CROWDED_OUT * udpAloneRate);
-      if (isFull) end(false, nowNanos);
-      else if (isHeld && tcpRate > CLEARLY_BETTER * Math.max(udpRate, udpAloneRate))
+      if (isFull) {
+        end(false, nowNanos);
+      } else if (isHeld && tcpRate > CLEARLY_BETTER * Math.max(udpRate, udpAloneRate)) {
+        policing.shown(nowNanos);
+        stayNanos = 2 * REST_MIN_NANOS;
         end(true, nowNanos);
+      }
     } else if (udpRate < AS_GOOD * tcpRate) {
+      if (tcpRate > CLEARLY_BETTER * udpRate) policing.shown(nowNanos);
       end(true, nowNanos);
     } else if (++periods >= RETURN_PERIODS) {
       end(false, nowNanos);

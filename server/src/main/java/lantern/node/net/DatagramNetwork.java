@@ -10,7 +10,9 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
 import lantern.base.peer.Datagrams;
 import lantern.base.peer.Pipe;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ final class DatagramNetwork implements Datagrams {
 
   private final List<Timed> leaving = new ArrayList<>();
   private final EventLoop loop;
+  private final Topology topology;
   private final Dialler dialler;
   private final Channels channels;
   private final PeerNetwork.Inbox inbox;
@@ -33,11 +36,13 @@ final class DatagramNetwork implements Datagrams {
   DatagramNetwork(
       EventLoop loop,
       ReplicaId self,
+      Topology topology,
       Addresses addresses,
       Dialler dialler,
       Channels channels,
       PeerNetwork.Inbox inbox) {
     this.loop = loop;
+    this.topology = topology;
     this.addresses = addresses;
     this.dialler = dialler;
     this.channels = channels;
@@ -140,6 +145,11 @@ final class DatagramNetwork implements Datagrams {
   }
 
   private final class Edge implements Sessions.Edge {
+    @Override
+    public Region regionOf(ReplicaId peer) {
+      return topology.regionOf(peer);
+    }
+
     @Override
     public Pipe dial(ReplicaId peer) {
       var connection = channels.newConnection(peer);

@@ -47,13 +47,13 @@ final class Session {
   private int busyTicks;
   private int promptReportsLeft;
 
-  Session(ReplicaId self, ReplicaId peer, Sessions.Edge edge, Inbound inbound, long nowNanos) {
+  Session(ReplicaId self, ReplicaId peer, Sessions.Edge edge, Inbound inbound, Policing policing, long nowNanos) {
     this.peer = peer;
     this.edge = edge;
     this.inbound = inbound;
     this.pipes = new Pipes(() -> edge.dial(peer), self.compareTo(peer) < 0, nowNanos);
     this.mtu = new PathMtu(edge::neverFragments, nowNanos);
-    this.trial = new CarrierTrial(nowNanos);
+    this.trial = new CarrierTrial(policing, nowNanos);
     this.handover = new Handover(datagram -> edge.deliver(peer, datagram), nowNanos);
     this.reportedAtNanos = nowNanos;
   }

@@ -3,6 +3,7 @@ package lantern.node.net;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Datagrams;
 import lantern.base.peer.Pipe;
@@ -16,6 +17,8 @@ import lantern.base.peer.WireReader;
 final class Sessions {
   /** What sessions need of the world. */
   interface Edge {
+    Region regionOf(ReplicaId peer);
+
     /** The pipe is later given to {@link Sessions#opened}, or closes. */
     Pipe dial(ReplicaId peer);
 
@@ -35,6 +38,7 @@ final class Sessions {
   private final RandomGenerator random;
   private final Map<ReplicaId, Session> sessions = new HashMap<>();
   private final Map<Long, Opener> openers = new HashMap<>();
+  private final Map<Region, Policing> policings = new HashMap<>();
 
   /**
    * @param random must be fit for keys
@@ -101,7 +105,11 @@ final class Sessions {
   }
 
   private Session session(ReplicaId peer, long nowNanos) {
-    return sessions.computeIfAbsent(
-        peer, _ -> new Session(self, peer, edge, new Inbound(peer, openers, random), nowNanos));
+    return sessions.computeIfAbsent(peer, _ -> newSession(peer, nowNanos));
+  }
+
+  private Session newSession(ReplicaId peer, long nowNanos) {
+    var policing = policings.computeIfAbsent(edge.regionOf(peer), _ -> new Policing(nowNanos));
+    return new Session(self, peer, edge, new Inbound(peer, openers, random), policing, nowNanos);
   }
 }

@@ -9,8 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashSet;
 import java.util.Optional;
-import lantern.KnownBug;
+import lantern.base.cluster.ReplicaId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CarrierTrialTest {
   /** The feed is 142 bytes a millisecond. */
@@ -122,7 +124,6 @@ class CarrierTrialTest {
   }
 
   @Test
-  @KnownBug("known-policed-udp")
   void aPairThatWasIdleForAWhileNeedsNoSecondTrial() {
     var path = policed();
     path.run(8000);
@@ -134,6 +135,36 @@ class CarrierTrialTest {
     path.a.isBehind = true;
     path.run(2000);
     assertTrue(path.a.isOnTcp());
+  }
+
+  @Test
+  void butOneThatLosesNoDatagramsDoes() {
+    var path = policed();
+    path.run(8000);
+    path.a.isBehind = false;
+    path.a.udpRate = Integer.MAX_VALUE;
+    path.run(30_000);
+
+    path.a.isBehind = true;
+    path.run(2000);
+    assertFalse(path.a.isOnTcp());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b-2, true", "c-1, false"})
+  void oneTrialServesForAWholeRegion(String next, boolean isOfSameRegion) {
+    var path = policed();
+    path.run(8000);
+    path.a.isBehind = false;
+    path.b.id = new ReplicaId(next);
+    path.b.restart();
+    path.a.ends.forEach(Path.End::close);
+    path.run(5000);
+    assertEquals(Optional.empty(), path.a.tcpCause());
+
+    path.a.isBehind = true;
+    path.run(2000);
+    assertEquals(isOfSameRegion, path.a.tcpCause().isPresent());
   }
 
   @Test

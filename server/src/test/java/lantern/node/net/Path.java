@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Pipe;
 
@@ -56,7 +57,6 @@ final class Path {
    * is no larger than the session allows.
    */
   final class Host implements Sessions.Edge {
-    final ReplicaId id;
     final List<End> ends = new ArrayList<>();
     final List<byte[]> packetsSent = new ArrayList<>();
 
@@ -66,6 +66,7 @@ final class Path {
     /** The longest that any of those took. */
     int longestMs;
 
+    ReplicaId id;
     Sessions sessions;
     int datagramBytes = PathMtu.MAX_BYTES;
     int packetMaxBytes = 1472;
@@ -154,6 +155,11 @@ final class Path {
         sessions.send(other().id, datagram, nowNanos());
       }
       if (nowNanos() % Session.TICK_NANOS == 0) sessions.tick(nowNanos());
+    }
+
+    @Override
+    public Region regionOf(ReplicaId peer) {
+      return new Region(peer.name().substring(0, 1));
     }
 
     /** A call that meets a cut is never answered, as if TCP's back-off were endless. */
