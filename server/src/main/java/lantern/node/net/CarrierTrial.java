@@ -200,7 +200,10 @@ final class CarrierTrial {
     if (!prefersTcp) {
       // TCP's slow start looks like a queue too, but takes nothing from UDP.
       boolean isFull = losesPadding() || (queues && udpRate < CROWDED_OUT * udpAloneRate);
-      if (isFull) {
+      if (!fellBehind && !losesPadding() && udpRate < CROWDED_OUT * udpAloneRate) {
+        stop(); // Its lanes have left, so it shows nothing, and earns no rest.
+        untilNanos = nowNanos;
+      } else if (isFull) {
         end(false, nowNanos);
       } else if (isHeld && tcpRate > CLEARLY_BETTER * Math.max(udpRate, udpAloneRate)) {
         policing.shown(nowNanos);
@@ -235,6 +238,10 @@ final class CarrierTrial {
     restNanos = changes ? REST_MIN_NANOS : Math.min(REST_MAX_NANOS, 2 * restNanos);
     untilNanos = changes && !isTcpBetter ? nowNanos : nowNanos + restNanos;
     prefersTcp = isTcpBetter;
+    stop();
+  }
+
+  private void stop() {
     isRunning = false;
     padded = null;
     periods = 0;

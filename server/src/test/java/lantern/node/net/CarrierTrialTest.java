@@ -168,6 +168,23 @@ class CarrierTrialTest {
   }
 
   @Test
+  void aTrialThatTheLanesLeaveDoesNotPutOffTheNext() {
+    var path = policed();
+    path.a.tcpQueueMs = 40;
+    long before = path.a.tcpBytes;
+    while (path.a.tcpBytes - before < 10_000) path.run(10);
+    path.a.isBehind = false;
+    path.a.everyMs = 100;
+    path.run(10_000);
+    assertFalse(path.a.isOnTcp());
+
+    path.a.everyMs = 10;
+    path.a.isBehind = true;
+    path.run(8000);
+    assertTrue(path.a.isOnTcp());
+  }
+
+  @Test
   void aRateThatSwingsIsNotRising() {
     var path = policed();
     for (int turn = 0; turn < 7 && !path.a.isOnTcp(); turn++) {
