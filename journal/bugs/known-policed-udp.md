@@ -24,6 +24,17 @@ Regions were still 27 to 42 s behind at worst, in four runs of nine replicas on 
 
 **Wrong guess.** That one rising period need not restart the count of three. A sender whose rate was truly rising then got a trial.
 
-**Left.** Every pair of replicas still needs a trial of its own, so regions are 10 to 15 s behind before they catch up. An idle pair returns to UDP, and a lane that moves onto it is seconds late.
+## One trial for each sender and region
 
-**Test.** In `CarrierTrialTest`: `busyHostsAreNoQueue`, `norAreVeryBusyOnesIfTheDatagramsMeetNone`, `aRateThatSwingsIsNotRising`, `udpThatOnlyRisesToAnotherLimitInATrialIsLeft` and `policedUdpMovesToTcpThoughBothLoseAFewPackets`. `aLinkThatQueuesForTcpTooIsLeftAlone` now queues the datagrams as well, as its name says. `aPairThatWasIdleForAWhileNeedsNoSecondTrial` is marked.
+| Cause | Fix |
+|---|---|
+| Every pair of replicas needed a trial of its own. An idle pair returned to UDP, and needed another | A sender remembers that UDP to a region is policed, and then moves at the first period in which it falls behind and loses datagrams |
+| When lanes left a pair during its trial, the drop in UDP's rate was read as a full link. The pair then waited 30 s for its next trial, and was seen 22 s on UDP with a backlog | Such a trial ends with no verdict and no wait |
+
+On real processes, with one sender, three receivers and one run each on busy cores, the worst lag fell from 2.2 to 0.9 s when a replica returned and took lanes, and from 4.7 to 3.0 s when the feed resumed after a pause. With three regions of two it made no difference: both builds were 12 to 13 s behind at first, and within 2.2 s from 30 s on. With three regions of three, which saturated four cores, the first fix alone left regions 24 to 36 s behind after 30 s, in three runs. That scene was not run with the second.
+
+**Cost.** For 30 minutes after a limit on UDP is lifted, a link that fills with no queue is moved to TCP, until a trial of UDP moves it back.
+
+**Left.** Each sender's first trial still takes 5 to 8 s, so a region is about 12 s behind once.
+
+**Test.** In `CarrierTrialTest`: `busyHostsAreNoQueue`, `norAreVeryBusyOnesIfTheDatagramsMeetNone`, `aRateThatSwingsIsNotRising`, `udpThatOnlyRisesToAnotherLimitInATrialIsLeft` and `policedUdpMovesToTcpThoughBothLoseAFewPackets`. `aLinkThatQueuesForTcpTooIsLeftAlone` now queues the datagrams as well, as its name says. The last two fixes have `aPairThatWasIdleForAWhileNeedsNoSecondTrial`, `oneTrialServesForAWholeRegion` and `aTrialThatTheLanesLeaveDoesNotPutOffTheNext`.
