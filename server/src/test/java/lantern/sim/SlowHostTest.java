@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import lantern.KnownBug;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
 import org.junit.jupiter.api.AfterEach;
@@ -203,6 +204,19 @@ class SlowHostTest {
     slow.applyNanos = 0;
     assertBelow(12_000, world.runUntil("it is ready", slow.process::isReady).toMillis());
     assertEquals(0, slow.process.replica.dismissalsPerSecond());
+  }
+
+  /** As its collector's pauses are on a sixtieth of a processor. They outlast its connections. */
+  @Test
+  @KnownBug("starved-replica-keeps-viewers")
+  void soDoesOneThatHardlyRuns() {
+    begin(3);
+    var slow = region.getFirst();
+    SlowHost.begin(slow, ofSeconds(4));
+
+    var took = world.runUntil("viewers go", () -> slow.process.replica.dismissalsPerSecond() > 0);
+
+    assertBelow(4000, took.toMillis());
   }
 
   @Test
