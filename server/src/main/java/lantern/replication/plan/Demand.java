@@ -19,10 +19,14 @@ final class Demand {
 
   private static final double MAX_URGENCY = 2;
 
+  /** What a lane counts for while every region has a backlog of it. */
+  private static final double RETURN_WEIGHT = 1.4;
+
   private final Average rate;
   private final Average pastLagMillis;
   private final Average urgency;
   private double burstRate;
+  private boolean isBehindEverywhere;
 
   Demand(long nowNanos) {
     this.rate = new Average(MEMORY_NANOS, 0, nowNanos - 10 * MEMORY_NANOS);
@@ -47,8 +51,24 @@ final class Demand {
     return Math.max(1, rate.value());
   }
 
+  /**
+   * As when its home has been away. The backlog then runs through the whole tree, whose fullest
+   * part sets the pace, and no region is live for a move to disturb.
+   */
+  boolean isBehindEverywhere() {
+    return isBehindEverywhere;
+  }
+
+  /**
+   * @param leastLagMillis of the regions that are heard. Zero if none is, or the home is not
+   */
+  void readLeastLag(double leastLagMillis) {
+    isBehindEverywhere = leastLagMillis > BEHIND_MILLIS;
+  }
+
   /** What the lane counts for in a search. If all lanes are urgent, none is. */
   double weight(double meanUrgency) {
+    if (isBehindEverywhere) return RETURN_WEIGHT * rate();
     return rate() * Math.max(1, urgency.value() / meanUrgency);
   }
 

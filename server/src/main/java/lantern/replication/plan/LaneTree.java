@@ -87,14 +87,18 @@ final class LaneTree {
   void read(@Nullable Survey[] surveys, long nowNanos) {
     Feed atHome = null;
     double lagMillis = 0;
+    double leastLagMillis = Double.POSITIVE_INFINITY;
     for (int region = 0; region < nodes.length; region++) {
       var survey = surveys[region];
       var feed = survey == null ? null : survey.feeds().get(lane);
       if (region == home) atHome = feed;
       else if (feed != null) read(feed, region, nowNanos);
       nodes[region].isKnown = feed != null;
-      if (feed != null) lagMillis = Math.max(lagMillis, nodes[region].lagMillis);
+      if (feed == null || region == home) continue;
+      lagMillis = Math.max(lagMillis, nodes[region].lagMillis);
+      leastLagMillis = Math.min(leastLagMillis, nodes[region].lagMillis);
     }
+    demand.readLeastLag(atHome == null ? 0 : Math.min(lagMillis, leastLagMillis));
     if (atHome != null) demand.read(atHome, lagMillis, nowNanos);
   }
 

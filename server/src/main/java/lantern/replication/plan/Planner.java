@@ -25,6 +25,9 @@ final class Planner {
   /** Lanes leave a full resource at once if their feeds need more than this part of it. */
   private static final double SHORT_SHARE = 0.9;
 
+  /** While a lane is behind everywhere, lanes may leave whatever carries more than this part. */
+  private static final double RETURN_SHARE = 0.7;
+
   /** A lane that moves brings a round trip of backlog. The detour clears that in this time. */
   private static final long MOVE_GAP_NANOS = Capacity.MEMORY_NANOS;
 
@@ -146,11 +149,12 @@ final class Planner {
   private TreeSearch newSearch(long nowNanos) {
     double[][] delayMillis = new double[regions.size()][regions.size()];
     var limits = new Limit[regions.size()][regions.size()];
+    boolean isAnyReturning = trees.stream().anyMatch(it -> it.demand().isBehindEverywhere());
     for (int from = 0; from < regions.size(); from++) {
       for (int to = 0; to < regions.size(); to++) {
         var link = outbound.get(from).link(to);
         delayMillis[from][to] = link.delayMillis + HOP_MILLIS;
-        limits[from][to] = limit(capacity(from, to), nowNanos);
+        limits[from][to] = limit(capacity(from, to), isAnyReturning, nowNanos);
       }
     }
     guessEgresses(limits);
@@ -175,7 +179,8 @@ final class Planner {
   }
 
   /** A resource with room may be full for a moment, as for one large event. That moves nothing. */
-  private static Limit limit(Capacity capacity, long nowNanos) {
+  private static Limit limit(Capacity capacity, boolean isAnyReturning, long nowNanos) {
+    if (isAnyReturning) return new Limit(capacity.rate(), RETURN_SHARE);
     if (!capacity.isFull(nowNanos)) return new Limit(capacity.rate(), Double.POSITIVE_INFINITY);
     return new Limit(capacity.rate(), capacity.hasLongBeenFull() ? 0 : SHORT_SHARE);
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ public final class Routing implements Endpoint, Wan.Listener {
 
   /** What is older than this is unknown. */
   private static final long STALE_NANOS = SECONDS.toNanos(2);
+
+  /** Feeds fit what they take no more than this part of. */
+  private static final double FITTING_SHARE = 0.85;
 
   private record Dated(Survey survey, long atNanos) {}
 
@@ -319,6 +323,16 @@ public final class Routing implements Endpoint, Wan.Listener {
         .collect(Collectors.toSet());
   }
 
+  /** Those whose egress has a known limit, which fits its feeds, as does the link here. */
+  private Set<Region> fittingRegions() {
+    var fitting = new HashSet<Region>();
+    for (var it : plan.bottlenecks()) if (it.to() == null) fitting.add(it.from());
+    for (var it : plan.bottlenecks()) {
+      if (leadsHere(it) && it.load() > FITTING_SHARE * it.capacity()) fitting.remove(it.from());
+    }
+    return fitting;
+  }
+
   private boolean leadsHere(Bottleneck bottleneck) {
     return bottleneck.to() == null || region.equals(bottleneck.to());
   }
@@ -328,6 +342,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     plan = next;
     hasPlan = true;
     wan.setCrowded(crowdedRegions());
+    wan.setFitting(fittingRegions());
     wan.setAnyEgressTight(next.bottlenecks().stream().anyMatch(it -> it.to() == null));
     planAtNanos = nowNanos;
     routes.clear();

@@ -97,8 +97,9 @@ final class RateControl {
 
   /**
    * @param roundNanos how long a change of rate takes to show in a whole window
+   * @param doFeedsFit the plan has room for every feed on the way here
    */
-  void review(Window window, long roundNanos, long nowNanos) {
+  void review(Window window, long roundNanos, boolean doFeedsFit, long nowNanos) {
     strayLoss.note(window);
     if (window.yielded()) {
       // This shows nothing of the link, but what was delivered before it was enough to fill it.
@@ -145,6 +146,7 @@ final class RateControl {
     boolean isStale = rate < START_RATE && window.demand() < SMALL_RATE / 2 && !queued && !losing;
     boolean inUse = window.bytes() > 0 && (window.paced() || window.demand() > 0);
     full = inUse && (overloaded || (window.paced() && (queued || losing)));
+    long before = rate;
     if (full) {
       steer(window, losing, isLive, roundNanos);
       if (losing || !isSteering) backedOffAtNanos = nowNanos;
@@ -153,8 +155,18 @@ final class RateControl {
     } else if (calmNanos > FORGET_NANOS) {
       forgetLimit();
     }
+    if (doFeedsFit && window.paced() && !losing && !overloaded) claimDemand(window, before);
     hasSurplus = rate > LIVE_SHARE * window.demand();
     if (limited && isLive) rate = Math.clamp((long) (LIVE_SHARE * window.demand()), rate, MAX_RATE);
+  }
+
+  /**
+   * Under a standing queue, shares change by a few percent a second, so they stay as an overflow
+   * left them. If all the feeds fit, that queue is others' catching up, and this flow need not wait.
+   */
+  private void claimDemand(Window window, long before) {
+    double doubling = before * Math.pow(2, (double) window.nanos() / LONG_ROUND_NANOS);
+    rate = Math.clamp((long) Math.min(LIVE_SHARE * window.demand(), doubling), rate, MAX_RATE);
   }
 
   void forgetLimit() {

@@ -60,6 +60,7 @@ public final class Wan {
   private final Map<Region, StrayLoss> strayLosses = new HashMap<>();
   private final Egress egress;
   private Set<Region> crowded = Set.of();
+  private Set<Region> fitting = Set.of();
   private boolean isAnyEgressTight;
   private long slackNanos;
   private long tendAtNanos;
@@ -143,9 +144,18 @@ public final class Wan {
     crowded = regions;
   }
 
+  /** From now on, the ways from these regions are known to have room for all their feeds. */
+  public void setFitting(Set<Region> regions) {
+    fitting = regions;
+  }
+
   /** Says whether the plan knows a limit to some region's egress. The others may be alike. */
   public void setAnyEgressTight(boolean isTight) {
     isAnyEgressTight = isTight;
+  }
+
+  boolean doFeedsFit(Region from) {
+    return fitting.contains(from);
   }
 
   boolean isCrowded(Region region) {

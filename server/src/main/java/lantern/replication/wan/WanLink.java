@@ -358,7 +358,7 @@ public final class WanLink {
     }
 
     private void review(Gauge.Window window, long nowNanos) {
-      rates.review(window, roundTripNanos() + Gauge.WINDOW_NANOS, nowNanos);
+      rates.review(window, roundTripNanos() + Gauge.WINDOW_NANOS, wan.doFeedsFit(region), nowNanos);
       loss = (double) window.lost() / window.sent();
       warnIfHeldBack(window, nowNanos);
       if (window.demand() > 0 && idleNanos(nowNanos) > Gauge.WINDOW_NANOS) ping();
