@@ -54,7 +54,8 @@ public final class PeerNetwork implements Network, Datagrams {
     this.dialler = new Dialler(loop, addresses, self, channels);
     var callers = new Callers(addresses, dialler, channels);
     this.acceptor = new Acceptor(loop, config.topology(), self, channels, callers, new Accepted());
-    this.datagrams = new DatagramNetwork(loop, self, config.topology(), addresses, dialler, channels, inbox);
+    this.datagrams =
+        new DatagramNetwork(loop, self, config.topology(), addresses, dialler, channels, inbox);
   }
 
   /** Has each gateway served by the next of these, which run on other threads. Call it first. */

@@ -47,7 +47,13 @@ final class Session {
   private int busyTicks;
   private int promptReportsLeft;
 
-  Session(ReplicaId self, ReplicaId peer, Sessions.Edge edge, Inbound inbound, Policing policing, long nowNanos) {
+  Session(
+      ReplicaId self,
+      ReplicaId peer,
+      Sessions.Edge edge,
+      Inbound inbound,
+      Policing policing,
+      long nowNanos) {
     this.peer = peer;
     this.edge = edge;
     this.inbound = inbound;

@@ -162,7 +162,8 @@ final class RateControl {
 
   /**
    * Under a standing queue, shares change by a few percent a second, so they stay as an overflow
-   * left them. If all the feeds fit, that queue is others' catching up, and this flow need not wait.
+   * left them. If all the feeds fit, that queue is others' catching up, and this flow need not
+   * wait.
    */
   private void claimDemand(Window window, long before) {
     double doubling = before * Math.pow(2, (double) window.nanos() / LONG_ROUND_NANOS);
