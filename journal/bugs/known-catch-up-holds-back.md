@@ -36,6 +36,17 @@ A second trace showed that the live lanes stand still for as long as the egress 
 
 On real processes, with one run each on five shared cores, the others were up to 4.9 s late before, 2.7 s with the ceiling that was kept, and 2.0 s with the last. With either, the first 3 s are on time. What is left comes later, and the planner moves live lanes meanwhile, some of them behind the returning region.
 
+## Keeping live lanes still
+
+Eight draws of the marked scene, with turns of 2 ms, gave the others a worst lag of 1,524 ms on average, and two were under the limit.
+
+| Try | Average, ms | Under the limit |
+|---|---|---|
+| No live lane moves while another region is over 2 s behind | 1,519 | 2 |
+| No lane moves behind a parent that is over 2 s behind, and 1 s more than itself | The same in every draw | 2 |
+
+So the planner's moves are not the cause, and neither was kept. In a traced draw, live feeds with their parity and control messages already took about four fifths of each egress. The backlog overflowed the two relaying regions' within a second. Live pullers then asked the home for what they had lost, and overflowed that too.
+
 **Cost.** The returning region is live a second or two later where an egress has a known limit. The 18 `recovery` seeds that passed both before and after used 46% of their time allowed, on average, in place of 41%. Their draws shift with any change, so that is rough.
 
 **Test.** `SharedEgressTest#theOtherRegionsStayLive`. `#alsoWithLessToSpare` is marked.

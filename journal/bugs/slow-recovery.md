@@ -1,15 +1,37 @@
-# With many links capped, a region catches up too late (open)
+# With many links capped, a region catches up too late (partly fixed)
 
 **Found by** `scripts/simulate` with `recovery`.
 
-**How it shows.** Seed 15114002 is live after 9.0 s of the 8.3 allowed, and 15115023 after 22.5 s of 14.3. That one's backlog did not end in 0.4.0, and now does. Of 22 other seeds, most of them chosen for having little room and run before [the ceiling on catch-ups](known-catch-up-holds-back.md), only 47074 was late, and it was 5 s behind before its cut. Both named seeds, and that one, have three replicas a region and cut off a busy home.
+**How it showed.** Seed 15114002 was live after 9.0 s of the 8.3 allowed, and 15115023 after 22.5 s of 14.3. Both have three replicas a region, and cut off a busy home.
 
-**What the traces show.** None of these was proved to be the cause.
+**Causes.** From a trace of each egress, flow and lane, twice a second.
 
-- When the home returns, all its flows start at once and overflow its egress. The planner takes part of that queue for the links' own: in 15115023 it finds 230 to 441 kB/s on a link with no cap.
-- It then moves lanes that are behind back and forth. One changed its parent in one region four times in 7 s, and stayed 9 s behind for 14 s.
-- Lanes share a flow in equal turns, so the busiest end last, alone on their own trees.
+1. The trees use up the room. In 15114002 they send two copies through the home's egress, which leaves half a feed's worth to spare for each, though a chain would leave four times as much. That is no trouble while all are live. But a backlog of 4 s then takes 8, and the planner did nothing about it: where every lane was behind, none counted for more, and lanes left only what was full at that moment.
+2. The flows' shares are left to chance. They all start at once and overflow the egress. Under the queue that then stands, a share changes by a few percent a second. One flow had 90 kB/s for a lane of about 180 through 2.5 s, while others had twice their lanes' rate.
+3. **Not mended.** Lanes are left on links that have little more room than control messages take, and holes are requested over such links, where they are lost again. One lane stood still for 3 s. That it waited for such a hole is read from the drops on those links, and was not proved.
 
-**What was tried.** Turns in proportion to each lane's rate. 15115023 then passed with 1% to spare, and 15114002 took 9.0 s in place of 9.5. But of seven other seeds six took longer, so it was not kept.
+**Fix.** A lane that is behind in every region counts for 1.4 times its rate, and lanes may then leave whatever is over 70% used. Where the plan has room for all feeds, a flow that is behind rises quickly to 1.3 times its feeds' rate.
 
-**Test.** `HeavySeedsTest`, still marked.
+**What was tried.** To save time these ran with turns of 4 ms and no judge, always with three replicas a region and the busiest home cut off. Each figure is the average share of the time allowed. One seed's share swings by 20 points or more with any change, so small differences mean nothing, and the best of ten tries flatters itself.
+
+| Try | 6 seeds | 10 others | Late, of those 10 |
+|---|---|---|---|
+| As it was | 83% | 78% | 1 |
+| A ceiling on the returning home's backlogs | 85% | | |
+| The oldest lane of a flow goes first | 83% | | |
+| The quick rise alone | 86% | | |
+| Those three together | 91% | | |
+| Resources have a price from 30% on, in place of 50% | 101% | | |
+| A parent skips nothing unless its link is full | 100% | | |
+| 1.4 times, for a lane that is behind in any region. It seemed to delay live regions | 77% | | |
+| 1.4 times, for one that is behind in all | | 70% | 0 |
+| 1.9 times | | 78% | 2 |
+| 1.4 times, and the quick rise. **Kept** | | 63% | 0 |
+
+Turns in proportion to each lane's rate had been tried before, and made six seeds of seven slower.
+
+**Result.** 15114002 takes 93% of its time. 15115023 takes 18.3 s of 14.3, and is 2.3 s late before its cut.
+
+**Cost.** More lanes may move while a home returns, other homes' too.
+
+**Test.** `RateControlTest`, and `HeavySeedsTest`, in which 15115023 is still marked.
