@@ -19,7 +19,6 @@ class HeavySeedsTest {
   }
 
   @Test
-  @KnownBug("slow-recovery")
   void aRegionThatWasCutOffIsLiveInTime() {
     Recovery.run(15114002, false);
   }
