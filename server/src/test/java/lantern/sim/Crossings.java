@@ -11,6 +11,7 @@ import java.util.Map;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.log.Entry;
+import lantern.base.log.LogId;
 import lantern.replication.relay.Inspection;
 import lantern.replication.relay.Inspection.Slice;
 
@@ -20,7 +21,9 @@ import lantern.replication.relay.Inspection.Slice;
  * that failed or was cut off. No fault of a link excuses a piece that was held and then dropped.
  *
  * <p>The promise does not cover a home that has lost its history. Pieces of two histories cannot be
- * told apart until an entry fails its check, so they are dropped together.
+ * told apart until an entry fails its check, so they are dropped together. That is excused only
+ * while a replica has yet to store any of the new epoch, or to get past a piece of a lost history
+ * that really lay among the others.
  */
 final class Crossings {
   private static final long REORDER_NANOS = MILLISECONDS.toNanos(15);
@@ -51,6 +54,7 @@ final class Crossings {
     /** How far its receiver had stored the lane when it arrived. */
     long storedThrough;
 
+    LogId storedLast = Entry.NONE.logId();
     long arrivedAtNanos;
 
     Fate fate = new InFlight();
@@ -88,8 +92,6 @@ final class Crossings {
 
   private long secondCopies;
 
-  boolean toleratesLateNeighbours;
-
   Crossings(World world, Silences silences) {
     this.world = world;
     this.silences = silences;
@@ -119,7 +121,9 @@ final class Crossings {
           var copy = new Copy(slice, from, to, sentAtNanos, wasLost);
           requireOneCopy(copy);
           if (process.hasEnded()) return;
-          copy.storedThrough = process.lane(lanes.get(slice.laneKey())).log().committedThrough();
+          var log = process.lane(lanes.get(slice.laneKey())).log();
+          copy.storedThrough = log.committedThrough();
+          copy.storedLast = log.last().logId();
           copy.arrivedAtNanos = world.time.nowNanos();
           inFlight.computeIfAbsent(process, _ -> new ArrayList<>()).add(copy);
         });
@@ -153,21 +157,30 @@ final class Crossings {
   }
 
   private void judge(Copy first, Copy second) {
-    if (mayHaveMetLostHistory(first)) return;
     boolean wasDropped = first.fate instanceof Held held && wasDropped(first, held);
     if (!wasDropped && isExcused(first, second)) return;
-    if (!wasDropped && toleratesLateNeighbours && wentToLateNeighbours(first, second)) {
-      world.count("pieces sent to two neighbours that hear each other late (a known bug)");
-      return;
-    }
+    if (hasMetLostHistory(first)) return;
     world.trace(
         "%s: %s came again as %s".formatted(lanes.get(first.slice.laneKey()), first, second));
     require(!wasDropped, "a running replica that keeps its lane drops no piece of it");
     require(false, "no piece reaches a region twice without a failure to explain it");
   }
 
-  private boolean mayHaveMetLostHistory(Copy copy) {
-    return copy.storedThrough <= world.judge.lostThrough(lanes.get(copy.slice.laneKey()));
+  private boolean hasMetLostHistory(Copy copy) {
+    var lane = lanes.get(copy.slice.laneKey());
+    return world.judge.isSuperseded(lane, copy.storedLast.epoch())
+        || copies.values().stream().flatMap(List::stream).anyMatch(it -> spoils(it, copy));
+  }
+
+  /** One that came to a lane which was itself on a lost branch is dropped with that lane. */
+  private boolean spoils(Copy stray, Copy copy) {
+    var lane = lanes.get(copy.slice.laneKey());
+    var stored = stray.storedLast;
+    return stray.slice.laneKey() == copy.slice.laneKey()
+        && stray.to.region.equals(copy.to.region)
+        && stray.slice.position() > copy.storedThrough
+        && world.judge.isLost(lane, stray.slice.position(), stray.slice::isOf)
+        && !world.judge.isLost(lane, stored.position(), it -> it.logId().equals(stored));
   }
 
   /** An empty lane starts from a snapshot, and has no use for what its last process had ordered. */
@@ -202,11 +215,6 @@ final class Crossings {
   /** Whether the replica that it was sent to has failed, or could not pass it to this neighbour. */
   private boolean wasHeldApart(Copy copy, Machine neighbour) {
     return silences.wasApartSince(askedAtNanos(copy), copy.to, neighbour);
-  }
-
-  private boolean wentToLateNeighbours(Copy first, Copy second) {
-    return silences.wasLateSince(askedAtNanos(first), first.to, second.to)
-        || silences.wasLateSince(askedAtNanos(second), second.to, first.to);
   }
 
   private long askedAtNanos(Copy copy) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
@@ -313,10 +314,17 @@ final class Judge implements Watcher, AutoCloseable {
     return inOrder.contains(one) && inOrder.indexOf(one) < inOrder.indexOf(other);
   }
 
-  /** The last position of any of the lane's dead epochs, or -1. */
-  long lostThrough(LaneId lane) {
-    var dead = epochs(lane).sequencedValues().reversed().stream().skip(1);
-    return dead.mapToLong(truth -> truth.last().position()).max().orElse(-1);
+  /** Whether the lane has changed its epoch, and this is not the present one. */
+  boolean isSuperseded(LaneId lane, Epoch epoch) {
+    return epochs(lane).size() > 1 && !epochs(lane).lastEntry().getKey().equals(epoch);
+  }
+
+  /** Whether the lane has changed its epoch, and its present history has no such entry there. */
+  boolean isLost(LaneId lane, long position, Predicate<Entry> isSame) {
+    var kept = newest(lane).entries;
+    return epochs(lane).size() > 1
+        && position > 0
+        && (position > kept.size() || !isSame.test(kept.get((int) position - 1)));
   }
 
   Truth newest(Topic topic) {

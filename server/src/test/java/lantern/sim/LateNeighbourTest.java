@@ -20,9 +20,26 @@ class LateNeighbourTest {
 
   /** Two take a free lane, each going by what the other said a while ago. */
   @Test
-  @KnownBug("late-neighbours-second-copies")
   void norDoThoseThatHearEachOtherLate() {
     for (long seed : new long[] {1, 3}) assertEquals(0, secondCopies(600, seed));
+  }
+
+  /** To the others it looks dead until it has dialled again, so one takes its lane at once. */
+  @Test
+  @KnownBug("reset-neighbours-second-copies")
+  void norDoThoseWhoseConnectionsAreReset() {
+    var feeds = new Feeds(Settings.of(1, 3).withLanes(1)).load(40_000);
+    try (var world = feeds.world) {
+      // With any delay, the judge allows two pullers, and still counts their copies.
+      feeds.change(VIRGINIA, VIRGINIA, path -> path.extraNanos = 1);
+      var puller = world.in(VIRGINIA).getFirst().process;
+      for (int round = 0; round < 3; round++) {
+        var ends = puller.ends.stream().filter(it -> world.in(VIRGINIA).contains(it.remote));
+        ends.toList().forEach(end -> puller.input(end::close));
+        world.runFor(ofMillis(9013));
+      }
+      assertEquals(0, world.relayJudge.secondCopies());
+    }
   }
 
   private static long secondCopies(int lateMillis, long seed) {

@@ -72,7 +72,6 @@ final class Nemesis implements Watcher {
   Nemesis(World world) {
     this.world = world;
     this.disks = new DiskFaults(world);
-    world.relayJudge.tolerateLateNeighbours();
     for (var fault : Fault.values()) {
       repertoire.addAll(Collections.nCopies(world.any(List.of(0, 0, 1, 1, 4)), fault));
     }

@@ -42,14 +42,6 @@ final class RelayJudge implements Watcher {
     return crossings.secondCopies();
   }
 
-  /**
-   * Random worlds meet the known bug {@code late-neighbours-second-copies}, which {@link
-   * LateNeighbourTest} shows. They count its copies, and go on.
-   */
-  void tolerateLateNeighbours() {
-    crossings.toleratesLateNeighbours = true;
-  }
-
   /** A replica has dropped a lane, and its region may have to fetch that again. */
   void noteLoss(Machine machine, LaneId lane) {
     silences.noteFailure(machine);

@@ -55,7 +55,6 @@ final class Silences {
   private final long[][] faultUntilNanos;
   private final long[][] silentUntilNanos;
   private final long[][] givenUpUntilNanos;
-  private final long[][] lateAtNanos;
   private final long[] failedAtNanos;
   private final long[] frozenAtNanos;
   private final long[] diedAtNanos;
@@ -75,7 +74,6 @@ final class Silences {
     this.faultUntilNanos = new long[machines][machines];
     this.silentUntilNanos = new long[machines][machines];
     this.givenUpUntilNanos = new long[machines][machines];
-    this.lateAtNanos = new long[machines][machines];
     this.failedAtNanos = new long[machines];
     this.frozenAtNanos = new long[machines];
     this.diedAtNanos = new long[machines];
@@ -157,11 +155,6 @@ final class Silences {
         || silentUntilNanos[machine.number][neighbour.number] >= nanos;
   }
 
-  /** Whether a replica's words took over 300 ms to reach this neighbour. */
-  boolean wasLateSince(long nanos, Machine machine, Machine neighbour) {
-    return !machine.equals(neighbour) && lateAtNanos[machine.number][neighbour.number] >= nanos;
-  }
-
   /** Whether anything has lately been wrong with a region's replicas, or the paths between them. */
   boolean isTroubled(Region region) {
     return world.time.nowNanos() - troubledAtNanos[regions.indexOf(region)] <= REUNION_NANOS;
@@ -188,7 +181,6 @@ final class Silences {
                 || isFull(path.egress);
         if (from.region.equals(to.region)) {
           if (isFaulty || isAway) troubledAtNanos[regionOf[from.number]] = nowNanos;
-          if (path.extraNanos > SILENCE_NANOS) lateAtNanos[from.number][to.number] = nowNanos;
         } else {
           if (isAway && process != null) sentDatagram(from, to);
           if (isFaulty)

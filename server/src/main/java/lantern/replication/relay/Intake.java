@@ -24,7 +24,7 @@ final class Intake {
     NO_DUTY,
     /** Another side of a split region is the one to feed, or was until a moment ago. */
     OUTRANKED,
-    /** A split has healed, and the other side's puller is pulling. */
+    /** A neighbour has the duty too, as when a split has healed, or may be taking it just now. */
     RIVAL,
     /** A neighbour has stored entries that this replica lacks. */
     NEIGHBOUR_AHEAD,
@@ -52,6 +52,7 @@ final class Intake {
   private final RelayCounters tally;
   private final Reassembly reassembly;
   private final Handoff handoff;
+  private final Takeover takeover;
 
   /** Only while this replica has the duty, or stands by for it. */
   private @Nullable Puller puller;
@@ -77,6 +78,7 @@ final class Intake {
     this.tally = tally;
     this.reassembly = new Reassembly(localLane, tally, new Window(context));
     this.handoff = new Handoff(context, reassembly);
+    this.takeover = new Takeover(context.neighbourhood());
     this.reunitedAtNanos = nowNanos;
   }
 
@@ -127,7 +129,8 @@ final class Intake {
     boolean hasRival = peers.puller() != null || peers.bridge() != null;
     boolean isInCharge = duty.claim() == Claim.PULLER && (isPulling() || !hasRival);
     var neighbour = isInCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers, nowNanos);
-    handoff.expect(isInCharge, peers, nowNanos);
+    takeover.review(duty.claim() == Claim.PULLER, peers, nowNanos);
+    handoff.expect(isInCharge && takeover.isSure(), peers, nowNanos);
     noteSides(peers, nowNanos);
     if (duty.role() == Role.FOLLOWER) {
       closePuller(nowNanos);
@@ -162,7 +165,7 @@ final class Intake {
         || (neighbourhood.side().isMajority() && nowNanos < reunitedAtNanos)) {
       return Obstacle.OUTRANKED;
     }
-    if (!isInCharge) return Obstacle.RIVAL;
+    if (!isInCharge || !takeover.isSure()) return Obstacle.RIVAL;
     if (ahead != null) return Obstacle.NEIGHBOUR_AHEAD;
     if (!isPulling() && handoff.isAwaited(nowNanos)) return Obstacle.NEIGHBOUR_HOLDS_PIECES;
     if (localLane.position() == 0 && mayColumnReturn(nowNanos)) return Obstacle.COLUMN_MAY_RETURN;

@@ -29,6 +29,11 @@ sealed interface Message {
    */
   record Clear(List<Region> from) implements Message {}
 
+  /** Follows a status, and asks for an {@link Answer} at once. See {@link RollCall}. */
+  record Call(long number) implements Message {}
+
+  record Answer(long number) implements Message {}
+
   /** A message about one lane. */
   sealed interface OfLane extends Message {
     LaneId lane();

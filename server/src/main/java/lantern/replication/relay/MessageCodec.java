@@ -13,6 +13,8 @@ import lantern.base.topic.Epoch;
 import lantern.replication.relay.LaneStatus.Claim;
 import lantern.replication.relay.LaneStatus.Fitness;
 import lantern.replication.relay.Message.Accept;
+import lantern.replication.relay.Message.Answer;
+import lantern.replication.relay.Message.Call;
 import lantern.replication.relay.Message.Clear;
 import lantern.replication.relay.Message.Credit;
 import lantern.replication.relay.Message.End;
@@ -44,7 +46,9 @@ final class MessageCodec {
     FETCH,
     FETCHED,
     HELD,
-    CLEAR
+    CLEAR,
+    CALL,
+    ANSWER
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -64,6 +68,8 @@ final class MessageCodec {
                   .choice(m.room())
                   .list(m.lanes(), lane -> write(out, lane));
           case Clear m -> writeRegions(out.choice(Tag.CLEAR), m.from());
+          case Call m -> out.choice(Tag.CALL).number(m.number());
+          case Answer m -> out.choice(Tag.ANSWER).number(m.number());
           case Pull m ->
               start(out, Tag.PULL, m)
                   .number(m.id())
@@ -99,6 +105,8 @@ final class MessageCodec {
     return switch (in.choice(TAGS)) {
       case STATUS -> new Status(in.flag(), in.choice(ROOMS), in.list(() -> laneStatus(in)));
       case CLEAR -> new Clear(regions(in));
+      case CALL -> new Call(in.count());
+      case ANSWER -> new Answer(in.count());
       case PULL -> new Pull(lane(in), in.number(), in.logId(), in.count(), in.count());
       case CREDIT -> new Credit(lane(in), in.number(), in.count(), in.count());
       case STOP -> new Stop(lane(in), in.number());

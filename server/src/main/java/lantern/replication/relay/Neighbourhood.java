@@ -36,6 +36,7 @@ final class Neighbourhood {
   private final Health health;
   private final Supplier<Room> room;
   private final Map<ReplicaId, Neighbour> heard = new LinkedHashMap<>();
+  private final RollCall rollCall = new RollCall();
 
   /** When each neighbour was last heard, or else when this process started. */
   private final Map<ReplicaId, Long> heardAtNanos = new HashMap<>();
@@ -120,6 +121,10 @@ final class Neighbourhood {
     return health;
   }
 
+  RollCall rollCall() {
+    return rollCall;
+  }
+
   /** Someone's health has changed since the last {@link #tend}. */
   boolean hasNews() {
     return health.version() != tendedVersion;
@@ -176,6 +181,7 @@ final class Neighbourhood {
     tell(new Status(side.isMajority(), room.get(), lanes.get()), nowNanos);
     var clear = clearFrom.get();
     if (!clear.isEmpty()) tell(new Message.Clear(clear), nowNanos);
+    rollCall.send(nowNanos);
   }
 
   private void tell(Message message, long nowNanos) {

@@ -325,6 +325,7 @@ final class Puller {
     boolean stays = isOpen && move == null;
     if (!sources.isHeard(source, nowNanos) && !(stays && mayYetAnswer(source, nowNanos))) {
       if (isOpen) changes.leaving(Reason.SILENT);
+      if (!source.dismiss(nowNanos)) return;
       source.fellSilent();
       writeOff(source, nowNanos);
     } else if (source.subscription() instanceof Subscription subscription) {

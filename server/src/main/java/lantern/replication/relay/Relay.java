@@ -122,6 +122,8 @@ public final class Relay implements Endpoint, Wan.Listener {
     switch (MessageCodec.read(in)) {
       case Message.Status status -> receive(link, status, nowNanos);
       case Message.Clear clear -> context.neighbourhood().receive(link, clear);
+      case Message.Call(long number) -> new Message.Answer(number).sendOn(link, nowNanos);
+      case Message.Answer answer -> context.neighbourhood().rollCall().receive(link.peer(), answer);
       case Message.OfLane message -> receive(link, message, nowNanos);
     }
   }

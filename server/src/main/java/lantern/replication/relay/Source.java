@@ -33,6 +33,9 @@ final class Source {
   private final boolean isHome;
   private final Deque<Asked> asked = new ArrayDeque<>();
 
+  /** It is being given up, and is asked for nothing more. */
+  private final Streak dismissed = new Streak();
+
   private @Nullable Advert advert;
   private @Nullable Subscription subscription;
   private Head head = new Head(0, 0, 0);
@@ -73,6 +76,7 @@ final class Source {
   /** Something of this lane has come from it. */
   void spoke(long nowNanos) {
     spokeAtNanos = nowNanos;
+    dismissed.reset();
   }
 
   long spokeAtNanos() {
@@ -91,6 +95,21 @@ final class Source {
   /** It counts as silent until its next advert. */
   void fellSilent() {
     advert = null;
+  }
+
+  /**
+   * Stops asking it, and returns whether it may be written off. One that is heard, but has long
+   * said nothing of the lane, may have had none of the orders. The last may yet arrive, and is
+   * answered.
+   */
+  boolean dismiss(long nowNanos) {
+    boolean mayLackOrders =
+        nowNanos - spokeAtNanos >= Beats.FORGET_NANOS
+            && link.silenceNanos(nowNanos) < Beats.LEASE_NANOS;
+    if (!mayLackOrders) return true;
+    if (subscription != null) subscription.stop(WanMessage.Stop.NOW);
+    long answerNanos = link.roundTripNanos() + Beats.PAUSE_NANOS;
+    return dismissed.note(true, nowNanos).hasLasted(answerNanos, nowNanos);
   }
 
   long clockMillis() {
@@ -194,7 +213,7 @@ final class Source {
 
   /** Repeats the last request if it is time, and returns when to call again. */
   long repeatRequest(Reassembly reassembly, long nowNanos) {
-    if (asked.isEmpty()) return Long.MAX_VALUE;
+    if (asked.isEmpty() || dismissed.holds()) return Long.MAX_VALUE;
     if (nowNanos >= repeatAtNanos) {
       sendAgain(reassembly, nowNanos);
       repeatAtNanos =

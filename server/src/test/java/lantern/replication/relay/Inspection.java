@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
 import lantern.replication.wan.Datagram;
 import lantern.replication.wan.Wan;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,11 @@ public final class Inspection {
 
   /** Some bytes of an entry, on their way between regions. */
   public record Slice(int laneKey, long position, int entryBytes, int from, byte[] bytes) {
+    public boolean isOf(Entry entry) {
+      return entry.sizeBytes() == entryBytes
+          && repeats(new Slice(laneKey, position, entryBytes, 0, entry.bytes()));
+    }
+
     /** Two histories may have entries of one size at one position, so the bytes are compared. */
     public boolean repeats(Slice other) {
       int start = Math.max(from, other.from);

@@ -53,6 +53,8 @@ class MessageCodecTest {
           new Message.Held(
               LANE, ENTRY.epoch(), 9, new WanMessage.Piece(0, 3, 8, new byte[] {1, 2}, 0, 2)),
           new Message.Clear(List.of(REGION)),
+          new Message.Call(2),
+          new Message.Answer(2),
           new Message.Pull(LANE, 1, ENTRY.logId(), 2, 1),
           new Message.Credit(LANE, 1, 2, 3),
           new Message.Stop(LANE, 1),

@@ -1,0 +1,51 @@
+package lantern.replication.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import lantern.base.peer.Link;
+
+/**
+ * Whether a new puller can be sure that no other keeper took the duty with it. {@link Duty}'s waits
+ * see to that among those who hear each other promptly. One that is heard late is called, and any
+ * claim of its own comes ahead of its answer.
+ */
+final class Takeover {
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A neighbour that is heard, but does not answer, must not hold the lane up for ever. */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
+
+  private final Neighbourhood neighbourhood;
+  private final Streak claimed = new Streak();
+  private List<Link> called = List.of();
+  private long call;
+  private boolean isSure;
+
+  Takeover(Neighbourhood neighbourhood) {
+    this.neighbourhood = neighbourhood;
+  }
+
+  /** Call it before the status that tells of a new claim is sent. */
+  void review(boolean hasDuty, Peers peers, long nowNanos) {
+    if (hasDuty && !claimed.holds()) {
+      called = peers.all().stream().map(Peer::link).filter(Takeover::isLate).toList();
+      call = neighbourhood.rollCall().open(called);
+    }
+    claimed.note(hasDuty, nowNanos);
+    isSure = hasDuty && (claimed.hasLasted(PATIENCE_NANOS, nowNanos) || !peers.any(this::owes));
+  }
+
+  boolean isSure() {
+    return isSure;
+  }
+
+  private boolean owes(Peer peer) {
+    return called.contains(peer.link()) && !neighbourhood.rollCall().hasAnswered(peer.id(), call);
+  }
+
+  private static boolean isLate(Link link) {
+    return link.roundTripNanos() + link.behindNanos() > LATE_NANOS;
+  }
+}
