@@ -16,6 +16,8 @@ In the simulator, with fsyncs of 1.2 s and 400 publishes:
 | Three: one dead, one slow | 99 | 0 |
 | Three: one dead, two slow | 277 | 219 |
 
+That cause has not shown on real processes. A home of one with fsyncs of 1.2 or 1.4 s gave no 503 with or without the fix, though 7 to 41% of publishes got 504. In a home of three, before the fix, there were 503s only in the 30 s after a replica was killed.
+
 **Cost.** One more field in the heartbeat, and up to five more heartbeats a second from a disk whose fsyncs take over 200 ms. When slow disks go on to hang, the 1.9 s count from the start of the fsync that hangs, which can be 200 ms after the last commit.
 
 **Left.** Where the leaders' own disks are that slow, lanes change leaders again and again, and each change takes several fsyncs. Why they change was not traced. And with fsyncs of 900 ms, 1 publish of 100 got 429 after waiting 2.9 s for its turn.
