@@ -14,4 +14,4 @@
 
 **Considered.** Such a voter could wait until it has heard most of its file. That stops publishing in both of those steps, and a rollout that waits for the replica never gets to the step that would end it. Other regions cannot be asked instead: a home that is cut off must go on, and they already refuse such a replica.
 
-**Test.** `StrayTest#norWithAFileOfItsOwnOnceItsNeighboursHaveCalled` and the three after it. `#itAcknowledgesNothingBeforeItHasMetANeighbour` is marked as a known bug.
+**Test.** `StrayTest#norWithAFileOfItsOwnOnceItsNeighboursHaveCalled` and the four after it. `#itAcknowledgesNothingBeforeItHasMetANeighbour` is marked as a known bug.

@@ -112,6 +112,27 @@ class RollbackTest {
     assertEquals(new Cursor(acknowledged.epoch(), acknowledged.seq() + 1), store());
   }
 
+  @Test
+  void norIsOneGivenTwiceAfterMostVolumesGoBackToTheEndOfAnEarlierEpoch() {
+    begin(3);
+    store();
+    home.forEach(Machine::kill);
+    var former = snapshots();
+    world.judge.historyIsLost = true;
+    home.forEach(machine -> machine.disk.volume.restore(former.get(machine.number).files()));
+    startHome();
+    home.getLast().kill();
+    world.runFor(ofSeconds(3));
+    var lost = store();
+
+    for (var machine : home.subList(0, 2)) {
+      machine.cutPower().restoreDataVolume(former.get(machine.number));
+    }
+    startHome();
+
+    assertNotEquals(lost, store());
+  }
+
   private void restoreDataVolumes(List<Machine.Snapshot> snapshots) {
     for (var machine : home) machine.cutPower().restoreDataVolume(snapshots.get(machine.number));
     startHome();

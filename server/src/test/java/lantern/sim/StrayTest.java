@@ -122,6 +122,20 @@ class StrayTest {
   }
 
   @Test
+  void aSoundVoterThatRanWithSuchAFileStillMakesUpAMajority() {
+    create(Settings.of(3));
+    world.settle().runFor(ofSeconds(1));
+    stray.kill().listing(List.of(stray)).start();
+    world.runFor(ofSeconds(5));
+    rest.getFirst().kill();
+
+    stray.kill().ownFile = null;
+    stray.start();
+
+    store(rest.getLast());
+  }
+
+  @Test
   void butARegionOfOneGoesOnBesideNewcomersThatWereStartedEarly() {
     create(Settings.of(3));
     var acknowledged = store(stray.listing(List.of(stray)).start());

@@ -52,8 +52,19 @@ final class CertifiedPeers implements PeerTls {
 
   @Override
   public boolean allowsGateway(SSLSession session) {
-    return isGateway(alternativeNames(session))
-        || peerHosts.keySet().stream().anyMatch(id -> names(session, id));
+    return isGateway(alternativeNames(session)) || namesAny(session);
+  }
+
+  /** With a dot in its id, any host that the authority has signed for could call. */
+  @Override
+  public boolean allowsRollCall(SSLSession session, ReplicaId id) {
+    var names = alternativeNames(session);
+    boolean namesId = !id.name().contains(".") && names.contains(List.of(DNS_NAME, id.name()));
+    return (namesId && !isGateway(names)) || namesAny(session);
+  }
+
+  private boolean namesAny(SSLSession session) {
+    return peerHosts.keySet().stream().anyMatch(id -> names(session, id));
   }
 
   private static boolean isGateway(Collection<List<?>> names) {

@@ -26,6 +26,12 @@ public interface PeerTls {
   /** The other end's certificate names this configured replica, by its id or its peer host. */
   boolean names(SSLSession session, ReplicaId id);
 
+  /**
+   * The other end's certificate names a replica that the config file lacks, by its id, or names a
+   * configured one, as a wildcard for all the hosts does.
+   */
+  boolean allowsRollCall(SSLSession session, ReplicaId id);
+
   /** The other end's certificate is a gateway's, or a replica's, which may do all that one may. */
   boolean allowsGateway(SSLSession session);
 }

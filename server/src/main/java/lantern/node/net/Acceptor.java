@@ -206,9 +206,17 @@ final class Acceptor {
             .orElse(true)) {
       throw new WireReader.Malformed("its certificate does not name " + PeerTls.GATEWAY_NAME);
     }
-    if (!isGateway && !channels.isCertified(channel, greeting.from())) {
+    if (!isGateway && !isCertified(channel, greeting)) {
       throw new WireReader.Malformed("its certificate does not name " + greeting.from());
     }
     refusals.remove(greeting.from());
+  }
+
+  private boolean isCertified(Channel channel, Greeting greeting) {
+    if (topology.has(greeting.from())) return channels.isCertified(channel, greeting.from());
+    return channels
+        .tls
+        .map(peers -> peers.allowsRollCall(Channels.tlsSession(channel), greeting.from()))
+        .orElse(true);
   }
 }

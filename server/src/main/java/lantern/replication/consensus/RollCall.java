@@ -58,6 +58,8 @@ final class RollCall implements Endpoint {
     link.close();
     var unlisted = voters.stream().filter(id -> !host.topology.has(id)).toList();
     if (2 * unlisted.size() <= voters.size() || !host.goneOnWithout.isEmpty()) return;
+    // A sound folder under a stale file commits nothing as it is, and must keep its join token.
+    if (!group.configuration().holdsForMajority(host.topology::has)) return;
     host.goneOnWithout = unlisted;
     group.rivals.trouble().ifPresent(why -> LOG.log(System.Logger.Level.WARNING, why));
   }

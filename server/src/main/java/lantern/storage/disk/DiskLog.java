@@ -311,7 +311,10 @@ final class DiskLog implements LaneLog {
   /** A suspect log acknowledges nothing, and must not lower the reading that it is short of. */
   synchronized void advance(Odometer odometer, long walDistance) {
     var reading = new Odometer.Reading(syncedThrough(), hardState.term(), walDistance);
-    if (reading.position() > 0 && !hardState.isSuspect()) odometer.set(history(), reading);
+    if (reading.position() > 0 && !hardState.isSuspect()) {
+      odometer.set(history(), reading);
+      odometer.endEpochs(number, configurations.values(), reading);
+    }
   }
 
   /** Whether it lacks entries that it once held, and does not know that yet. */

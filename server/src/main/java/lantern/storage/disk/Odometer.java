@@ -2,6 +2,7 @@ package lantern.storage.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import lantern.base.log.Entry;
 import lantern.base.topic.Epoch;
 
 /**
@@ -47,6 +48,26 @@ interface Odometer extends Closeable {
 
   /** It neither waits nor fails. */
   void set(History history, Reading reading);
+
+  /**
+   * Moves the reading of each epoch that a log has left just past its end, so that a volume from
+   * its last moment is short too. One that had gone further is no ancestor, and keeps its reading.
+   *
+   * @param configurations the log's, oldest first. Each epoch starts with one.
+   */
+  default void endEpochs(int lane, Iterable<Entry> configurations, Reading now) {
+    Epoch before = Epoch.NONE;
+    for (Entry entry : configurations) {
+      if (entry.position() > now.position) return;
+      if (!before.equals(Epoch.NONE) && !before.equals(entry.epoch())) {
+        var ended = new History(lane, before);
+        if (reading(ended).position < entry.position()) {
+          set(ended, new Reading(entry.position(), now.term, now.distance));
+        }
+      }
+      before = entry.epoch();
+    }
+  }
 
   @Override
   default void close() throws IOException {}

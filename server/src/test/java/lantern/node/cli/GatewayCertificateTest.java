@@ -92,15 +92,36 @@ class GatewayCertificateTest {
 
   @Test
   void anotherCertificateOfTheSameAuthorityIsNoGateways() throws Exception {
+    issueTo("printer.example");
+
+    assertFalse(isAdmitted(peer("gateway", CLAIMED), Service.GATEWAY));
+  }
+
+  @Test
+  void anUnlistedReplicaMayOnlyCallTheRollAndOnlyWithACertificateOfItsOwn() throws Exception {
+    var unlisted = new ReplicaId("local-9");
+    assertFalse(isAdmitted(peer("gateway", unlisted), Service.ROLL_CALL));
+
+    issueTo("printer.example");
+    assertFalse(isAdmitted(peer("gateway", unlisted), Service.ROLL_CALL));
+    assertFalse(isAdmitted(peer("gateway", new ReplicaId("printer.example")), Service.ROLL_CALL));
+
+    issueTo(unlisted.name());
+    var caller = peer("gateway", unlisted);
+    for (var service : Service.values()) {
+      assertEquals(service == Service.ROLL_CALL, isAdmitted(caller, service), service.name());
+    }
+  }
+
+  /** In place of the gateway's certificate. */
+  private void issueTo(String name) throws Exception {
     var authority =
         new Authority(
             new Config.KeyFile(dir.resolve("ca.pem"), ""),
             new Config.KeyFile(dir.resolve("ca.key"), ""));
-    var issued = authority.issue(List.of("printer.example"));
+    var issued = authority.issue(List.of(name));
     Files.writeString(dir.resolve("gateway/peer-cert.pem"), issued.cert());
     Files.writeString(dir.resolve("gateway/peer-key.pem"), issued.key());
-
-    assertFalse(isAdmitted(peer("gateway", CLAIMED), Service.GATEWAY));
   }
 
   /** Either the replica is handed the link's first frame, or it closes the link. */
