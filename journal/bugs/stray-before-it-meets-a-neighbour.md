@@ -6,7 +6,7 @@
 
 **Once its neighbours call, it stops.** The call alone proves nothing: a sound region of one gets the same from a newcomer that was started early, or a removed voter that still runs. So the first lane's leader makes a [roll call](../../design/consensus.md#rival-histories) of its own to each neighbour that it does not hear, and names its voters once they have committed an entry that was written during the call. A replica whose file lacks most of them is a stray until it stops. A flag in the greeting was the first design, but a leader that had been paused, and removed meanwhile, would have sent a stale one.
 
-**Cost.** One more dial every 500 ms for each neighbour that is down. A replica now admits this one service from a caller that its file lacks, if the cluster's name and the certificate are right. In a cluster with no name the two files must agree on half of the other addresses. So an unnamed cluster of one that takes over an address from another such cluster stops, and says why. Nothing is stored, so after each restart the machine acknowledges until the next call.
+**Cost.** One more dial every 500 ms for each neighbour that is down. A replica now admits this one service from a caller that its file lacks, if the cluster's name and the certificate are right. A cluster with no name admits none, and keeps the bug. At first it did, if the two files agreed on the other addresses. But a cluster of one lists no other, and a model attacking this saw another cluster's call stop a sound one. Nothing is stored, so after each restart the machine acknowledges until the next call.
 
 **Gateways** used to take such a machine for their region. [That is fixed](gateway-takes-lone-replica.md), so only clients that call it directly are affected.
 

@@ -192,7 +192,9 @@ final class Acceptor {
     if (isGateway != greeting.isFromGateway()) {
       throw new WireReader.Malformed("it asks for a service that is not for its kind");
     }
-    boolean mayCall = topology.has(greeting.from()) || greeting.isRollCall();
+    // With no name, another cluster that has this address would stop a sound region of one.
+    boolean mayCall =
+        topology.has(greeting.from()) || (greeting.isRollCall() && !channels.cluster.isEmpty());
     if (!isGateway && (!mayCall || greeting.from().equals(self))) {
       throw new WireReader.Malformed("it is not in this replica's config file");
     }

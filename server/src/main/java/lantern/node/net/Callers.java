@@ -50,7 +50,6 @@ final class Callers {
     var id = greeting.from();
     var caller = greeting.sender();
     if (!isJudged(greeting)) return true;
-    if (greeting.isRollCall()) return addresses.hasTriedAll() && agreesOnHalf(greeting);
     boolean isListed = !caller.address().isEmpty() && caller.address().equals(addresses.text(id));
     var reached = dialler.reachedAt(id);
     if (isListed || reached.equals(Optional.of(caller.process()))) return true;

@@ -191,21 +191,19 @@ class UnnamedClustersTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"ROLL_CALL, 11, true", "ROLL_CALL, 21, false", "CONTROL, 11, false"})
-  void anUnlistedReplicaMayOnlyCallTheRollAndOnlyIfTheFilesAgreeOnTheOthers(
-      Service service, int thirdsPort, boolean isAdmitted, @TempDir Path folder) throws Exception {
+  @Test
+  void aClusterOfOneTakesNoRollCallFromAnotherThatListsItsAddress(@TempDir Path folder)
+      throws Exception {
     int port = new FreePorts().next();
-    var ofCaller = withOthers(folder, "127.0.0.1", port, thirdsPort + " 12");
-    try (var b = new Loopback(withOthers(folder, "127.0.0.1", port, "11"), B, _ -> {});
+    var ofCaller = withOthers(folder, "127.0.0.1", port, "11 12");
+    try (var b = new Loopback(withOthers(folder, "127.0.0.1", port, ""), B, _ -> {});
         var caller = new Loopback(ofCaller, new ReplicaId("r2"))) {
-      for (int calls = 0; isAdmitted ? b.frames.get() == 0 : calls < 5; calls++) {
-        assertTrue(calls < 1_000, "it is never admitted");
-        var link = caller.loop.submit(() -> caller.network.dial(B, service)).get();
+      for (int calls = 0; calls < 5; calls++) {
+        var link = caller.loop.submit(() -> caller.network.dial(B, Service.ROLL_CALL)).get();
         while (!caller.loop.submit(link::isClosed).get()) Thread.sleep(10);
       }
 
-      assertEquals(isAdmitted, b.frames.get() > 0);
+      assertEquals(0, b.frames.get());
     }
   }
 
