@@ -141,3 +141,35 @@ test('a deletion commits though a relay has taken a row that it still sees', asy
   await session.query('commit');
   equal(await rig.waiting(topic), 1);
 });
+
+test('a deletion does not wait for a relay that holds its rows', async (t) => {
+  const topic = 'lisbon/remade/held';
+  await rig.edit(topic);
+  const relay = await rig.postgres.pool.connect();
+  t.after(() => relay.query('rollback').then(() => relay.release()));
+  await relay.query(`begin; select from outbox where topic = '${topic}' for update`);
+
+  await query(`set local statement_timeout = '20s'; delete from boards where topic = '${topic}';
+    set constraints all immediate`);
+});
+
+test("the triggers use the outbox's key, whatever the collation of boards", async (t) => {
+  const session = await rig.postgres.pool.connect();
+  t.after(() => session.query('rollback').then(() => session.release()));
+  const pagesRead = async () => {
+    const sql = `select sum(pg_stat_get_xact_blocks_fetched(indexrelid))::int as pages
+      from pg_index where indrelid = 'outbox'::regclass`;
+    return (await session.query(sql)).rows[0].pages;
+  };
+  await session.query(`begin; alter table boards alter topic type text collate "POSIX";
+    insert into outbox select 'lisbon/bulk/' || n, 1, '1' from generate_series(1, 50000) n;
+    set constraints all immediate`);
+  const before = await pagesRead();
+
+  await rig.edit('lisbon/collated', 2, session);
+  await session.query(`update boards set seq = 0 where topic = 'lisbon/collated';
+    delete from boards where topic = 'lisbon/collated'`);
+
+  const pages = (await pagesRead()) - before;
+  ok(pages < 150, `they read ${pages} pages`);
+});

@@ -8,8 +8,10 @@
 
 If the deletion fails, the commit goes on without it. Under `repeatable read` it fails whenever a relay has just taken one of the rows.
 
-**Tests.** "can be edited while its old rows wait", and the next, in `outbox-deletions.test.ts`.
+**Wrong guesses.** A model attacking the fix found two faults in it. A deletion waited 5 s for a frozen relay's locks, so it now skips locked rows. And if `boards.topic` had its own collation, the outbox's key could not be searched, so deleting 40,000 boards took 26 s. Both triggers now look the topic up through a variable, which drops that collation.
+
+**Tests.** "can be edited while its old rows wait", and the next three, in `outbox-deletions.test.ts`.
 
 **Cost.** One more lookup by index for each board that is deleted. Its pages get the reset in place of its last edits.
 
-**What is left.** The triggers run at commit, so a transaction that deletes a board and makes it again can still fail in this way. So can any, if the functions' owner may not delete from `outbox`.
+**What is left.** The triggers run at commit, so a transaction that deletes a board and makes it again can still fail in this way. So can any, if the functions' owner may not update and delete from `outbox`.

@@ -54,6 +54,7 @@ begin
   -- A row far below 0 holds a number that its board has left, which its reset must pass. That
   -- reset replaces the board's waiting rows, so they go at once, as the relay's would, and free their
   -- numbers. If they cannot, as when a relay took one during a repeatable read, the commit goes on.
+  -- A topic is looked up through a variable, which drops the collation that `boards` may have.
   for missing in select * from (values
     ('board_deleted', 'boards', 'set enable_seqscan = off', $$ begin
       if not exists (with recursive up (id) as (
@@ -62,23 +63,25 @@ begin
       insert into outbox (topic, seq, data)
       select old.topic, -1000000000000000000 - greatest(old.seq, 0), '{"lantern": "reset"}'
       where old.topic is not null on conflict do nothing;
-      declare flag text := pg_catalog.current_setting('lantern.relay', true); begin
+      declare flag text := pg_catalog.current_setting('lantern.relay', true); lantern_old text := old.topic::text; begin
         perform pg_catalog.set_config('lantern.relay', 'on', true);
-        delete from outbox where topic::text = old.topic::text and seq between 1 and old.seq;
+        delete from outbox where topic::text = lantern_old and seq = any (array(
+          select seq from outbox where topic::text = lantern_old and seq between 1 and old.seq for update skip locked));
         perform pg_catalog.set_config('lantern.relay', flag, true);
       exception when others then null; end;
       return null;
     exception when insufficient_privilege then delete from lantern_incarnation; return null;
     end $$),
-    ('board_changed', 'boards', 'set enable_seqscan = off', $$ begin
+    ('board_changed', 'boards', 'set enable_seqscan = off', $$ declare lantern_new text; begin
       if not exists (with recursive up (id) as (
         select tg_relid union select inhparent from pg_inherits join up on inhrelid = id)
         select from up where id = 'boards'::regclass::oid) then return null; end if;
+      lantern_new := new.topic::text;
       if (old.topic::text = new.topic::text
-          or old.topic is null and exists (select from outbox where topic::text = new.topic::text and seq = 1))
+          or old.topic is null and exists (select from outbox where topic::text = lantern_new and seq = 1))
         and new.seq > greatest(old.seq, 0)
         and exists (select from (select null::bigint txid) if_dropped where exists (
-          select from outbox where topic::text = new.topic::text and seq = new.seq
+          select from outbox where topic::text = lantern_new and seq = new.seq
             and (txid = 0 or txid >= txid_current()) is not false)) then return null; end if;
       insert into outbox (topic, seq, data)
       select topic, seq, '{"lantern": "reset"}' from (values (new.topic, -txid_current()),
@@ -86,9 +89,10 @@ begin
           -1000000000000000000 - greatest(old.seq, 0))) touched (topic, seq)
       where topic is not null on conflict do nothing;
       if old.topic::text = new.topic::text and old.seq <= new.seq then return null; end if;
-      declare flag text := pg_catalog.current_setting('lantern.relay', true); begin
+      declare flag text := pg_catalog.current_setting('lantern.relay', true); lantern_old text := old.topic::text; begin
         perform pg_catalog.set_config('lantern.relay', 'on', true);
-        delete from outbox where topic::text = old.topic::text and seq between 1 and old.seq;
+        delete from outbox where topic::text = lantern_old and seq = any (array(
+          select seq from outbox where topic::text = lantern_old and seq between 1 and old.seq for update skip locked));
         perform pg_catalog.set_config('lantern.relay', flag, true);
       exception when others then null; end;
       return null;

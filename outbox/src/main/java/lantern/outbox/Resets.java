@@ -49,7 +49,7 @@ final class Resets {
 
   private static final String UNMOVED =
       """
-      select 'a trigger keeps its seq from moving past ' || given.head
+      select 'a trigger keeps its seq from moving past ' || given.head || ', or it was just made'
       from unnest(?, ?) given (topic, head)
       where (select seq from boards where topic = given.topic) <= given.head limit 1""";
 
