@@ -152,19 +152,12 @@ public final class Health implements Endpoint {
     lanesPulled = lanes;
   }
 
-  /**
-   * Whether giving that neighbour a lane is a step towards an even load. It may have only one duty
-   * fewer, since it may hold the lane that the idlest is waiting for.
-   */
+  /** Whether the two would be more evenly loaded if this replica gave that neighbour a lane. */
   public boolean evensLoadToGive(ReplicaId neighbour) {
-    int theirs = neighbours.duties(neighbour);
-    int own = lanesLed + lanesPulled;
-    return own > theirs && own > Math.min(theirs, neighbours.fewestDuties()) + 1;
+    return lanesLed + lanesPulled > neighbours.duties(neighbour) + 1;
   }
 
-  /**
-   * Whether the two would be more evenly loaded if this replica took a lane from that neighbour.
-   */
+  /** The same, if it took one. */
   public boolean evensLoadToTake(ReplicaId neighbour) {
     return neighbours.duties(neighbour) > lanesLed + lanesPulled + 1;
   }

@@ -71,14 +71,6 @@ final class Neighbours {
     return said.getOrDefault(id, Heartbeat.UNHEARD).duties();
   }
 
-  /** Of any that is well. The largest number if none is. */
-  int fewestDuties() {
-    int fewest = Integer.MAX_VALUE;
-    for (var it : heard.values())
-      if (it.state() == State.WELL) fewest = Math.min(fewest, it.duties());
-    return fewest;
-  }
-
   long processorNanos(ReplicaId id) {
     return said.getOrDefault(id, Heartbeat.UNHEARD).waits().processorNanos();
   }
