@@ -20,6 +20,8 @@ The runs had three cores of a busy machine, so they say little. The collections 
 
 Later, at a load average of 60 to 120, `pressure` and `pressure-tls` ran on seeds 4101, 5202 and 6303. Stalled readers broke no check in any. One run of `pressure-tls`, on 4101, broke `undisturbed`: beside half-sent first requests, one read took 4.2 s while the machine stalled for 1.7. The audit uses the serial collector, for which each collection of the old space is a full one, so their number shows little.
 
+After buffers were [fitted to the heap](small-heap-oom.md), `pressure` held on seed 6303. On 5202 it broke `undisturbed` once: beside half-sent first requests, a new subscriber waited 2.1 s while the machine stalled for 0.7.
+
 **Test.** Only the audit.
 
 **Cost.** Once the spill file has caught up, the last of 1,000 waiting readers on a thread goes on about 0.3 s later.

@@ -1,0 +1,59 @@
+package lantern.sim;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.OptionalLong;
+import lantern.KnownBug;
+import lantern.base.admission.Door;
+import lantern.base.admission.Draft;
+import lantern.base.admission.InFlight;
+import lantern.base.admission.Outcome;
+import org.junit.jupiter.api.Test;
+
+class SlowDiskOverloadTest {
+  private int refused;
+
+  @Test
+  @KnownBug("retries-trap-a-slow-disk")
+  void anOverloadEndsThoughEachSyncTakesATenthOfASecond() {
+    try (var world = World.running(Settings.of(3).withLanes(8), 1)) {
+      world.machines.forEach(machine -> machine.syncNanos = MILLISECONDS.toNanos(100));
+      var entry = world.machines.getFirst();
+      var door =
+          new Door(
+              (drafts, _, answer) -> world.author.publish(entry, drafts, answer),
+              new InFlight(32 << 20),
+              entry.region,
+              world.time::nowNanos);
+      offer(world, door);
+      world.runFor(ofSeconds(3));
+      assertEquals(0, refused, "before the overload");
+
+      for (int tenth = 0; tenth < 20; tenth++) {
+        door.noteOverload(world.time.nowNanos());
+        world.runFor(ofSeconds(1).dividedBy(10));
+      }
+      world.runFor(ofSeconds(5));
+      refused = 0;
+      world.runFor(ofSeconds(2));
+
+      assertEquals(0, refused, "5 s after the overload");
+    }
+  }
+
+  private void offer(World world, Door door) {
+    byte[] data = new byte[50_000];
+    world.random.nextBytes(data);
+    door.turn(world.time.nowNanos());
+    door.publish(
+        List.of(new Draft(world.any(world.topics), data, null, OptionalLong.empty())),
+        world.time.nowNanos(),
+        outcomes -> {
+          if (outcomes.contains(Outcome.Refused.OVERLOADED)) refused++;
+        });
+    world.time.after(MILLISECONDS.toNanos(10), () -> offer(world, door));
+  }
+}
