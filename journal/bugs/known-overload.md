@@ -4,12 +4,14 @@
 
 ## Slow to be well again (fixed)
 
-About one seed in 36 failed, nearly all with five replicas, one project and arrays. Seed 128 had [uneven leaders](uneven-leaders.md). A line for each half second, with every door's window, showed two more causes.
+About one seed in 36 failed, nearly all with five replicas, one project and arrays. Seed 128 has [uneven leaders](uneven-leaders.md), which is still open. A line for each half second, with every door's window, showed two more causes.
 
 | Seeds | Cause | Fix |
 |---|---|---|
 | 115, 15115027, 15117036 | After the load had fallen to 60% of what the home stores, a third of first attempts were still refused, because retries had filled the window. Each was then retried for 4 s | Retries fill only half of the window, or as much as lets the rate grow |
 | 7200003 | An overload ended at ten refused retries in a round. Ten arrays were three times what was stored, so each door opened over 1 MB at once, and answers took 1.5 s | It also goes on while more bytes of retries are refused than are stored |
+
+With both fixes, and one for uneven leaders that was later taken back, the 10 seeds that had ever failed and 64 new ones passed. They were not run again without it.
 
 **Wrong guess.** Seed 115 was put down to topics that fall unevenly on the lanes. That only leaves it less to spare.
 
