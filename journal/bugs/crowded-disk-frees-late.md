@@ -1,6 +1,6 @@
 # A disk that another program had crowded for long freed itself late
 
-It is what [reserve-lost-to-other-program](reserve-lost-to-other-program.md) left.
+Part of this bug is open. It is what [reserve-lost-to-other-program](reserve-lost-to-other-program.md) left.
 
 **Found by** a model writing a test for a line of the known issues.
 
@@ -16,4 +16,4 @@ On real processes, after 230 s of crowding, the home took publishes again in 22 
 
 **Cost.** After a pause in the writing, half as much of the reserve is left as before.
 
-**Test.** `CrowdedDiskTest#aHomeIsSoonWellAfterAProgramHasWrittenForLong`, and `norDoesOneThatPausesGetAllOfIt`, which fails if no half is kept.
+**Test.** `CrowdedDiskTest#aHomeIsSoonWellAfterAProgramHasWrittenForLong`, and `norDoesOneThatPausesGetAllOfIt`, which fails if no half is kept. `alsoIfTheProgramHasTakenTheRoomOfExpiredEvents` shows what is left, and is marked as the known bug.

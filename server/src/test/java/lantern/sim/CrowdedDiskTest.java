@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.log.Room;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,22 @@ class CrowdedDiskTest {
   void aHomeIsSoonWellAfterAProgramHasWrittenForLong() {
     homeWithEvents(50, 100_000);
     crowdFor(ofMinutes(8));
+
+    world.runFor(ofMinutes(2));
+
+    for (var machine : world.machines) assertEquals(Room.PLENTY, machine.process.disk.room());
+  }
+
+  /** It writes only every 30 s, so a checkpoint gets its room, and the log is trimmed meanwhile. */
+  @Test
+  @KnownBug("crowded-disk-frees-late")
+  void alsoIfTheProgramHasTakenTheRoomOfExpiredEvents() {
+    homeWithEvents(50, 100_000);
+    for (int round = 0; round < 8; round++) {
+      crowdFor(ofSeconds(1));
+      world.runFor(ofSeconds(29));
+    }
+    crowdFor(ofSeconds(1));
 
     world.runFor(ofMinutes(2));
 

@@ -217,8 +217,10 @@ class SmallDiskTest {
       world.publish(home, world.topics.getFirst());
       world.runFor(ofSeconds(1));
     }
-    if (homeRestarts) home.kill().start();
-    world.runFor(ofSeconds(2));
+    if (homeRestarts) {
+      home.kill().start();
+      world.runFor(ofSeconds(2));
+    }
 
     burst(4, home, home, home, home);
 
