@@ -24,7 +24,7 @@ Take three replicas, with C down. A is snapshotted, A and B commit an event, B s
 
 **Fix.** The [odometer](../an-epoch-at-every-recovery.md#evidence-that-does-not-go-back), on the system disk, says how far each lane had come. A log that is short of it is suspect, so the home changes its epoch before it acknowledges anything. At first it [missed three cases](odometer-misses.md).
 
-**Cost.** A thread, a small write every 100 ms, an fsync every 10 s, and a file for each folder that stays when the folder is deleted.
+**Cost.** A thread, a small write after each sync of the log, an fsync every 10 s, and a file for each folder that stays when the folder is deleted.
 
 **Test.** `OdometerTest`, and `RollbackTest.noCursorIsGivenTwiceAfterEveryDataVolumeGoesBackToASnapshot`.
 

@@ -19,8 +19,8 @@
 
 **Wrong guesses.** Both were built, and failed tests. The committed position alone missed an event that was acknowledged just before the machine stopped. Nor is any position enough by itself: a sound log may drop entries, and stop before the odometer follows. So a log must also be behind in its term or its write-ahead log, neither of which ever falls.
 
-**Cost.** A start reads one small file for each path at which that replica id has run on the machine. The file is written every 100 ms, where it was written after each sync. A drill on unmarked block snapshots, on the same machines, now changes the epoch of the folders that return, as it should: it may have given out their cursors.
+**Cost.** A start reads one small file for each path at which that replica id has run on the machine. A drill on unmarked block snapshots, on the same machines, now changes the epoch of the folders that return, as it should: it may have given out their cursors.
 
-**What is left.** The odometer lags by up to 10 s after a power cut, and 0.4.0 does not advance it.
+**What is left.** The odometer lags by up to 10 s after a power cut, and 0.4.0 does not advance it. `OdometerTest.soIsOneWhoseOdometerStoppedAtTheSnapshot` shows both, marked as `known-1-rollback-unseen`.
 
-**Test.** `OdometerTest`, and `RollbackTest.norIfTheHomeFirstComesUpOnBlankVolumes` with the three after it. `StoreModelTest` now clears the odometer after it has damaged a folder, since its lanes join again without catching up.
+**Test.** `OdometerTest`, and `RollbackTest.norIfTheHomeFirstComesUpOnBlankVolumes` with the three after it. `StoreModelTest` now clears the odometer when damage has left a lane suspect, since its lanes join again without catching up.

@@ -34,7 +34,6 @@ final class OdometerFile implements Odometer {
   /** A power cut takes no more than this off the readings. */
   private static final Duration SYNC_EVERY = Duration.ofSeconds(10);
 
-  private static final Duration WRITE_EVERY = Duration.ofMillis(100);
   private static final Duration CLOSE_WITHIN = Duration.ofSeconds(2);
 
   private final FileChannel channel;
@@ -128,6 +127,7 @@ final class OdometerFile implements Odometer {
   public synchronized void set(History history, Reading reading) {
     own.put(history, reading);
     if (own.size() > KEPT) own.pollFirstEntry();
+    LockSupport.unpark(writer);
   }
 
   @Override
@@ -165,7 +165,7 @@ final class OdometerFile implements Odometer {
         if (!next.equals(written) && health.attempt("write the odometer", () -> write(next))) {
           written = next;
         }
-        if (!isLast) LockSupport.parkNanos(WRITE_EVERY.toNanos());
+        if (!isLast) LockSupport.park();
       }
     } catch (IOException failure) {
       DiskHealth.LOG.log(DEBUG, "Cannot close the odometer", failure);

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Entry;
@@ -33,6 +34,7 @@ class OdometerTest {
   @TempDir Path mounts;
   private Path folder;
   private Path odometer;
+  private byte[] odometerAtSnapshot;
   private final Map<Path, byte[]> snapshot = new HashMap<>();
 
   @BeforeEach
@@ -40,6 +42,7 @@ class OdometerTest {
     folder = mounts.resolve("data");
     acknowledgeAnEntry();
     odometer = OdometerFile.path(systemDisk, folder, SELF);
+    odometerAtSnapshot = Files.readAllBytes(odometer);
     try (var files = Files.list(folder.resolve("lanes"))) {
       for (Path file : files.filter(OdometerTest::holdsEntries).toList()) {
         snapshot.put(file, Files.readAllBytes(file));
@@ -55,6 +58,16 @@ class OdometerTest {
     assertEquals(JOINED.suspect(), hardStateAfterAReboot());
     acknowledgeAnEntry();
     assertEquals(JOINED.unproven(), hardStateAfterAReboot());
+  }
+
+  /** As when the power fails before it is synced, or only the last release has run since. */
+  @Test
+  @KnownBug("known-1-rollback-unseen")
+  void soIsOneWhoseOdometerStoppedAtTheSnapshot() throws IOException {
+    goBack();
+    Files.write(odometer, odometerAtSnapshot);
+
+    assertEquals(JOINED.suspect(), hardStateAfterAReboot());
   }
 
   @Test

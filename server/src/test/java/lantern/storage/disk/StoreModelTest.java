@@ -148,12 +148,16 @@ class StoreModelTest {
       }
       volume.onChange = () -> {};
       // These lanes join again without catching up, so what was lost would count at each start.
-      if (fault == Fault.DAMAGE) machine.odometer.clear();
+      if (fault == Fault.DAMAGE && isAnyLaneSuspect()) machine.odometer.clear();
       for (LaneModel lane : lanes) {
         lane.restarted(fault);
         lane.check();
         lane.readAll();
       }
+    }
+
+    boolean isAnyLaneSuspect() {
+      return Machine.LANES.stream().anyMatch(id -> machine.store.lane(id).hardState().isSuspect());
     }
 
     void damage() {
