@@ -37,4 +37,4 @@ On real processes, with one sender, three receivers and one run each on busy cor
 
 **Left.** Each sender's first trial still takes 5 to 8 s, so a region is about 12 s behind once.
 
-**Test.** In `CarrierTrialTest`: `busyHostsAreNoQueue`, `norAreVeryBusyOnesIfTheDatagramsMeetNone`, `aRateThatSwingsIsNotRising`, `udpThatOnlyRisesToAnotherLimitInATrialIsLeft` and `policedUdpMovesToTcpThoughBothLoseAFewPackets`. `aLinkThatQueuesForTcpTooIsLeftAlone` now queues the datagrams as well, as its name says. The last two fixes have `aPairThatWasIdleForAWhileNeedsNoSecondTrial`, `oneTrialServesForAWholeRegion` and `aTrialThatTheLanesLeaveDoesNotPutOffTheNext`.
+**Test.** In `CarrierTrialTest`: `busyHostsAreNoQueue`, `norAreVeryBusyOnesIfTheDatagramsMeetNone`, `aRateThatSwingsIsNotRising`, `udpThatOnlyRisesToAnotherLimitInATrialIsLeft` and `policedUdpMovesToTcpThoughBothLoseAFewPackets`. `aLinkThatQueuesForTcpTooIsLeftAlone` now queues the datagrams as well, as its name says. The last two fixes have `aPairThatWasIdleForAWhileNeedsNoSecondTrial`, `oneTrialServesForAWholeRegion` and `aTrialThatTheLanesLeaveDoesNotPutOffTheNext`. `aFirstTrialEndsBeforeTheFeedIsTwoSecondsBehind` is marked.

@@ -30,7 +30,7 @@
 
 Turns in proportion to each lane's rate had been tried before, and made six seeds of seven slower.
 
-**Result.** 15114002 takes 93% of its time. 15115023 takes 18.3 s of 14.3, and is 2.3 s late before its cut.
+**Result.** 15114002 takes 93% of its time. 15115023 takes 18.3 s of 14.3, and is 2.3 s late before its cut. None of 52 new seeds from 47200001 on was late, and the slowest took 96% of its time. They ran without their overload part. So few cannot rule out a share of 5%.
 
 **Cost.** More lanes may move while a home returns, other homes' too.
 

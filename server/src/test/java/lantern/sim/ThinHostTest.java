@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.AutoClose;
@@ -108,6 +109,23 @@ class ThinHostTest {
     Bottleneck.cap(world, world.in(0), last, FEED / 6);
 
     assertLiveInTheEnd(mended);
+  }
+
+  @Test
+  @KnownBug("thin-replicas-take-turns")
+  void orThroughAllIfOnlyTogetherTheyReceiveEnough() {
+    begin(Settings.of(1, 3).withLanes(8));
+    var ways =
+        world.in(1).stream()
+            .map(it -> new Bottleneck(world, world.in(0), List.of(it), FEED / 2, ofMillis(100)))
+            .toList();
+    ways.getFirst().resize(FEED / 6);
+    feeds.run(10);
+
+    ways.getFirst().resize(FEED / 2);
+    feeds.run(40);
+
+    assertLiveInTheEnd(world.in(1));
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashSet;
 import java.util.Optional;
+import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +121,18 @@ class CarrierTrialTest {
     while (path.a.tcpBytes - before < 10_000) path.run(10);
     path.a.udpRate = 100;
     path.run(5000);
+    assertTrue(path.a.isOnTcp());
+  }
+
+  /** Its share of the policer grows as other flows leave, but never to half of its feed. */
+  @Test
+  @KnownBug("known-policed-udp")
+  void aFirstTrialEndsBeforeTheFeedIsTwoSecondsBehind() {
+    var path = policed();
+    for (int share : new int[] {25, 40, 60}) {
+      path.a.udpRate = share;
+      path.run(1000);
+    }
     assertTrue(path.a.isOnTcp());
   }
 
