@@ -12,8 +12,6 @@ The move only reshuffled that world. After the cut, three pullers share the link
 
 **Second try.** One fewer was enough while some well replica had two fewer than the holder. Seed 128 then stored 70%, and `HealingTest` passed. But `BottleneckTest.lanesLeaveAFullLinkWithoutFillingTheDetour` took 803 ms of its 800, so this was undone too. That scene took 673 to 813 ms on eight seeds of 0.4.0, so the change may only have reshuffled it. Both tests need slack from the relay before this can be fixed.
 
-That move only reshuffled the test's world. After the cut, three pullers share the link by their own rates, and it carries about half as much once the first has finished. On four seeds the old rule gave 4,488 to 4,820 ms, and the new one 4,536 to 4,822. So that test has little slack.
-
 **Wrong guess.** The door was blamed at first. Each host's egress showed the cause at once.
 
 **Test.** `FailoverTest.leadersEndEvenWhoeverWonTheFirstElections`, which is marked.

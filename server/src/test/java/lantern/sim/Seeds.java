@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.logging.Level;
@@ -34,6 +35,10 @@ public final class Seeds {
     return run(seed, draw, _ -> () -> {});
   }
 
+  static Map<String, Long> runWithHeap(long seed, long heapBytes) {
+    return run(seed, Settings::draw, _ -> () -> {}, world -> world.heapBytes = heapBytes);
+  }
+
   static Map<String, Long> runWithStrays(long seed) {
     return run(seed, Strays::draw, world -> new Strays(world)::finish);
   }
@@ -47,6 +52,14 @@ public final class Seeds {
    */
   private static Map<String, Long> run(
       long seed, Function<RandomGenerator, Settings> draw, Function<World, Runnable> moreFaults) {
+    return run(seed, draw, moreFaults, _ -> {});
+  }
+
+  private static Map<String, Long> run(
+      long seed,
+      Function<RandomGenerator, Settings> draw,
+      Function<World, Runnable> moreFaults,
+      Consumer<World> beforeStart) {
     var random = new SplittableRandom(seed);
     var settings = draw.apply(random);
     var world = new World(settings, random.nextLong());
@@ -57,6 +70,7 @@ public final class Seeds {
         new IndexLimits(
             1 << 20, topicsInMemory, random.nextInt(4096), tapBytes, 1 + random.nextInt(3));
     if (seed % 3 == 0) world.indexLimits = world.indexLimits.withDictionaryReach(2000);
+    beforeStart.accept(world);
     showProductLog(world);
     try {
       world.machines.forEach(Machine::start);

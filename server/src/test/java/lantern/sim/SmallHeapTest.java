@@ -7,9 +7,40 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SmallHeapTest {
   private static final int HEAP_BYTES = 4 << 20;
+
+  /** A seed's events are few, so only the smallest heap gives it the least window. */
+  @ParameterizedTest
+  @CsvSource({"1, 512", "2, 64", "3, 1", "4, 1"})
+  void randomFaultsBreakNoPromise(long seed, long heapMib) {
+    assertTrue(Seeds.runWithHeap(seed, heapMib << 20).get("publishes stored") > 0);
+  }
+
+  /** With five regions, that heap makes a window 4 MiB in place of 6. */
+  @Test
+  void aRegionWith512MibCatchesUpWithNoSecondCopy() {
+    var feeds = new Feeds(Settings.of(1, 1, 1, 1, 3).withLanes(8));
+    try (var world = feeds.world) {
+      var sydney = world.in(Feeds.SYDNEY);
+      world.heapBytes = 512 << 20;
+      sydney.forEach(Machine::kill);
+      world.settle();
+      feeds.load(400_000);
+      var heal = world.isolate(sydney);
+      feeds.run(5);
+      long copiesBefore = world.relayJudge.secondCopies();
+
+      heal.run();
+
+      world.runUntil(
+          "it is live", () -> sydney.stream().allMatch(it -> feeds.lagMillis(it) < 1000));
+      assertEquals(copiesBefore, world.relayJudge.secondCopies());
+    }
+  }
 
   @Test
   void whatWaitsForAHungDiskFitsTheHeap() {
