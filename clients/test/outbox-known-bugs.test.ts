@@ -86,3 +86,41 @@ test('an open page does not stay live when the application moves to a copy and t
   await rig.edit(topic);
   await soonHonest(page);
 });
+
+test('a page is soon live after its board is copied into a second database', {
+  todo: 'known bug idle-copy-wins',
+}, async (t) => {
+  const { postgres } = rig;
+  await query('create database second');
+  const url = postgres.url.replace(/postgres$/, 'second');
+  postgres.run('psql', url, '-c', rig.cluster.example('outbox.md', 'outbox.sql'));
+  const second = postgres.connect(url);
+  t.after(() => second.end());
+  const topic = 'lisbon/known/copied';
+  rig.startRelay(t);
+  rig.startRelay(t, { url });
+  const seqIn = async (db: object) => (await rig.docs.fetchBoard(db, topic).catch(() => ({}))).seq;
+  await rig.edit(topic);
+  await rig.drained(topic);
+  const pages = await rig.open(t, 'sydney', [topic]);
+  const seq = await seqIn(postgres.pool);
+  await until('its relay has begun', async () => (await seqIn(second)) === 0);
+  await second.query(`insert into boards values ($1, $2, '{}')`, [topic, seq]);
+  await until('both have reset it', async () => (await seqIn(second)) > seq + 10_000);
+  await rig.heartbeat();
+  await rig.heartbeat();
+  await rig.agree(pages, 'live', soon);
+  const [later] = await rig.open(t, 'sydney', [topic]);
+  ok(Number(later?.loads) <= 3, `one that opened later loaded ${later?.loads} times`);
+});
+
+test('a transaction can make a board again while its old rows wait', {
+  todo: 'known bug remade-board-edit-fails',
+}, async (t) => {
+  const topic = 'lisbon/known/remade';
+  await rig.edit(topic);
+  const session = await rig.postgres.pool.connect();
+  t.after(() => session.query('rollback').then(() => session.release()));
+  await session.query(`begin; delete from boards where topic = '${topic}'`);
+  await rig.edit(topic, 1, session);
+});

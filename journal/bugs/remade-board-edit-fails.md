@@ -14,4 +14,4 @@ If the deletion fails, the commit goes on without it. Under `repeatable read` it
 
 **Cost.** One more lookup by index for each board that is deleted. Its pages get the reset in place of its last edits.
 
-**What is left.** The triggers run at commit, so a transaction that deletes a board and makes it again can still fail in this way. So can any, if the functions' owner may not update and delete from `outbox`.
+**What is left.** The triggers run at commit, so a transaction that deletes a board and makes it again can still fail in this way, as a marked test in `outbox-known-bugs.test.ts` shows. So can any, if the functions' owner may not update and delete from `outbox`.
