@@ -96,6 +96,10 @@ final class Silences {
 
   void heardDatagram(Machine from, Machine to, long leftAtNanos) {
     noteSilence(from, to);
+    // This ends its region's quiet, which may have silenced a neighbour since the last survey.
+    long quietSinceNanos = regionHeardAtNanos[regionOf[from.number]][to.number];
+    if (world.time.nowNanos() - quietSinceNanos > WITNESSED_SILENCE_NANOS)
+      world.in(regionOf[from.number]).forEach(neighbour -> noteSilence(neighbour, to));
     latenesses[from.number][to.number].heard(leftAtNanos, world.time.nowNanos());
     regionHeardAtNanos[regionOf[from.number]][to.number] = world.time.nowNanos();
   }
