@@ -4,7 +4,7 @@ import { equal, ok } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { isDeepStrictEqual } from 'node:util';
 import { Publisher } from 'lantern-client';
-import { until } from './cluster.ts';
+import { end, until } from './cluster.ts';
 import { type Page, Rig, soon } from './outbox-rig.ts';
 
 let rig: Rig;
@@ -123,4 +123,24 @@ test('a transaction can make a board again while its old rows wait', {
   t.after(() => session.query('rollback').then(() => session.release()));
   await session.query(`begin; delete from boards where topic = '${topic}'`);
   await rig.edit(topic, 1, session);
+});
+
+test('a relay that is upgraded during a dump goes on', {
+  todo: 'known bug upgrade-during-a-dump-stops-the-relay',
+}, async (t) => {
+  const earlier = rig.startRelay(t);
+  await rig.heartbeat();
+  await end(earlier);
+  const table = 'public_lantern.lantern_generations';
+  await query(`alter table ${table} drop epoch`);
+  const dump = await rig.postgres.pool.connect();
+  try {
+    await dump.query(`begin; lock table ${table} in access share mode`);
+    rig.startRelay(t);
+    const last = async () => (await query(`select max(beat) from ${table}`)).rows[0].max;
+    const before = await last();
+    await soon('it writes a heartbeat', async () => (await last()) !== before);
+  } finally {
+    dump.release(true);
+  }
 });

@@ -15,3 +15,5 @@
 **Left.** In those two cases, a datagram that is overtaken by over 15 ms can still be requested again.
 
 **Test.** `AwkwardLinkTest#evenIfTheLinkLosesOthers`. `#evenIfItHasLatelyBeenFull` is marked.
+
+**Probably the same.** In `lasting` seed 4503437, one of 800, a sender repeated a piece to the same puller a second after their link began to reorder. It was not traced further. `HeavySeedsTest` has it, marked.

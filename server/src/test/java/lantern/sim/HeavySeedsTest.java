@@ -25,6 +25,12 @@ class HeavySeedsTest {
   }
 
   @Test
+  @KnownBug("lossy-reordering-second-copies")
+  void aSenderRepeatsNothingOnALinkThatReorders() {
+    SmallDisks.runWithLastingFaults(4503437);
+  }
+
+  @Test
   @KnownBug("slow-recovery")
   void itsBacklogEnds() {
     Recovery.run(15115023, false);

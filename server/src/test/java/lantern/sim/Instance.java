@@ -205,6 +205,10 @@ final class Instance extends Program {
 
   @Override
   void turned() {
+    for (var lane : lanes) {
+      if (lane.overdueExpiry() > 0)
+        world.judge.noteOverdue(lane.id(), lane.committed().epoch(), lane.overdueExpiry());
+    }
     for (var watcher : world.watchers) {
       if (!ended) watcher.turned(this);
     }

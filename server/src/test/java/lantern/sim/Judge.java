@@ -187,13 +187,26 @@ final class Judge implements Watcher, AutoCloseable {
         world.settings.holdsForAll() && !writtenInShortage.contains(entry.chain())
             ? world.topology.regions()
             : List.of(lane.home())) {
-      var reached = truth.reachedAtNanos.getOrDefault(region, List.of());
       require(
-          reached.size() >= position
-              && world.time.nowNanos() - reached.get((int) position - 1)
-                  >= retentionNanos() - SLACK_NANOS,
+          wasKeptFor(region, truth, position),
           "an event is kept for the whole retention after it reached the last region");
     }
+  }
+
+  /** Takes a leader's word of expiry that no entry has yet, if every region has had its time. */
+  void noteOverdue(LaneId lane, Epoch epoch, long position) {
+    if (epochs(lane).get(epoch) instanceof Truth truth
+        && position > truth.overdueThrough
+        && world.topology.regions().stream().allMatch(it -> wasKeptFor(it, truth, position))) {
+      truth.overdueThrough = position;
+    }
+  }
+
+  private boolean wasKeptFor(Region region, Truth truth, long position) {
+    var reached = truth.reachedAtNanos.getOrDefault(region, List.of());
+    return reached.size() >= position
+        && world.time.nowNanos() - reached.get((int) position - 1)
+            >= retentionNanos() - SLACK_NANOS;
   }
 
   void asked(Draft draft) {

@@ -102,7 +102,7 @@ final class Storms {
       }
       case Page.Expired(var head) ->
           require(
-              world.judge.truth(topic, head.epoch()).hasExpired(topic, seq + 1),
+              world.judge.truth(topic, head.epoch()).mayBeRefused(topic, seq + 1),
               "only an expired cursor of a crowd is refused");
       case Page.Requested(var head) ->
           require(

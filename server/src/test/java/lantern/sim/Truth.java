@@ -22,6 +22,9 @@ final class Truth {
 
   int voters;
 
+  /** How far a leader that could commit nothing has said, in time, that the lane has expired. */
+  long overdueThrough;
+
   private final Map<Topic, List<Stored>> topics = new HashMap<>();
 
   Entry last() {
@@ -46,6 +49,12 @@ final class Truth {
     long seq = throughSeq;
     while (seq > 0 && !Batches.isReset(event(topic, seq).data)) seq--;
     return seq;
+  }
+
+  /** A replica with no room takes its leader's word, before any entry has it. */
+  boolean mayBeRefused(Topic topic, long seq) {
+    return hasExpired(topic, seq)
+        || (seq <= head(topic) && event(topic, seq).position <= overdueThrough);
   }
 
   boolean hasExpired(Topic topic, long seq) {

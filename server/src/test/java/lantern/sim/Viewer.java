@@ -108,7 +108,7 @@ final class Viewer implements Outlet {
     var topic = reset.topic();
     var epoch = cursors.getOrDefault(topic, reset.at()).epoch();
     return switch (reset.reason()) {
-      case EXPIRED -> world.judge.truth(topic, epoch).hasExpired(topic, seq(topic) + 1);
+      case EXPIRED -> world.judge.truth(topic, epoch).mayBeRefused(topic, seq(topic) + 1);
       case UNKNOWN_CURSOR -> !epoch.equals(reset.at().epoch());
       case REQUESTED ->
           epoch.equals(reset.at().epoch())
