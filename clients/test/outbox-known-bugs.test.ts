@@ -4,7 +4,7 @@ import { equal, ok } from 'node:assert/strict';
 import { after, before, type TestContext, test } from 'node:test';
 import { isDeepStrictEqual } from 'node:util';
 import { Publisher } from 'lantern-client';
-import { end, until } from './cluster.ts';
+import { until } from './cluster.ts';
 import { type Page, Rig, soon } from './outbox-rig.ts';
 
 let rig: Rig;
@@ -90,23 +90,8 @@ test('an open page does not stay live when the application moves to a copy and t
 test('a page is soon live after its board is copied into a second database', {
   todo: 'known bug idle-copy-wins',
 }, async (t) => {
-  const { postgres } = rig;
-  await query('create database second');
-  const url = postgres.url.replace(/postgres$/, 'second');
-  postgres.run('psql', url, '-c', rig.cluster.example('outbox.md', 'outbox.sql'));
-  const second = postgres.connect(url);
-  t.after(() => second.end());
   const topic = 'lisbon/known/copied';
-  rig.startRelay(t);
-  rig.startRelay(t, { url });
-  const seqIn = async (db: object) => (await rig.docs.fetchBoard(db, topic).catch(() => ({}))).seq;
-  await rig.edit(topic);
-  await rig.drained(topic);
-  const pages = await rig.open(t, 'sydney', [topic]);
-  const seq = await seqIn(postgres.pool);
-  await until('its relay has begun', async () => (await seqIn(second)) === 0);
-  await second.query(`insert into boards values ($1, $2, '{}')`, [topic, seq]);
-  await until('both have reset it', async () => (await seqIn(second)) > seq + 10_000);
+  const pages = await rig.openCopied(t, topic);
   await rig.heartbeat();
   await rig.heartbeat();
   await rig.agree(pages, 'live', soon);
@@ -123,24 +108,4 @@ test('a transaction can make a board again while its old rows wait', {
   t.after(() => session.query('rollback').then(() => session.release()));
   await session.query(`begin; delete from boards where topic = '${topic}'`);
   await rig.edit(topic, 1, session);
-});
-
-test('a relay that is upgraded during a dump goes on', {
-  todo: 'known bug upgrade-during-a-dump-stops-the-relay',
-}, async (t) => {
-  const earlier = rig.startRelay(t);
-  await rig.heartbeat();
-  await end(earlier);
-  const table = 'public_lantern.lantern_generations';
-  await query(`alter table ${table} drop epoch`);
-  const dump = await rig.postgres.pool.connect();
-  try {
-    await dump.query(`begin; lock table ${table} in access share mode`);
-    rig.startRelay(t);
-    const last = async () => (await query(`select max(beat) from ${table}`)).rows[0].max;
-    const before = await last();
-    await soon('it writes a heartbeat', async () => (await last()) !== before);
-  } finally {
-    dump.release(true);
-  }
 });

@@ -60,6 +60,28 @@ test('a relay replaces the functions of one that watched no columns', async (t) 
   await until('a generation starts', async () => (await generation()) > before);
 });
 
+test("a relay that meets 0.4.0's tables during a dump goes on, and adds no table", async (t) => {
+  const first = rig.startRelay(t);
+  await rig.heartbeat();
+  await end(first);
+  await query(`drop table public_lantern.lantern_generations;
+    create table public_lantern.lantern_generations (
+      home text primary key, topic text not null, generation bigint not null,
+      identity text not null, stamp text not null, run text not null,
+      beat bigint not null, key text, written_at timestamptz not null, stored_at timestamptz)`);
+  const tables = 'public_lantern.lantern_generations, public_lantern.lantern_incarnation';
+  const dump = await rig.postgres.pool.connect();
+  try {
+    await dump.query(`begin; lock table boards, outbox, ${tables} in access share mode`);
+    rig.startRelay(t);
+    await openEdited(t);
+  } finally {
+    dump.release(true);
+  }
+  // As `pg_restore --clean` of that dump begins.
+  await query(`drop table ${tables}; drop schema public_lantern`);
+});
+
 test("pages reload while a partition's detaching waits for an older transaction", async (t) => {
   await query(`drop table boards; ${BOARDS} partition by hash (topic);
     create table part partition of boards for values with (modulus 1, remainder 0)`);

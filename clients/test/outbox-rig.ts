@@ -149,6 +149,32 @@ export class Rig {
     }
   }
 
+  /** Makes another database, with the docs' tables. */
+  async addDatabase(t: TestContext, name: string) {
+    await this.postgres.pool.query(`create database ${name}`);
+    const url = this.postgres.url.replace(/postgres$/, name);
+    this.postgres.run('psql', url, '-c', this.cluster.example('outbox.md', 'outbox.sql'));
+    const pool = this.postgres.connect(url);
+    t.after(() => pool.end());
+    return { url, pool };
+  }
+
+  /** Opens a page, and copies its board into a second database with a relay of its own. */
+  async openCopied(t: TestContext, topic: string): Promise<Page[]> {
+    const { url, pool: second } = await this.addDatabase(t, 'second');
+    this.startRelay(t);
+    this.startRelay(t, { url });
+    const copiedSeq = async () => (await this.docs.fetchBoard(second, topic).catch(() => ({}))).seq;
+    await this.edit(topic);
+    await this.drained(topic);
+    const pages = await this.open(t, 'sydney', [topic]);
+    const { seq } = await this.fetchBoard(topic);
+    await until('its relay has begun', async () => (await copiedSeq()) === 0);
+    await second.query(`insert into boards values ($1, $2, '{}')`, [topic, seq]);
+    await until('both have reset it', async () => (await copiedSeq()) > seq + 10_000);
+    return pages;
+  }
+
   /** Gives the tables to the role `relay`, which is no superuser. */
   async addRelayRole(): Promise<void> {
     await this.postgres.pool.query(`

@@ -142,11 +142,7 @@ test('a refused board is tried again with no edit and no scan of the whole outbo
 test('a database that still holds a board gives way to the one that edits it', async (t) => {
   const { postgres } = rig;
   const topic = 'lisbon/moved/board';
-  await query('create database former');
-  const url = postgres.url.replace(/postgres$/, 'former');
-  postgres.run('psql', url, '-c', rig.cluster.example('outbox.md', 'outbox.sql'));
-  const former = postgres.connect(url);
-  t.after(() => former.end());
+  const { url, pool: former } = await rig.addDatabase(t, 'former');
   rig.startRelay(t, { url });
   await rig.edit(topic, 1, former);
   await until('it is sent', async () => !(await former.query('select from outbox')).rowCount);
@@ -166,23 +162,8 @@ test('a database that still holds a board gives way to the one that edits it', a
 });
 
 test('a page is live again after its board is copied into a second database', async (t) => {
-  const { postgres } = rig;
-  await query('create database second');
-  const url = postgres.url.replace(/postgres$/, 'second');
-  postgres.run('psql', url, '-c', rig.cluster.example('outbox.md', 'outbox.sql'));
-  const second = postgres.connect(url);
-  t.after(() => second.end());
   const topic = 'lisbon/strangers/copied';
-  rig.startRelay(t);
-  rig.startRelay(t, { url });
-  const seqIn = async (db: object) => (await rig.docs.fetchBoard(db, topic).catch(() => ({}))).seq;
-  await rig.edit(topic);
-  await rig.drained(topic);
-  const pages = await rig.open(t, 'sydney', [topic]);
-  const seq = await seqIn(postgres.pool);
-  await until('its relay has begun', async () => (await seqIn(second)) === 0);
-  await second.query(`insert into boards values ($1, $2, '{}')`, [topic, seq]);
-  await until('both have reset it', async () => (await seqIn(second)) > seq + 10_000);
+  const pages = await rig.openCopied(t, topic);
   await rig.agree(pages, 'catching_up');
   await rig.heartbeat();
   await rig.agree(pages);

@@ -6,7 +6,7 @@
 
 **Cause.** The relay learnt that a home had lost history only when it refused the next heartbeat's number. The sweep looks only for topics that are ahead of their boards.
 
-**Fix.** The relays keep the epoch in which a generation's heartbeats are stored, in a new column of their own table. A receipt from another epoch starts a generation. The page was then not `live` at any look.
+**Fix.** The relays keep the epoch in which a generation's heartbeats are stored, in [their own table](upgrade-during-a-dump-stops-the-relay.md). A receipt from another epoch starts a generation. The page was then not `live` at any look.
 
 **Test.** "a home's new epoch starts one generation" in `restores.test.ts`.
 

@@ -23,11 +23,6 @@ begin
         alter table lantern_incarnation set schema %1$I', own);
     end if;
   end if;
-  if not exists (
-    select from pg_attribute where attrelid = 'lantern_generations'::regclass and attname = 'epoch'
-  ) then
-    alter table lantern_generations add epoch text;
-  end if;
   insert into lantern_incarnation select md5(random()::text || clock_timestamp())
   where not exists (select from lantern_incarnation);
 

@@ -59,11 +59,10 @@ record Beat(
         insert into lantern_generations as saved
         select split_part(topic, '/', 1), *, clock_timestamp()
         from (values (?, ?, ?, ?, ?, ?, ?::text)) given (topic) on conflict (home) do update
-        set (topic, generation, identity, stamp, run, beat, key, written_at, stored_at, epoch) = (
+        set (topic, generation, identity, stamp, run, beat, key, written_at, stored_at) = (
           excluded.topic, excluded.generation, excluded.identity, excluded.stamp,
           excluded.run, excluded.beat, excluded.key, excluded.written_at,
-          case when saved.run = excluded.run then saved.stored_at end,
-          case when saved.generation = excluded.generation then saved.epoch end)""";
+          case when saved.run = excluded.run then saved.stored_at end)""";
     sql.execute(
         upsert, topic, generation, incarnation.identity(), incarnation.stamp(), run, seq, key);
     return this;
@@ -71,11 +70,26 @@ record Beat(
 
   /** Returns false, and marks nothing, if this generation's earlier ones were in another epoch. */
   boolean markStored(Sql sql, String epoch) throws SQLException {
-    var update =
+    if (!firstEpoch(sql, epoch).equals(epoch)) return false;
+    var update = "update lantern_generations set key = null, stored_at = now() where key = ?";
+    sql.execute(update, key);
+    return true;
+  }
+
+  /**
+   * The epoch that was first given for this generation. It is the {@code run} of the row {@code
+   * HOME/epoch}, which matches no home or topic. A column could not be added during a dump, and a
+   * table would stand in the way of restoring an earlier one.
+   */
+  private String firstEpoch(Sql sql, String given) throws SQLException {
+    var upsert =
         """
-        update lantern_generations set key = null, stored_at = now(), epoch = ?
-        where key = ? and (epoch = ?) is not false returning home""";
-    return !sql.texts(update, epoch, key, epoch).isEmpty();
+        insert into lantern_generations as saved (home, generation, run, topic, identity, stamp, beat, written_at)
+        values (split_part(?, '/', 1) || '/epoch', ?, ?, '', '', '', 0, now()) on conflict (home) do update
+        set generation = excluded.generation,
+          run = case when saved.generation = excluded.generation then saved.run else excluded.run end
+        returning run""";
+    return sql.texts(upsert, topic, generation, given).getFirst();
   }
 
   /** Whether the database is still in the life and the generation that this speaks of. */
