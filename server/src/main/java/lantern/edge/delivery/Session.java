@@ -299,8 +299,8 @@ public final class Session extends Bag.Member {
     delivery.postpone(subscription);
   }
 
-  void giveUp(Subscription subscription) {
-    subscriptions.giveUp(subscription);
+  void giveUp(Subscription subscription, ErrorCode refusal) {
+    subscriptions.giveUp(subscription, refusal);
   }
 
   private void releaseHeld() {

@@ -56,6 +56,9 @@ final class Subscription extends Bag.Member {
   private long seq;
   private boolean answered;
 
+  /** Its latest read began once the replica knew of all that the home had when it was presented. */
+  private boolean isReadCertain;
+
   private @Nullable Page page;
   private int pageBytes = 2 * PAGE_MIN_BYTES;
 
@@ -84,7 +87,7 @@ final class Subscription extends Bag.Member {
   /** Answers the request to subscribe, unless only a read can tell whether the cursor is good. */
   void open(Cursor head) {
     if (!epoch.equals(head.epoch())) {
-      reset(head, Frame.Reason.UNKNOWN_CURSOR);
+      if (!epoch.isLikelyLaterThan(head.epoch())) reset(head, Frame.Reason.UNKNOWN_CURSOR);
     } else if (seq >= head.seq() || isInTail(head)) {
       accept(head);
     }
@@ -129,6 +132,7 @@ final class Subscription extends Bag.Member {
   /** The read that would move it on, or null if it has ended while waiting. */
   Topics.@Nullable Read nextRead() {
     if (state == ENDED) return null;
+    isReadCertain = Certainty.covers(feed.home.standing, presentedNanos);
     return new Topics.Read(
         feed.topic,
         new Cursor(epoch, seq),
@@ -244,7 +248,7 @@ final class Subscription extends Bag.Member {
           accept(head);
           startBehind(head);
         }
-        if (events.isEmpty()) return postpone(nowNanos);
+        if (events.isEmpty()) return postpone(ErrorCode.OVERLOADED, nowNanos);
         int next = (int) (seq + 1 - events.getFirst().seq());
         while (next < events.size() && session.hasRoomFor(events.get(next).data())) {
           send(new Frame.Published(feed, events.get(next++), nowNanos));
@@ -255,19 +259,27 @@ final class Subscription extends Bag.Member {
       case Page.Expired(Cursor head) -> reset(head, Frame.Reason.EXPIRED);
       case Page.Requested(Cursor head) -> reset(head, Frame.Reason.REQUESTED);
       case Page.OtherEpoch(Cursor head) when suitsAnyEpoch && !answered -> epoch = head.epoch();
+      case Page.OtherEpoch(Cursor head)
+          when !answered && !isReadCertain && epoch.isLikelyLaterThan(head.epoch()) -> {
+        return postpone(ErrorCode.NOT_READY, nowNanos);
+      }
       case Page.OtherEpoch(Cursor head) -> reset(head, Frame.Reason.UNKNOWN_CURSOR);
       case Page.Unavailable() -> {
-        return postpone(nowNanos);
+        return postpone(ErrorCode.OVERLOADED, nowNanos);
       }
     }
     releasePage();
     return true;
   }
 
-  private boolean postpone(long nowNanos) {
+  /**
+   * @param refusal for one that has waited too long for its answer
+   */
+  private boolean postpone(ErrorCode refusal, long nowNanos) {
     releasePage();
-    if (!answered && nowNanos - presentedNanos > ANSWER_WITHIN_NANOS) {
-      session.giveUp(this);
+    boolean isInVain = refusal == ErrorCode.NOT_READY && feed.home.standing.cutOff();
+    if (!answered && (isInVain || nowNanos - presentedNanos > ANSWER_WITHIN_NANOS)) {
+      session.giveUp(this, refusal);
     } else {
       state = READING;
       session.postpone(this);

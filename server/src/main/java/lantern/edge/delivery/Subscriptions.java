@@ -47,10 +47,10 @@ final class Subscriptions {
     permitted = _ -> false;
   }
 
-  void giveUp(Subscription subscription) {
+  void giveUp(Subscription subscription, ErrorCode refusal) {
     remove(subscription);
     String message = "the replica cannot read this topic just now; retry with the same cursor";
-    refuse(subscription.feed.topic, ErrorCode.OVERLOADED, message);
+    refuse(subscription.feed.topic, refusal, message);
   }
 
   boolean canAnswerRequest() {
@@ -145,9 +145,7 @@ final class Subscriptions {
     feed.subscriptions.add(subscription);
     delivery.counts.addSubscriptions(1);
     subscription.open(head);
-    if (at.epoch().equals(head.epoch()) && at.seq() > head.seq()) {
-      delivery.judgeLater(subscription, at);
-    }
+    if (Certainty.isAhead(at, head)) delivery.judgeLater(subscription, at);
   }
 
   private void remove(Subscription subscription) {

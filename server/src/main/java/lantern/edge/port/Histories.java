@@ -124,7 +124,10 @@ record Histories(
             throw new Refusal(ErrorCode.EXPIRED, "events after this cursor have expired; reload");
         case Page.Requested _ ->
             throw new Refusal(ErrorCode.REQUESTED, "the topic was reset after this cursor; reload");
-        case Page.OtherEpoch _ -> throw unknownCursor();
+        case Page.OtherEpoch(Cursor head) -> {
+          if (!Certainty.isAhead(call.read.after(), head)) throw unknownCursor();
+          if (!asksAgain(call, standing)) throw Subscriber.homeNotHeard();
+        }
         case Page.Unavailable _ ->
             throw new Refusal(ErrorCode.OVERLOADED, "the topic cannot be read just now; retry");
       }
@@ -136,14 +139,17 @@ record Histories(
   private void answer(Call call, Standing standing, List<Event> events, Cursor head)
       throws Refusal {
     Cursor after = call.read.after();
-    if (after.seq() > head.seq() && System.nanoTime() - call.askedNanos < AHEAD_MAX_NANOS) {
-      if (Certainty.covers(standing, call.askedNanos)) throw unknownCursor();
-      if (!standing.cutOff()) {
-        loop.schedule(() -> ask(call), AHEAD_POLL_MILLIS, MILLISECONDS);
-        return;
-      }
-    }
+    if (after.seq() > head.seq() && asksAgain(call, standing)) return;
     call.exchange.answer(page(call.read.topic(), events, after, head, standing));
+  }
+
+  /** For a cursor that is ahead of the replica. False if it is not worth waiting for the home. */
+  private boolean asksAgain(Call call, Standing standing) throws Refusal {
+    if (System.nanoTime() - call.askedNanos >= AHEAD_MAX_NANOS) return false;
+    if (Certainty.covers(standing, call.askedNanos)) throw unknownCursor();
+    if (standing.cutOff()) return false;
+    loop.schedule(() -> ask(call), AHEAD_POLL_MILLIS, MILLISECONDS);
+    return true;
   }
 
   /** Half a reply cannot be taken back, so its connection goes with it. */

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +16,8 @@ class DeliveryTest {
   private static final Topic OTHER = Scene.topic("other");
   private static final Start LATEST = new Start.Latest();
   private static final Start FIRST = new Start.First();
+  private static final Epoch LATER = Epoch.dated(1_800_000_000_000L, 7);
+  private static final Start LATER_2 = new Start.After(new Cursor(LATER, 2));
 
   private final Scene scene = new Scene();
   private final StoredTopics topics = scene.topics;
@@ -91,6 +95,56 @@ class DeliveryTest {
     var reader = scene.reader();
     reader.session.subscribe(BOARD, Start.parse("other-3"));
     assertEquals(List.of("UNKNOWN_CURSOR 3", "LIVE"), reader.take());
+  }
+
+  @Test
+  void aCursorOfALaterEpochWaitsForALaggingReplica() {
+    scene.lagMillis = 800L;
+    topics.publish(BOARD, 4);
+    var reader = scene.reader();
+    reader.session.subscribe(BOARD, LATER_2);
+    scene.pass(700);
+    topics.begin(LATER);
+    topics.publish(BOARD, 3);
+    scene.pass(3000);
+    assertEquals(List.of("subscribed 2 of 3", "3"), withoutStatuses(reader));
+  }
+
+  @Test
+  void andIsResetIfItIsPastTheHomeInThatEpoch() {
+    var reader = scene.reader();
+    reader.session.subscribe(BOARD, LATER_2);
+    scene.pass(200);
+    topics.begin(LATER);
+    topics.publish(BOARD, 1);
+    scene.pass(3000);
+    assertEquals(List.of("subscribed 2 of 1", "UNKNOWN_CURSOR 1"), withoutStatuses(reader));
+  }
+
+  @Test
+  void orOnceItIsCertainThatTheHomeIsNotInIt() {
+    scene.lagMillis = 800L;
+    topics.publish(BOARD, 4);
+    var reader = scene.reader();
+    reader.session.subscribe(BOARD, LATER_2);
+    scene.pass(1300);
+    assertEquals(List.of(), withoutStatuses(reader));
+    scene.pass(300);
+    assertEquals(List.of("UNKNOWN_CURSOR 4"), withoutStatuses(reader));
+  }
+
+  @Test
+  void aReplicaThatIsCutOffIsNotReadyForIt() {
+    scene.lagMillis = 9000L;
+    scene.cutOff = true;
+    topics.publish(BOARD, 4);
+    var reader = scene.reader();
+    reader.session.subscribe(BOARD, LATER_2);
+    assertEquals(List.of("NOT_READY"), reader.take());
+  }
+
+  private static List<String> withoutStatuses(Scene.Reader reader) {
+    return reader.take().stream().filter(it -> !it.matches("LIVE|LAGGING")).toList();
   }
 
   @Test

@@ -85,7 +85,11 @@ public final class StoredTopics implements Topics {
   }
 
   public synchronized void loseHistory() {
-    epoch = new Epoch(epoch.value() + 1);
+    begin(new Epoch(epoch.value() + 1));
+  }
+
+  public synchronized void begin(Epoch next) {
+    epoch = next;
     events.clear();
     expiries.clear();
     resets.clear();

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.LinkedBlockingDeque;
 import lantern.base.access.Grant;
 import lantern.base.admission.Outcome;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -120,6 +122,18 @@ class HttpTest {
     chunked.write("fffffff\r\n" + " ".repeat(5 << 20)).expect(413, "too_large");
     port.connect().write("GET /" + "x".repeat(40_000)).expect(413, "too_large");
     port.connect().write("not HTTP at all\r\n\r\n").expect(400, "bad_request");
+  }
+
+  @Test
+  void historyIsNotReadyForALaterEpochWhileItsHomeIsUnheard() throws IOException {
+    var later = Epoch.dated(1_800_000_000_000L, 7);
+    String request = HISTORY + "&cursor=" + new Cursor(later, 2).renamedFor(BOARD);
+    port.topics.publish(BOARD, 4);
+    port.isCutOff = true;
+    caller.request(request).expect(503, "'not_ready'");
+    port.topics.begin(later);
+    port.topics.publish(BOARD, 3);
+    caller.request(request).expect(200, "'seq':3");
   }
 
   @Test

@@ -61,6 +61,7 @@ final class Port implements AutoCloseable {
   final ClientPort gateway;
   volatile boolean ready = true;
   volatile boolean hasKeys = true;
+  volatile boolean isCutOff;
 
   /** Asked before each write to the spill file. */
   volatile BooleanSupplier diskHasRoom = () -> true;
@@ -103,7 +104,9 @@ final class Port implements AutoCloseable {
             TOPOLOGY,
             new Region("lisbon"),
             topics,
-            _ -> new Standing(OptionalLong.of(System.nanoTime()), false),
+            _ ->
+                new Standing(
+                    OptionalLong.of(System.nanoTime() - (isCutOff ? 9_000_000_000L : 0)), isCutOff),
             (drafts, askedAtNanos, answer) -> publisher.publish(drafts, askedAtNanos, answer),
             () -> ready,
             access,
