@@ -9,7 +9,7 @@
 | The next request names keys that the home must refuse | Needs no clock, but changes the log and the peers' messages, and orders nothing between two processes |
 | **Each request says when it may arrive, and a failure waits until that is past** | Chosen |
 
-Only the last was built. The window is on the servers' wall clock, the one time that all replicas behind a balancer share. A publisher learns that time with its first request, and carries it on its steady clock. The window has a start as well as an end, so a request that is accepted proves that this guess is not over 2 s fast. A refusal gives the server's time, and the publisher repeats the request at once, to the same address: moving on would never end between two replicas whose clocks differ.
+Only the last was built. The window was at first on the servers' wall clock, the one time that all replicas behind a balancer share. It now [names each server's own clock](bugs/slow-clock-behind-one-address.md). A publisher learns that time from a refusal, and carries it on its steady clock. The window has a start as well as an end, so a request that is accepted proves that this guess is not over 2 s fast. A refusal gives the server's time, and the publisher repeats the request at once, to the same address: moving on would never end between two replicas whose clocks differ.
 
 The failure waits, and not the next event, so that the order also holds for another publisher or process that acts on the failure.
 
@@ -18,8 +18,7 @@ The first version began with the publisher's own wall clock, to spare that round
 **What it costs**
 
 - An event with no `seq` that ends in `outcome_unknown` fails up to 14 s after its last attempt began, and events queued behind it meanwhile are `aborted`.
-- Each new publisher sends its first request twice, and the first gets a 400.
-- The order rests on the servers' clocks being within 2 s. A server that is further behind takes a held request for that much longer. Behind one balancer, servers over 8 s apart refuse requests that were timed by the other, with 503.
+- A publisher's first request to each server gets a 400, and is sent again.
 - A server from before this change ignores the header.
 
 The same window keeps a held request from outliving its key, which had been a documented way to store an event twice.

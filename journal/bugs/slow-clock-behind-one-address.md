@@ -1,20 +1,22 @@
-# A given-up event landed late on a replica whose clock was slow (in part)
+# A given-up event landed late on a replica whose clock was slow
 
 **Found by** a model attacking the fixes to the clients.
 
 **Cause.** A publisher set every [window](../requests-that-arrive-late.md) by the last clock that it was told. On a replica whose clock is over 2 s behind that one, the window is still open after the publisher has stopped waiting for it.
 
-**Fix.** Both publishers keep a clock for each address, and ask for it before they send there. A load balancer's address has several clocks behind it. A slow one refuses a prompt request and says its time, so they also keep the slowest that an address has shown, and a failure waits for that one.
+**First fix.** Both publishers kept a clock for each address, and a failure waited for the slowest that the address had shown, up to 60 s. But the held request may be the first to reach a slow server behind a load balancer. To that server it is the same as a prompt one from a publisher that has its time, so no publisher can mend this alone.
 
-**Tests.** "does not land late at a second address" and the next in `publisher-doubt.test.ts`, `PublisherTest#asksEachAddressForItsOwnTime` and `ArrivalWindowsTest`.
+**Fix.** Each server process has a clock with a random name, which never steps back. A request gives a window for each clock that its publisher has met at that address, and any other server refuses it and says its own. So servers' clocks need not agree at all, and the wait for the slowest is gone. A reading is dropped after an hour, in which rates that differ by 0.05% use up the 2 s of slack.
 
-**Cost.** One more round trip at the first use of each address. Once an address's clock has differed, or stepped forward, that publisher's failures in doubt come up to 60 s later.
+The other way was for servers to agree on a time. It needs a new message on every link and a wait after each start, and was not built.
 
-## Still open
+**Seen** with three replicas behind one address, one of them 12 s slow, and both publishers. Before, a held request that was the first to reach that one was stored after the next event. Now it gets a 400.
 
-The held request may be the first to reach the slow server, or that may be over 60 s behind. A test in that file is marked as expected to fail. No publisher can mend it alone: to that server, the late request is the same as a prompt one from a publisher that has its time. Two changes of protocol would, and neither was built:
+**Tests.** "nor at one that it has never met" and those after it in `publisher-doubt.test.ts`, `ArrivalWindowTest`, `ArrivalWindowsTest` and `PublisherTest#goesOnThroughServersThatItHasNotMet`.
 
-| Change | Price |
-|---|---|
-| A window lists the servers whose clocks it was checked against, and others refuse it | Behind a round robin of 40, a new publisher's first event takes 41 round trips |
-| Servers agree on a time for windows | A new message on every link, and a wait for it after each start. Links carry only monotonic times, which cannot be passed on to a third process |
+**Cost.**
+
+- A publisher sends one refused request to each server that it meets, and again each hour. Behind a round robin of 40 that nobody else uses, a new publisher's first event takes 41 round trips, each with its whole body.
+- The header grows by about 38 bytes for each server, up to 100. Behind an address with more, some requests always need several tries.
+
+**Not covered.** A server whose machine stands still, with both its clocks, while a request is held keeps that window open for as long.

@@ -24,6 +24,8 @@ export const failure = (status: number, error: string, headers = {}) =>
 export class FakeHome {
   readonly calls: Call[] = [];
   readonly #logs = new Map<string, Draft[]>();
+  /** The name of the clock of the server that is reached. */
+  clock = 'one';
   clockAheadMs = 0;
   /** A request for the time is then answered at once, and is not among the calls. */
   tellsTimeAside = true;
@@ -50,10 +52,11 @@ export class FakeHome {
   /** `veto` refuses a topic's events with the code that it returns. */
   store({ drafts, window }: Call, veto?: (topic: string) => string | undefined): Response {
     const clock_ms = Date.now() + this.clockAheadMs;
-    const [fromMs = 0, untilMs = Infinity] = window?.split('-').map(Number) ?? [];
-    if (clock_ms < fromMs || clock_ms > untilMs) {
-      const [status, error] = untilMs === 0 ? [400, 'bad_request'] : [503, 'not_ready'];
-      return Response.json({ error, message: '', clock_ms }, { status });
+    const { clock } = this;
+    const times = new RegExp(`(?:^|,)${clock}:(\\d+)-(\\d+)(?:,|$)`).exec(`${window}`);
+    if (!times || clock_ms < Number(times[1]) || clock_ms > Number(times[2])) {
+      const [status, error] = times ? [503, 'not_ready'] : [400, 'bad_request'];
+      return Response.json({ error, message: '', clock, clock_ms }, { status });
     }
     if (drafts.some(({ data }) => data === 'malformed')) return failure(400, 'bad_request');
     const results = new Map<Draft, object>();

@@ -1,6 +1,6 @@
 // What a publisher may claim, and do next, when it cannot know the fate of a request.
 
-import { deepEqual, equal, notDeepEqual, notEqual } from 'node:assert/strict';
+import { deepEqual, equal, notDeepEqual, notEqual, ok } from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
@@ -22,6 +22,9 @@ function asInABrowser(t: TestContext) {
   Object.assign(globalThis, { location: {} });
   t.after(() => Reflect.deleteProperty(globalThis, 'location'));
 }
+
+const RIGHT = { clock: 'right', clockAheadMs: 0 };
+const SLOW = { clock: 'slow', clockAheadMs: -12_000 };
 
 const unanswered = ({ signal }: Call) =>
   new Promise<Response>((_, reject) => signal.addEventListener('abort', reject));
@@ -130,23 +133,77 @@ test('nor at a slow server that has answered before, behind the address of one t
   const { home, pass } = scene(t);
   const publisher = new Publisher({ addresses: ['http://a'], timeoutMs: 5_000 });
   for (const heldSeconds of range(25)) {
-    for (home.clockAheadMs of [-12_000, 0]) {
+    for (const server of [SLOW, RIGHT]) {
+      Object.assign(home, server);
       home.answer = (call) => home.store(call);
       await publisher.publish('lisbon/warm', 0);
     }
-    home.clockAheadMs = -12_000;
+    Object.assign(home, SLOW);
     notDeepEqual(await giveUpOne({ publisher, home, pass }, heldSeconds, 33), [2, 1]);
   }
 });
 
-test('nor at one that it has never met', {
-  todo: 'known bug slow-clock-behind-one-address',
-}, async (t) => {
+test('nor at one that it has never met', async (t) => {
+  const { home, pass } = scene(t);
+  for (const heldSeconds of range(25)) {
+    const publisher = new Publisher({ addresses: ['http://a'], timeoutMs: 5_000 });
+    Object.assign(home, RIGHT, { answer: (call: Call) => home.store(call) });
+    await publisher.publish('lisbon/warm', 0);
+    Object.assign(home, SLOW);
+    notDeepEqual(await giveUpOne({ publisher, home, pass }, heldSeconds, 33), [2, 1]);
+  }
+});
+
+test('nor after hours in which the clocks have drifted apart', async (t) => {
   const { home, pass } = scene(t);
   const publisher = new Publisher({ addresses: ['http://a'], timeoutMs: 5_000 });
   await publisher.publish('lisbon/warm', 0);
+  t.mock.timers.tick(8 * 3_600_000);
   home.clockAheadMs = -12_000;
   notDeepEqual(await giveUpOne({ publisher, home, pass }, 17, 33), [2, 1]);
+});
+
+for (const [servers, roundTripMs] of [
+  [40, 1],
+  [40, 200],
+  [150, 1],
+] as const) {
+  test(`a round robin of ${servers} clocks, ${roundTripMs} ms away, takes every event once`, async (t) => {
+    const { home, pass } = scene(t);
+    const publisher = new Publisher({ addresses: ['http://balancer'] });
+    home.tellsTimeAside = false;
+    home.answer = async (call) => {
+      const server = home.calls.length % servers;
+      const reply = Object.assign(home, {
+        clock: `c${server}`,
+        clockAheadMs: server * 60_000,
+      }).store(call);
+      await new Promise((resolve) => setTimeout(resolve, roundTripMs));
+      return reply;
+    };
+    for (const i of range(10)) {
+      const result = outcomes([publisher.publish('lisbon/a', i)]);
+      for (const _ of range(400)) await pass(i === 1 ? roundTripMs : 1);
+      await pass(roundTripMs);
+      deepEqual(await result, [i]);
+    }
+    if (servers === 40) equal(home.calls.length, 40 + 10);
+    ok(home.calls.every(({ window }) => `${window}`.split(',').length <= 100));
+  });
+}
+
+test("in a browser, a new server's refusal of the window hides no earlier copy", async (t) => {
+  const { publisher, home, pass } = scene(t);
+  asInABrowser(t);
+  home.answer = async (call) => {
+    home.clock = `c${home.calls.length}`;
+    const reply = home.store(call);
+    await new Promise((resolve) => setTimeout(resolve, 500));
+    return reply;
+  };
+  const result = outcomes([publisher.publish('lisbon/a', 1)]);
+  await pass(25_000);
+  deepEqual(await result, ['outcome_unknown']);
 });
 
 test("a new publisher's first request never lands late, though its clock is fast", async (t) => {

@@ -15,7 +15,8 @@ export interface Failure {
   readonly error: string;
   readonly message: string;
   readonly head?: number;
-  /** The replica's time, if the request came outside its window. */
+  /** The name and time of the replica's clock, if the request came outside its window. */
+  readonly clock?: string;
   readonly clock_ms?: number;
 }
 

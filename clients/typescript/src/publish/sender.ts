@@ -6,10 +6,12 @@ import { type Failure, PASSING_ERRORS, type Pending, type Reply } from './backlo
 import { requestBody } from './body.ts';
 import { leavesDoubt } from './doubt.ts';
 import { Route } from './route.ts';
-import { ArrivalWindows } from './window.ts';
+import { ArrivalWindows, landsWithinMs } from './window.ts';
 
 /** Far more than a cluster has. Misspelt topics could name any number. */
 const MAX_HOMES = 1_000;
+/** After this, a balancer's other servers are met by ordinary retries. */
+const MEET_SERVERS_MS = 2_000;
 const NEVER_CONNECTED = new Set(['ECONNREFUSED', 'ENOTFOUND', 'EAI_AGAIN']);
 /** A replica refuses with no others. A proxy's 408, say, may come after it passed the request on. */
 const REFUSALS = new Set([400, 401, 403, 404, 405, 413, 429]);
@@ -75,14 +77,8 @@ export class Sender {
     return reply;
   }
 
+  /** Sends again at once if the window is refused, and for each new server that this meets. */
   async #post(route: Route, url: string, events: readonly Pending[]): Promise<Reply> {
-    const reply = await this.#postOnce(route, url, events);
-    if (!('error' in reply.results && Number.isSafeInteger(reply.results.clock_ms))) return reply;
-    this.#windows.correct(url, reply.results.clock_ms as number);
-    return this.#postOnce(route, url, events);
-  }
-
-  async #postOnce(route: Route, url: string, events: readonly Pending[]): Promise<Reply> {
     const headers: Record<string, string> = { 'content-type': 'application/json' };
     try {
       const token = await this.#tokens.get();
@@ -91,22 +87,29 @@ export class Sender {
       return { results: { error: 'no_token', message: (error as LanternError).message } };
     }
     const body = requestBody(events);
-    const timeoutMs = route.timeoutMs(body.length);
-    headers['lantern-window'] = this.#windows.header(url, timeoutMs);
-    const landsByMs = steadyMs() + this.#windows.landsWithinMs(url, timeoutMs);
-    if (events.some((event) => event.mayLeave?.(landsByMs) === false)) {
-      return { results: { error: 'timeout', message: 'another request has taken it over' } };
-    }
-    const reply = await this.#exchange(route, url, { headers, body }, events.length, timeoutMs);
-    const { results } = reply;
-    events.forEach((event, index) => {
-      const result = 'error' in results ? results : results[index];
-      if (result && 'error' in result && leavesDoubt(result, result === results)) {
-        event.inDoubt = true;
-        event.landsByMs = Math.max(event.landsByMs, landsByMs);
+    const untilMs = steadyMs() + MEET_SERVERS_MS;
+    let lastLandsByMs: number | undefined;
+    const endWith = (reply: Reply) => {
+      if (lastLandsByMs !== undefined) noteDoubts(events, reply, lastLandsByMs);
+      return reply;
+    };
+    for (let isFirst = true; ; isFirst = false) {
+      const timeoutMs = route.timeoutMs(body.length);
+      const window = this.#windows.header(url, timeoutMs);
+      const landsByMs = steadyMs() + landsWithinMs(timeoutMs);
+      if (events.some((event) => event.mayLeave?.(landsByMs) === false)) {
+        const message = 'another request has taken it over';
+        return endWith({ results: { error: 'timeout', message } });
       }
-    });
-    return reply;
+      lastLandsByMs = Math.max(lastLandsByMs ?? 0, landsByMs);
+      const request = { headers: { ...headers, 'lantern-window': window }, body };
+      const reply = await this.#exchange(route, url, request, events.length, timeoutMs);
+      const { results } = reply;
+      if (!tellsTime(results)) return endWith(reply);
+      this.#windows.correct(url, results.clock, results.clock_ms);
+      const goesOn = isFirst || (results.error === 'bad_request' && steadyMs() < untilMs);
+      if (!goesOn) return endWith({ results: { error: 'not_ready', message: results.message } });
+    }
   }
 
   async #exchange(
@@ -142,6 +145,23 @@ export class Sender {
     }
   }
 }
+
+function noteDoubts(events: readonly Pending[], { results }: Reply, landsByMs: number): void {
+  events.forEach((event, index) => {
+    const result = 'error' in results ? results : results[index];
+    if (result && 'error' in result && leavesDoubt(result, result === results)) {
+      event.inDoubt = true;
+      event.landsByMs = Math.max(event.landsByMs, landsByMs);
+    }
+  });
+}
+
+const tellsTime = (
+  results: Reply['results'],
+): results is Failure & { clock: string; clock_ms: number } =>
+  'error' in results &&
+  Number.isSafeInteger(results.clock_ms) &&
+  /^\w{1,20}$/.test(results.clock ?? '');
 
 /** A replica gives seconds, and a proxy may give a date. */
 function waitMsOf(retryAfter: string): number | undefined {

@@ -1,46 +1,51 @@
 import { steadyMs } from '../clock.ts';
 
 const ASKS_THE_TIME = '0-0';
-/** How far a replica's clock may be behind the one that a window was set by. */
+/** How far a server's clock may be behind the guess at it. */
 const SKEW_MS = 2_000;
 /** A home writes a publish within 3 s of its arrival, or never. The rest is slack. */
 const WRITE_MS = 4_000;
-/** A failure cannot wait for a clock that is further behind than this. */
-const LONGEST_SKEW_MS = 60_000;
+/** Clocks whose rates differ by 0.05% stay within the skew for this long. */
+const TRUSTED_MS = 3_600_000;
+/** Proxies take a header of 8 KiB. */
+const MAX_CLOCKS = 100;
 
-/** From the steady clock to an address's. A load balancer's has several. */
-interface Offsets {
-  readonly lastMs: number;
-  readonly slowestMs: number;
+interface Known {
+  readonly clock: string;
+  readonly clockMs: number;
+  /** When it said so, on the steady clock. */
+  readonly atMs: number;
 }
 
+/** How long after it left a request with such a window may still take a place in its topic. */
+export const landsWithinMs = (forMs: number) => forMs + SKEW_MS + WRITE_MS;
+
 /**
- * Says when each request may arrive, on the replicas' clock. A network or a proxy can hold a
- * request long after its sender has left, and only the replica can then keep it from being stored.
+ * Says when each request may arrive, on the clock of each server that has been met at its address.
+ * A network or a proxy can hold a request long after its sender has left, and only the server can
+ * then keep it from being stored. One that the window does not name refuses it.
  */
 export class ArrivalWindows {
-  /** Any wall clock may be wrong, and this one may step. */
-  readonly #offsets = new Map<string, Offsets>();
+  readonly #clocks = new Map<string, Known[]>();
 
   /** The `Lantern-Window` of a request that leaves now. Its start catches a guess that is fast. */
   header(url: string, forMs: number): string {
-    const offsetMs = this.#offsets.get(url)?.lastMs;
-    if (offsetMs === undefined) return ASKS_THE_TIME;
-    const nowMs = Math.max(SKEW_MS, Math.floor(steadyMs() + offsetMs));
-    return `${nowMs - SKEW_MS}-${nowMs + forMs}`;
+    const windows = this.#trustedAt(url).map(({ clock, clockMs, atMs }) => {
+      const nowMs = Math.floor(clockMs + steadyMs() - atMs);
+      return `${clock}:${Math.max(0, nowMs - SKEW_MS)}-${nowMs + forMs}`;
+    });
+    return windows.join() || ASKS_THE_TIME;
   }
 
-  /** A replica that refuses a window says what time it is. */
-  correct(url: string, replicaClockMs: number): void {
-    const lastMs = replicaClockMs - steadyMs();
-    const known = Object.values(this.#offsets.get(url) ?? {}) as number[];
-    const slowestMs = Math.min(lastMs, ...known.filter((ms) => ms >= lastMs - LONGEST_SKEW_MS));
-    this.#offsets.set(url, { lastMs, slowestMs });
+  /** A server that refuses a window names its clock, and says what time it is. */
+  correct(url: string, clock: string, clockMs: number): void {
+    const others = this.#trustedAt(url).filter((known) => known.clock !== clock);
+    // In a round robin, the oldest is the one that is needed next.
+    if (others.length === MAX_CLOCKS) others.splice(Math.floor(Math.random() * MAX_CLOCKS), 1);
+    this.#clocks.set(url, [...others, { clock, clockMs, atMs: steadyMs() }]);
   }
 
-  /** How long after it left a request with such a window may still take a place in its topic. */
-  landsWithinMs(url: string, forMs: number): number {
-    const { lastMs = 0, slowestMs = 0 } = this.#offsets.get(url) ?? {};
-    return forMs + (lastMs - slowestMs) + SKEW_MS + WRITE_MS;
+  #trustedAt(url: string): Known[] {
+    return (this.#clocks.get(url) ?? []).filter(({ atMs }) => steadyMs() - atMs <= TRUSTED_MS);
   }
 }

@@ -1,57 +1,69 @@
 package lantern.client;
 
+import static java.util.stream.Collectors.joining;
+
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Says when each request may arrive, on the replicas' clock. A network or a proxy can hold a
- * request long after its sender has left, and only the replica can then keep it from being stored.
+ * Says when each request may arrive, on the clock of each server that has been met at its address.
+ * A network or a proxy can hold a request long after its sender has left, and only the server can
+ * then keep it from being stored. One that the window does not name refuses it.
  */
 final class ArrivalWindows {
-  /** How far a replica's clock may be behind the one that a window was set by. */
+  /** How far a server's clock may be behind the guess at it. */
   private static final long SKEW_MILLIS = 2_000;
 
   /** A home writes a publish within 3 s of its arrival, or never. The rest is slack. */
   private static final long WRITE_MILLIS = 4_000;
 
+  /** Clocks whose rates differ by 0.05% stay within the skew for this long. */
+  private static final long TRUSTED_MILLIS = 3_600_000;
+
+  /** Proxies take a header of 8 KiB. */
+  private static final int MAX_CLOCKS = 100;
+
   private static final String ASKS_THE_TIME = "0-0";
 
-  /** A failure cannot wait for a clock that is further behind than this. */
-  private static final long LONGEST_SKEW_MILLIS = 60_000;
+  /** What a server that refuses a window says of its clock. */
+  record Reading(String clock, long millis) {}
 
-  /** From the steady clock to an address's. A load balancer's has several. */
-  private record Offsets(long lastMillis, long slowestMillis) {
-    Offsets then(Offsets next) {
-      long slowest =
-          LongStream.of(lastMillis, slowestMillis)
-              .filter(millis -> millis >= next.lastMillis - LONGEST_SKEW_MILLIS)
-              .reduce(next.lastMillis, Math::min);
-      return new Offsets(next.lastMillis, slowest);
+  private record Known(Reading reading, long atMillis) {
+    /** Its start catches a guess that is fast. */
+    String window(long nowMillis, long forMillis) {
+      long guess = reading.millis + nowMillis - atMillis;
+      return reading.clock + ":" + Math.max(0, guess - SKEW_MILLIS) + "-" + (guess + forMillis);
     }
   }
 
-  /** Any wall clock may be wrong, and this one may step. */
-  private final Map<URI, Offsets> offsets = new ConcurrentHashMap<>();
+  private final Map<URI, List<Known>> clocks = new HashMap<>();
 
-  /** The Lantern-Window of a request that leaves now. Its start catches a guess that is fast. */
-  String header(URI replica, long forMillis) {
-    var known = offsets.get(replica);
-    if (known == null) return ASKS_THE_TIME;
-    long nowMillis = Math.max(SKEW_MILLIS, Moment.now().steadyMillis() + known.lastMillis);
-    return (nowMillis - SKEW_MILLIS) + "-" + (nowMillis + forMillis);
+  /** The Lantern-Window of a request that leaves at this time, on the steady clock. */
+  synchronized String header(URI address, long nowMillis, long forMillis) {
+    var known = knownAt(address);
+    known.removeIf(one -> nowMillis - one.atMillis > TRUSTED_MILLIS);
+    if (known.isEmpty()) return ASKS_THE_TIME;
+    return known.stream().map(one -> one.window(nowMillis, forMillis)).collect(joining(","));
   }
 
-  /** A replica that refuses a window says what time it is. */
-  void correct(URI replica, long replicaClockMillis) {
-    long millis = replicaClockMillis - Moment.now().steadyMillis();
-    offsets.merge(replica, new Offsets(millis, millis), Offsets::then);
+  synchronized void correct(URI address, Reading reading, long nowMillis) {
+    var known = knownAt(address);
+    known.removeIf(one -> one.reading.clock.equals(reading.clock));
+    // In a round robin, the oldest is the one that is needed next.
+    if (known.size() == MAX_CLOCKS) known.remove(ThreadLocalRandom.current().nextInt(MAX_CLOCKS));
+    known.add(new Known(reading, nowMillis));
   }
 
   /** How long after it left a request with such a window may still take a place in its topic. */
-  long landsWithinMillis(URI replica, long forMillis) {
-    var known = offsets.getOrDefault(replica, new Offsets(0, 0));
-    return forMillis + (known.lastMillis - known.slowestMillis) + SKEW_MILLIS + WRITE_MILLIS;
+  static long landsWithinMillis(long forMillis) {
+    return forMillis + SKEW_MILLIS + WRITE_MILLIS;
+  }
+
+  private List<Known> knownAt(URI address) {
+    return clocks.computeIfAbsent(address, unmet -> new ArrayList<>());
   }
 }

@@ -1,14 +1,16 @@
 package lantern.client;
 
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 
 /**
  * Why an attempt was not acknowledged, in the replica's own terms.
  *
- * @param clockMillis the replica's time, if the request came outside its window
+ * @param clock the replica's, if the request came outside its window
  */
-record Failure(String code, String message, OptionalLong head, OptionalLong clockMillis)
+record Failure(
+    String code, String message, OptionalLong head, Optional<ArrivalWindows.Reading> clock)
     implements Result {
   static final String OUTCOME_UNKNOWN = "outcome_unknown";
   private static final Set<String> PASSING =
@@ -25,7 +27,7 @@ record Failure(String code, String message, OptionalLong head, OptionalLong cloc
   }
 
   Failure(String code, String message, OptionalLong head) {
-    this(code, message, head, OptionalLong.empty());
+    this(code, message, head, Optional.empty());
   }
 
   boolean is(String code) {

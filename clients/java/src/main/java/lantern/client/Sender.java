@@ -25,6 +25,9 @@ final class Sender {
   /** Far more than a cluster has. Misspelt topics could name any number. */
   private static final int MAX_HOMES = 1_000;
 
+  /** After this, a balancer's other servers are met by ordinary retries. */
+  private static final long MEET_SERVERS_MILLIS = 2_000;
+
   private final HttpClient http;
   private final List<URI> replicas;
   private final @Nullable TokenSource token;
@@ -47,11 +50,7 @@ final class Sender {
     var standing = route.standingRefusal(Moment.now().steadyMillis());
     if (standing.isPresent()) return standing.get();
     int index = route.replica();
-    var reply = post(route, replicas.get(index), events);
-    if (reply.result(0) instanceof Failure refusal && refusal.clockMillis().isPresent()) {
-      windows.correct(replicas.get(index), refusal.clockMillis().getAsLong());
-      reply = post(route, replicas.get(index), events);
-    }
+    var reply = postInTime(route, replicas.get(index), events);
     if (reply instanceof Reply.Whole(var refusal, var retryAfter) && refusal.is("overloaded")) {
       retryAfter.ifPresent(millis -> route.pause(refusal, millis, Moment.now().steadyMillis()));
     }
@@ -66,6 +65,20 @@ final class Sender {
     return reply;
   }
 
+  /** Sends again at once if the window is refused, and for each new server that this meets. */
+  private Reply postInTime(Route route, URI replica, List<Pending> events)
+      throws InterruptedException {
+    long untilMillis = Moment.now().steadyMillis() + MEET_SERVERS_MILLIS;
+    for (boolean isFirst = true; ; isFirst = false) {
+      var reply = post(route, replica, events);
+      if (!(reply.result(0) instanceof Failure refusal) || refusal.clock().isEmpty()) return reply;
+      long nowMillis = Moment.now().steadyMillis();
+      windows.correct(replica, refusal.clock().get(), nowMillis);
+      boolean goesOn = isFirst || (refusal.is("bad_request") && nowMillis < untilMillis);
+      if (!goesOn) return new Reply.Whole("not_ready", refusal.message());
+    }
+  }
+
   private Reply post(Route route, URI replica, List<Pending> events) throws InterruptedException {
     var body = new CountedBody(Wire.request(events));
     var request =
@@ -76,9 +89,9 @@ final class Sender {
       return new Reply.Whole("no_token", String.valueOf(e.getMessage()));
     }
     long timeoutMillis = route.timeoutMillis(body.bytes());
-    request.header("Lantern-Window", windows.header(replica, timeoutMillis));
-    long landsByMillis =
-        Moment.now().steadyMillis() + windows.landsWithinMillis(replica, timeoutMillis);
+    long nowMillis = Moment.now().steadyMillis();
+    request.header("Lantern-Window", windows.header(replica, nowMillis, timeoutMillis));
+    long landsByMillis = nowMillis + ArrivalWindows.landsWithinMillis(timeoutMillis);
     var reply = exchange(route, request.build(), body, events.size(), timeoutMillis);
     for (int i = 0; i < events.size(); i++) {
       if (reply.result(i) instanceof Failure failure

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +117,8 @@ final class Wire {
     String message = "";
     long seq = 0;
     var head = OptionalLong.empty();
-    var clockMillis = OptionalLong.empty();
+    String clock = "";
+    long clockMillis = -1;
     boolean duplicate = false;
     for (var name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
@@ -127,12 +129,17 @@ final class Wire {
         case "message" -> message = parser.getText();
         case "seq" -> seq = parser.getLongValue();
         case "head" -> head = OptionalLong.of(parser.getLongValue());
-        case "clock_ms" -> clockMillis = OptionalLong.of(parser.getLongValue());
+        case "clock" -> clock = parser.getText();
+        case "clock_ms" -> clockMillis = parser.getLongValue();
         case "duplicate" -> duplicate = parser.getBooleanValue();
         default -> parser.skipChildren();
       }
     }
-    if (!error.isEmpty()) return new Failure(error, message, head, clockMillis);
+    if (clockMillis >= 0 && clock.matches("\\w{1,20}") && !error.isEmpty()) {
+      var reading = new ArrivalWindows.Reading(clock, clockMillis);
+      return new Failure(error, message, head, Optional.of(reading));
+    }
+    if (!error.isEmpty()) return new Failure(error, message, head);
     if (seq > 0) return new Receipt(topic, seq, cursor, duplicate);
     throw new JsonParseException(parser, "neither a receipt nor an error");
   }

@@ -114,21 +114,35 @@ class PublisherTest {
       var receipt = publisher.publish("a/x", "1");
       var first = requests.take();
       assertEquals("0-0", first.getRequestHeaders().getFirst("Lantern-Window"));
-      answer(first, 400, "{\"error\":\"bad_request\",\"clock_ms\":5000000}");
+      answer(first, 400, timeOf("one"));
       var second = requests.take();
       answer(second, 200, STORED);
       assertEquals(RECEIPT, receipt.join());
       assertEquals(first.getRequestURI(), second.getRequestURI());
       var window = second.getRequestHeaders().getFirst("Lantern-Window");
-      assertTrue(window.matches("(49|50)\\d{5}-50\\d{5}"), window);
+      assertTrue(window.matches("one:(49|50)\\d{5}-50\\d{5}"), window);
     }
+  }
+
+  @Test
+  void goesOnThroughServersThatItHasNotMet() throws Exception {
+    try (var publisher = builder.build()) {
+      var receipt = publisher.publish("a/x", "1");
+      for (int i = 0; i < 5; i++) answer(requests.take(), 400, timeOf("server" + i));
+      answer(requests.take(), 200, STORED);
+      assertEquals(RECEIPT, receipt.join());
+    }
+  }
+
+  private static String timeOf(String clock) {
+    return "{\"error\":\"bad_request\",\"clock\":\"%s\",\"clock_ms\":5000000}".formatted(clock);
   }
 
   @Test
   void asksEachAddressForItsOwnTime() throws Exception {
     try (var publisher = builder.build()) {
       var receipt = publisher.publish("a/x", "1");
-      answer(requests.take(), 400, "{\"error\":\"bad_request\",\"clock_ms\":5000000}");
+      answer(requests.take(), 400, timeOf("one"));
       answer(requests.take(), 503, "{\"error\":\"not_ready\"}");
       var elsewhere = requests.take();
       answer(elsewhere, 200, STORED);

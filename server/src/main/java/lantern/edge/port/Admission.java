@@ -44,6 +44,7 @@ final class Admission {
   /** The heap that WebSockets' large tokens take. */
   final Allowance grantBytes;
 
+  final WindowClock windowClock = new WindowClock();
   final ClientHeap heap;
   final Meters meters;
   final AtomicLong subscribers = new AtomicLong();

@@ -5,21 +5,24 @@ import java.util.regex.Pattern;
 import lantern.edge.delivery.ErrorCode;
 
 /**
- * When a publish may arrive, in Unix milliseconds. A network or a proxy can hold a request until
- * its sender has given it up and sent later events, or until its key is forgotten.
+ * When a publish may arrive, by this process's {@link WindowClock}. A network or a proxy can hold a
+ * request until its sender has given it up and sent later events, or until its key is forgotten.
  */
 record ArrivalWindow(long fromMillis, long throughMillis) {
   private static final ArrivalWindow ANY_TIME = new ArrivalWindow(Long.MIN_VALUE, Long.MAX_VALUE);
-  private static final Pattern FORM = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
+  private static final ArrivalWindow NEVER = new ArrivalWindow(1, 0);
+  private static final Pattern FORM = Pattern.compile("(\\w{1,20}):(\\d{1,18})-(\\d{1,18})");
 
-  static ArrivalWindow of(HttpRequest request) throws Refusal {
+  static ArrivalWindow of(HttpRequest request, WindowClock clock) {
     String header = request.headers().get("lantern-window");
     if (header == null) return ANY_TIME;
-    var times = FORM.matcher(header);
-    if (!times.matches()) {
-      throw Refusal.badRequest("Lantern-Window must be FROM-THROUGH, in Unix milliseconds");
+    for (String part : header.split(",", -1)) {
+      if (!part.strip().startsWith(clock.name + ":")) continue;
+      var times = FORM.matcher(part.strip());
+      if (!times.matches()) break;
+      return new ArrivalWindow(Long.parseLong(times.group(2)), Long.parseLong(times.group(3)));
     }
-    return new ArrivalWindow(Long.parseLong(times.group(1)), Long.parseLong(times.group(2)));
+    return NEVER;
   }
 
   boolean contains(long nowMillis) {
@@ -27,13 +30,14 @@ record ArrivalWindow(long fromMillis, long throughMillis) {
   }
 
   /**
-   * It gives this machine's time, so that a sender's own clock need not be right. {@code 0-0} only
-   * asks for that, and a 503 would have proxies ask every server and count it as their failure.
+   * It gives the clock's name and time. A sender that has yet to learn those gets no 503, which
+   * would have proxies ask every server and count it as their failure.
    */
-  Reply missedAt(long nowMillis) {
-    var code = throughMillis == 0 ? ErrorCode.BAD_REQUEST : ErrorCode.NOT_READY;
-    var json = new JsonWriter().open('{').member("clock_ms", nowMillis);
-    String advice = "not stored: it came outside its Lantern-Window; set the next by clock_ms";
+  Reply missedAt(WindowClock clock, long nowMillis) {
+    var code = equals(NEVER) ? ErrorCode.BAD_REQUEST : ErrorCode.NOT_READY;
+    var json = new JsonWriter().open('{').member("clock", clock.name).member("clock_ms", nowMillis);
+    String advice =
+        "not stored: Lantern-Window must be CLOCK:FROM-THROUGH, and cover this clock and clock_ms";
     Reply.error(json, code, advice).close('}');
     return Reply.json(code.httpStatus(), json);
   }

@@ -309,7 +309,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     if (!request.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
       throw Refusal.badRequest("Content-Encoding is not supported; send the body uncompressed");
     }
-    var window = ArrivalWindow.of(request);
+    var window = ArrivalWindow.of(request, shard.admission.windowClock);
     long declaredBytes = HttpUtil.getContentLength(request, 0L);
     Upload.checkLength(declaredBytes);
     var upload = new Upload(shard.admission, token.grant(), (int) declaredBytes);

@@ -107,12 +107,12 @@ final class Publishes {
     beat.noteRequest();
     var call = new Call(upload, exchange, asker);
     // Read after the call's own time, so that a pause between the two cannot extend the window.
-    long nowMillis = wallClock.millis();
+    long nowMillis = admission.windowClock.millis(wallClock.millis());
     if (upload.isTurnedAway()) {
       call.refuse();
     } else if (!window.contains(nowMillis)) {
       upload.discard();
-      asker.answer(exchange, window.missedAt(nowMillis));
+      asker.answer(exchange, window.missedAt(admission.windowClock, nowMillis));
     } else if (!door.isOpen() && upload.opening(homes) instanceof Opening opening) {
       long bytes = (long) upload.length() + upload.grant().extraBytes();
       door.knock(opening.party(), bytes, call.askedAtNanos, call);

@@ -15,7 +15,12 @@ class ArrivalWindowTest {
   private final Caller caller = port.connect();
   private final long nowMillis = System.currentTimeMillis();
 
-  ArrivalWindowTest() throws IOException {}
+  private final String clock;
+
+  ArrivalWindowTest() throws IOException {
+    String refusal = caller.post(EVENT, "Lantern-Window: 0-0").response().body();
+    clock = refusal.replaceFirst(".*'clock':'(\\w+)'.*", "$1");
+  }
 
   @Test
   void aPublishIsStoredOnlyIfItComesWithinItsWindow() throws IOException {
@@ -23,6 +28,20 @@ class ArrivalWindowTest {
     caller.post(EVENT, window(HOUR_MILLIS, 2 * HOUR_MILLIS)).expect(503, "'error':'not_ready'");
     caller.post(EVENT, "Lantern-Window: 0-0").expect(400, "'clock_ms':");
     caller.post(EVENT, window(-HOUR_MILLIS, HOUR_MILLIS)).expect(200, "'seq':1,");
+  }
+
+  @Test
+  void aWindowThatWasSetByAnotherClockIsRefused() throws IOException {
+    String others = window(-HOUR_MILLIS, HOUR_MILLIS).replace(": " + clock, ": x" + clock);
+    caller.post(EVENT, others).expect(400, "'clock':'" + clock + "','clock_ms':");
+    caller.post(EVENT, others + "," + clock + ":0-1").expect(503, "'error':'not_ready'");
+    caller.post(EVENT, others + ", " + clock + ":0-" + 2 * nowMillis).expect(200, "'seq':1,");
+  }
+
+  @Test
+  void aWallClockThatStepsBackOpensNoWindowAgain() throws IOException {
+    port.clockJump = Duration.ofHours(-1);
+    caller.post(EVENT, window(-2 * HOUR_MILLIS, -1_000)).expect(503, "'clock_ms':");
   }
 
   @Test
@@ -40,9 +59,11 @@ class ArrivalWindowTest {
   @Test
   void aWindowThatCannotBeReadIsRefused() throws IOException {
     caller.post(EVENT, "Lantern-Window: soon").expect(400, "Lantern-Window must be");
+    caller.post(EVENT, "Lantern-Window: " + clock + ":soon").expect(400, "Lantern-Window must be");
   }
 
   private String window(long fromMillis, long throughMillis) {
-    return "Lantern-Window: " + (nowMillis + fromMillis) + "-" + (nowMillis + throughMillis);
+    return "Lantern-Window: %s:%s-%s"
+        .formatted(clock, nowMillis + fromMillis, nowMillis + throughMillis);
   }
 }
