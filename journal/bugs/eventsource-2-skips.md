@@ -6,6 +6,6 @@
 
 **Why no server can fix it.** Those two steps fall on different bytes, and a connection can break between any two. With `id:` before the blank line, a break there skips the event. With `id:` after it, the same break repeats the event, and does so for every correct client too. The `Last-Event-ID` that comes back is the same whether or not the event was delivered.
 
-An `id:` that only correct clients could read, and a second after the blank line for this one, would turn its skip into a repeat.
+An `id:` that only correct clients could read, and a second after the blank line for this one, would turn its skip into a repeat. Nothing was built. `id:` is already an event's last line, so the break must fall between its last two bytes.
 
 **Test.** A marked one in `wrong-cursors.test.ts` cuts a replica's stream at every byte. It follows that package's rule, as the project does not install it.

@@ -4,7 +4,7 @@
 
 **Why no fix can close it.** A cursor is an epoch and a number. Once the topic has reached that number, the wrong cursor is the very text that the home gives out. Only a home that is asked before then can tell, and a question takes time.
 
-The 2 s of a shared topic could shrink to that round trip:
+The 2 s of a shared topic could shrink, but neither of these was built. A lower head proves a cursor wrong only once the replica has all that the home had, and one that is `live` may be a second behind.
 
 | Idea | Why not |
 |---|---|

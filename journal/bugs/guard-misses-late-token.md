@@ -4,6 +4,8 @@
 
 **Why no guard can fix it.** The hook is given `user: 'ann'` with no token yet, then `user: 'bob'`, and then a token that it has never seen, whose `sub` is neither id. In one application that is Ann's fetch, ending late. In another hers was cancelled, and this is Bob's. The hook gets the same values at the same times in both. If it refuses the token, the second locks Bob out, and 0.4.0's manual allows that application.
 
+So nothing further was built.
+
 | Other evidence | Why not |
 |---|---|
 | `iat` | Bob's token may be the older, as in a switcher of accounts. It is also from another clock |

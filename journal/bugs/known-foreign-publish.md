@@ -24,5 +24,8 @@ The page cannot tell sooner from what it gets today. An event's frame has a topi
 |---|---|
 | A mark in the data, or in how it is spelt | Data arrives byte for byte, and whitespace is dropped |
 | A mark beside the data, or a claim on the topic | It would end the bug. It needs a field in the protocol, the log and the gateways' frames, all of which a replica of 0.4.0 would lose |
+| A second topic for each board, on which the relay vouches for each number | It would end the bug with no change to the server. It doubles the relay's publishes and a page's topics, so a client with over 500 boards would pass its limit. Every viewer's `HOME/_outbox/*` would show it other boards' numbers |
 | A snapshot | That is a load by every viewer for every event |
 | A list or filter of sent events, in the heartbeat | It takes 5 s too, so it helps only where there are many boards. There it grows with the home's edits, and goes to every viewer |
+
+None of these was built or tried. So a fix is possible, by a mark or a second topic, and the sweep is the only attempt so far. A claim would also refuse a reset that an operator sends to a board today.

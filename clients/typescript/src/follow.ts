@@ -58,6 +58,8 @@ const LONGEST_REFUSED_MS = 60_000;
 /** A misspelt home is unknown everywhere, and each move interrupts the connection's other topics. */
 const MAX_MOVES = 3;
 
+const epochOf = ({ cursor }: Position) => cursor.replace(/-\d+$/, '');
+
 /**
  * The snapshot-then-subscribe recipe. Whatever it cannot vouch for, it loads again, and it is not
  * `live` meanwhile. It is unsubscribed while a snapshot loads, so that events wait in the replica's
@@ -80,6 +82,8 @@ export class Follower {
   #loadedAtMs = Number.POSITIVE_INFINITY;
   /** The last snapshot that was ahead of the replica, with the epoch that the topic then had. */
   #ahead: { readonly epoch: string; readonly seq: number } | undefined;
+  /** The last epoch in which the topic was seen to get an event. */
+  #editedEpoch: string | undefined;
   /** The last snapshot's generation, while none has had the board since its topic was empty. */
   #lastEmpty: Generation | undefined;
   #failures = 0;
@@ -177,7 +181,11 @@ export class Follower {
       }
     }
     const isOfOtherEpoch = cursor !== cursorAt(seq) && `${cursor}`.endsWith(`-${seq}`);
-    if (!generation && isOfOtherEpoch && seq < latest.seq) {
+    if (
+      !generation &&
+      isOfOtherEpoch &&
+      (seq < latest.seq || this.#editedEpoch === epochOf(latest))
+    ) {
       // It lacks events, and its number does not say which: any of the topic's may be new.
       this.#startOver();
       return;
@@ -205,6 +213,7 @@ export class Follower {
       // so they are read and skipped.
       cursor: cursorAt(latest.seq <= fence ? latest.seq : Math.min(seq, latest.seq)),
       onEvent: (event) => {
+        if (event.seq > latest.seq) this.#editedEpoch = epochOf(latest);
         if (event.seq <= Math.max(seq, fence)) {
           if (!isProven) doubt(RECHECK_AFTER_MS);
           return;
@@ -261,7 +270,7 @@ export class Follower {
   #hasGrown(seq: number, latest: Position): boolean {
     if (seq <= latest.seq) return false;
     const earlier = this.#ahead;
-    this.#ahead = { epoch: latest.cursor.replace(/-\d+$/, ''), seq };
+    this.#ahead = { epoch: epochOf(latest), seq };
     return earlier?.epoch === this.#ahead.epoch && seq > earlier.seq;
   }
 

@@ -220,11 +220,21 @@ test('a number from before a restore hides no new event', async (t) => {
 });
 
 test('nor does one that the backend keeps as its highest', async (t) => {
-  const { page, serve, publish } = await board(t, { seq: 25, cursor: 'old-25' });
+  const { page, serve, publish } = await board(t, { seq: 25 });
   for (const edits of range(3)) {
     publish();
     await serve(5);
     deepEqual(page, { loads: 1 + edits, state: 'live' });
+  }
+});
+
+test('with its cursor, that is what a cache of the lost history gives, so it is not live', async (t) => {
+  const { page, serve, publish } = await board(t, { seq: 25, cursor: 'old-25' });
+  for (const _ of range(3)) {
+    const { loads } = page;
+    publish();
+    await serve(12);
+    deepEqual([page.loads > loads, page.state], [true, 'catching_up']);
   }
 });
 
@@ -264,10 +274,23 @@ test('one that is level with it is followed, since a quiet board keeps its old c
   deepEqual([page, seen], [{ loads: 1, state: 'live' }, [6]]);
 });
 
+test('but not once the page has seen an event of this epoch', async (t) => {
+  const snapshot = { seq: 7, cursor: 'old-7' };
+  const { page, seen, serve, publish } = await board(t, snapshot);
+  for (const _ of range(2)) {
+    publish();
+    await serve(5);
+    equal(page.state, 'catching_up');
+  }
+  snapshot.cursor = 'e-7';
+  await serve(12);
+  deepEqual([page.state, seen], ['live', []]);
+});
+
 test('a cached snapshot of a lost history is not believed, though it is level with the topic', {
   todo: 'known bug stale-snapshot-believed',
 }, async (t) => {
-  // The backend has had five new edits. The last test is the same to the client, and must stay live.
+  // The backend has had five new edits. To a new page that is the same as the quiet board above.
   const { page, serve } = await board(t, { seq: 5, cursor: 'old-5' });
   await serve(5);
   equal(page.state, 'catching_up');
