@@ -3,6 +3,7 @@ package lantern.storage.disk;
 import static java.lang.System.Logger.Level.DEBUG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -25,18 +26,37 @@ import lantern.base.topic.Epoch;
  * writes, so that a slow or failing system disk holds up no acknowledgement.
  */
 final class OdometerFile implements Odometer {
+  /** The file that this process writes. */
+  interface Output extends Closeable {
+    void write(ByteBuffer readings, boolean sync) throws IOException;
+  }
+
+  private record ChannelOutput(FileChannel channel) implements Output {
+    @Override
+    public void write(ByteBuffer readings, boolean sync) throws IOException {
+      while (readings.hasRemaining()) channel.write(readings, readings.position());
+      if (sync) channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+
   private static final int BODY_BYTES = Integer.BYTES + 4 * Long.BYTES;
   private static final int READING_BYTES = Envelope.HEADER_BYTES + BODY_BYTES;
 
   /** Sixteen epochs of each lane. The oldest are forgotten. */
   private static final int KEPT = 128;
 
-  /** A power cut takes no more than this off the readings. */
-  private static final Duration SYNC_EVERY = Duration.ofSeconds(10);
+  /** With a tenth more, by which a sync may be late, a power cut takes under 10 s of readings. */
+  private static final Duration SYNC_EVERY = Duration.ofSeconds(9);
 
   private static final Duration CLOSE_WITHIN = Duration.ofSeconds(2);
 
-  private final FileChannel channel;
+  private final Output output;
+  private final long syncEveryNanos;
   private final Map<History, Reading> elsewhere;
   private final Thread writer;
 
@@ -47,13 +67,17 @@ final class OdometerFile implements Odometer {
   private final SequencedMap<History, Reading> own;
 
   private volatile boolean isClosed;
-  private long syncAtNanos = System.nanoTime();
 
-  /** It takes the channel over. */
-  private OdometerFile(FileChannel channel, Map<History, Reading> elsewhere) throws IOException {
-    this.channel = channel;
+  /** It takes the output over. */
+  OdometerFile(
+      Output output,
+      SequencedMap<History, Reading> own,
+      Map<History, Reading> elsewhere,
+      Duration syncEvery) {
+    this.output = output;
+    this.own = own;
     this.elsewhere = elsewhere;
-    this.own = read(channel);
+    this.syncEveryNanos = syncEvery.toNanos();
     ByteBuffer found = encode();
     writer = Thread.ofPlatform().name("disk-odometer").daemon().start(() -> follow(found));
   }
@@ -65,7 +89,8 @@ final class OdometerFile implements Odometer {
     Path path = path(place, folder, self);
     var channel = PrivateFile.open(path, ownFile);
     try {
-      return new OdometerFile(channel, readOthers(path, self, ownFile));
+      return new OdometerFile(
+          new ChannelOutput(channel), read(channel), readOthers(path, self, ownFile), SYNC_EVERY);
     } catch (IOException failure) {
       channel.close();
       throw failure;
@@ -156,26 +181,28 @@ final class OdometerFile implements Odometer {
         });
   }
 
+  /** The log may never sync again, so what failed or is not yet synced is taken up unasked. */
   private void follow(ByteBuffer found) {
-    try (channel) {
+    try (output) {
       ByteBuffer written = found;
+      ByteBuffer synced = found;
+      long syncAtNanos = System.nanoTime();
       for (boolean isLast = false; !isLast; ) {
         isLast = isClosed;
         ByteBuffer next = encode();
-        if (!next.equals(written) && health.attempt("write the odometer", () -> write(next))) {
+        boolean sync = isLast || System.nanoTime() - syncAtNanos >= 0;
+        if (!next.equals(sync ? synced : written)
+            && health.attempt("write the odometer", () -> output.write(next.duplicate(), sync))) {
           written = next;
+          if (sync) {
+            synced = next;
+            syncAtNanos = System.nanoTime() + syncEveryNanos;
+          }
         }
-        if (!isLast) LockSupport.park();
+        if (!isLast) LockSupport.parkNanos(syncEveryNanos / 10);
       }
     } catch (IOException failure) {
       DiskHealth.LOG.log(DEBUG, "Cannot close the odometer", failure);
     }
-  }
-
-  private void write(ByteBuffer readings) throws IOException {
-    channel.write(readings.duplicate(), 0);
-    if (System.nanoTime() - syncAtNanos < 0) return;
-    channel.force(false);
-    syncAtNanos = System.nanoTime() + SYNC_EVERY.toNanos();
   }
 }
