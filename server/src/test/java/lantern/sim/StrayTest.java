@@ -1,5 +1,6 @@
 package lantern.sim;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,6 +16,7 @@ import java.util.function.BiConsumer;
 import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Entry;
+import lantern.base.log.LaneLog;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.node.replica.Controls.Change;
@@ -398,6 +400,57 @@ class StrayTest {
     world.settle();
 
     assertGoesOnFrom(acknowledged);
+  }
+
+  @Test
+  void norTheFirstRecoveryOfARegionThatHasJustFormed() {
+    meetRegionsThatKnowOfNoCommit(Machine::restore);
+  }
+
+  @Test
+  @KnownBug("stray-wins-a-new-lane")
+  void norDoesOneThatLooksRebootedWinThat() {
+    meetRegionsThatKnowOfNoCommit(Machine::restoreBlocks);
+  }
+
+  /** The head starts cover its round of retries, so that in some it is the first to stand. */
+  private void meetRegionsThatKnowOfNoCommit(BiConsumer<Machine, Machine.Snapshot> restore) {
+    for (int headStartMillis = 1000; headStartMillis < 1125; headStartMillis += 25) {
+      if (world != null) world.close();
+      meetARegionThatKnowsOfNoCommit(restore, ofMillis(headStartMillis));
+    }
+  }
+
+  private void meetARegionThatKnowsOfNoCommit(
+      BiConsumer<Machine, Machine.Snapshot> restore, Duration headStart) {
+    create(Settings.of(3));
+    var lane = topic.lane(world.topology);
+    Machine.Snapshot drilled;
+    try (var apart = new World(world.settings, 2)) {
+      apart.runFor(ofMinutes(60)).settle();
+      drilled = apart.machine(stray.id).kill().snapshot();
+    }
+    home.forEach(Machine::start);
+    world.time.run(
+        ofSeconds(10).toNanos(), () -> rest.stream().allMatch(it -> hasJoined(it.logs.get(lane))));
+    var epoch = last(rest.getFirst()).epoch();
+    rest.forEach(it -> assertEquals(0, it.logs.get(lane).committedThrough()));
+
+    home.forEach(Machine::cutPower);
+    restore.accept(stray, drilled);
+    boolean isCopy = stray.start().logs.get(lane).hardState().isSuspect();
+    world.runFor(headStart);
+    rest.forEach(Machine::start);
+    world.runFor(ofSeconds(5));
+
+    rest.forEach(it -> assertEquals(epoch, last(it).epoch()));
+    if (!isCopy) stray.wipe();
+    world.settle();
+    home.forEach(it -> assertEquals(epoch, last(it).epoch()));
+  }
+
+  private static boolean hasJoined(LaneLog log) {
+    return log.hardState().joinToken() > 0 && log.isHardStateSynced();
   }
 
   /** Only the lineage tells it from a neighbour that went on while the others were away. */

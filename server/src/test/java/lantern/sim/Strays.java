@@ -3,11 +3,8 @@ package lantern.sim;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
-import lantern.base.cluster.LaneId;
 import lantern.base.topic.Epoch;
 
 /**
@@ -24,9 +21,7 @@ final class Strays {
   private final Machine victim;
   private final List<Folder> folders;
   private boolean active = true;
-
-  /** The lanes in which one of the other two has known of a commit. */
-  private final Set<LaneId> formed = new HashSet<>();
+  private boolean hasFormed;
 
   /** One region of three, since an empty replica elsewhere could copy what the judge never saw. */
   static Settings draw(RandomGenerator random) {
@@ -70,11 +65,10 @@ final class Strays {
 
   private void strike() {
     if (!active) return;
-    var others = world.machines.stream().filter(it -> !it.equals(victim)).toList();
-    others.stream().filter(Machine::isUp).forEach(this::noteCommits);
-    // In a lane with no other history it is no stray, and the judge never saw its entries synced.
-    if (formed.containsAll(world.topology.lanes())
-        && others.stream().noneMatch(Machine::mayBeSuspect)) {
+    // Beside two empty disks it is no stray: the region rightly forms on the only history it has.
+    hasFormed |= world.machines.stream().anyMatch(Strays::hasCommitted);
+    if (hasFormed
+        && world.machines.stream().noneMatch(it -> !it.equals(victim) && it.mayBeSuspect())) {
       world.trace("a folder that ran apart at " + victim);
       world.count("folders that ran apart");
       victim.restore(world.any(folders).files).start();
@@ -82,11 +76,9 @@ final class Strays {
     later(this::strike);
   }
 
-  private void noteCommits(Machine machine) {
-    machine.logs.forEach(
-        (lane, log) -> {
-          if (log.committedThrough() > 0) formed.add(lane);
-        });
+  private static boolean hasCommitted(Machine machine) {
+    return machine.isUp()
+        && machine.logs.values().stream().anyMatch(log -> log.committedThrough() > 0);
   }
 
   private void later(Runnable step) {

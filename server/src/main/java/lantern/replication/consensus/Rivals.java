@@ -253,7 +253,12 @@ final class Rivals {
       LOG.log(
           System.Logger.Level.WARNING, "lane {0}: {1} holds another history", group.lane.id(), id);
     }
-    isStray = !rivals.isEmpty() && mayBeOutvoted();
+    isStray = !rivals.isEmpty() && (mayBeOutvoted() || isCopyThatMostHaveLeft());
+  }
+
+  /** It gives way to them. They would also elect it, if they have yet to hear of any commit. */
+  private boolean isCopyThatMostHaveLeft() {
+    return version.isSuspect && group.configuration().holdsForMajority(this::hasLeft);
   }
 
   private boolean mayBeOutvoted() {
