@@ -40,9 +40,12 @@ public record IndexLimits(
     return new IndexLimits(keys, topicsInMemory, filterBytes, tapBytes, runsBytes, threads, bytes);
   }
 
-  /** By default the heap is 40% of the memory, and keys and heads get an eighth each. */
   public static IndexLimits ofThisMachine() {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    return forHeap(Runtime.getRuntime().maxMemory());
+  }
+
+  /** By default the heap is 40% of the memory, and keys and heads get an eighth each. */
+  public static IndexLimits forHeap(long heapBytes) {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long tableBytes = Math.clamp((memoryBytes - heapBytes) / 4, heapBytes / 32, heapBytes * 5 / 16);
