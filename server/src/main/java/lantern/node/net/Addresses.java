@@ -9,6 +9,7 @@ import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 
@@ -46,6 +48,7 @@ final class Addresses {
   }
 
   private final Map<ReplicaId, Name> names = new LinkedHashMap<>();
+  private final Map<ReplicaId, Region> regions = new HashMap<>();
   private final Dns dns;
   private final AddressBook book;
   private final LongSupplier clockNanos;
@@ -55,6 +58,7 @@ final class Addresses {
     this.dns = dns;
     this.clockNanos = clockNanos;
     replicas.forEach(replica -> names.put(replica.id(), new Name(replica.peer())));
+    replicas.forEach(replica -> regions.put(replica.id(), replica.region()));
   }
 
   /** Empty if the name has never had an address. */
@@ -78,6 +82,10 @@ final class Addresses {
   /** In the config file's order. */
   List<ReplicaId> ids() {
     return List.copyOf(names.keySet());
+  }
+
+  Region regionOf(ReplicaId id) {
+    return requireNonNull(regions.get(id));
   }
 
   /**

@@ -2,10 +2,13 @@ package lantern.node.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.topic.Sha256;
 
@@ -39,9 +42,20 @@ final class Callers {
     return new Greeting.Sender(process, addresses.text(from), addresses.text(to), others);
   }
 
-  private static Stream<Long> thirds(Addresses addresses, ReplicaId one, ReplicaId other) {
-    return addresses.ids().stream()
-        .filter(id -> !id.equals(one) && !id.equals(other) && !addresses.text(id).isEmpty())
+  /**
+   * Files may differ by whole regions, but both have that of the replica that is called. So it
+   * comes first, with half of what is sent, and then each region in turn.
+   */
+  private static Stream<Long> thirds(Addresses addresses, ReplicaId from, ReplicaId to) {
+    var own = addresses.regionOf(to);
+    var counts = new HashMap<Region, Integer>(Map.of(own, -OTHERS_SENT / 2));
+    var turns = new LinkedHashMap<ReplicaId, Integer>();
+    for (var id : addresses.ids()) {
+      if (id.equals(from) || id.equals(to) || addresses.text(id).isEmpty()) continue;
+      turns.put(id, counts.merge(addresses.regionOf(id), 1, Integer::sum));
+    }
+    return turns.keySet().stream()
+        .sorted(Comparator.comparing(turns::get))
         .map(id -> Sha256.of((id + " " + addresses.text(id)).getBytes(UTF_8)).getLong());
   }
 

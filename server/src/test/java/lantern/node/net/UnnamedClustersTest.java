@@ -169,6 +169,21 @@ class UnnamedClustersTest {
     }
   }
 
+  /** One file has a region of 16, at its top, that the other lacks. */
+  @ParameterizedTest
+  @CsvSource({"2, 0", "2, 3", "2, 20", "20, 0", "20, 20"})
+  void andOneWhoseFileHasARegionMoreOrLess(int neighbours, int inAThird, @TempDir Path folder)
+      throws Exception {
+    int b = new FreePorts().next();
+    var kept = region("west", 300, neighbours) + region("east", 400, inAThird);
+    kept = kept.replace("west:\n", "west:\n" + replica(B.name(), 299, b));
+    var without = withRegions(folder, kept);
+    var with = withRegions(folder, region("north", 500, 16) + kept);
+
+    assertTrue(serves(without, with, b));
+    assertTrue(serves(with, without, b));
+  }
+
   @Test
   void andAGatewayThatKnowsEveryReplicaByAnotherAddress(@TempDir Path folder) throws Exception {
     int outside = new FreePorts().next();
@@ -209,15 +224,31 @@ class UnnamedClustersTest {
 
   private static Config withOthers(Path folder, String host, int b, String others)
       throws IOException {
-    var text =
-        new StringBuilder("auth: none\nclient_tls: none\npeer_tls: none\nregions:\n  west:\n");
+    var text = new StringBuilder("  west:\n");
     var ports = (b + " " + others).trim().split(" ", -1);
     for (int i = 0; i < ports.length; i++) {
       text.append(
           "    - {id: %s, client: '127.0.0.1:%d', peer: '%s:%s', admin: '127.0.0.1:%d'}\n"
               .formatted(i == 0 ? B : "r" + i, 100 + i, host, ports[i], 200 + i));
     }
+    return withRegions(folder, text.toString());
+  }
+
+  private static Config withRegions(Path folder, String regions) throws IOException {
+    String text = "auth: none\nclient_tls: none\npeer_tls: none\nregions:\n" + regions;
     return Config.load(Files.writeString(folder.resolve("lantern.yaml"), text));
+  }
+
+  /** Nobody runs there. */
+  private static String region(String name, int firstPort, int count) {
+    var text = new StringBuilder(count == 0 ? "" : "  " + name + ":\n");
+    for (int i = 0; i < count; i++) text.append(replica(name + i, firstPort + i, firstPort + i));
+    return text.toString();
+  }
+
+  private static String replica(String id, int port, int peerPort) {
+    return "    - {id: %s, client: '127.0.0.2:%d', peer: '127.0.0.1:%d', admin: '127.0.0.3:%d'}\n"
+        .formatted(id, port, peerPort, port);
   }
 
   /** If not, both ends must say whom they refuse. */
