@@ -41,9 +41,13 @@ public sealed interface Start {
     };
   }
 
+  /** Other clients expect an answer in their cursor's own epoch, or a reset. */
+  static Start parseInStream(String text) {
+    return text.equals(UNPLACED) ? new Unplaced() : parse(text);
+  }
+
   static Start parse(String text) {
     if (text.equals("0")) return new First();
-    if (text.equals(UNPLACED)) return new Unplaced();
     int dash = text.indexOf('-');
     if (dash < 1 || dash == text.length() - 1) return new Malformed();
     for (int i = 0; i < text.length(); i++) {

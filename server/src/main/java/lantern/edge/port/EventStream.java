@@ -150,7 +150,7 @@ final class EventStream extends Subscriber {
   }
 
   private void resume(List<Topic> named, List<String> given, Session session) {
-    start(named, given, given.stream().map(Start::parse).toList(), session);
+    start(named, given, given.stream().map(Start::parseInStream).toList(), session);
   }
 
   private void start(List<Topic> named, List<String> ids, List<Start> from, Session session) {

@@ -100,7 +100,7 @@ class ParsersFuzzTest {
   @FuzzTest(maxDuration = "1m")
   void cursor(byte[] bytes) {
     String text = new String(bytes, UTF_8);
-    switch (Start.parse(text)) {
+    switch (Start.parseInStream(text)) {
       case Start.Unplaced _ -> assertEquals("0-0", text);
       case Start.Given(Cursor cursor) -> {
         assertTrue(text.matches("[A-Za-z0-9]+-0*" + cursor.seq()));

@@ -48,6 +48,14 @@ class WebSocketTest {
     socket.expectFrame("'epoch':'k3x9','seq':2,'reason':'unknown_cursor'}");
   }
 
+  /** The clients distrust a {@code subscribed} in another epoch than their cursor's. */
+  @Test
+  void anEventStreamsPlaceholderIsResetEvenOnAnEmptyTopic() throws IOException {
+    Caller socket = port.webSocket();
+    socket.say("{'type':'subscribe','topic':'lisbon/board','cursor':'0-0'}");
+    socket.expectFrame("'epoch':'k3x9','seq':0,'reason':'unknown_cursor'}");
+  }
+
   @Test
   void badRequestsGetErrorsAndTheRestGoesOn() throws IOException {
     Caller socket = port.viewer();
