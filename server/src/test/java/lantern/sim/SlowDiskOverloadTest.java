@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.OptionalLong;
-import lantern.KnownBug;
 import lantern.base.admission.Door;
 import lantern.base.admission.Draft;
 import lantern.base.admission.InFlight;
@@ -17,9 +16,11 @@ class SlowDiskOverloadTest {
   private int refused;
 
   @Test
-  @KnownBug("retries-trap-a-slow-disk")
   void anOverloadEndsThoughEachSyncTakesATenthOfASecond() {
-    try (var world = World.running(Settings.of(3).withLanes(8), 1)) {
+    try (var world = new World(Settings.of(3).withLanes(8), 1)) {
+      // Each small segment costs several fsyncs, so with those no door could store this load.
+      world.machines.forEach(machine -> machine.disk.useRealSizes());
+      world.settle();
       world.machines.forEach(machine -> machine.syncNanos = MILLISECONDS.toNanos(100));
       var entry = world.machines.getFirst();
       var door =

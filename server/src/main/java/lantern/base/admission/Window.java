@@ -45,6 +45,9 @@ final class Window {
 
   private static final long SLOWNESS_MAX_NANOS = MILLISECONDS.toNanos(1500);
 
+  /** Bursts spread answers too, and a wider window lets more of each in. */
+  private static final long SPREAD_MAX_NANOS = MILLISECONDS.toNanos(250);
+
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
   private static final long REVIEW_BASE_NANOS = MILLISECONDS.toNanos(1000);
 
@@ -80,6 +83,12 @@ final class Window {
    * How long answers took on average though the window was at its least, if that was late; or 0.
    */
   private long slownessNanos;
+
+  /**
+   * How far answers range above the quickest of their own second, if that is over {@code QUEUE}; or
+   * 0. They wait for the fsyncs that are under way: a standing queue would delay them all alike.
+   */
+  private long spreadNanos;
 
   /** How much of an answer's time this door's own queue cannot have caused, if that is news. */
   private long distanceNanos;
@@ -137,14 +146,16 @@ final class Window {
     double least = minBytes * (isRefusingMuch && isOverloaded(nowNanos) ? 0.5 : 1);
     double queuePart = isFlooded(nowNanos) ? 1 - share * (1 - FLOOD_QUEUE_PART) : 1;
     double bytes =
-        Math.max(least, rate * baseNanos()) + Math.max(least, rate * queueNanos()) * queuePart;
+        Math.max(least, rate * baseNanos())
+            + Math.max(least, rate * queueNanos(nowNanos)) * queuePart;
     return Math.max(minBytes, (long) bytes);
   }
 
   /** Half of the window, or more if the rate could not grow with that. */
   long bytesForRetries(long nowNanos) {
     long all = bytes(1, nowNanos);
-    return Math.clamp(bytesStoredIn(quickestNanos + QUEUE_NANOS / 2), all / 2, all);
+    long nanos = quickestNanos + Math.max(QUEUE_NANOS / 2, spreadNanos - QUEUE_NANOS);
+    return Math.clamp(bytesStoredIn(nanos), all / 2, all);
   }
 
   long bytesStoredIn(long nanos) {
@@ -206,10 +217,14 @@ final class Window {
     return Math.max(Math.max(quickestNanos, distanceNanos), slownessNanos);
   }
 
-  /** With less, the window for a far or slow home would take many round trips to grow. */
-  private long queueNanos() {
+  /**
+   * With less, the window for a far or slow home would take many round trips to grow. An overload's
+   * would shrink to its least, if most answers outlasted what it allows.
+   */
+  private long queueNanos(long nowNanos) {
+    long leastNanos = isOverloaded(nowNanos) ? Math.max(QUEUE_NANOS, spreadNanos) : QUEUE_NANOS;
     return Math.max(
-        QUEUE_NANOS, Math.max(quickestNanos / 2, Math.max(distanceNanos, slownessNanos)));
+        leastNanos, Math.max(quickestNanos / 2, Math.max(distanceNanos, slownessNanos)));
   }
 
   /**
@@ -221,7 +236,9 @@ final class Window {
     if (isAbroad) return false; // The home's own door and the link see to the others.
     if (willBeLate() && (isSaturated || isOverloaded(nowNanos))) return true;
     double refusedRate = Math.max(refusedPerNano, (double) refusedBytes / ROUND_NANOS);
-    return isOverloaded(nowNanos) && refusedRate > FLOOD_TIMES * bytesPerNano;
+    // With slow fsyncs a short window costs nearly all of the rate.
+    double storedRate = spreadNanos > 0 ? Math.max(peakPerNano, bytesPerNano) : bytesPerNano;
+    return isOverloaded(nowNanos) && refusedRate > FLOOD_TIMES * storedRate;
   }
 
   private boolean willBeLate() {
@@ -254,12 +271,14 @@ final class Window {
    */
   private void reviewBase(long nowNanos) {
     boolean isLeast =
-        bytesPerNano * (baseNanos() + queueNanos()) < (slownessNanos > 0 ? 3 : 1) * minBytes;
+        bytesPerNano * (baseNanos() + queueNanos(nowNanos))
+            < (slownessNanos > 0 ? 3 : 1) * minBytes;
     boolean wasLeastThroughout = isLeast && beganLeast;
     beganLeast = isLeast && isOverloaded(nowNanos) && inside.getAsLong() < 3 * minBytes;
     if (!wasFull || wasLeastThroughout)
       quickestNanos = Math.min(quickestLatelyNanos, quickestMaxNanos);
     long meanNanos = (long) (latelyByteNanos / Math.max(1, latelyBytes));
+    reviewSpread(meanNanos);
     if (!wasFull) slownessNanos = 0;
     else if (wasLeastThroughout && meanNanos > SLOW_NANOS)
       slownessNanos = Math.min(meanNanos, SLOWNESS_MAX_NANOS);
@@ -268,6 +287,12 @@ final class Window {
     quickestLatelyNanos = Long.MAX_VALUE;
     latelyByteNanos = latelyBytes = 0;
     wasFull = false;
+  }
+
+  /** The quickest answer took about one fsync, and the others wait for three more at most. */
+  private void reviewSpread(long meanNanos) {
+    long nanos = Math.min(2 * (meanNanos - quickestLatelyNanos), 3 * quickestNanos);
+    spreadNanos = nanos > QUEUE_NANOS ? Math.min(nanos, SPREAD_MAX_NANOS) : 0;
   }
 
   /**
