@@ -36,6 +36,12 @@ final class Copier {
   private long inletFromPosition;
   private @Nullable Epoch homeEpoch;
 
+  /** While no keeper hears the home, the latest epoch by its date that a neighbour is in. */
+  private Epoch likeliestEpoch = Epoch.NONE;
+
+  /** It is empty, and a neighbour that it has yet to hear may be in a later one. */
+  private boolean isTooSoonToChoose;
+
   // A lane under load is never quite level, so it chases what the neighbours had a moment ago.
   private long targetPosition = Long.MAX_VALUE;
   private long targetAtNanos;
@@ -57,8 +63,17 @@ final class Copier {
    *
    * @param epoch the one that the home is writing, if this replica hears of it first-hand
    */
-  void heed(@Nullable Epoch epoch) {
+  void heed(@Nullable Epoch epoch, Peers peers, boolean areAllHeard) {
     homeEpoch = epoch;
+    likeliestEpoch = Epoch.NONE;
+    isTooSoonToChoose = false;
+    if (epoch != null || localLane.isHome()) return;
+    for (var peer : peers.all()) if (peer.status().hasSource()) return;
+    isTooSoonToChoose = !areAllHeard && localLane.position() == 0;
+    for (var peer : peers.all()) {
+      var its = peer.status().mark().epoch();
+      if (its.isLikelyLaterThan(likeliestEpoch)) likeliestEpoch = its;
+    }
   }
 
   /** A puller that hands over may be the only one with its last entries, however slow it was. */
@@ -108,12 +123,20 @@ final class Copier {
     var other = aheadOrPresent(peers);
     boolean doesBetter =
         other != null && (hasMore(other) || (inlet != null && isFlowing(inlet, nowNanos)));
-    return source == null || doesBetter ? other : source;
+    if (source == null || doesBetter) return other;
+    return localLane.position() == 0 && seemsStale(source) ? null : source;
   }
 
   /** Where nobody is fit, the duty may fall to one that is behind and can store nothing. */
   private boolean hasNothingToGive(Peer puller) {
-    return !localLane.isHome() && puller.status().fitness() == Fitness.BEHIND && !hasMore(puller);
+    return seemsStale(puller)
+        || (!localLane.isHome() && puller.status().fitness() == Fitness.BEHIND && !hasMore(puller));
+  }
+
+  private boolean seemsStale(Peer peer) {
+    var mark = peer.status().mark();
+    return mark.position() > 0
+        && (isTooSoonToChoose || likeliestEpoch.isLikelyLaterThan(mark.epoch()));
   }
 
   /** Copies within a region are cheap, so a change of source needs no fence. */
@@ -225,7 +248,7 @@ final class Copier {
   private boolean hasMore(Peer peer) {
     var mark = peer.status().mark();
     boolean isLost = homeEpoch != null && !homeEpoch.equals(mark.epoch());
-    return localLane.isBehind(mark) && !isLost && !isShunned(peer);
+    return localLane.isBehind(mark) && !isLost && !seemsStale(peer) && !isShunned(peer);
   }
 
   private boolean isShunned(Peer peer) {

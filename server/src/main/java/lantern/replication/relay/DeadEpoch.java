@@ -15,6 +15,7 @@ final class DeadEpoch {
   private static final long LASTING_NANOS = SECONDS.toNanos(2);
 
   private final Streak outnumbered = new Streak();
+  private Epoch judged = Epoch.NONE;
 
   void review(LocalLane copy, Peers peers, Collection<Neighbour> heard, long nowNanos) {
     var own = copy.mark().epoch();
@@ -23,7 +24,10 @@ final class DeadEpoch {
             && copy.lane().isKept()
             && !own.equals(Epoch.NONE)
             && !LocalLane.isFed(copy.unfedNanos(nowNanos));
-    outnumbered.note(isStale && haveMostLeft(copy, peers, heard), nowNanos);
+    // Neighbours that fall silent have not come back to this epoch.
+    boolean wasLeft = own.equals(judged) && isLasting(nowNanos);
+    judged = own;
+    outnumbered.note(isStale && (wasLeft || haveMostLeft(copy, peers, heard)), nowNanos);
   }
 
   boolean isSuspected() {
