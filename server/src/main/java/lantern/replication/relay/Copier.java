@@ -63,11 +63,15 @@ final class Copier {
    *
    * @param epoch the one that the home is writing, if this replica hears of it first-hand
    */
-  void heed(@Nullable Epoch epoch, Peers peers, boolean areAllHeard) {
+  void heed(@Nullable Epoch epoch) {
     homeEpoch = epoch;
+  }
+
+  /** For another home's lane. While nobody hears that home, dates are all there is to go by. */
+  void compareEpochs(Peers peers, boolean areAllHeard) {
     likeliestEpoch = Epoch.NONE;
     isTooSoonToChoose = false;
-    if (epoch != null || localLane.isHome()) return;
+    if (homeEpoch != null) return;
     for (var peer : peers.all()) if (peer.status().hasSource()) return;
     isTooSoonToChoose = !areAllHeard && localLane.position() == 0;
     for (var peer : peers.all()) {

@@ -126,6 +126,7 @@ final class Intake {
 
   /** A puller collects what its neighbours have, stored or not, before it asks across a link. */
   void tend(Peers peers, long nowNanos) {
+    copier.compareEpochs(peers, context.neighbourhood().isSettled());
     boolean hasRival = peers.puller() != null || peers.bridge() != null;
     boolean isInCharge = duty.claim() == Claim.PULLER && (isPulling() || !hasRival);
     var neighbour = isInCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers, nowNanos);

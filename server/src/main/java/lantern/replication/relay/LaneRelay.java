@@ -266,7 +266,7 @@ final class LaneRelay implements Children.Host {
   void tend(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     peers = Peers.of(context.self(), localLane.id(), neighbourhood.heard());
-    copier.heed(homeEpoch(nowNanos), peers, neighbourhood.isSettled());
+    copier.heed(homeEpoch(nowNanos));
     deadEpoch.review(localLane, peers, neighbourhood.heard(), nowNanos);
     var formerPuller = succession.puller();
     if (!isKept()) succession.observe(peers);
