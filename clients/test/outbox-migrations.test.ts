@@ -82,6 +82,17 @@ test("a relay that meets 0.4.0's tables during a dump goes on, and adds no table
   await query(`drop table ${tables}; drop schema public_lantern`);
 });
 
+test("a new schema with the name of the relay's role changes nothing", async (t) => {
+  rig.startRelay(t);
+  const { topic, pages } = await openEdited(t);
+  t.after(() => query('drop schema if exists app, app_lantern cascade'));
+  await query('create schema app');
+  await rig.heartbeat();
+  await rig.edit(topic);
+  await rig.agree(pages);
+  equal((await query(`select to_regnamespace('app_lantern') id`)).rows[0].id, null);
+});
+
 test("pages reload while a partition's detaching waits for an older transaction", async (t) => {
   await query(`drop table boards; ${BOARDS} partition by hash (topic);
     create table part partition of boards for values with (modulus 1, remainder 0)`);

@@ -3,7 +3,7 @@
 import { deepEqual, equal, match, notDeepEqual, rejects } from 'node:assert/strict';
 import { after, before, beforeEach, type TestContext, test } from 'node:test';
 import { end, until } from './cluster.ts';
-import { Rig } from './outbox-rig.ts';
+import { Rig, soon } from './outbox-rig.ts';
 
 const FUNCTIONS = ['board_changed', 'board_deleted', 'lantern_purged'];
 const TABLES = `create table boards (topic text primary key, seq bigint not null, cards jsonb not null);
@@ -144,4 +144,17 @@ test('a relay runs no query while a stranger may create functions on its path', 
 
   await query('revoke create on schema public from public');
   await rig.heartbeat();
+});
+
+test('a relay goes on while the database takes no more connections', {
+  todo: 'known bug full-database-starves-the-relay',
+}, async (t) => {
+  await query(`set local role relay; ${TABLES}`);
+  const relay = rig.startRelay(t, { url: urlOf('relay') });
+  await rig.heartbeat();
+  t.after(() => query('alter role relay connection limit -1'));
+  await query('alter role relay connection limit 0');
+  await until('it is refused', () => /too many connections/.test(relay.log));
+  await rig.edit('lisbon/full/board');
+  await soon('the row is sent', async () => !(await rig.waiting()), 5_000);
 });

@@ -47,7 +47,9 @@ public final class Database {
    * The relay gives up a lock before PostgreSQL would pick a deadlock's victim, which might be the
    * application, and a frozen relay soon loses the locks that it holds. An outbox is mostly empty,
    * so its statistics would have the planner read a whole backlog for each round, or each row. With
-   * row security off, a query fails if a policy would hide rows from it.
+   * row security off, a query fails if a policy would hide rows from it. A schema that is made
+   * later may come first on the path, so the relay's tables are also looked for by that of {@code
+   * boards}.
    */
   private static final String SETTINGS =
       """
@@ -57,6 +59,8 @@ public final class Database {
       set local enable_seqscan = off; set local enable_bitmapscan = off;
       set local row_security = off; set local lantern.relay = 'on';
       select set_config('search_path', concat_ws(', ', nullif(current_setting('search_path'), '""'),
+        (select quote_ident(nspname || '_lantern') from pg_namespace where nspname <> current_schema()
+          and oid = (select relnamespace from pg_class where oid = to_regclass('boards'))),
         quote_ident(current_schema() || '_lantern'), 'pg_temp'), true)"""
           .formatted(NO_STRANGERS, STATEMENT_TIMEOUT.toMillis());
 
