@@ -216,6 +216,23 @@ test("a new publisher's first request never lands late, though its clock is fast
   }
 });
 
+test('a slow retry is not stored once its key may have expired, 10 s after the deadline', async (t) => {
+  const { publisher, home, pass } = scene(t, 10_000);
+  const startMs = Date.now();
+  const takenAfterMs: number[] = [];
+  home.tellsTimeAside = false;
+  home.answer = async (call) => {
+    const isRetry = takenAfterMs.length > 0;
+    if (isRetry) await new Promise((resolve) => setTimeout(resolve, 7_000));
+    const reply = home.store(call);
+    if (reply.ok) takenAfterMs.push(Date.now() - startMs);
+    return reply.ok && !isRetry ? unanswered(call) : reply;
+  };
+  const result = outcomes([publisher.publish('lisbon/a', 1)]);
+  await pass(40_000);
+  deepEqual([takenAfterMs, await result], [[0], ['outcome_unknown']]);
+});
+
 test('a first request that needs a new token and then the time is stored', async (t) => {
   const { home } = scene(t);
   home.tellsTimeAside = false;

@@ -72,8 +72,10 @@ const BATCH_MAX_EVENTS = 1_000;
 /** A quarter of what a replica takes, and just inside what a stock nginx does. */
 export const BATCH_MAX_BYTES = 1_000_000;
 const OVERLOADED_WAIT_MS = 1_000;
+/** A key outlasts the deadline by 10 s, and a request may land 6 s after its window. */
+const ARRIVES_LATE_MS = 4_000;
 const BUDGET_WAIT_MS = 250;
-const TIMEOUT: Failure = { error: 'timeout', message: 'its turn did not come in time' };
+export const TIMEOUT: Failure = { error: 'timeout', message: 'its turn did not come in time' };
 /** These may come from too much load, which a retry adds to. */
 const STRAIN_ERRORS = new Set(['overloaded', 'outcome_unknown']);
 /** These say nothing against the event, so it is tried again, on another replica. */
@@ -244,6 +246,13 @@ export class Backlog {
     this.#giveUp(queue, queue.lastFailure ?? TIMEOUT, now);
     return true;
   }
+}
+
+/** How long a request with this event may take to arrive, if it leaves now. */
+export function arrivesWithinMs({ deadline, inDoubt, hasOnePlace }: Pending, at: Moment): number {
+  if (hasOnePlace) return Number.POSITIVE_INFINITY;
+  const wallMs = inDoubt ? deadline.wallMs - at.wallMs : Number.POSITIVE_INFINITY;
+  return Math.floor(Math.min(deadline.steadyMs - at.steadyMs, wallMs)) + ARRIVES_LATE_MS;
 }
 
 /** Keys expire while this machine sleeps. Only a repeat depends on one, and heeds the wall clock. */

@@ -1,8 +1,15 @@
 import type { Addresses } from '../addresses.ts';
-import { steadyMs } from '../clock.ts';
+import { now, steadyMs } from '../clock.ts';
 import type { LanternError } from '../error.ts';
 import { type Token, Tokens } from '../tokens.ts';
-import { type Failure, PASSING_ERRORS, type Pending, type Reply } from './backlog.ts';
+import {
+  arrivesWithinMs,
+  type Failure,
+  PASSING_ERRORS,
+  type Pending,
+  type Reply,
+  TIMEOUT,
+} from './backlog.ts';
 import { requestBody } from './body.ts';
 import { leavesDoubt } from './doubt.ts';
 import { Route } from './route.ts';
@@ -95,8 +102,11 @@ export class Sender {
     };
     for (let isFirst = true; ; isFirst = false) {
       const timeoutMs = route.timeoutMs(body.length);
-      const window = this.#windows.header(url, timeoutMs);
-      const landsByMs = steadyMs() + landsWithinMs(timeoutMs);
+      const at = now();
+      const windowMs = Math.min(timeoutMs, ...events.map((event) => arrivesWithinMs(event, at)));
+      if (windowMs <= 0) return endWith({ results: TIMEOUT });
+      const window = this.#windows.header(url, windowMs);
+      const landsByMs = steadyMs() + landsWithinMs(windowMs);
       if (events.some((event) => event.mayLeave?.(landsByMs) === false)) {
         const message = 'another request has taken it over';
         return endWith({ results: { error: 'timeout', message } });

@@ -8,6 +8,9 @@ final class Pending {
   /** What an event costs beyond its text, so that the memory limit also holds for tiny ones. */
   private static final int OVERHEAD_BYTES = 128;
 
+  /** A key outlasts the deadline by 10 s, and a request may land 6 s after its window. */
+  private static final long ARRIVES_LATE_MILLIS = 4_000;
+
   /** The event as it goes on the wire, key included, so that every attempt is the same. */
   final byte[] json;
 
@@ -41,6 +44,13 @@ final class Pending {
   boolean isLate(Moment at) {
     return at.steadyMillis() >= deadline.steadyMillis()
         || (inDoubt && at.wallMillis() >= deadline.wallMillis());
+  }
+
+  /** How long a request with this event may take to arrive, if it leaves now. */
+  long arrivesWithinMillis(Moment at) {
+    if (hasOnePlace) return Long.MAX_VALUE;
+    long wallMillis = inDoubt ? deadline.wallMillis() - at.wallMillis() : Long.MAX_VALUE;
+    return Math.min(deadline.steadyMillis() - at.steadyMillis(), wallMillis) + ARRIVES_LATE_MILLIS;
   }
 
   int costBytes() {

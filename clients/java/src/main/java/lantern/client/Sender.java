@@ -89,9 +89,14 @@ final class Sender {
       return new Reply.Whole("no_token", String.valueOf(e.getMessage()));
     }
     long timeoutMillis = route.timeoutMillis(body.bytes());
-    long nowMillis = Moment.now().steadyMillis();
-    request.header("Lantern-Window", windows.header(replica, nowMillis, timeoutMillis));
-    long landsByMillis = nowMillis + ArrivalWindows.landsWithinMillis(timeoutMillis);
+    var now = Moment.now();
+    long windowMillis =
+        events.stream()
+            .mapToLong(event -> event.arrivesWithinMillis(now))
+            .reduce(timeoutMillis, Math::min);
+    if (windowMillis <= 0) return new Reply.Whole("timeout", "its turn did not come in time");
+    request.header("Lantern-Window", windows.header(replica, now.steadyMillis(), windowMillis));
+    long landsByMillis = now.steadyMillis() + ArrivalWindows.landsWithinMillis(windowMillis);
     var reply = exchange(route, request.build(), body, events.size(), timeoutMillis);
     for (int i = 0; i < events.size(); i++) {
       if (reply.result(i) instanceof Failure failure

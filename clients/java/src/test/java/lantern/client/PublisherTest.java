@@ -134,6 +134,19 @@ class PublisherTest {
     }
   }
 
+  @Test
+  void aWindowClosesBeforeTheKeyMayExpire() throws Exception {
+    try (var publisher = builder.timeout(Duration.ofSeconds(3)).build()) {
+      var receipt = publisher.publish("a/x", "1");
+      answer(requests.take(), 400, timeOf("one"));
+      var second = requests.take();
+      answer(second, 200, STORED);
+      assertEquals(RECEIPT, receipt.join());
+      var window = second.getRequestHeaders().getFirst("Lantern-Window");
+      assertTrue(Long.parseLong(window.replaceFirst(".*-", "")) <= 5_007_000, window);
+    }
+  }
+
   private static String timeOf(String clock) {
     return "{\"error\":\"bad_request\",\"clock\":\"%s\",\"clock_ms\":5000000}".formatted(clock);
   }
