@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -45,9 +46,7 @@ final class CertifiedPeers implements PeerTls {
   @Override
   public boolean names(SSLSession session, ReplicaId id) {
     String host = peerHosts.get(id);
-    if (host == null) return false;
-    var names = alternativeNames(session);
-    return !isGateway(names) && names.stream().anyMatch(name -> matches(name, id, host));
+    return host != null && names(alternativeNames(session), id, host);
   }
 
   @Override
@@ -63,6 +62,27 @@ final class CertifiedPeers implements PeerTls {
     return (namesId && !isGateway(names)) || namesAny(session);
   }
 
+  /**
+   * Throws if peers that have this config would refuse a process's own certificate for its names.
+   *
+   * @param self empty for a gateway
+   */
+  static void requireNamed(KeyBytes file, Optional<ReplicaId> self, List<Config.Replica> replicas) {
+    var names = alternativeNames(file.certificates().getFirst());
+    if (self.isEmpty() && isGateway(names)) return;
+    for (var replica : replicas) {
+      boolean mayBeOwn = self.map(replica.id()::equals).orElse(true);
+      if (mayBeOwn && names(names, replica.id(), replica.peer().getHostString())) return;
+    }
+    throw file.mistake(
+        "does not name %s, so peers would refuse it; check its subject alternative names"
+            .formatted(self.map(ReplicaId::name).orElse(GATEWAY_NAME)));
+  }
+
+  private static boolean names(Collection<List<?>> names, ReplicaId id, String host) {
+    return !isGateway(names) && names.stream().anyMatch(name -> matches(name, id, host));
+  }
+
   private boolean namesAny(SSLSession session) {
     return peerHosts.keySet().stream().anyMatch(id -> names(session, id));
   }
@@ -71,13 +91,20 @@ final class CertifiedPeers implements PeerTls {
     return names.contains(List.of(DNS_NAME, GATEWAY_NAME));
   }
 
-  /** None if the certificate is not for a peer. */
   private static Collection<List<?>> alternativeNames(SSLSession session) {
     try {
-      var certificate = (X509Certificate) session.getPeerCertificates()[0];
+      return alternativeNames((X509Certificate) session.getPeerCertificates()[0]);
+    } catch (SSLPeerUnverifiedException e) {
+      return List.of();
+    }
+  }
+
+  /** None if the certificate is not for a peer. */
+  private static Collection<List<?>> alternativeNames(X509Certificate certificate) {
+    try {
       Collection<List<?>> names = certificate.getSubjectAlternativeNames();
       return names == null || !Chains.suitsPeers(certificate) ? List.of() : names;
-    } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+    } catch (CertificateParsingException e) {
       return List.of();
     }
   }

@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 import lantern.base.config.Config.Identity;
 import lantern.base.config.Config.MutualTls;
@@ -32,19 +33,28 @@ public final class Security implements AutoCloseable {
   private final ScheduledExecutorService refresher =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("keys-", 0).daemon().factory());
 
-  Security(Config config, Clock clock) {
+  Security(Config config, Optional<ReplicaId> self, Clock clock) {
     access =
         config
             .auth()
             .<Access>map(auth -> new Tokens(tokenKeys(auth.keys(), clock), auth.parties(), clock))
             .orElse(Access.OFF);
     clientTls = config.clientTls().map(this::followClientTls);
-    peerTls = config.peerTls().map(tls -> followPeerTls(tls, config.replicas()));
+    peerTls = config.peerTls().map(tls -> followPeerTls(tls, self, config.replicas()));
   }
 
   /** Throws {@link lantern.base.config.ConfigException} if a key file is missing or wrong. */
+  public static Security open(Config config, ReplicaId self) {
+    return open(config, Optional.of(self));
+  }
+
+  /** The same for a gateway, which may have any replica's certificate. */
   public static Security open(Config config) {
-    var security = new Security(config, Clock.systemUTC());
+    return open(config, Optional.empty());
+  }
+
+  private static Security open(Config config, Optional<ReplicaId> self) {
+    var security = new Security(config, self, Clock.systemUTC());
     long millis = REFRESH_EVERY.toMillis();
     for (KeySource<?> source : security.sources) {
       security.refresher.scheduleWithFixedDelay(
@@ -112,13 +122,17 @@ public final class Security implements AutoCloseable {
     return () -> files.get().accepting();
   }
 
-  private PeerTls followPeerTls(MutualTls tls, List<Config.Replica> replicas) {
+  private PeerTls followPeerTls(
+      MutualTls tls, Optional<ReplicaId> self, List<Config.Replica> replicas) {
     var files =
         follow(
             new KeyFiles<>(
                 List.of(tls.ca(), tls.identity().cert(), tls.identity().key()),
                 read -> TlsContexts.forPeers(read.get(0), read.get(1), read.get(2)),
-                read -> Chains.requireAccepted(read.get(1), read.get(0))));
+                read -> {
+                  Chains.requireAccepted(read.get(1), read.get(0));
+                  CertifiedPeers.requireNamed(read.get(1), self, replicas);
+                }));
     expiries.put("peer_tls", () -> files.get().expiry());
     return new CertifiedPeers(files::get, replicas);
   }

@@ -85,7 +85,15 @@ public final class GatewayServer {
       Config config, Region region, InetSocketAddress client, InetSocketAddress admin)
       throws IOException, InterruptedException {
     Server.prepareProcess();
-    for (var own : List.of(client, admin)) Binding.AS_LISTED.awaitName(own, Duration.ofSeconds(1));
+    var leave = new Thread(() -> Exit.halt(0), "leave");
+    Runtime.getRuntime().addShutdownHook(leave);
+    try {
+      for (var own : List.of(client, admin))
+        Binding.AS_LISTED.awaitName(own, Duration.ofSeconds(1));
+    } finally {
+      // It would hide the exit code of a start that fails.
+      Runtime.getRuntime().removeShutdownHook(leave);
+    }
     var server = new GatewayServer(config, region, client, admin);
     Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
     LOG.log(System.Logger.Level.INFO, "a gateway of {0} started", region);

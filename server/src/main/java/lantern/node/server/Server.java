@@ -60,7 +60,7 @@ public final class Server {
     var book = AddressBook.read(addressFile, hostsIn(config), ADDRESS_WRITER);
     var binding = new Binding(bindHost, book);
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
-    var security = Security.open(config);
+    var security = Security.open(config, self);
     disk = Disk.open(data, config.cluster().orElse(""), self, topology, core::wake);
     book.keepIn(addressFile);
     indexes =

@@ -15,8 +15,10 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.Base64;
+import java.util.Optional;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 
 /** A config's folder with a clock of its own. Signs tokens without the library under test. */
@@ -35,6 +37,11 @@ final class KeyFolder {
   }
 
   Security open(String auth, String clientTls, String peerTls) throws IOException {
+    return open(auth, clientTls, peerTls, Optional.empty());
+  }
+
+  Security open(String auth, String clientTls, String peerTls, Optional<ReplicaId> self)
+      throws IOException {
     write(
         "lantern.yaml",
         """
@@ -49,7 +56,8 @@ final class KeyFolder {
         """
             .formatted(auth, clientTls, peerTls));
     InstantSource time = () -> now;
-    return new Security(Config.load(dir.resolve("lantern.yaml")), time.withZone(ZoneOffset.UTC));
+    return new Security(
+        Config.load(dir.resolve("lantern.yaml")), self, time.withZone(ZoneOffset.UTC));
   }
 
   void pass(Duration time) {
