@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.base.cluster.Layout;
+import lantern.base.meter.Refusals;
 import lantern.base.meter.Refusals.Refused;
 import lantern.base.meter.Usage;
 import lantern.node.admin.ClusterView.Answer;
@@ -212,11 +213,20 @@ final class Diagnosis {
   }
 
   private void checkLimits(ReplicaState state) {
-    limits(state.refused(), state.limits()).forEach(what -> note(state, what));
+    limits(refusedForLimits(state), state.limits()).forEach(what -> note(state, what));
     for (var gateway : state.gateways()) {
       limits(gateway.refused(), gateway.warnings().shortLimits())
           .forEach(what -> note(state.region(), gateway.gateway(), what));
     }
+  }
+
+  /** A lane that cannot publish refuses as if past its capacity, and its cause has been said. */
+  private static List<Refused> refusedForLimits(ReplicaState state) {
+    if (troubles(state).findAny().isEmpty() || isDetoured(state)) return state.refused();
+    String own = state.region() + "/";
+    return state.refused().stream()
+        .filter(it -> !(it.limit().equals(Refusals.CAPACITY) && it.project().startsWith(own)))
+        .toList();
   }
 
   private static Stream<String> limits(List<Refused> refused, List<Usage> limits) {

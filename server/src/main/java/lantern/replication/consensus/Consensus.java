@@ -230,7 +230,8 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       boolean joined = group.isConfirmed() || !group.configuration().has(host.self);
       boolean waitedEnough = nowNanos - startedAtNanos > LEADERLESS_START_NANOS;
       if (led && !(keepsUp && joined && group.lane.asOfNanos().isPresent())) {
-        return Optional.of("catching up with the leader of lane " + group.lane.id());
+        return lastingDamage(group)
+            .or(() -> Optional.of("catching up with the leader of lane " + group.lane.id()));
       }
       boolean mayBeRolledBack =
           group.incarnation().isSuspect() && group.configuration().has(host.self);
@@ -355,7 +356,17 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
             && !group.role().isSpare(nowNanos),
         group.log.committedThrough(),
         group.elections(),
-        leader == null ? trouble(group, hearsay, nowNanos) : null);
+        leader == null ? trouble(group, hearsay, nowNanos) : lastingDamage(group).orElse(null));
+  }
+
+  /** Damage that has kept a lane from starting, where no neighbour has a copy to repair it from. */
+  private Optional<String> lastingDamage(Group group) {
+    boolean isStopped = group.log.damagedPosition().isPresent() && group.lane.asOfNanos().isEmpty();
+    if (!isStopped || !group.everyone().stream().allMatch(host.self::equals))
+      return Optional.empty();
+    return Optional.of(
+        "its only copy of lane %s is damaged or unreadable; check the disk, and if that lasts, restore a snapshot or start on an empty folder, which resets its viewers"
+            .formatted(group.lane.id()));
   }
 
   /** A recovery needs the voters that cannot prove their disks, too. */

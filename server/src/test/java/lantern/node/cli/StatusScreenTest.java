@@ -142,6 +142,19 @@ class StatusScreenTest {
   }
 
   @Test
+  void doesNotBlameCapacityForALaneThatCannotPublish() {
+    var lisbon = new States("lisbon", 1);
+    lisbon.trouble = "its only copy is damaged";
+    lisbon.refused = List.of(new Refusals.Refused("lisbon/a", Refusals.CAPACITY, 10));
+
+    String screen = StatusScreen.of(ClusterView.of(Instant.EPOCH, List.of(lisbon.view(0))));
+
+    assertEquals(
+        List.of("! lisbon-1: cannot publish: its only copy is damaged"),
+        screen.lines().filter(line -> line.startsWith("!")).toList());
+  }
+
+  @Test
   void saysWhyAReplicaPublishesThroughANeighbour() {
     var lisbon = new States("lisbon", 1);
     lisbon.trouble = "cannot reach lisbon-2";
