@@ -26,15 +26,30 @@ import lantern.node.replica.Controls.Change;
 
 /** Calls the admin ports that a config lists, all at once. The token is empty when auth is off. */
 public final class AdminClient implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final long TIMEOUT_MILLIS = 3000;
+  private static final long TIMEOUT_MAX_MILLIS = 15_000;
   private static final int ANSWER_MAX_BYTES = 1 << 20;
 
   private final Config config;
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
+  private final Duration timeout;
+  private final HttpClient http;
 
   public AdminClient(Config config) {
+    this(config, 0);
+  }
+
+  /**
+   * @param startMillis how long the asking tool took to start. On busy cores its first request is
+   *     slow for the same reason, which is no replica's fault, so it waits that long
+   */
+  public AdminClient(Config config, long startMillis) {
     this.config = config;
+    this.timeout = Duration.ofMillis(Math.clamp(startMillis, TIMEOUT_MILLIS, TIMEOUT_MAX_MILLIS));
+    this.http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(timeout)
+            .build();
   }
 
   /** A replica that does not answer is part of the view, so this never fails. */
@@ -118,10 +133,9 @@ public final class AdminClient implements AutoCloseable {
     return found;
   }
 
-  private static HttpRequest.Builder request(
-      Config.Replica replica, String path, Optional<String> token) {
+  private HttpRequest.Builder request(Config.Replica replica, String path, Optional<String> token) {
     var url = URI.create("http://" + Notation.hostAndPort(replica.admin()) + path);
-    var request = HttpRequest.newBuilder(url).timeout(TIMEOUT);
+    var request = HttpRequest.newBuilder(url).timeout(timeout);
     token.ifPresent(bearer -> request.header("Authorization", "Bearer " + bearer));
     return request;
   }
@@ -129,6 +143,6 @@ public final class AdminClient implements AutoCloseable {
   private CompletableFuture<HttpResponse<byte[]>> send(HttpRequest.Builder request) {
     return http.sendAsync(
             request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), ANSWER_MAX_BYTES))
-        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

@@ -1,5 +1,6 @@
 package lantern.node.cli;
 
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Callable;
 import lantern.base.config.Config;
 import lantern.node.admin.AdminClient;
@@ -25,7 +26,7 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Config config = configOption.load();
-    try (var client = new AdminClient(config)) {
+    try (var client = new AdminClient(config, ManagementFactory.getRuntimeMXBean().getUptime())) {
       ClusterView view = client.view(Credentials.forAdmin(config));
       System.out.println(json ? Json.write(view) : StatusScreen.of(view));
       return view.problems().isEmpty() ? 0 : 1;

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import lantern.base.access.Grant;
 import lantern.base.access.Mint;
@@ -253,6 +254,21 @@ class AdminTest {
 
       assertEquals(40, view.regions().getFirst().states().getFirst().clients().connections());
       assertTrue(view.regions().getLast().replicas().getFirst().error().startsWith("is down"));
+    }
+  }
+
+  @Test
+  void aToolThatWasSlowToStartWaitsLongerForItsAnswers() throws Exception {
+    try (var port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var client = new AdminClient(config(port.getLocalPort()), 60_000)) {
+      var view = CompletableFuture.supplyAsync(() -> client.view(Optional.empty()));
+      try (var socket = port.accept()) {
+        Thread.sleep(3500);
+        String reply = "HTTP/1.1 503 Busy\r\nContent-Length: 18\r\n\r\n{\"message\":\"late\"}";
+        socket.getOutputStream().write(reply.getBytes(UTF_8));
+
+        assertEquals("late", view.get().regions().getFirst().replicas().getFirst().error());
+      }
     }
   }
 
