@@ -16,6 +16,6 @@
 | 300 | 43 | 15 |
 | 400 | 33 | 4 |
 
-An even share would have carried the last two. That they never settle on it is [an open bug](thin-replicas-take-turns.md).
+An even share would have carried the last two. They never settled on it until [a later fix](thin-replicas-take-turns.md).
 
 **Test.** `ThinHostTest#orThroughThoseThatReceivedTooLittleBefore`, also in a region of two, and with one replica that stays thin.

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.replication.relay.Inspection;
 import org.junit.jupiter.api.AutoClose;
@@ -112,7 +111,6 @@ class ThinHostTest {
   }
 
   @Test
-  @KnownBug("thin-replicas-take-turns")
   void orThroughAllIfOnlyTogetherTheyReceiveEnough() {
     begin(Settings.of(1, 3).withLanes(8));
     var ways =

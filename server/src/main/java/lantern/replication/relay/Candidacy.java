@@ -37,7 +37,7 @@ final class Candidacy {
   private static final long STAND_ASIDE_NANOS = SECONDS.toNanos(10);
 
   private final Neighbourhood neighbourhood;
-  private final ThinEnd thinEnd;
+  private final ThinEnd.InLane thinEnd;
   private final LocalLane localLane;
   private final Copier copier;
   private final Streak unwritable = new Streak();
@@ -51,7 +51,7 @@ final class Candidacy {
 
   Candidacy(Context context, LocalLane localLane, Copier copier, long nowNanos) {
     this.neighbourhood = context.neighbourhood();
-    this.thinEnd = context.thinEnd();
+    this.thinEnd = context.thinEnd().new InLane();
     this.localLane = localLane;
     this.copier = copier;
     this.standAsideUntilNanos = nowNanos;
@@ -86,8 +86,10 @@ final class Candidacy {
 
   /**
    * @param isLooking it is in touch with other regions about this lane
+   * @param turn its place in the succession
    */
-  void review(boolean isLooking, boolean hasSource, Peers peers, long nowNanos) {
+  void review(
+      boolean isLooking, boolean hasSource, boolean hasDuty, int turn, Peers peers, long nowNanos) {
     reach = reach.next(isLooking, hasSource);
     unwritable.note(!localLane.lane().mayTakeMore(), nowNanos);
     stranded.note(reach == Reach.SEARCHING || reach == Reach.LOST, nowNanos);
@@ -99,16 +101,16 @@ final class Candidacy {
       long roundNanos = (peers.all().size() + 1) * STRANDED_NANOS;
       standAsideUntilNanos = nowNanos + Math.max(STAND_ASIDE_NANOS, roundNanos);
     }
-    fitness = assess(peers, nowNanos);
+    fitness = assess(peers, turn, hasDuty && hasSource, nowNanos);
   }
 
-  private Fitness assess(Peers peers, long nowNanos) {
+  private Fitness assess(Peers peers, int turn, boolean isPulling, long nowNanos) {
     if (isLeaving) return Fitness.LEAVING;
     if (!copier.isLevel() || cannotWrite(nowNanos)) return Fitness.BEHIND;
     boolean isUnfed =
         localLane.isHome()
             ? !hasSource()
-            : thinEnd.yieldsTo(peers, nowNanos) || nowNanos < standAsideUntilNanos;
+            : thinEnd.yieldsTo(peers, turn, isPulling, nowNanos) || nowNanos < standAsideUntilNanos;
     if (isUnfed || isDiskFull()) return Fitness.UNFED;
     return neighbourhood.health().sickness() == Stall.NONE ? Fitness.FIT : Fitness.SICK;
   }

@@ -30,15 +30,19 @@ final class Choke {
     final Source parent;
     final long sinceNanos;
     final long backlogMillis;
+    final long growthMillis;
+    long lastBacklogMillis;
     int looks;
     int unexplained;
     int neighbourClear;
     int queuedAlone;
     int heldAlone;
 
-    Round(Source parent, long backlogMillis, long nowNanos) {
+    Round(Source parent, long backlogMillis, long growthMillis, long nowNanos) {
       this.parent = parent;
       this.backlogMillis = backlogMillis;
+      this.growthMillis = growthMillis;
+      this.lastBacklogMillis = backlogMillis;
       this.sinceNanos = nowNanos;
     }
   }
@@ -64,7 +68,9 @@ final class Choke {
     }
     long backlogMillis = parent.clockMillis() - localLane.lane().committed().clockMillis();
     if (round == null || !round.parent.equals(parent))
-      round = new Round(parent, backlogMillis, nowNanos);
+      round = new Round(parent, backlogMillis, context.thinEnd().growthMillis(), nowNanos);
+    context.thinEnd().noteGrowth(backlogMillis - round.lastBacklogMillis);
+    round.lastBacklogMillis = backlogMillis;
     round.looks++;
     if (parent.link().lacksRoom()) {
       if (context.routing().isKnownClear(parent.region())) round.unexplained++;
@@ -91,7 +97,10 @@ final class Choke {
     }
     sources.sampleNeighbourOf(round.parent, ROUND_NANOS + Beats.POLL_NANOS, nowNanos);
     boolean isOwn = 4 * (round.unexplained + round.heldAlone) > 3 * round.looks;
-    if (!sources.forgive(nowNanos) && isOwn) context.thinEnd().found(nowNanos);
+    // Lanes share a way in unevenly, so one may lose while they gain together.
+    boolean gains = context.thinEnd().growthMillis() - round.growthMillis <= -SHRINKING_MILLIS;
+    if (!sources.forgive(nowNanos) && isOwn && !gains)
+      context.thinEnd().found(round.sinceNanos, nowNanos);
   }
 
   private boolean isClearNextDoor(Source parent) {

@@ -320,7 +320,8 @@ final class LaneRelay implements Children.Host {
         localLane.isHome()
             ? LocalLane.isFed(localLane.unfedNanos(nowNanos))
             : homeEpoch(nowNanos) != null;
-    candidacy.review(intake.puller() != null, hasSource, peers, nowNanos);
+    candidacy.review(
+        intake.puller() != null, hasSource, hasDuty(), succession.turn(), peers, nowNanos);
     if (hasDuty() && !localLane.isHome()) pulledThrough = localLane.position();
     succession.review(peers, intake.isPulling(), nowNanos);
   }
