@@ -34,4 +34,4 @@ Turns in proportion to each lane's rate had been tried before, and made six seed
 
 **Cost.** More lanes may move while a home returns, other homes' too.
 
-**Test.** `RateControlTest`, and `HeavySeedsTest`, in which 15115023 is still marked.
+**Test.** `PlannerTest`, `RateControlTest`, and `HeavySeedsTest`, in which 15115023 is still marked.

@@ -1,0 +1,47 @@
+package lantern.replication.plan;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A home sends its lane straight to two regions, through an egress that has room for three. */
+class PlannerTest {
+  private static final long RATE = 100_000;
+  private static final Region HOME = new Region("lisbon");
+  private static final List<Region> REGIONS =
+      List.of(HOME, new Region("virginia"), new Region("sydney"));
+
+  @ParameterizedTest
+  @CsvSource({"4000, 4000, 1", "100, 100, 0", "100, 4000, 0"})
+  void aLaneIsChainedOnlyWhileItIsBehindEverywhere(long oneLag, long otherLag, int moves) {
+    var replicas = new LinkedHashMap<Region, List<ReplicaId>>();
+    for (var region : REGIONS) replicas.put(region, List.of(new ReplicaId(region + "-1")));
+    var topology = new Topology(replicas, 1);
+    long[] lagMillis = {0, oneLag, otherLag};
+    var surveys = new LinkedHashMap<Region, Survey>();
+    for (var region : REGIONS) {
+      var inflows = new LinkedHashMap<Region, LinkSample>();
+      for (var from : REGIONS) {
+        var sample = new LinkSample(50, from.equals(HOME) ? RATE : 0, 0, false, 0);
+        if (!from.equals(region)) inflows.put(from, sample);
+      }
+      var feed = new Feed(HOME, RATE, RATE, lagMillis[REGIONS.indexOf(region)]);
+      var feeds = Map.of(topology.lanes(HOME).getFirst(), feed);
+      surveys.put(region, new Survey(inflows, feeds, 0, Map.of()));
+    }
+    var egress = new Plan.Bottleneck(HOME, null, 3 * RATE, 2 * RATE, false);
+    var planner = new Planner(topology, new Plan(List.of(), List.of(egress), List.of()), 0);
+
+    var plan = planner.plan(surveys, MILLISECONDS.toNanos(250));
+
+    assertEquals(moves, plan.routes().size(), plan.toString());
+  }
+}
