@@ -3,6 +3,7 @@ package lantern.sim;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.OptionalLong;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class SlowDiskOverloadTest {
   private int refused;
+  private int stored;
 
   @Test
   void anOverloadEndsThoughEachSyncTakesATenthOfASecond() {
@@ -38,10 +40,11 @@ class SlowDiskOverloadTest {
         world.runFor(ofSeconds(1).dividedBy(10));
       }
       world.runFor(ofSeconds(5));
-      refused = 0;
+      refused = stored = 0;
       world.runFor(ofSeconds(2));
 
       assertEquals(0, refused, "5 s after the overload");
+      assertTrue(stored >= 180, stored + " of about 200 were stored");
     }
   }
 
@@ -54,6 +57,7 @@ class SlowDiskOverloadTest {
         world.time.nowNanos(),
         outcomes -> {
           if (outcomes.contains(Outcome.Refused.OVERLOADED)) refused++;
+          if (outcomes.getFirst() instanceof Outcome.Stored) stored++;
         });
     world.time.after(MILLISECONDS.toNanos(10), () -> offer(world, door));
   }
