@@ -231,6 +231,28 @@ class OtherHistoryTest {
     assertNotEquals(lost.epoch(), epochAt(far));
   }
 
+  @Test
+  void soDoesOneReplicaThatReturnsAfterItsNeighboursHaveTrimmed() {
+    create(Settings.of(1, 3).withRetention(ofSeconds(2), ofSeconds(5)));
+    var snapshot = world.settle().machines.getFirst().snapshot();
+    var neighbours = world.in(1).subList(0, 2);
+    neighbours.forEach(Machine::kill);
+    var lost = store(first);
+    long witnessed =
+        world.runFor(ofSeconds(5)).machines.getLast().logs.get(lane).committedThrough();
+    far.kill();
+    first.cutPower().restoreBlocks(snapshot).start();
+    neighbours.forEach(Machine::start);
+    assertEquals(lost, store(first));
+    world.runFor(ofSeconds(90));
+    neighbours.forEach(it -> assertTrue(it.logs.get(lane).firstPosition() > witnessed + 1));
+
+    far.start();
+    world.runFor(ofSeconds(10)).settle();
+
+    assertNotEquals(lost.epoch(), epochAt(far));
+  }
+
   /** Gives the dead epoch. The snapshot is longer than the history that replaced it. */
   private Epoch goBackToADeadEpoch() {
     create(Settings.of(1, 1));

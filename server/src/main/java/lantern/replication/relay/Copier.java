@@ -22,6 +22,7 @@ final class Copier {
   private static final long LEVEL_WITHIN_ENTRIES = 1000;
 
   private final LocalLane localLane;
+  private final HomeLanes home;
   private final long windowBytes;
   private final RelayCounters tally = new RelayCounters();
   private final Streak owed = new Streak();
@@ -34,6 +35,11 @@ final class Copier {
 
   private @Nullable Inlet inlet;
   private long inletFromPosition;
+  private boolean isSourceInOwnEpoch;
+
+  /** A snapshot has shown this copy to be lost history, so it waits for the home's next epoch. */
+  private final Streak witnessing = new Streak();
+
   private @Nullable Epoch homeEpoch;
 
   /** While no keeper hears the home, the latest epoch by its date that a neighbour is in. */
@@ -50,9 +56,10 @@ final class Copier {
   private boolean level;
   private boolean mayBeFinishedHere = true;
 
-  Copier(LocalLane localLane, Window.Reserve reserve, long nowNanos) {
+  Copier(Context context, LocalLane localLane, long nowNanos) {
     this.localLane = localLane;
-    this.windowBytes = reserve.fitInHeap(WINDOW_BYTES);
+    this.home = context.home();
+    this.windowBytes = context.reserve().fitInHeap(WINDOW_BYTES);
     this.targetAtNanos = nowNanos;
     this.reachedAsOfNanos = nowNanos - LEVEL_WITHIN_NANOS;
   }
@@ -147,6 +154,9 @@ final class Copier {
   void follow(@Nullable Peer source, long nowNanos) {
     if (inlet != null && (source == null || !inlet.link().equals(source.link()))) stop(nowNanos);
     if (source == null) return;
+    isSourceInOwnEpoch = source.status().mark().epoch().equals(localLane.mark().epoch());
+    if (!isSourceInOwnEpoch || witnessing.hasLasted(SHUN_NANOS, nowNanos)) witnessing.reset();
+    if (witnessing.holds()) return;
     if (inlet != null && inlet.isOver()) noteEnd(source, nowNanos);
     if (inlet == null) {
       inlet = new Inlet(source.link(), localLane, tally, windowBytes, nowNanos);
@@ -201,8 +211,17 @@ final class Copier {
 
   void receive(Link link, Flow flow, long nowNanos) {
     if (inlet == null || !inlet.owns(link, flow)) return;
-    inlet.receive(flow, nowNanos);
-    inlet.grant(windowBytes, nowNanos);
+    if (isSourceInOwnEpoch
+        && !localLane.isHome()
+        && flow instanceof Message.Install install
+        && home.contradicts(localLane.lane(), install.first(), install.roster())) {
+      endInlet(nowNanos);
+      witnessing.note(true, nowNanos);
+      localLane.dispute();
+    } else {
+      inlet.receive(flow, nowNanos);
+      inlet.grant(windowBytes, nowNanos);
+    }
   }
 
   void measure(Peers peers, long nowNanos) {

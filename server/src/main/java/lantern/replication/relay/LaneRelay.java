@@ -58,7 +58,7 @@ final class LaneRelay implements Children.Host {
   LaneRelay(Context context, Lane lane, RelayCounters tally, long nowNanos) {
     this.context = context;
     this.localLane = new LocalLane(lane, context.region(), nowNanos);
-    this.copier = new Copier(localLane, context.reserve(), nowNanos);
+    this.copier = new Copier(context, localLane, nowNanos);
     this.candidacy = new Candidacy(context, localLane, copier, nowNanos);
     this.succession = new Succession(context, lane, candidacy, copier);
     this.intake =
