@@ -20,7 +20,8 @@ import lantern.base.topic.Sha256;
  * has no address to be called at, so only that agreement speaks for it.
  */
 final class Callers {
-  private static final int OTHERS_SENT = 16;
+  /** As many as fit a greeting beside the longest names. */
+  private static final int OTHERS_SENT = 160;
 
   /** A call to a replica's listed address, made because this process used its id. */
   private record CallBack(long process, Connection connection) {}
@@ -44,9 +45,9 @@ final class Callers {
 
   /**
    * Files may differ by whole regions, but both have that of the replica that is called. So it
-   * comes first, with half of what is sent, and then each region in turn.
+   * comes first, with up to half of what is sent, and then each region in turn.
    */
-  private static Stream<Long> thirds(Addresses addresses, ReplicaId from, ReplicaId to) {
+  private static Stream<Integer> thirds(Addresses addresses, ReplicaId from, ReplicaId to) {
     var own = addresses.regionOf(to);
     var counts = new HashMap<Region, Integer>(Map.of(own, -OTHERS_SENT / 2));
     var turns = new LinkedHashMap<ReplicaId, Integer>();
@@ -56,7 +57,7 @@ final class Callers {
     }
     return turns.keySet().stream()
         .sorted(Comparator.comparing(turns::get))
-        .map(id -> Sha256.of((id + " " + addresses.text(id)).getBytes(UTF_8)).getLong());
+        .map(id -> Sha256.of((id + " " + addresses.text(id)).getBytes(UTF_8)).getInt());
   }
 
   /** If not, its listed address is called, so that a true replica passes when it dials again. */

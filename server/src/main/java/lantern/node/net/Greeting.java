@@ -25,7 +25,7 @@ record Greeting(
    * @param called where that file puts the replica that it calls
    * @param others digests of where that file puts some other replicas
    */
-  record Sender(long process, String address, String called, List<Long> others) {
+  record Sender(long process, String address, String called, List<Integer> others) {
     /** An older release does not say. */
     static final Sender UNKNOWN = new Sender(0, "", "", List.of());
   }
@@ -91,7 +91,7 @@ record Greeting(
         .int64(sender.process)
         .text(sender.address)
         .text(sender.called);
-    return out.packed(sender.others, out::int64).toBytes();
+    return out.packed(sender.others, out::int32).toBytes();
   }
 
   static Greeting decode(byte[] frame) {
@@ -107,7 +107,7 @@ record Greeting(
 
   private static Sender sender(WireReader in) {
     if (!in.hasMore()) return Sender.UNKNOWN;
-    return new Sender(in.int64(), name(in), name(in), in.packed(in::int64));
+    return new Sender(in.int64(), name(in), name(in), in.packed(in::int32));
   }
 
   /** A name ends up in logs and on operators' terminals. */

@@ -21,7 +21,7 @@ class SessionsFuzzTest {
             new ReplicaId("b"),
             "boards",
             Greeting.purposeOf(Optional.empty()),
-            new Greeting.Sender(1, "127.0.0.1:1", "127.0.0.1:2", List.of(2L)));
+            new Greeting.Sender(1, "127.0.0.1:1", "127.0.0.1:2", List.of(2)));
     var report = new Signal.Report(5, 7, 4, new PathMtu.Expectation(4, 1168));
     return Stream.concat(
         Stream.of(greeting.encode(), new byte[24]),

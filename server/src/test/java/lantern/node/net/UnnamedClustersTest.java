@@ -184,6 +184,24 @@ class UnnamedClustersTest {
     assertTrue(serves(with, without, b));
   }
 
+  /** The region keeps its last two neighbours. */
+  @ParameterizedTest
+  @CsvSource({"12, 11", "39, 0", "39, 160"})
+  void orIsFromBeforeItsRegionShrank(int neighbours, int elsewhere, @TempDir Path folder)
+      throws Exception {
+    int b = new FreePorts().next();
+    var others = new StringBuilder();
+    for (int i = 0; 40 * i < elsewhere; i++) {
+      others.append(region("far" + (char) ('a' + i), 500 + 40 * i, Math.min(40, elsewhere)));
+    }
+    var west = region("west", 300, neighbours).lines().skip(1).map(line -> line + "\n").toList();
+    String head = others + "  west:\n" + replica(B.name(), 299, b);
+    var before = withRegions(folder, head + String.join("", west));
+    var after = withRegions(folder, head + String.join("", west.reversed().subList(0, 2)));
+
+    assertTrue(serves(after, before, b));
+  }
+
   @Test
   void andAGatewayThatKnowsEveryReplicaByAnotherAddress(@TempDir Path folder) throws Exception {
     int outside = new FreePorts().next();
