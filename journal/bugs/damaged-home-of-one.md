@@ -8,7 +8,7 @@
 
 **Fix.** Damage that keeps a lane from starting, with no neighbour to repair it, is that lane's trouble, so `/readyz` and `status` name it. `status` no longer blames a home's capacity through one of its replicas that cannot publish.
 
-**Left.** The publisher's 429 still says that the home is offered more than it can store.
+**Left.** The publisher's 429 still says that the home is offered more than it can store. No fix was tried; `LoneDamageTest` has it, marked.
 
 **Tests.** `LoneDamageTest`, and `StatusScreenTest.doesNotBlameCapacityForALaneThatCannotPublish`.
 

@@ -16,4 +16,4 @@
 
 **Test.** `AwkwardLinkTest#evenIfTheLinkLosesOthers`. `#evenIfItHasLatelyBeenFull` is marked.
 
-**Probably the same.** In `lasting` seed 4503437, one of 800, a sender repeated a piece to the same puller a second after their link began to reorder. It was not traced further. `HeavySeedsTest` has it, marked.
+**Probably the same.** In `lasting` seed 4503437, one of 800, an entry of 40 pieces crossed a link with 10 ms of jitter, and all arrived within 10 ms. The puller requested the last two under a millisecond before they came, and the sender repeated one. Why neither the resequencer's 15 ms nor the doubt about gaps held that request back was not found. `HeavySeedsTest` has it, marked.

@@ -13,7 +13,7 @@
 | Use it only if a new replica says that it hears it, or none is ready | This was the favourite. But it takes the image whenever the real replicas are out of reach, and so does a gateway that has just started and dials it first |
 | Count only the region as a whole | A column that is upgraded last could take no new gateways |
 
-**Cost,** all of it while replicas of 0.4.0 run. From the middle of an upgrade on, gateways that move go to the upgraded half. A gateway that starts must first hear most of the replicas, at four a second, and serves nothing while it cannot. In a region of two, one old replica is never enough: a model that took such a region back to 0.4.0 saw its gateway refuse 104 publishes while the other restarted. Taking the gateways back first avoids that.
+**Cost,** all of it while replicas of 0.4.0 run. From the middle of an upgrade on, gateways that move go to the upgraded half. A gateway that starts must first hear most of the replicas, at four a second, and serves nothing while it cannot. In a region of two, one old replica is never enough: a model that took such a region back to 0.4.0 saw its gateway refuse 104 publishes while the other restarted. Taking the gateways back first avoids that. By reading, a half-upgraded column that loses all its upgraded keepers takes no new links either.
 
 **What is left** is `old-image-beside-old-replicas`: the image still passes if, with it, most of the region runs 0.4.0. Where all do, no fix is possible, since that release tells a gateway nothing. In between, an upgraded replica could name the neighbours that it hears. That was not built. The image also acknowledges its own clients, which only its own code could stop.
 

@@ -4,7 +4,7 @@
 
 **Cause.** [Our own check](unnamed-gateway-takes-a-stranger.md) compares the first 16 addresses of the caller's file, and all of those had been removed.
 
-**Fix.** The digests are half as long, and up to 160 are sent. First come those of the called replica's region, which both files have, and then each region in turn.
+**Fix.** The digests are half as long, and up to 150 are sent. First come those of the called replica's region, which both files have, and then each region in turn.
 
 **Wrong guess.** That order alone, with 16 digests. A model that attacked it shrank a region from 13 to 3, and the gateway was refused again (`unnamed-shrink-drops-gateways`). Any small sample can be the part that an operator removes.
 
@@ -13,6 +13,6 @@
 | Send every address, however many | 0.4.0 takes a first frame of at most 1,024 bytes |
 | A random sample | A region that is most of the cluster is still most of the sample |
 
-**Cost.** Up to 640 bytes in each first frame of a cluster with no name.
+**Cost.** Up to 600 bytes in each first frame of a cluster with no name.
 
 **Test.** `UnnamedClustersTest#andOneWhoseFileHasARegionMoreOrLess`, and the case after it.

@@ -21,7 +21,7 @@ import lantern.base.topic.Sha256;
  */
 final class Callers {
   /** As many as fit a greeting beside the longest names. */
-  private static final int OTHERS_SENT = 160;
+  private static final int OTHERS_SENT = 150;
 
   /** A call to a replica's listed address, made because this process used its id. */
   private record CallBack(long process, Connection connection) {}
