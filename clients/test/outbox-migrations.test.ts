@@ -64,11 +64,15 @@ test("a relay that meets 0.4.0's tables during a dump goes on, and adds no table
   const first = rig.startRelay(t);
   await rig.heartbeat();
   await end(first);
-  await query(`drop table public_lantern.lantern_generations;
+  await query(`alter table public_lantern.lantern_generations rename to former;
     create table public_lantern.lantern_generations (
       home text primary key, topic text not null, generation bigint not null,
       identity text not null, stamp text not null, run text not null,
-      beat bigint not null, key text, written_at timestamptz not null, stored_at timestamptz)`);
+      beat bigint not null, key text, written_at timestamptz not null, stored_at timestamptz);
+    insert into public_lantern.lantern_generations
+    select home, topic, generation, identity, stamp, run, beat, key, written_at, stored_at
+    from public_lantern.former where home in ('lisbon', 'sydney');
+    drop table public_lantern.former`);
   const tables = 'public_lantern.lantern_generations, public_lantern.lantern_incarnation';
   const dump = await rig.postgres.pool.connect();
   try {
@@ -91,6 +95,16 @@ test("a new schema with the name of the relay's role changes nothing", async (t)
   await rig.edit(topic);
   await rig.agree(pages);
   equal((await query(`select to_regnamespace('app_lantern') id`)).rows[0].id, null);
+});
+
+test('nor does one that is there before the first relay', {
+  todo: 'known bug role-named-schema-splits-the-outbox',
+}, async (t) => {
+  await query('create schema app');
+  const relay = rig.startRelay(t);
+  t.after(() => query('drop schema if exists app, app_lantern cascade'));
+  await until('it is set up', () => /watching/.test(relay.log));
+  await query(`select public.lantern_generation('lisbon/board')`);
 });
 
 test("pages reload while a partition's detaching waits for an older transaction", async (t) => {

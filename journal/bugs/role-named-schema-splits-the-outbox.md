@@ -8,4 +8,4 @@
 
 **Test.** "a new schema with the name of the relay's role" in `outbox-migrations.test.ts`.
 
-**What is left.** If that schema is there before the first relay, its functions go into it, and a backend with another role gets "function does not exist". Nothing was tried: databases that 0.4.0 set up so have their parts there.
+**What is left.** If that schema is there before the first relay, its functions go into it, and a backend with another role gets "function does not exist". Nothing was tried: databases that 0.4.0 set up so have their parts there. The next test is marked for that.

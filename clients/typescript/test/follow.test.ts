@@ -229,13 +229,21 @@ test('nor does one that the backend keeps as its highest', async (t) => {
 });
 
 test('with its cursor, that is what a cache of the lost history gives, so it is not live', async (t) => {
-  const { page, serve, publish } = await board(t, { seq: 25, cursor: 'old-25' });
+  const snapshot = { seq: 25, cursor: 'old-25' };
+  const { page, serve, publish } = await board(t, snapshot);
   for (const _ of range(3)) {
     const { loads } = page;
     publish();
     await serve(12);
-    deepEqual([page.loads > loads, page.state], [true, 'catching_up']);
+    deepEqual(
+      [page.loads > loads, page.loads <= loads + 8, page.state],
+      [true, true, 'catching_up'],
+    );
   }
+  for (const _ of range(18)) publish();
+  Object.assign(snapshot, { seq: 26, cursor: 'e-26' });
+  await serve(12);
+  equal(page.state, 'live');
 });
 
 test('a snapshot that is always ahead is loaded only twice', async (t) => {
