@@ -16,7 +16,7 @@ The other way was for servers to agree on a time. It needs a new message on ever
 
 **Cost.**
 
-- A publisher sends one refused request to each server that it meets, and again each hour. Behind a round robin of 40 that nobody else uses, a new publisher's first event takes 41 round trips, each with its whole body.
+- A publisher sends one refused request to each server that it meets, and again each hour. Behind a round robin of 40 that nobody else uses, a new publisher's first event takes 41 round trips. At first each had the whole body, and a model attacking this saw a batch of 1 MB time out behind 16 servers at 2 Mbit/s. Now a body of over 4 kB is refused once, and the other servers are met by empty requests.
 - The header grows by about 38 bytes for each server, up to 100. Behind an address with more, some requests always need several tries.
 
 **Not covered.** A server whose machine stands still, with both its clocks, while a request is held keeps that window open for as long.

@@ -84,6 +84,7 @@ export class Follower {
   #ahead: { readonly epoch: string; readonly seq: number } | undefined;
   /** The last epoch in which the topic was seen to get an event. */
   #editedEpoch: string | undefined;
+  #lastReset: Position | undefined;
   /** The last snapshot's generation, while none has had the board since its topic was empty. */
   #lastEmpty: Generation | undefined;
   #failures = 0;
@@ -151,6 +152,10 @@ export class Follower {
   async #load(latest: Position): Promise<void> {
     const step = this.#leave();
     const askedAt = now();
+    const reset = this.#lastReset;
+    if (reset && epochOf(reset) === epochOf(latest) && latest.seq > reset.seq) {
+      this.#editedEpoch = epochOf(latest);
+    }
     try {
       const snapshot = await this.#loader.load(latest);
       this.#wantsPreview = false;
@@ -291,6 +296,7 @@ export class Follower {
   }
 
   #reset(reset: Reset, waitMs?: number): void {
+    this.#lastReset = reset;
     this.#startOver(waitMs);
     if (!this.#closed) notify(this.#options.onReset, reset);
   }

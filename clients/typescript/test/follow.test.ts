@@ -295,6 +295,17 @@ test('but not once the page has seen an event of this epoch', async (t) => {
   deepEqual([page.state, seen], ['live', []]);
 });
 
+test('nor if the topic has moved between a reset and the next load', async (t) => {
+  const { socket, pass, seen } = await loading(t, () => ({ seq: 5, cursor: 'e-5' }));
+  await pass();
+  socket.say(subscribed(5), reset('f', 0), UNSUBSCRIBED);
+  await pass(500);
+  socket.requests();
+  socket.say({ ...subscribed(5), epoch: 'f' }, UNSUBSCRIBED);
+  await pass();
+  deepEqual([socket.requests(), seen], [[UNSUBSCRIBE], []]);
+});
+
 test('a cached snapshot of a lost history is not believed, though it is level with the topic', {
   todo: 'known bug stale-snapshot-believed',
 }, async (t) => {

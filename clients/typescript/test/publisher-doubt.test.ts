@@ -192,6 +192,27 @@ for (const [servers, roundTripMs] of [
   });
 }
 
+test('a large request is not uploaded to each server of a round robin', async (t) => {
+  const { home } = scene(t);
+  const publisher = new Publisher({ addresses: ['http://balancer'] });
+  home.tellsTimeAside = false;
+  home.answer = (call) => Object.assign(home, { clock: `c${home.calls.length % 16}` }).store(call);
+  equal((await publisher.publish('lisbon/a', 'x'.repeat(100_000))).seq, 1);
+  equal(home.calls.filter(({ drafts }) => drafts.length > 0).length, 2);
+});
+
+test('a used number proves nothing once the key may have expired', async (t) => {
+  const { publisher, home, pass } = scene(t, 10_000);
+  home.answer = async (call) => {
+    if (home.calls.length === 1) return unanswered(call);
+    await new Promise((resolve) => setTimeout(resolve, 7_000));
+    return Response.json([{ error: 'wrong_seq', message: '', head: 1 }], { status: 424 });
+  };
+  const result = outcomes([publisher.publish('lisbon/a', 1, { seq: 1 })]);
+  await pass(20_000);
+  deepEqual(await result, ['outcome_unknown']);
+});
+
 test("in a browser, a new server's refusal of the window hides no earlier copy", async (t) => {
   const { publisher, home, pass } = scene(t);
   asInABrowser(t);

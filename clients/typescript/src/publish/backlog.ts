@@ -214,7 +214,11 @@ export class Backlog {
   }
 
   /** Nothing need wait for an event that can land only in its own place. */
-  #giveUp(queue: Queue, failure: Failure, now: Moment): void {
+  #giveUp(queue: Queue, refusal: Failure, now: Moment): void {
+    const [first] = queue.waiting;
+    // Once its key may have expired, the event that has used its number may be itself.
+    const failure =
+      first?.inDoubt && isLate(first, now) ? { ...refusal, head: undefined } : refusal;
     const untilMs = queue.waiting.reduce(
       (latest, { hasOnePlace, landsByMs }) => (hasOnePlace ? latest : Math.max(latest, landsByMs)),
       now.steadyMs,

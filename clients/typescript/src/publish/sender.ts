@@ -13,12 +13,17 @@ import {
 import { requestBody } from './body.ts';
 import { leavesDoubt } from './doubt.ts';
 import { Route } from './route.ts';
-import { ArrivalWindows, landsWithinMs } from './window.ts';
+import { ArrivalWindows, ASKS_THE_TIME, landsWithinMs } from './window.ts';
 
 /** Far more than a cluster has. Misspelt topics could name any number. */
 const MAX_HOMES = 1_000;
 /** After this, a balancer's other servers are met by ordinary retries. */
 const MEET_SERVERS_MS = 2_000;
+/** A larger body is not used to ask for the time. */
+const SMALL_BODY_BYTES = 4_000;
+const SURVEY_MS = 5_000;
+/** A balancer that picks at random repeats a server long before it has shown them all. */
+const SURVEY_REPEATS = 3;
 const NEVER_CONNECTED = new Set(['ECONNREFUSED', 'ENOTFOUND', 'EAI_AGAIN']);
 /** A replica refuses with no others. A proxy's 408, say, may come after it passed the request on. */
 const REFUSALS = new Set([400, 401, 403, 404, 405, 413, 429]);
@@ -117,8 +122,24 @@ export class Sender {
       const { results } = reply;
       if (!tellsTime(results)) return endWith(reply);
       this.#windows.correct(url, results.clock, results.clock_ms);
+      if (results.error === 'bad_request' && body.length > SMALL_BODY_BYTES) {
+        await this.#survey(route, url, headers);
+      }
       const goesOn = isFirst || (results.error === 'bad_request' && steadyMs() < untilMs);
       if (!goesOn) return endWith({ results: { error: 'not_ready', message: results.message } });
+    }
+  }
+
+  /** Meets an address's other servers, by requests that hold no event. */
+  async #survey(route: Route, url: string, headers: Record<string, string>): Promise<void> {
+    const untilMs = steadyMs() + SURVEY_MS;
+    const body = new TextEncoder().encode('[]');
+    const request = { headers: { ...headers, 'lantern-window': ASKS_THE_TIME }, body };
+    for (let repeats = 0; repeats < SURVEY_REPEATS && steadyMs() < untilMs; ) {
+      const { results } = await this.#exchange(route, url, request, 0, SURVEY_MS);
+      if (!tellsTime(results)) return;
+      repeats = this.#windows.knows(url, results.clock) ? repeats + 1 : 0;
+      this.#windows.correct(url, results.clock, results.clock_ms);
     }
   }
 

@@ -1,6 +1,6 @@
 import { steadyMs } from '../clock.ts';
 
-const ASKS_THE_TIME = '0-0';
+export const ASKS_THE_TIME = '0-0';
 /** How far a server's clock may be behind the guess at it. */
 const SKEW_MS = 2_000;
 /** A home writes a publish within 3 s of its arrival, or never. The rest is slack. */
@@ -43,6 +43,10 @@ export class ArrivalWindows {
     // In a round robin, the oldest is the one that is needed next.
     if (others.length === MAX_CLOCKS) others.splice(Math.floor(Math.random() * MAX_CLOCKS), 1);
     this.#clocks.set(url, [...others, { clock, clockMs, atMs: steadyMs() }]);
+  }
+
+  knows(url: string, clock: string): boolean {
+    return this.#trustedAt(url).some((known) => known.clock === clock);
   }
 
   #trustedAt(url: string): Known[] {

@@ -27,7 +27,7 @@ final class ArrivalWindows {
   /** Proxies take a header of 8 KiB. */
   private static final int MAX_CLOCKS = 100;
 
-  private static final String ASKS_THE_TIME = "0-0";
+  static final String ASKS_THE_TIME = "0-0";
 
   /** What a server that refuses a window says of its clock. */
   record Reading(String clock, long millis) {}
@@ -50,12 +50,14 @@ final class ArrivalWindows {
     return known.stream().map(one -> one.window(nowMillis, forMillis)).collect(joining(","));
   }
 
-  synchronized void correct(URI address, Reading reading, long nowMillis) {
+  /** Returns whether that clock was known. */
+  synchronized boolean correct(URI address, Reading reading, long nowMillis) {
     var known = knownAt(address);
-    known.removeIf(one -> one.reading.clock.equals(reading.clock));
+    boolean wasKnown = known.removeIf(one -> one.reading.clock.equals(reading.clock));
     // In a round robin, the oldest is the one that is needed next.
     if (known.size() == MAX_CLOCKS) known.remove(ThreadLocalRandom.current().nextInt(MAX_CLOCKS));
     known.add(new Known(reading, nowMillis));
+    return wasKnown;
   }
 
   /** How long after it left a request with such a window may still take a place in its topic. */

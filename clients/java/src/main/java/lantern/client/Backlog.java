@@ -206,7 +206,13 @@ final class Backlog {
   }
 
   /** Nothing need wait for an event that can land only in its own place. */
-  private void giveUp(Queue queue, Failure failure, Moment now) {
+  private void giveUp(Queue queue, Failure refusal, Moment now) {
+    var first = queue.waiting.getFirst();
+    // Once its key may have expired, the event that has used its number may be itself.
+    var failure =
+        first.inDoubt && first.isLate(now)
+            ? new Failure(refusal.code(), refusal.message())
+            : refusal;
     long untilMillis = now.steadyMillis();
     for (var event : queue.waiting) {
       if (!event.hasOnePlace) untilMillis = Math.max(untilMillis, event.landsByMillis);

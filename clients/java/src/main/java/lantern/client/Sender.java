@@ -28,6 +28,14 @@ final class Sender {
   /** After this, a balancer's other servers are met by ordinary retries. */
   private static final long MEET_SERVERS_MILLIS = 2_000;
 
+  /** A larger body is not used to ask for the time. */
+  private static final int SMALL_BODY_BYTES = 4_000;
+
+  private static final long SURVEY_MILLIS = 5_000;
+
+  /** A balancer that picks at random repeats a server long before it has shown them all. */
+  private static final int SURVEY_REPEATS = 3;
+
   private final HttpClient http;
   private final List<URI> replicas;
   private final @Nullable TokenSource token;
@@ -74,15 +82,38 @@ final class Sender {
       if (!(reply.result(0) instanceof Failure refusal) || refusal.clock().isEmpty()) return reply;
       long nowMillis = Moment.now().steadyMillis();
       windows.correct(replica, refusal.clock().get(), nowMillis);
+      int bytes = events.stream().mapToInt(event -> event.json.length).sum();
+      if (refusal.is("bad_request") && bytes > SMALL_BODY_BYTES) survey(route, replica);
       boolean goesOn = isFirst || (refusal.is("bad_request") && nowMillis < untilMillis);
       if (!goesOn) return new Reply.Whole("not_ready", refusal.message());
     }
   }
 
+  /** Meets an address's other servers, by requests that hold no event. */
+  private void survey(Route route, URI replica) throws InterruptedException {
+    long untilMillis = Moment.now().steadyMillis() + SURVEY_MILLIS;
+    for (int repeats = 0; repeats < SURVEY_REPEATS && Moment.now().steadyMillis() < untilMillis; ) {
+      var body = new CountedBody(new byte[] {'[', ']'});
+      var request = postOf(replica, body).header("Lantern-Window", ArrivalWindows.ASKS_THE_TIME);
+      try {
+        if (token != null) token.authorize(request);
+      } catch (IOException e) {
+        return; // The next attempt reports it.
+      }
+      var reply = exchange(route, request.build(), body, 0, SURVEY_MILLIS);
+      if (!(reply instanceof Reply.Whole whole) || whole.failure().clock().isEmpty()) return;
+      var reading = whole.failure().clock().get();
+      repeats = windows.correct(replica, reading, Moment.now().steadyMillis()) ? repeats + 1 : 0;
+    }
+  }
+
+  private static HttpRequest.Builder postOf(URI replica, CountedBody body) {
+    return HttpRequest.newBuilder(replica).header("Content-Type", "application/json").POST(body);
+  }
+
   private Reply post(Route route, URI replica, List<Pending> events) throws InterruptedException {
     var body = new CountedBody(Wire.request(events));
-    var request =
-        HttpRequest.newBuilder(replica).header("Content-Type", "application/json").POST(body);
+    var request = postOf(replica, body);
     try {
       if (token != null) token.authorize(request);
     } catch (IOException e) {

@@ -89,6 +89,17 @@ class BacklogTest {
   }
 
   @Test
+  void butNotOnceTheKeyMayHaveExpired() {
+    var event = new Pending(new byte[10], 2L, false, at(DEADLINE));
+    backlog.add("a/x", event);
+    event.inDoubt = true;
+    var refusal = new Failure("wrong_seq", "", OptionalLong.of(2));
+    backlog.settle(
+        take(0), new Reply.PerEvent(List.of(refusal), OptionalLong.empty()), at(DEADLINE));
+    assertEquals(List.of("outcome_unknown"), describe(List.of(event)));
+  }
+
+  @Test
   void aTopicThatIsGivenUpStaysOutUntilNoAttemptCanLand() {
     var first = add("a/x", 10);
     var batch = take(DEADLINE - 1);

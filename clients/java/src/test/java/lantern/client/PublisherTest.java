@@ -147,6 +147,18 @@ class PublisherTest {
     }
   }
 
+  @Test
+  void meetsABalancersOtherServersWithoutALargeBody() throws Exception {
+    try (var publisher = builder.build()) {
+      var receipt = publisher.publish("a/x", "[" + "1,".repeat(5_000) + "1]");
+      answer(requests.take(), 400, timeOf("one"));
+      assertEquals("[]", answer(requests.take(), 400, timeOf("two")));
+      answer(requests.take(), 200, "[]");
+      answer(requests.take(), 200, STORED);
+      assertEquals(RECEIPT, receipt.join());
+    }
+  }
+
   private static String timeOf(String clock) {
     return "{\"error\":\"bad_request\",\"clock\":\"%s\",\"clock_ms\":5000000}".formatted(clock);
   }
