@@ -8,7 +8,7 @@
 
 **Fix.** A verdict that has lasted stands until the copy is fed or replaced. While no keeper hears the home, nobody copies from a neighbour whose epoch is dated earlier than another's.
 
-**Wrong guess.** That rule alone passed three cases of six. In the rest the empty replica heard the stale neighbour first, so it now waits until it has had time to hear all.
+**Wrong guess.** That rule alone passed three cases of six. In the rest the empty replica heard the stale neighbour first, so it now waits until it has had time to hear all. A second model then paused the sound neighbour, and the empty replica again took the dead epoch (`empty-copies-the-judged-stale`). So a replica that is out for being stale fills no empty copy.
 
 **Cost.** Dates may be wrong. If the home was rebuilt under a clock that was behind, an empty folder prefers the dead epoch, and a replica that was outnumbered in the true one stays out until it hears the home.
 

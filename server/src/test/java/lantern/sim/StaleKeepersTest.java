@@ -75,6 +75,19 @@ class StaleKeepersTest {
     assertEquals(epochs(world.in(0).getFirst()), epochs(far.get(replaced)));
   }
 
+  @Test
+  void evenIfTheNeighbourThatHasItIsPaused() {
+    var far = returnStale(1);
+
+    far.getFirst().process.pause();
+    far.get(1).kill().wipe().start();
+    world.runFor(ofSeconds(6));
+    far.getFirst().process.resume();
+    world.runFor(ofSeconds(15));
+
+    assertEquals(epochs(world.in(0).getFirst()), epochs(far.get(1)));
+  }
+
   /** Of a region of three, the last is stale, and has the longest copy. */
   private List<Machine> returnStale(int seed) {
     world = World.running(Settings.of(1, 3).withLanes(2), seed).runFor(ofSeconds(5));

@@ -179,7 +179,12 @@ final class LaneRelay implements Children.Host {
         copier.receive(link, flow, nowNanos);
         if (intake.puller() instanceof Puller puller) puller.receive(link, flow, nowNanos);
       }
-      case Pull pull -> outlets.open(link, pull, nowNanos);
+      case Pull pull -> {
+        outlets.open(link, pull, nowNanos);
+        // An empty copy would take any history, and might then make the dead epoch a majority.
+        if (pull.from().position() == 0 && isInDeadEpoch(nowNanos))
+          outlets.receive(link, new Stop(localLane.id(), pull.id()), nowNanos);
+      }
       case Credit credit -> outlets.receive(link, credit);
       case Stop stop -> outlets.receive(link, stop, nowNanos);
       case Fetch fetch -> repair.answer(link, fetch, nowNanos);
