@@ -9,4 +9,5 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A home of three refused publishes for 2 minutes after kills and pauses | One run, which was not traced | With no cause there is no scenario to write. The simulator's seeds kill and pause such homes, and require them to publish again |
 | Feeds up to 5 s late after a link fault on busy hosts | [Runs on saturated machines](earlier-measurements.md), where one case took from 1 to 5 s | The simulator does not charge for the processor time that work takes, and real processes give another figure each time. `LinkFaultTest` bounds such faults on hosts with time to spare |
 | Stalled readers delay others | [The audit](bugs/stalled-readers-delay-others.md), with a heap of 128 MiB | It has not shown since two changes. The suspects are the collector and the cipher's speed, so it takes a real JVM, a thousand sockets and a bound on real time, which a busy machine breaks by itself |
+| A thin replica that covers keeps its backlog | [Three runs on real processes](bugs/thin-cover-keeps-its-backlog.md) | Nineteen settings in the simulator did not show it |
 | A few 429s when the MTU falls or hosts stall | The audit, in some runs | [Both were tried in the simulator](bugs/slow-disks-elect-nobody.md), and neither showed |
