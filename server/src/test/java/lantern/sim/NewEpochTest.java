@@ -109,10 +109,13 @@ class NewEpochTest {
       world.judge.excuseLoss(world.machines.getLast().region);
       world.in(1).forEach(Machine::wipe);
       Bottleneck.cap(world, world.in(0), world.in(1), 200_000);
+      // With no cursor of the present epoch, these would be shown a dead one.
+      var newcomers = viewersOnEach(world, world.in(1));
       world.author.stop();
       world.settle();
 
       for (var viewer : viewers) assertEquals(List.of(), viewer.resets);
+      for (var viewer : newcomers) assertEquals(List.of(), viewer.resets);
     }
   }
 
