@@ -110,3 +110,39 @@ With both compilers and the same heap this check held in 4 of 4 runs, and with a
 **Policed UDP.** In one run lanes changed parent at least 764 times in a minute, and senders reported 3 to 117 kB/s where they needed up to 411. Links should have moved to TCP. Whether they did is not logged. One guess is that lanes leave a link before its trial of TCP can finish.
 
 **`only-in-flight`.** 0.3 s after a cut healed, one replica took a working link for silent and moved six lanes, while their backlog was on its way. No stall was recorded then. It was not traced further.
+
+## The result of 0.4.0
+
+**The audit does not pass** at commit `ed46e88`. No acknowledged event was lost, and no subscriber got one twice, out of order or after a silent gap.
+
+Each part ran once for each seed, alone on a virtual machine of 8 cores. `crowd` needs 16, so its times say little. `062dba7` differs in one rule for admitting publishes.
+
+| Commit | Seed | Held, of 55 | `BROKEN` | `UNSURE` | Events acknowledged | Delivered | Subscribers | Faults, clock jumps aside |
+|---|---|---|---|---|---|---|---|---|
+| `ed46e88` | 6303 | 43 | 8 | 4 | 1,436,722 | 7,975,906 | 9,446 | 634 |
+| `062dba7` | 4101 | 46 | 4 | 5 | 1,400,442 | 7,544,824 | 9,446 | 653 |
+| `062dba7` | 5202 | 43 | 5 | 7 | 1,368,715 | 7,310,976 | 9,446 | 613 |
+
+| `BROKEN` | Seeds | What happened |
+|---|---|---|
+| `backlog-ends`, `reached` | All | 30 s after UDP was policed on every link, a region still lacked events for 11 to 30 s. Every event arrived in the end |
+| `undisturbed` | All | Beside 1,000 stalled readers or 4,000 half-sent requests, others waited up to 7.7 s on that replica. It has a heap of 128 MiB and the first compiler only |
+| `not-dropped` | 6303 | That replica then fell behind its neighbours, and closed 451 readers' connections. They lost nothing |
+| `not-held-back` | 5202, 6303 | A region caught up while the home's egress was full. 557 and 35 deliveries elsewhere took over 1.25 s |
+| `no-second-copy` | 6303 | One event crossed twice on capped links. In `crowd`, on a saturated machine, 679 did |
+| `only-in-flight` | 4101 | As a region's cut healed, 183 kB crossed twice: 1.1 and 1.3 times what is allowed for its two feeds |
+| `available` | 6303 | The MTU fell to 1,280, and three publishes got 429 about 3 s later |
+| `storm-ends` | 6303 | In `crowd`, one subscriber took 35 s, while the machine stalled for 19 |
+| `staging` | 5202 | A capped link dropped no datagram, so that scene was too mild |
+
+The `UNSURE` checks are times missed on stalled machines, in `crowd`, `expiry`, `columns` and `trees`. In `trees`, up to 35 publishes a run got 429 while UDP was policed, which is probably no stall's doing.
+
+## After the fixes to 0.4.0
+
+[The testing page](../docs/testing.md#latest-result) has seeds 6303 and 7404, in that order, at `22ad531d`. Seed 6303 also ran at `5a5d7c0f`, on a machine with several times more work than cores. It held 43, and `recovery` and `delivered` were among them. `not-dropped`, `no-second-copy`, `staging` and `undisturbed` broke.
+
+**`not-dropped`** now breaks in every run, in the scene with full disks. [A fix](bugs/nearly-full-replica-keeps-viewers.md) has such a replica send its viewers away, since they would otherwise miss events that a neighbour has. The check was left as it is.
+
+**The region of 17.** From about 45 s after the restart, its replicas took lanes over from each other again and again, each saying that another had gone silent. Starved processors would explain that, but it was not confirmed.
+
+**The I/O errors** came on the data folder's lock, straight after the audit had shut a file system down and mounted it again. A mount that was still shut down would explain them, and that was not confirmed either.

@@ -7,7 +7,9 @@ A marked test must show its bug every time, in seconds. These known issues have 
 | A region stayed behind after a cut past `max_hold` | [One audit run of three](audit-runs.md), on 0.2.0 | It has not come back, and no cause was found. The simulator's `lasting` seeds make such cuts, and require every region to catch up |
 | A reconnect storm did not end | [One run of a benchmark](earlier-measurements.md), on 0.3.0 | The same. It may have been the benchmark's fault |
 | A home of three refused publishes for 2 minutes after kills and pauses | One run, which was not traced | With no cause there is no scenario to write. The simulator's seeds kill and pause such homes, and require them to publish again |
+| A region of 17 was not well 2 minutes after a power cut | [One audit run of four](audit-runs.md#after-the-fixes-to-040), on a saturated machine | No cause was found. The simulator's seeds cut the power of whole regions, and require them to catch up |
+| Two publishes got 503 in a rolling restart | One run of `scripts/operations-run`, of 3.7 million events, on a saturated machine. They came 0.4 s before a replica of their home finished stopping | It was not traced |
 | Feeds up to 5 s late after a link fault on busy hosts | [Runs on saturated machines](earlier-measurements.md), where one case took from 1 to 5 s | The simulator does not charge for the processor time that work takes, and real processes give another figure each time. `LinkFaultTest` bounds such faults on hosts with time to spare |
-| Stalled readers delay others | [The audit](bugs/stalled-readers-delay-others.md), with a heap of 128 MiB | It has not shown since two changes. The suspects are the collector and the cipher's speed, so it takes a real JVM, a thousand sockets and a bound on real time, which a busy machine breaks by itself |
+| Stalled readers delay others | [The audit](bugs/stalled-readers-delay-others.md), with a heap of 128 MiB | It still shows on saturated machines. The suspects are the collector and the cipher's speed, so it takes a real JVM, a thousand sockets and a bound on real time, which a busy machine breaks by itself |
 | A thin replica that covers keeps its backlog | [Three runs on real processes](bugs/thin-cover-keeps-its-backlog.md) | Nineteen settings in the simulator did not show it |
 | A few 429s when the MTU falls or hosts stall | The audit, in some runs | [Both were tried in the simulator](bugs/slow-disks-elect-nobody.md), and neither showed |
