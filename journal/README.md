@@ -113,6 +113,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The baseline](baseline.md)
 - [Climbing to full scale](climbing-to-full-scale.md). Measured on a relay that is **gone**.
 - [Forty machines, on hosts with nothing to spare](forty-machines.md)
+- [Measurements of 0.4.0](measurements-of-0.4.0.md)
 - [Earlier measurements](earlier-measurements.md). Releases up to 0.3.0.
 
 ## The code

@@ -53,7 +53,7 @@ that they had hung up, and took over their lanes.
 ## Still open
 
 - A puller that steps down or starts over drops what it has not stored, and that comes again. The judge
-  does not excuse it, and [new seeds](../docs/testing.md#latest-sweep) still find second copies.
+  does not excuse it, and [new seeds](sweeping-the-simulator.md#the-sweeps-of-040-and-050) still find second copies.
   Handing the pieces over would end this kind.
 - A whole region that stops at once for 145 to 300 ms looks like a cut.
 - In a region of three, one replica's recent long stall hides another's for some seconds.

@@ -10,7 +10,7 @@ topic's head at that moment. A power cut would then reset nobody, and neither wo
 
 **The server's half.** A build that draws an epoch at every recovery gave 0 of 24 cursors out twice after a rollback,
 against 24 before. It failed the check of a whole home's reboot, which holds acknowledgements and subscriptions to one
-epoch, as [the promises](../docs/promises.md#backups-and-snapshots) do. That build honoured no old cursor. Honouring them
+epoch, as [the promises](../docs/epochs.md) do. That build honoured no old cursor. Honouring them
 would remove its resets, but not the change of name.
 
 The heads at a recovery turned out to need no new format. The first event of a topic in an epoch could leave its number

@@ -1,6 +1,6 @@
 # What the audit found, run by run
 
-[The testing page](../docs/testing.md#latest-result) has the current result. This page has the earlier ones, and why
+[The next section](#the-result-of-050) has the current result. This page has the earlier ones, and why
 the audit's limits changed.
 
 ## Before 0.2.0
@@ -139,10 +139,31 @@ The `UNSURE` checks are times missed on stalled machines, in `crowd`, `expiry`, 
 
 ## After the fixes to 0.4.0
 
-[The testing page](../docs/testing.md#latest-result) has seeds 6303 and 7404, in that order, at `22ad531d`. Seed 6303 also ran at `5a5d7c0f`, on a machine with several times more work than cores. It held 43, and `recovery` and `delivered` were among them. `not-dropped`, `no-second-copy`, `staging` and `undisturbed` broke.
+[The testing page](#the-result-of-050) has seeds 6303 and 7404, in that order, at `22ad531d`. Seed 6303 also ran at `5a5d7c0f`, on a machine with several times more work than cores. It held 43, and `recovery` and `delivered` were among them. `not-dropped`, `no-second-copy`, `staging` and `undisturbed` broke.
 
 **`not-dropped`** now breaks in every run, in the scene with full disks. [A fix](bugs/nearly-full-replica-keeps-viewers.md) has such a replica send its viewers away, since they would otherwise miss events that a neighbour has. The check was left as it is.
 
 **The region of 17.** From about 45 s after the restart, its replicas took lanes over from each other again and again, each saying that another had gone silent. Starved processors would explain that, but it was not confirmed.
 
 **The I/O errors** came on the data folder's lock, straight after the audit had shut a file system down and mounted it again. A mount that was still shut down would explain them, and that was not confirmed either.
+
+## The result of 0.5.0
+
+**The audit does not pass.** No acknowledged event was lost, and no subscriber got one twice, out of order or after a silent gap.
+
+Two seeds ran at once on a virtual machine of 32 cores, with 16 each. The second shared its cores with a sweep at the lowest priority. The machine stalled for up to 2.6 s in the first and 62 s in the second, so the times say little.
+
+| Run | Held, of 55 | `BROKEN` | `UNSURE` | Events acknowledged | Delivered |
+|---|---|---|---|---|---|
+| First | 43 | 6 | 6 | 1,319,400 | 7,201,278 |
+| Second | 41 | 6 | 8 | 1,145,650 | 6,257,227 |
+
+| `BROKEN` | Runs | What happened |
+|---|---|---|
+| `not-dropped` | Both | A replica whose disk has filled sends its viewers to its neighbours. They lose nothing, but the check allows no close |
+| `recovery`, `delivered` | First | After every replica lost power, two nodes in a region of 17 were still not well when the audit gave up. It was not traced. That part held when run again on a quiet machine |
+| `recovery`, `delivered` | Second | After a loss of power, two replicas got I/O errors from the audit's volumes, and refused to start. That part also held when run again |
+| `undisturbed` | Both | Beside 1,000 stalled readers or 4,000 half-sent requests, a replica with a heap of 128 MiB answered others late, with 504, or as not ready |
+| `no-second-copy` | First | 1,301 bytes crossed twice on capped links, and 2,341 while UDP was policed |
+| `not-held-back` | Second | While a region caught up, others lacked events for 5 s and more, during stalls of about 4 s |
+| `staging` | Both | Too few sockets finished their TLS handshakes in time, so those scenes were too mild |

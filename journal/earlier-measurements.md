@@ -16,7 +16,7 @@ run was made, no spread is known.
 
 ## From 0.3.0 to the version after it
 
-0.3.0 is 2733247. The new figures are on [the performance page](../docs/performance.md), which names no commits, so they are given here. The entries have the methods.
+0.3.0 is 2733247. The new figures are on [a page of their own](measurements-of-0.4.0.md), which names no commits, so they are given here. The entries have the methods.
 
 | Subject | New build | 0.3.0 | Entry |
 |---|---|---|---|

@@ -77,3 +77,19 @@ Recovery has probably got worse. About 3% of its seeds failed when only the rela
 
 About half of the faults need a home that has lost its history. That code has had the least use, and
 is where we would look next.
+
+## The sweeps of 0.4.0 and 0.5.0
+
+These sweeps are of 0.4.0, in which **promise 4 broke in about one seed of 8,000.** Four causes have been mended since, and no sweep as large has been run. No subscriber lost or repeated an event in any. The first two rows ran before the last change to the server, which is one rule for admitting publishes.
+
+| `scripts/simulate` with | Seeds | Failed |
+|---|---|---|
+| Random faults | 10,000 | **1:** a piece reached a region twice, with no failure to explain it |
+| `columns` | 5,880 | **1,** in the same way |
+| `large` | 16 | None |
+| `overload` | 64 | **1:** it was not well 2 s after the last retry |
+| `recovery` | 144 | **10:** in 8 a region was live up to 8 s too late, in 1 its backlog did not end, and 1 was an overload as above. A sweep that was stopped early had 2 more |
+
+Since then, 2,000 `lasting` seeds from 4501000 have run. Four of the first 1,400 failed, all for [one cause](bugs/snapshot-asks-for-pieces-twice.md): a piece reached a region twice. The last 600 ran after its fix, and passed. In the 1,996 that passed, every disk freed itself and every home published again.
+
+Another 800 from 4503000 ran on six later commits. **One failed:** in 4503437, at `85eb51ae`, a piece reached a region twice.

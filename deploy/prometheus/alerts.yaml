@@ -8,6 +8,7 @@
 # series that only they have.
 #
 # Most alerts are one for a region, not one for each of its replicas. `lantern status` says more.
+# Each has a page of its name in docs/runbooks.
 groups:
   - name: lantern-page
     rules:

@@ -9,6 +9,6 @@
 | Give out a name for each topic from now on, and still accept `E` | A client of 0.4.0 [changes its epoch only by a reset](../an-epoch-at-every-recovery.md), so it would hold `E` for good. Processes of 0.4.0 would reset the new names during the upgrade |
 | Accept `E` only up to each topic's head at the upgrade | Such a client goes on building `E-6`, `E-7` and so on |
 | Put the topic into the number, as leading zeros | Clients build cursors from an epoch and a number, and would drop them |
-| Start a new epoch after the upgrade | That resets every viewer, which an upgrade must not. An operator who prefers that can [mark every folder](../../docs/operations.md#restore-a-snapshot) |
+| Start a new epoch after the upgrade | That resets every viewer, which an upgrade must not. An operator who prefers that can [mark every folder](../../docs/guides/restore.md) |
 
 **Test.** In `EpochTest`, marked as a known bug.
