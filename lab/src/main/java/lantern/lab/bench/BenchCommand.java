@@ -13,9 +13,9 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import lantern.base.config.Notation;
 import lantern.lab.bench.light.LightGateways;
-import lantern.lab.bench.load.Plan;
+import lantern.lab.bench.load.RunPlan;
 import lantern.lab.bench.report.Plot;
-import lantern.lab.bench.report.Result;
+import lantern.lab.bench.report.RunResult;
 import lantern.lab.bench.report.Summary;
 import lantern.lab.bench.workload.Workload;
 import lantern.lab.bench.workload.WorkloadFile;
@@ -39,7 +39,7 @@ import picocli.CommandLine.Spec;
       "",
       "  ./lantern bench bench/workloads/first.yaml --config .lantern/dev/lisbon.yaml",
       "",
-      "Exits with 1 if a promise was broken. docs/performance.md describes the workload file."
+      "Exits with 1 if a promise was broken. docs/workloads.md describes the workload file."
     })
 public final class BenchCommand implements Subcommand, Callable<Integer> {
   /** Leaves room under a limit of 20,000 files. */
@@ -120,7 +120,7 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var credentials = target.credentials();
     if (workerFor != null) {
-      Worker.work(workerFor, regions, credentials);
+      LoadProcess.work(workerFor, regions, credentials);
       return 0;
     }
     if (join == null) return lead();
@@ -140,18 +140,18 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
             Math.ceilDiv(viewers, VIEWERS_A_PROCESS),
             1 + (int) workload.publish().rate() / EVENTS_A_PROCESS);
     int local = Objects.requireNonNullElse(processes, others > 0 ? 0 : enough);
-    var plan = Plan.of(target.dialect(), workload, target.sites());
+    var plan = RunPlan.of(target.dialect(), workload, target.sites());
     var bind =
         listen == null
             ? new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)
             : new InetSocketAddress(listen.getHostString(), listen.getPort());
     PrintWriter terminal = Objects.requireNonNull(spec).commandLine().getOut();
-    try (var leader = new Leader(plan, bind, local + others, new ServerUsage(pids), terminal)) {
+    try (var leader = new Conductor(plan, bind, local + others, new ServerUsage(pids), terminal)) {
       // The workers end by themselves when the leader's connections close.
       fork(local, new InetSocketAddress(bind.getAddress(), leader.port()));
       leader.gather();
       LightGateways light = lightGateways > 0 ? startLightGateways(yaml, plan) : null;
-      Result result = leader.run(startAt);
+      RunResult result = leader.run(startAt);
       if (out != null) new JsonMapper().writeValue(out.toFile(), result);
       new Summary(terminal).print(result);
       long violations = result.violations() + (light == null ? 0 : light.report(terminal));
@@ -160,11 +160,11 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
   }
 
   /** Also fixes the start, so that they and the publishers go through the phases together. */
-  private LightGateways startLightGateways(String yaml, Plan plan) throws IOException {
+  private LightGateways startLightGateways(String yaml, RunPlan plan) throws IOException {
     changes.add("viewers.count=" + lightGateways * VIEWERS_A_PROCESS);
     Workload workload = WorkloadFile.parse(yaml, changes);
     var clock = new SharedClock();
-    var catalog = new Plan(plan.run(), plan.dialect(), workload, plan.sites()).catalog();
+    var catalog = new RunPlan(plan.run(), plan.dialect(), workload, plan.sites()).catalog();
     var light = new LightGateways(lightGateways, target.config(), workload, catalog, clock);
     startAt = Math.max(startAt, clock.getAsLong() / 1_000_000 + 3);
     light.start(startAt * 1_000_000);
@@ -176,7 +176,8 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
       @Parameters(paramLabel = "RESULT", description = "A file from --out.") Path result,
       @Parameters(paramLabel = "SVG", description = "The picture to write.") Path picture)
       throws IOException {
-    Files.writeString(picture, Plot.of(new JsonMapper().readValue(result.toFile(), Result.class)));
+    Files.writeString(
+        picture, Plot.of(new JsonMapper().readValue(result.toFile(), RunResult.class)));
   }
 
   private List<Process> fork(int count, InetSocketAddress leader) throws IOException {

@@ -9,17 +9,17 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import lantern.lab.bench.load.Credentials;
-import lantern.lab.bench.load.Plan;
-import lantern.lab.bench.load.Plan.Site;
-import lantern.lab.bench.report.Result;
+import lantern.lab.bench.load.ClientCredentials;
+import lantern.lab.bench.load.RunPlan;
+import lantern.lab.bench.load.RunPlan.Site;
+import lantern.lab.bench.report.RunResult;
 import lantern.lab.bench.workload.WorkloadFile;
 
 /**
  * A benchmark inside the caller's process, for tests that do things to a cluster under load.
  *
  * <pre>{@code
- * try (var load = CheckedLoad.start(sites, Credentials.NONE, "publish: {rate: 200}", out)) {
+ * try (var load = CheckedLoad.start(sites, ClientCredentials.NONE, "publish: {rate: 200}", out)) {
  *   cluster.kill("lisbon-1");
  *   assertEquals(List.of(), load.stop().examples());
  * }
@@ -29,17 +29,17 @@ public final class CheckedLoad implements AutoCloseable {
   private static final String ENDLESS = "phases=[{name: load, seconds: 1000000}]";
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final Leader leader;
-  private final Future<Result> result;
+  private final Conductor leader;
+  private final Future<RunResult> result;
 
-  private CheckedLoad(Plan plan, Credentials credentials, PrintWriter progress)
+  private CheckedLoad(RunPlan plan, ClientCredentials credentials, PrintWriter progress)
       throws IOException, InterruptedException {
     var loopback = InetAddress.getLoopbackAddress();
     var nobody = new ServerUsage(List.of());
-    leader = new Leader(plan, new InetSocketAddress(loopback, 0), 1, nobody, progress);
+    leader = new Conductor(plan, new InetSocketAddress(loopback, 0), 1, nobody, progress);
     threads.submit(
         () -> {
-          Worker.work(new InetSocketAddress(loopback, leader.port()), List.of(), credentials);
+          LoadProcess.work(new InetSocketAddress(loopback, leader.port()), List.of(), credentials);
           return true;
         });
     try {
@@ -54,14 +54,15 @@ public final class CheckedLoad implements AutoCloseable {
 
   /** Returns once all viewers have subscribed; publishing starts within 2 s. Ignores phases. */
   public static CheckedLoad start(
-      List<Site> sites, Credentials credentials, String workloadYaml, PrintWriter progress)
+      List<Site> sites, ClientCredentials credentials, String workloadYaml, PrintWriter progress)
       throws IOException, InterruptedException {
     var workload = WorkloadFile.parse(workloadYaml, List.of(ENDLESS));
-    return new CheckedLoad(Plan.of(Plan.Dialect.LANTERN, workload, sites), credentials, progress);
+    return new CheckedLoad(
+        RunPlan.of(RunPlan.Dialect.LANTERN, workload, sites), credentials, progress);
   }
 
   /** Stops publishing, waits for the viewers to catch up, and judges all that happened. */
-  public Result stop() throws InterruptedException, ExecutionException {
+  public RunResult stop() throws InterruptedException, ExecutionException {
     leader.stop();
     return result.get();
   }

@@ -4,11 +4,11 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import lantern.lab.bench.load.Plan;
-import lantern.lab.bench.load.Plan.Share;
+import lantern.lab.bench.load.RunPlan;
+import lantern.lab.bench.load.RunPlan.Share;
 import lantern.lab.bench.report.Audit.Marks;
-import lantern.lab.bench.report.Result.ClockOffset;
-import lantern.lab.bench.report.Tally;
+import lantern.lab.bench.report.Measurements;
+import lantern.lab.bench.report.RunResult.ClockOffset;
 
 /** What the leader and a worker tell each other, in the order of a run. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -34,13 +34,13 @@ sealed interface Note {
 
   record Pong(long sentMicros, long leaderMicros) implements Note {}
 
-  record Assign(Plan plan, List<Share> shares) implements Note {}
+  record Assign(RunPlan plan, List<Share> shares) implements Note {}
 
   record Ready(ClockOffset clock) implements Note {}
 
   record Start(long atMicros) implements Note {}
 
-  record Second(long second, Tally.Packed tally) implements Note {}
+  record Second(long second, Measurements.Packed tally) implements Note {}
 
   /** Publish no more. Answered by {@link Acknowledged}. */
   record Stop() implements Note {}

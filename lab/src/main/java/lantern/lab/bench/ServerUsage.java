@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import lantern.lab.bench.report.Timeline.Usage;
+import lantern.lab.bench.report.RunTimeline.Usage;
 
 /** The CPU time and memory of the server's processes, when they are on this machine. */
 final class ServerUsage {

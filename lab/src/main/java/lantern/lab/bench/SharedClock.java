@@ -3,7 +3,7 @@ package lantern.lab.bench;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.function.LongSupplier;
-import lantern.lab.bench.report.Result.ClockOffset;
+import lantern.lab.bench.report.RunResult.ClockOffset;
 
 /**
  * The leader's time, in microseconds since 1970. It follows drift, but believes only round trips

@@ -21,10 +21,10 @@ import lantern.base.cluster.Region;
 import lantern.base.config.Config;
 import lantern.base.config.ConfigException;
 import lantern.base.config.Notation;
-import lantern.lab.bench.load.Credentials;
-import lantern.lab.bench.load.Plan;
-import lantern.lab.bench.load.Plan.Address;
-import lantern.lab.bench.load.Plan.Site;
+import lantern.lab.bench.load.ClientCredentials;
+import lantern.lab.bench.load.RunPlan;
+import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Site;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -70,11 +70,11 @@ final class Target {
       description = "Load another kind of server, at these two HOST:PORT addresses, to compare.")
   private List<String> peer = new ArrayList<>();
 
-  Plan.Dialect dialect() {
+  RunPlan.Dialect dialect() {
     return switch (peer.isEmpty() ? "" : peer.getFirst()) {
-      case "" -> Plan.Dialect.LANTERN;
-      case "nats" -> Plan.Dialect.NATS;
-      case "nchan" -> Plan.Dialect.NCHAN;
+      case "" -> RunPlan.Dialect.LANTERN;
+      case "nats" -> RunPlan.Dialect.NATS;
+      case "nchan" -> RunPlan.Dialect.NCHAN;
       default -> throw new ConfigException("--peer takes nats or nchan");
     };
   }
@@ -96,10 +96,10 @@ final class Target {
     return sites;
   }
 
-  Credentials credentials() throws SSLException {
-    if (!peer.isEmpty()) return Credentials.NONE;
+  ClientCredentials credentials() throws SSLException {
+    if (!peer.isEmpty()) return ClientCredentials.NONE;
     Config config = config();
-    return new Credentials(
+    return new ClientCredentials(
         config.auth().map(this::tokens).orElse(null),
         config.clientTls().isEmpty() ? null : tls(config.clientTls().get()));
   }

@@ -22,9 +22,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
-import lantern.lab.bench.load.Credentials;
-import lantern.lab.bench.load.Plan.Address;
-import lantern.lab.bench.load.Plan.Site;
+import lantern.lab.bench.load.ClientCredentials;
+import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Site;
 import org.junit.jupiter.api.Test;
 
 /** The whole generator, over real sockets, against a one-topic server that wrongs one event. */
@@ -78,7 +78,7 @@ class LyingServerTest {
     var addresses = List.of(new Address("127.0.0.1", http.getAddress().getPort()));
     var sites = List.of(new Site("lisbon", addresses, addresses));
     var silence = new PrintWriter(Writer.nullWriter());
-    try (var load = CheckedLoad.start(sites, Credentials.NONE, WORKLOAD, silence)) {
+    try (var load = CheckedLoad.start(sites, ClientCredentials.NONE, WORKLOAD, silence)) {
       liar.enough.await();
       return load.stop().examples().stream().map(Violation::kind).collect(Collectors.toSet());
     } finally {

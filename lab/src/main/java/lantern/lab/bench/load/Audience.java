@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import lantern.lab.bench.load.Plan.Share;
-import lantern.lab.bench.load.Plan.Site;
+import lantern.lab.bench.load.RunPlan.Share;
+import lantern.lab.bench.load.RunPlan.Site;
 import lantern.lab.bench.report.Audit.Marks;
 import lantern.lab.bench.workload.Workload.Phase;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +26,12 @@ final class Audience extends Crew {
   final String[][] pairs;
 
   /** Frames are copied here to be read. */
-  final byte[] scratch = new byte[Session.FRAME_MAX_BYTES];
+  final byte[] scratch = new byte[ViewerSession.FRAME_MAX_BYTES];
 
   final boolean restless;
 
-  private final List<Viewer> viewers = new ArrayList<>();
-  private final ArrayDeque<Viewer> toConnect = new ArrayDeque<>();
+  private final List<CheckingViewer> viewers = new ArrayList<>();
+  private final ArrayDeque<CheckingViewer> toConnect = new ArrayDeque<>();
   private int opening;
   private int sweptUpTo;
   private double sweepsDue;
@@ -62,13 +62,13 @@ final class Audience extends Crew {
         if ((lot(id) < mostAway) != restless) continue;
         var own = new SplittableRandom(HashCommon.murmurHash3(workload.seed() << 32 | id));
         boolean sse = own.nextDouble() < workload.viewers().sseShare();
-        var habit = sse ? Viewer.Habit.EVENT_STREAM : Viewer.Habit.WEBSOCKET;
-        viewers.add(new Viewer(this, id, share.site(), habit, catalog.topicsOf(id, own)));
+        var habit = sse ? CheckingViewer.Habit.EVENT_STREAM : CheckingViewer.Habit.WEBSOCKET;
+        viewers.add(new CheckingViewer(this, id, share.site(), habit, catalog.topicsOf(id, own)));
       }
       if (!restless || share.site() != slowSite) continue;
       for (int id = share.index(); id < workload.slow().viewers(); id += share.count()) {
         int[] topics = {catalog.slowTopic(id)};
-        viewers.add(new Viewer(this, id, share.site(), Viewer.Habit.SLOW, topics));
+        viewers.add(new CheckingViewer(this, id, share.site(), CheckingViewer.Habit.SLOW, topics));
       }
     }
     toConnect.addAll(viewers);
@@ -97,7 +97,9 @@ final class Audience extends Crew {
       sweptUpTo = (sweptUpTo + 1) % viewers.size();
       viewers.get(sweptUpTo).sweep(nowMicros);
     }
-    if (!ready.isDone() && toConnect.isEmpty() && viewers.stream().allMatch(Viewer::subscribed)) {
+    if (!ready.isDone()
+        && toConnect.isEmpty()
+        && viewers.stream().allMatch(CheckingViewer::subscribed)) {
       ready.complete(true);
     }
   }
@@ -105,7 +107,7 @@ final class Audience extends Crew {
   private void changeAway(double share, long nowMicros) {
     if (share == awayShare) return;
     awayShare = share;
-    for (Viewer viewer : viewers) viewer.beAway(lot(viewer.id) < share, nowMicros);
+    for (CheckingViewer viewer : viewers) viewer.beAway(lot(viewer.id) < share, nowMicros);
   }
 
   private void churn(double seconds) {
@@ -116,11 +118,11 @@ final class Audience extends Crew {
     for (; switchesDue >= 1; switchesDue--) anyViewer().switchTo(catalog.drawWatched(random));
   }
 
-  private Viewer anyViewer() {
+  private CheckingViewer anyViewer() {
     return viewers.get(random.nextInt(viewers.size()));
   }
 
-  void enqueue(Viewer viewer) {
+  void enqueue(CheckingViewer viewer) {
     toConnect.add(viewer);
   }
 
@@ -131,8 +133,8 @@ final class Audience extends Crew {
 
   @Override
   void report(CompletableFuture<Marks> answer) {
-    viewers.forEach(Viewer::recordCatchUp);
-    List<Subscription> held = viewers.stream().flatMap(Viewer::held).toList();
+    viewers.forEach(CheckingViewer::recordCatchUp);
+    List<CheckedTopic> held = viewers.stream().flatMap(CheckingViewer::held).toList();
     answer.complete(
         new Marks(
             held.stream().mapToInt(subscription -> subscription.topic).toArray(),

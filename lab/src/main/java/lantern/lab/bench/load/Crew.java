@@ -25,10 +25,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import lantern.lab.bench.load.Plan.Address;
-import lantern.lab.bench.load.Plan.Share;
+import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Share;
 import lantern.lab.bench.report.Audit.Marks;
-import lantern.lab.bench.report.Tally;
+import lantern.lab.bench.report.Measurements;
 import lantern.lab.bench.workload.Catalog;
 import lantern.lab.bench.workload.Workload;
 import lantern.lab.bench.workload.Workload.Phase;
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Some clients and the thread that runs them. A process has several crews, so that a storm of
  * handshakes delays neither the schedule of publishes nor the readers whose latency is measured.
  */
-public abstract sealed class Crew implements AutoCloseable permits Publishers, Audience {
+public abstract sealed class Crew implements AutoCloseable permits PublisherCrew, Audience {
   static final long MICROS_A_SECOND = 1_000_000;
   private static final long POLL_NANOS = 200_000;
   private static final int CONNECT_TIMEOUT_MS = 5000;
@@ -52,11 +52,11 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
    * @param failures takes what stopped a crew, which spoils the run
    */
   public record Setting(
-      Plan plan,
+      RunPlan plan,
       List<Share> shares,
-      Credentials credentials,
+      ClientCredentials credentials,
       LongSupplier clock,
-      BiConsumer<Long, Tally> tallies,
+      BiConsumer<Long, Measurements> tallies,
       Consumer<Throwable> failures) {}
 
   final Setting setting;
@@ -64,7 +64,7 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
   final Catalog catalog;
   final SplittableRandom random;
   final CompletableFuture<Boolean> ready = new CompletableFuture<>();
-  Tally tally = new Tally();
+  Measurements tally = new Measurements();
 
   private final EventLoopGroup thread;
   private final List<Phase> phases;
@@ -93,7 +93,7 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
     var random =
         new SplittableRandom(setting.plan().workload().seed() + setting.shares().hashCode());
     return List.of(
-        new Publishers(setting, random.split()),
+        new PublisherCrew(setting, random.split()),
         new Audience(setting, false, random.split()),
         new Audience(setting, true, random.split()));
   }
@@ -200,7 +200,7 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
     if (nowMicros / MICROS_A_SECOND > lastTickMicros / MICROS_A_SECOND) {
       handIn(lastTickMicros / MICROS_A_SECOND);
     }
-    tally.record(Tally.Time.LATE, nowMicros - lastTickMicros - tickMicros);
+    tally.record(Measurements.Time.LATE, nowMicros - lastTickMicros - tickMicros);
     tick(lastTickMicros, nowMicros, phaseAt(nowMicros));
     lastTickMicros = nowMicros;
   }
@@ -210,7 +210,7 @@ public abstract sealed class Crew implements AutoCloseable permits Publishers, A
     tally.busy((usedNanos - cpuNanos) / 1e9);
     cpuNanos = usedNanos;
     setting.tallies().accept(second, tally);
-    tally = new Tally();
+    tally = new Measurements();
   }
 
   private @Nullable Phase phaseAt(long micros) {

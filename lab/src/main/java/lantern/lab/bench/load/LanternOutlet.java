@@ -27,9 +27,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
-import lantern.lab.bench.load.Plan.Address;
-import lantern.lab.bench.report.Tally.Count;
-import lantern.lab.bench.report.Tally.Time;
+import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.report.Measurements.Count;
+import lantern.lab.bench.report.Measurements.Time;
 import lantern.lab.bench.workload.Stamp;
 import lantern.lab.bench.workload.Workload.Publish;
 
@@ -37,7 +37,7 @@ import lantern.lab.bench.workload.Workload.Publish;
  * Publishes over a pool of connections. It retries as the contract says a publisher should, or else
  * as an impatient one does: at fixed times, whatever the answer was, and with no back-off.
  */
-final class LanternOutlet implements Publishers.Outlet {
+final class LanternOutlet implements PublisherCrew.Outlet {
   private static final JsonFactory JSON = new JsonFactory();
   private static final int WAITING_MAX_EVENTS = 500_000;
   private static final int REQUEST_MAX_BYTES = 1 << 20;
@@ -58,7 +58,7 @@ final class LanternOutlet implements Publishers.Outlet {
    */
   private record Attempt(Stamp event, boolean inDoubt, int earlier, long dueMicros) {}
 
-  private final Publishers crew;
+  private final PublisherCrew crew;
   private final Publish settings;
   private final List<Address> replicas;
   private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
@@ -73,7 +73,7 @@ final class LanternOutlet implements Publishers.Outlet {
   /** When something was last ready to go, and no connection was free. */
   private long noneFreeAtMicros;
 
-  LanternOutlet(Publishers crew, List<Address> replicas, int processIndex) {
+  LanternOutlet(PublisherCrew crew, List<Address> replicas, int processIndex) {
     this.crew = crew;
     this.settings = crew.workload.publish();
     this.replicas = replicas;

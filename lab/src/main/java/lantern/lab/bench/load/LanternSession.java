@@ -23,13 +23,13 @@ import java.util.List;
 import java.util.Objects;
 import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
-import lantern.lab.bench.load.Plan.Address;
-import lantern.lab.bench.report.Tally.Count;
+import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.report.Measurements.Count;
 import lantern.lab.bench.workload.Catalog;
 import lantern.lab.bench.workload.Stamp;
 
 /** Reads Lantern's frames, which are the same on both of its transports. */
-abstract sealed class LanternSession extends Session {
+abstract sealed class LanternSession extends ViewerSession {
   private static final JsonFactory JSON = new JsonFactory();
   private static final byte[] EVENT = "{\"type\":\"event\",\"topic\":\"".getBytes(US_ASCII);
   private static final byte[] ROUND_TRIP =
@@ -37,12 +37,12 @@ abstract sealed class LanternSession extends Session {
   private static final int SEQ_LABEL_BYTES = "\",\"seq\":".length();
   private static final int DATA_LABEL_BYTES = ",\"data\":".length();
 
-  private LanternSession(Viewer viewer) {
+  private LanternSession(CheckingViewer viewer) {
     super(viewer);
   }
 
   /** The server asked for the subscription to be tried again. */
-  abstract void retry(Subscription subscription);
+  abstract void retry(CheckedTopic subscription);
 
   final void frame(ByteBuf bytes) throws IOException {
     int length = bytes.readableBytes();
@@ -71,7 +71,7 @@ abstract sealed class LanternSession extends Session {
     String epoch = "";
     String word = "";
     int seq = 0;
-    Subscription subscription = null;
+    CheckedTopic subscription = null;
     try (JsonParser json = JSON.createParser(frame, 0, length)) {
       json.nextToken();
       for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
@@ -98,7 +98,7 @@ abstract sealed class LanternSession extends Session {
     viewer.confirmed();
   }
 
-  private void reset(Subscription subscription, String epoch, int seq, String reason) {
+  private void reset(CheckedTopic subscription, String epoch, int seq, String reason) {
     viewer.crew.tally.add(Count.RESETS, 1);
     if (!viewer.crew.workload.resetsAllowed()) {
       String detail = reason + ", topic " + subscription.topic + " at " + subscription.cursor();
@@ -107,14 +107,14 @@ abstract sealed class LanternSession extends Session {
     subscription.restart(epoch, seq);
   }
 
-  final String name(Subscription subscription) {
+  final String name(CheckedTopic subscription) {
     return viewer.crew.catalog.name(subscription.topic);
   }
 
   static final class Socket extends LanternSession {
     private static final int RETRY_MAX_MILLIS = 500;
 
-    Socket(Viewer viewer) {
+    Socket(CheckingViewer viewer) {
       super(viewer);
     }
 
@@ -135,7 +135,7 @@ abstract sealed class LanternSession extends Session {
     }
 
     @Override
-    void retry(Subscription subscription) {
+    void retry(CheckedTopic subscription) {
       subscription.confirmed = false;
       viewer.crew.after(
           viewer.crew.random.nextInt(RETRY_MAX_MILLIS),
@@ -149,19 +149,19 @@ abstract sealed class LanternSession extends Session {
       channel().writeAndFlush(new TextWebSocketFrame("{\"type\":\"unsubscribe\",\"topic\":\"\"}"));
     }
 
-    void replace(Subscription old, Subscription next) {
+    void replace(CheckedTopic old, CheckedTopic next) {
       channel().write(new TextWebSocketFrame(request("unsubscribe", old) + "\"}"));
       subscribe(next);
       channel().flush();
     }
 
-    private void subscribe(Subscription subscription) {
+    private void subscribe(CheckedTopic subscription) {
       String cursor = subscription.cursor();
       String rest = cursor == null ? "\"}" : "\",\"cursor\":\"" + cursor + "\"}";
       channel().write(new TextWebSocketFrame(request("subscribe", subscription) + rest));
     }
 
-    private String request(String type, Subscription subscription) {
+    private String request(String type, CheckedTopic subscription) {
       return "{\"type\":\"" + type + "\",\"topic\":\"" + name(subscription);
     }
   }
@@ -169,7 +169,7 @@ abstract sealed class LanternSession extends Session {
   static final class EventStream extends LanternSession {
     private static final String DATA = "data:";
 
-    EventStream(Viewer viewer) {
+    EventStream(CheckingViewer viewer) {
       super(viewer);
     }
 
@@ -194,12 +194,12 @@ abstract sealed class LanternSession extends Session {
     }
 
     private String uri() {
-      List<Subscription> all = viewer.subscriptions;
+      List<CheckedTopic> all = viewer.subscriptions;
       String uri =
           all.stream().map(this::name).collect(joining("&topic=", "/v1/events?topic=", ""));
       if (all.stream().allMatch(any -> any.epoch == null)) return uri;
       // A stream that broke before its last answer resumes the rest from their first event.
-      for (Subscription any : all) if (any.epoch == null) any.restart("", 0);
+      for (CheckedTopic any : all) if (any.epoch == null) any.restart("", 0);
       all.forEach(any -> any.confirmed = false);
       return all.stream()
           .map(any -> Objects.equals(any.epoch, "") && any.seq == 0 ? "0" : any.cursor())
@@ -215,7 +215,7 @@ abstract sealed class LanternSession extends Session {
     }
 
     @Override
-    void retry(Subscription subscription) {
+    void retry(CheckedTopic subscription) {
       close();
     }
   }

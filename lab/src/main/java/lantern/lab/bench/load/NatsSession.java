@@ -12,11 +12,11 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.ArrayList;
 import java.util.List;
-import lantern.lab.bench.load.Plan.Address;
+import lantern.lab.bench.load.RunPlan.Address;
 
 /** Core NATS over its WebSocket port, where frames are only pieces of a stream. */
-final class NatsSession extends Session {
-  NatsSession(Viewer viewer) {
+final class NatsSession extends ViewerSession {
+  NatsSession(CheckingViewer viewer) {
     super(viewer);
   }
 
@@ -38,7 +38,7 @@ final class NatsSession extends Session {
   @Override
   void upgraded() {
     var text = new StringBuilder(PeerOutlet.Nats.CONNECT);
-    for (Subscription subscription : viewer.subscriptions) {
+    for (CheckedTopic subscription : viewer.subscriptions) {
       int topic = subscription.topic;
       text.append("SUB ").append(viewer.crew.catalog.name(topic)).append(" " + topic + "\r\n");
     }

@@ -7,13 +7,13 @@ import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.URLEncoder;
 import java.util.List;
-import lantern.lab.bench.load.Plan.Address;
+import lantern.lab.bench.load.RunPlan.Address;
 
 /** Nchan's WebSocket subscriber. It asks for message ids only in a workload that must resume. */
-final class NchanSession extends Session {
+final class NchanSession extends ViewerSession {
   private static final int ID_LABEL_BYTES = "id: ".length();
 
-  NchanSession(Viewer viewer) {
+  NchanSession(CheckingViewer viewer) {
     super(viewer);
   }
 

@@ -17,8 +17,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import lantern.lab.bench.load.Plan.Address;
-import lantern.lab.bench.report.Tally.Count;
+import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.report.Measurements.Count;
 import lantern.lab.bench.workload.Catalog;
 import lantern.lab.bench.workload.Stamp;
 
@@ -26,7 +26,7 @@ import lantern.lab.bench.workload.Stamp;
  * Publishes to a server that does not number events. Each topic keeps to one pipelined connection,
  * so its events arrive in the order of their serials, which then stand in for seq.
  */
-abstract sealed class PeerOutlet implements Publishers.Outlet {
+abstract sealed class PeerOutlet implements PublisherCrew.Outlet {
   private static final int IN_FLIGHT_MAX_EVENTS = 500_000;
 
   /** One connection, and what it has carried that the server has not confirmed. */
@@ -45,11 +45,11 @@ abstract sealed class PeerOutlet implements Publishers.Outlet {
     }
   }
 
-  final Publishers crew;
+  final PublisherCrew crew;
   private final Address server;
   private final List<Line> lines = new ArrayList<>();
 
-  private PeerOutlet(Publishers crew, Address server) {
+  private PeerOutlet(PublisherCrew crew, Address server) {
     this.crew = crew;
     this.server = server;
   }
@@ -100,7 +100,7 @@ abstract sealed class PeerOutlet implements Publishers.Outlet {
   static final class Nats extends PeerOutlet {
     static final String CONNECT = "CONNECT {\"verbose\":false,\"pedantic\":false}\r\n";
 
-    Nats(Publishers crew, Address server) {
+    Nats(PublisherCrew crew, Address server) {
       super(crew, server);
     }
 
@@ -149,7 +149,7 @@ abstract sealed class PeerOutlet implements Publishers.Outlet {
 
   /** Nchan's publisher endpoint: one POST an event, on connections that are kept alive. */
   static final class Nchan extends PeerOutlet {
-    Nchan(Publishers crew, Address server) {
+    Nchan(PublisherCrew crew, Address server) {
       super(crew, server);
     }
 

@@ -37,7 +37,7 @@ public final class Audit {
   }
 
   /** Call this once every publisher has reported. */
-  public void judge(Marks held, Tally findings) {
+  public void judge(Marks held, Measurements findings) {
     for (int i = 0; i < held.topics().length; i++) {
       int topic = held.topics()[i];
       int seq = held.seqs()[i];

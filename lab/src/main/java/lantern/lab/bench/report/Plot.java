@@ -3,8 +3,8 @@ package lantern.lab.bench.report;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
-import lantern.lab.bench.report.Result.Moment;
-import lantern.lab.bench.report.Result.Stretch;
+import lantern.lab.bench.report.RunResult.Moment;
+import lantern.lab.bench.report.RunResult.Stretch;
 
 /** A run as an SVG picture: latency by the second on a log scale, with deliveries beneath. */
 public final class Plot {
@@ -18,14 +18,14 @@ public final class Plot {
   private static final int BOTTOM = 435;
   private static final List<String> DECADES = List.of("10 ms", "100 ms", "1 s", "10 s", "100 s");
 
-  private final Result result;
+  private final RunResult result;
   private final StringBuilder svg = new StringBuilder();
 
-  private Plot(Result result) {
+  private Plot(RunResult result) {
     this.result = result;
   }
 
-  public static String of(Result result) {
+  public static String of(RunResult result) {
     return new Plot(result).draw();
   }
 

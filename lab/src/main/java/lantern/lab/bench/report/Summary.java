@@ -7,10 +7,10 @@ import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import lantern.lab.bench.history.Violation;
-import lantern.lab.bench.report.Result.ClockOffset;
-import lantern.lab.bench.report.Result.Stretch;
-import lantern.lab.bench.report.Tally.Count;
-import lantern.lab.bench.report.Tally.Time;
+import lantern.lab.bench.report.Measurements.Count;
+import lantern.lab.bench.report.Measurements.Time;
+import lantern.lab.bench.report.RunResult.ClockOffset;
+import lantern.lab.bench.report.RunResult.Stretch;
 
 /** A run in words and tables, for a terminal. */
 public final class Summary {
@@ -41,7 +41,7 @@ public final class Summary {
     this.out = out;
   }
 
-  public void progress(long second, String phase, Tally tally) {
+  public void progress(long second, String phase, Measurements tally) {
     out.printf(
         Locale.ROOT,
         "%4d s %-12s %,8d acked (p99 %6.1f ms) %,10d delivered (p99 %7.1f ms) generator %3.0f%%%s%n",
@@ -56,7 +56,7 @@ public final class Summary {
     out.flush();
   }
 
-  public void print(Result result) {
+  public void print(RunResult result) {
     result.phases().forEach(this::phase);
     out.println();
     spread("catch-up after a storm", result.total(), Time.CATCH_UP);
@@ -92,7 +92,7 @@ public final class Summary {
     return kinds.isEmpty() ? "" : ", among them " + String.join(", ", kinds);
   }
 
-  private void memory(Result result) {
+  private void memory(RunResult result) {
     long bytes = result.phases().getFirst().serverBytes() - result.serverBytesBeforeViewers();
     out.printf(
         Locale.ROOT,
@@ -100,7 +100,7 @@ public final class Summary {
         bytes / 1024.0 / result.viewers());
   }
 
-  private void ceiling(Result result) {
+  private void ceiling(RunResult result) {
     long best =
         result.phases().stream()
             .filter(phase -> phase.latency().count() > 0 && phase.worstP99Ms() < CEILING_P99_MS)

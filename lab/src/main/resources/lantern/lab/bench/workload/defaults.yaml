@@ -1,4 +1,4 @@
-# What a workload file need not say. docs/performance.md explains each setting.
+# What a workload file need not say. docs/workloads.md explains each setting.
 seed: 1
 region_weights: []
 topics: 1000

@@ -23,7 +23,7 @@ class AuditTest {
 
   private static List<Kind> judge(Marks acknowledged, Marks held) {
     var audit = new Audit(1, _ -> "lisbon/board");
-    var findings = new Tally();
+    var findings = new Measurements();
     audit.acknowledged(acknowledged);
     audit.judge(held, findings);
     return findings.examples().stream().map(Violation::kind).toList();

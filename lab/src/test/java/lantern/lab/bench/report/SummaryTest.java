@@ -14,12 +14,12 @@ class SummaryTest {
   @Test
   void theLastLineSaysWhichChecksFailed() {
     var total =
-        new Result.Stretch("total", 1, Map.of(), Map.of(), null, Map.of(), 0, 0, 0, false, 0, 0);
+        new RunResult.Stretch("total", 1, Map.of(), Map.of(), null, Map.of(), 0, 0, 0, false, 0, 0);
     var examples = List.of(new Violation(Kind.LOST, "a"), new Violation(Kind.GAP, "b"));
     var text = new StringWriter();
 
     new Summary(new PrintWriter(text))
-        .print(new Result(0, 0, List.of(), List.of(), total, 0, 2, examples, List.of(), 0));
+        .print(new RunResult(0, 0, List.of(), List.of(), total, 0, 2, examples, List.of(), 0));
 
     assertTrue(
         text.toString().strip().endsWith("2 violations, among them LOST, GAP"), text.toString());

@@ -95,7 +95,7 @@ class WorkloadTest {
   @Test
   void schedulesTheRateEvenlyWhateverTheTicks() {
     var catalog = new Catalog(workload(), List.of("lisbon"), "run");
-    var source = new Source(catalog, IntStream.range(0, 1000).toArray(), random);
+    var source = new EventSchedule(catalog, IntStream.range(0, 1000).toArray(), random);
     var times = new ArrayList<Long>();
     source.emit(0, 700, 1, stamp -> times.add(stamp.scheduledMicros()));
     source.emit(700, 1_000_000, 1, stamp -> times.add(stamp.scheduledMicros()));

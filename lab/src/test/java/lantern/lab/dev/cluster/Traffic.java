@@ -12,7 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import lantern.base.cluster.Region;
-import lantern.lab.bench.history.History;
+import lantern.lab.bench.history.Transcript;
 import lantern.lab.dev.DevCluster;
 import lantern.lab.dev.ReplicaProcess;
 
@@ -23,7 +23,7 @@ final class Traffic implements AutoCloseable {
 
   private static final int VIOLATIONS_SHOWN = 10;
 
-  final History history = new History();
+  final Transcript history = new Transcript();
 
   /** Each topic's last acknowledged number. */
   final Map<String, Long> heads = new ConcurrentHashMap<>();

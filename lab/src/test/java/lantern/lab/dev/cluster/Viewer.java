@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import lantern.base.cluster.Region;
-import lantern.lab.bench.history.History;
+import lantern.lab.bench.history.Transcript;
 import lantern.lab.dev.ReplicaProcess;
 import lantern.node.admin.Json;
 
@@ -31,7 +31,7 @@ final class Viewer {
 
   private final Traffic traffic;
   private final String name;
-  private final History.Reader reader;
+  private final Transcript.Reader reader;
   private final List<String> topics;
   private final Map<String, Long> seqs = new HashMap<>();
   private final Map<String, String> epochs = new HashMap<>();

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import lantern.lab.bench.history.History;
+import lantern.lab.bench.history.Transcript;
 import lantern.lab.dev.ReplicaProcess;
 import lantern.node.admin.Json;
 
@@ -27,7 +27,7 @@ final class Writer {
 
   private record Draft(String topic, String data, String key) {}
 
-  private record Pending(Draft draft, History.Publish publish) {}
+  private record Pending(Draft draft, Transcript.Publish publish) {}
 
   private final Traffic traffic;
   private final String name;

@@ -11,22 +11,22 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import lantern.lab.bench.report.Timeline;
+import lantern.lab.bench.report.RunTimeline;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's end of its connections. Pings and tallies are dealt with as they come. */
-final class Workers implements AutoCloseable {
+final class LoadProcesses implements AutoCloseable {
   /** A note, and the worker that sent it. */
   record From<N extends Note>(NoteChannel worker, N note) {}
 
   private final ServerSocket listener = new ServerSocket();
   private final int count;
   private final LongSupplier clock;
-  private final Timeline timeline;
+  private final RunTimeline timeline;
   private final List<NoteChannel> channels = new CopyOnWriteArrayList<>();
   private final BlockingQueue<From<?>> answers = new LinkedBlockingQueue<>();
 
-  Workers(InetSocketAddress bind, int count, LongSupplier clock, Timeline timeline)
+  LoadProcesses(InetSocketAddress bind, int count, LongSupplier clock, RunTimeline timeline)
       throws IOException {
     this.count = count;
     this.clock = clock;
@@ -90,7 +90,8 @@ final class Workers implements AutoCloseable {
         }
       }
     } catch (IOException lost) {
-      System.getLogger(Workers.class.getName()).log(System.Logger.Level.DEBUG, "worker lost", lost);
+      System.getLogger(LoadProcesses.class.getName())
+          .log(System.Logger.Level.DEBUG, "worker lost", lost);
     }
     answers.add(new From<>(channel, new Note.Bye()));
   }

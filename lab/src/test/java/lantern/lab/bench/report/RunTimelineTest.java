@@ -4,14 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import lantern.lab.bench.report.Result.Stretch;
+import lantern.lab.bench.report.RunResult.Stretch;
 import org.junit.jupiter.api.Test;
 
-class TimelineTest {
-  private final Timeline timeline = new Timeline();
+class RunTimelineTest {
+  private final RunTimeline timeline = new RunTimeline();
 
   private void deliver(long second, String pair, int events, long millis, double busy) {
-    var tally = new Tally();
+    var tally = new Measurements();
     for (int i = 0; i < events; i++) tally.recordDelivery(pair, millis * 1000);
     tally.busy(busy);
     timeline.add(second, tally.pack());

@@ -6,7 +6,7 @@ import lantern.lab.bench.workload.Catalog;
 import lantern.lab.bench.workload.Workload;
 
 /** What all the processes of a run agree on. */
-public record Plan(String run, Dialect dialect, Workload workload, List<Site> sites) {
+public record RunPlan(String run, Dialect dialect, Workload workload, List<Site> sites) {
   /** The kind of server under load. */
   public enum Dialect {
     LANTERN,
@@ -29,9 +29,9 @@ public record Plan(String run, Dialect dialect, Workload workload, List<Site> si
   public record Share(int site, int index, int count) {}
 
   /** Names the run at random, so that it meets no topic of an earlier one. */
-  public static Plan of(Dialect dialect, Workload workload, List<Site> sites) {
+  public static RunPlan of(Dialect dialect, Workload workload, List<Site> sites) {
     String run = "bench-" + Integer.toString(new SecureRandom().nextInt(1 << 26, 1 << 30), 36);
-    return new Plan(run, dialect, workload, sites);
+    return new RunPlan(run, dialect, workload, sites);
   }
 
   public Catalog catalog() {

@@ -3,8 +3,8 @@ package lantern.lab.bench.report;
 import java.util.List;
 import java.util.Map;
 import lantern.lab.bench.history.Violation;
-import lantern.lab.bench.report.Tally.Count;
-import lantern.lab.bench.report.Tally.Time;
+import lantern.lab.bench.report.Measurements.Count;
+import lantern.lab.bench.report.Measurements.Time;
 
 /**
  * A whole run, as {@code --out} saves it.
@@ -12,7 +12,7 @@ import lantern.lab.bench.report.Tally.Time;
  * @param audited the subscriptions that were held against the acknowledgements at the end
  * @param examples the first few violations
  */
-public record Result(
+public record RunResult(
     long startEpochSecond,
     int viewers,
     List<Stretch> phases,

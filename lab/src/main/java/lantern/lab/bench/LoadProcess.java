@@ -9,32 +9,33 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import lantern.lab.bench.load.Credentials;
+import lantern.lab.bench.load.ClientCredentials;
 import lantern.lab.bench.load.Crew;
 
 /** One generator process: it runs its share of the clients, and reports to the leader. */
-final class Worker {
+final class LoadProcess {
   private static final int DIAL_TRIES = 240;
   private static final int PINGS_BEFORE_STARTING = 20;
 
   private final NoteChannel channel;
   private final String machine;
-  private final Credentials credentials;
+  private final ClientCredentials credentials;
   private final SharedClock clock = new SharedClock();
   private List<Crew> crews = List.of();
 
-  private Worker(NoteChannel channel, String machine, Credentials credentials) {
+  private LoadProcess(NoteChannel channel, String machine, ClientCredentials credentials) {
     this.channel = channel;
     this.machine = machine;
     this.credentials = credentials;
   }
 
   /** Returns when the run is over. */
-  static void work(InetSocketAddress leader, List<String> regions, Credentials credentials)
+  static void work(InetSocketAddress leader, List<String> regions, ClientCredentials credentials)
       throws IOException, InterruptedException {
     Socket socket = dial(leader);
     try (var channel = new NoteChannel(socket)) {
-      new Worker(channel, socket.getLocalAddress().getHostAddress(), credentials).serve(regions);
+      new LoadProcess(channel, socket.getLocalAddress().getHostAddress(), credentials)
+          .serve(regions);
     }
   }
 
@@ -101,7 +102,8 @@ final class Worker {
   }
 
   private void giveUp(Throwable cause) {
-    System.getLogger(Worker.class.getName()).log(System.Logger.Level.ERROR, "crew failed", cause);
+    System.getLogger(LoadProcess.class.getName())
+        .log(System.Logger.Level.ERROR, "crew failed", cause);
     channel.send(new Note.Bye());
   }
 }

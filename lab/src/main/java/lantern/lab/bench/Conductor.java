@@ -8,23 +8,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import lantern.lab.bench.Workers.From;
-import lantern.lab.bench.load.Plan;
-import lantern.lab.bench.load.Plan.Share;
+import lantern.lab.bench.LoadProcesses.From;
+import lantern.lab.bench.load.RunPlan;
+import lantern.lab.bench.load.RunPlan.Share;
 import lantern.lab.bench.report.Audit;
 import lantern.lab.bench.report.Audit.Marks;
-import lantern.lab.bench.report.Result;
-import lantern.lab.bench.report.Result.ClockOffset;
-import lantern.lab.bench.report.Result.Stretch;
+import lantern.lab.bench.report.Measurements;
+import lantern.lab.bench.report.Measurements.Count;
+import lantern.lab.bench.report.RunResult;
+import lantern.lab.bench.report.RunResult.ClockOffset;
+import lantern.lab.bench.report.RunResult.Stretch;
+import lantern.lab.bench.report.RunTimeline;
 import lantern.lab.bench.report.Summary;
-import lantern.lab.bench.report.Tally;
-import lantern.lab.bench.report.Tally.Count;
-import lantern.lab.bench.report.Timeline;
 import lantern.lab.bench.workload.Workload.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** Conducts one run: shares out the clients, keeps the time, and judges what comes back. */
-final class Leader implements AutoCloseable {
+final class Conductor implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final long MICROS_A_SECOND = 1_000_000;
 
@@ -33,26 +33,27 @@ final class Leader implements AutoCloseable {
 
   private record Span(String name, long fromSecond, long toSecond) {}
 
-  private final Plan plan;
+  private final RunPlan plan;
   private final int processes;
   private final ServerUsage server;
   private final PrintWriter out;
   private final SharedClock clock = new SharedClock();
-  private final Timeline timeline = new Timeline();
-  private final Workers workers;
+  private final RunTimeline timeline = new RunTimeline();
+  private final LoadProcesses workers;
   private final TreeMap<String, ClockOffset> clocks = new TreeMap<>();
   private final List<Span> spans = new ArrayList<>();
   private long serverBytesBeforeViewers;
   private long audited;
   private volatile boolean stopping;
 
-  Leader(Plan plan, InetSocketAddress bind, int processes, ServerUsage server, PrintWriter out)
+  Conductor(
+      RunPlan plan, InetSocketAddress bind, int processes, ServerUsage server, PrintWriter out)
       throws IOException {
     this.plan = plan;
     this.processes = processes;
     this.server = server;
     this.out = out;
-    this.workers = new Workers(bind, processes, clock, timeline);
+    this.workers = new LoadProcesses(bind, processes, clock, timeline);
   }
 
   int port() {
@@ -72,7 +73,7 @@ final class Leader implements AutoCloseable {
         ready++;
         continue;
       }
-      Tally sum = timeline.sum(fromSecond, Long.MAX_VALUE);
+      Measurements sum = timeline.sum(fromSecond, Long.MAX_VALUE);
       out.printf(
           "%,d viewers connected, %,d tries failed%n",
           sum.count(Count.CONNECTED), sum.count(Count.TURNED_AWAY));
@@ -103,23 +104,23 @@ final class Leader implements AutoCloseable {
   }
 
   /** Runs the phases, from the given second if that is still to come, and judges the outcome. */
-  Result run(long notBeforeEpochSecond) throws IOException, InterruptedException {
+  RunResult run(long notBeforeEpochSecond) throws IOException, InterruptedException {
     long startSecond = Math.max(notBeforeEpochSecond, second() + 2);
     workers.tell(new Note.Start(startSecond * MICROS_A_SECOND));
     out.println("Starting at " + startSecond + " s after 1970");
     out.flush();
     long endSecond = conduct(startSecond);
-    Tally findings = audit();
+    Measurements findings = audit();
     workers.tell(new Note.Bye());
     workers.collect(Note.Bye.class, PATIENCE);
 
-    Tally all = timeline.sum(0, Long.MAX_VALUE);
+    Measurements all = timeline.sum(0, Long.MAX_VALUE);
     var examples = new ArrayList<>(all.examples());
     examples.addAll(findings.examples());
     var moments = LongStream.range(startSecond, endSecond).mapToObj(timeline::moment).toList();
     List<Stretch> phases =
         spans.stream().map(s -> timeline.stretch(s.name(), s.fromSecond(), s.toSecond())).toList();
-    return new Result(
+    return new RunResult(
         startSecond,
         plan.workload().viewers().count(),
         phases,
@@ -182,7 +183,7 @@ final class Leader implements AutoCloseable {
   }
 
   /** Asks what the viewers have until it is everything, or their time is up. */
-  private Tally audit() throws IOException, InterruptedException {
+  private Measurements audit() throws IOException, InterruptedException {
     var catalog = plan.catalog();
     var audit = new Audit(catalog.size(), catalog::name);
     workers.tell(new Note.Stop());
@@ -193,7 +194,7 @@ final class Leader implements AutoCloseable {
     while (true) {
       Thread.sleep(Duration.ofSeconds(1));
       workers.tell(new Note.Count());
-      var findings = new Tally();
+      var findings = new Measurements();
       audited = 0;
       for (var answer : workers.collect(Note.Held.class, PATIENCE)) {
         for (Marks held : answer.note().marks()) {

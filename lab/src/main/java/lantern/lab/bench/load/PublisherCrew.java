@@ -6,21 +6,21 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import lantern.lab.bench.load.Plan.Share;
-import lantern.lab.bench.load.Plan.Site;
+import lantern.lab.bench.load.RunPlan.Share;
+import lantern.lab.bench.load.RunPlan.Site;
 import lantern.lab.bench.report.Audit;
 import lantern.lab.bench.report.Audit.Marks;
-import lantern.lab.bench.report.Tally.Count;
-import lantern.lab.bench.report.Tally.Time;
+import lantern.lab.bench.report.Measurements.Count;
+import lantern.lab.bench.report.Measurements.Time;
 import lantern.lab.bench.workload.Catalog;
+import lantern.lab.bench.workload.EventSchedule;
 import lantern.lab.bench.workload.Payloads;
-import lantern.lab.bench.workload.Source;
 import lantern.lab.bench.workload.Stamp;
 import lantern.lab.bench.workload.Workload.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes this process's topics, each in its home, and keeps account of the answers. */
-final class Publishers extends Crew {
+final class PublisherCrew extends Crew {
   private static final long TICK_MICROS = 500;
 
   /** Carries events to one site's servers, and tells the crew what became of each. */
@@ -36,7 +36,7 @@ final class Publishers extends Crew {
   }
 
   /** The board and the slow readers' topics are {@code steady}: phases leave their rate alone. */
-  private record Home(String region, Source ordinary, Source steady, Outlet outlet) {}
+  private record Home(String region, EventSchedule ordinary, EventSchedule steady, Outlet outlet) {}
 
   final Payloads payloads;
   private final List<Home> homes = new ArrayList<>();
@@ -44,7 +44,7 @@ final class Publishers extends Crew {
   /** For each topic, the highest seq acknowledged and the digest, as the halves of a long. */
   private final Int2LongOpenHashMap ledger = new Int2LongOpenHashMap();
 
-  Publishers(Setting setting, SplittableRandom random) {
+  PublisherCrew(Setting setting, SplittableRandom random) {
     super(setting, TICK_MICROS, false, random);
     payloads = new Payloads(workload, random.split());
     for (Share share : setting.shares()) {
@@ -56,7 +56,7 @@ final class Publishers extends Crew {
             case NATS -> new PeerOutlet.Nats(this, site.publish().getFirst());
             case NCHAN -> new PeerOutlet.Nchan(this, site.publish().getFirst());
           };
-      Source ordinary = source(share, 0, catalog.board());
+      EventSchedule ordinary = source(share, 0, catalog.board());
       homes.add(
           new Home(
               site.region(), ordinary, source(share, catalog.board(), catalog.size()), outlet));
@@ -69,13 +69,13 @@ final class Publishers extends Crew {
             * homes.size());
   }
 
-  private Source source(Share share, int fromTopic, int toTopic) {
+  private EventSchedule source(Share share, int fromTopic, int toTopic) {
     int[] mine =
         IntStream.range(fromTopic, toTopic)
             .filter(topic -> catalog.home(topic) == share.site())
             .filter(topic -> Catalog.owner(topic, share.count()) == share.index())
             .toArray();
-    return new Source(catalog, mine, random.split());
+    return new EventSchedule(catalog, mine, random.split());
   }
 
   @Override

@@ -10,11 +10,11 @@ import lantern.lab.bench.history.Violation.Kind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class HistoryTest {
+class TranscriptTest {
   private static final String TOPIC = "lisbon/board";
 
-  private final History history = new History();
-  private final History.Reader reader = history.reader("sydney");
+  private final Transcript history = new Transcript();
+  private final Transcript.Reader reader = history.reader("sydney");
 
   @BeforeEach
   void deliverOneEvent() {

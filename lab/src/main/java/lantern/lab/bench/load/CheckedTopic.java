@@ -7,7 +7,7 @@ import lantern.lab.bench.workload.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /** One viewer's place in one topic, kept over reconnects. Its methods return what was wrong. */
-final class Subscription {
+final class CheckedTopic {
   final int topic;
   int seq;
   int digest;
@@ -21,7 +21,7 @@ final class Subscription {
   /** An unsubscribe is on its way; events may come until it is answered. */
   boolean leaving;
 
-  Subscription(int topic) {
+  CheckedTopic(int topic) {
     this.topic = topic;
   }
 

@@ -17,20 +17,20 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import lantern.lab.bench.load.Plan.Address;
+import lantern.lab.bench.load.RunPlan.Address;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of a viewer. Subclasses speak the dialects. */
-abstract class Session extends ChannelInboundHandlerAdapter {
+abstract class ViewerSession extends ChannelInboundHandlerAdapter {
   static final int FRAME_MAX_BYTES = 1 << 20;
   private static final int SLOW_SOCKET_BYTES = 64 * 1024;
   private static final int SIP_BYTES = 1024;
 
-  final Viewer viewer;
+  final CheckingViewer viewer;
   @Nullable Address address;
   private @Nullable Channel channel;
 
-  Session(Viewer viewer) {
+  ViewerSession(CheckingViewer viewer) {
     this.viewer = viewer;
   }
 

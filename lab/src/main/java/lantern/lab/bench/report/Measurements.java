@@ -13,7 +13,7 @@ import lantern.lab.bench.history.Violation;
 import org.HdrHistogram.Histogram;
 
 /** What happened in one second on one thread, or the sum of any number of those. */
-public final class Tally {
+public final class Measurements {
   private static final int EXAMPLES_KEPT = 10;
 
   /** Things that are counted. */

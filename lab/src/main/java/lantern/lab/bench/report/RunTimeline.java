@@ -5,13 +5,13 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import lantern.lab.bench.report.Result.Moment;
-import lantern.lab.bench.report.Result.Stretch;
-import lantern.lab.bench.report.Tally.Count;
-import lantern.lab.bench.report.Tally.Time;
+import lantern.lab.bench.report.Measurements.Count;
+import lantern.lab.bench.report.Measurements.Time;
+import lantern.lab.bench.report.RunResult.Moment;
+import lantern.lab.bench.report.RunResult.Stretch;
 
 /** Every thread's tallies by the second of the leader's clock. Any thread may use it. */
-public final class Timeline {
+public final class RunTimeline {
   private static final double BOUND_ABOVE_BUSY = 0.9;
   private static final double BOUND_ABOVE_SHARE_OF_P99 = 0.5;
   private static final double BOUND_ABOVE_LATE_MS = 10;
@@ -20,10 +20,10 @@ public final class Timeline {
   public record Usage(double cpuSeconds, long memoryBytes) {}
 
   // Kept packed: a long run has thousands of histograms for each pair of regions.
-  private final NavigableMap<Long, List<Tally.Packed>> seconds = new TreeMap<>();
+  private final NavigableMap<Long, List<Measurements.Packed>> seconds = new TreeMap<>();
   private final NavigableMap<Long, Usage> usage = new TreeMap<>();
 
-  public synchronized void add(long second, Tally.Packed tally) {
+  public synchronized void add(long second, Measurements.Packed tally) {
     seconds.computeIfAbsent(second, _ -> new ArrayList<>()).add(tally);
   }
 
@@ -32,20 +32,20 @@ public final class Timeline {
   }
 
   /** Merges the second's tallies, once most have come, so that later sums have less to do. */
-  public synchronized Tally settle(long second) {
-    Tally sum = sum(second, second + 1);
+  public synchronized Measurements settle(long second) {
+    Measurements sum = sum(second, second + 1);
     seconds.put(second, new ArrayList<>(List.of(sum.pack())));
     return sum;
   }
 
-  public synchronized Tally sum(long fromSecond, long toSecond) {
-    var sum = new Tally();
+  public synchronized Measurements sum(long fromSecond, long toSecond) {
+    var sum = new Measurements();
     seconds.subMap(fromSecond, toSecond).values().forEach(all -> all.forEach(sum::add));
     return sum;
   }
 
   public Moment moment(long second) {
-    Tally tally = settle(second);
+    Measurements tally = settle(second);
     return new Moment(
         tally.count(Count.ACKNOWLEDGED),
         tally.count(Count.DELIVERED),
@@ -55,7 +55,7 @@ public final class Timeline {
   }
 
   public synchronized Stretch stretch(String name, long fromSecond, long toSecond) {
-    Tally sum = sum(fromSecond, toSecond);
+    Measurements sum = sum(fromSecond, toSecond);
     var counts = new EnumMap<Count, Long>(Count.class);
     for (Count count : Count.values()) counts.put(count, sum.count(count));
     var times = new EnumMap<Time, Spread>(Time.class);
@@ -64,7 +64,7 @@ public final class Timeline {
     double busy = 0;
     for (long second = fromSecond; second < toSecond; second++) {
       long windowStart = Math.max(fromSecond, Math.min(second, toSecond - 5));
-      Tally window = sum(windowStart, Math.min(windowStart + 5, toSecond));
+      Measurements window = sum(windowStart, Math.min(windowStart + 5, toSecond));
       worstWindowMs = Math.max(worstWindowMs, window.worstP99Ms());
       busy += sum(second, second + 1).busiest() / (toSecond - fromSecond);
     }

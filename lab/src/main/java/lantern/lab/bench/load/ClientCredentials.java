@@ -10,6 +10,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tokens asked once for each connection, from several threads
  */
-public record Credentials(@Nullable Supplier<String> tokens, @Nullable SslContext tls) {
-  public static final Credentials NONE = new Credentials(null, null);
+public record ClientCredentials(@Nullable Supplier<String> tokens, @Nullable SslContext tls) {
+  public static final ClientCredentials NONE = new ClientCredentials(null, null);
 }

@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
  * The events due on some topics: evenly spaced in time, each on a topic drawn by its rate. The
  * schedule never waits for the cluster, so a stall shows in the latency of all that it holds up.
  */
-public final class Source {
+public final class EventSchedule {
   private final int[] topics;
   private final int[] serials;
   private final double[] cumulativeRates;
@@ -16,7 +16,7 @@ public final class Source {
   private final RandomGenerator random;
   private double eventsUntilNext;
 
-  public Source(Catalog catalog, int[] topics, RandomGenerator random) {
+  public EventSchedule(Catalog catalog, int[] topics, RandomGenerator random) {
     this.topics = topics;
     this.serials = new int[topics.length];
     this.cumulativeRates = new double[topics.length];

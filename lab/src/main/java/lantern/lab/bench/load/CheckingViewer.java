@@ -5,15 +5,15 @@ import java.util.List;
 import java.util.stream.Stream;
 import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
-import lantern.lab.bench.load.Plan.Address;
-import lantern.lab.bench.load.Plan.Site;
-import lantern.lab.bench.report.Tally.Count;
-import lantern.lab.bench.report.Tally.Time;
+import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Site;
+import lantern.lab.bench.report.Measurements.Count;
+import lantern.lab.bench.report.Measurements.Time;
 import lantern.lab.bench.workload.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /** One browser, over all its connections. It checks and times each event that it gets. */
-final class Viewer {
+final class CheckingViewer {
   private static final long SILENCE_MAX_MICROS = 35 * Crew.MICROS_A_SECOND;
   private static final int TRIES_IN_OWN_REGION = 3;
 
@@ -27,14 +27,14 @@ final class Viewer {
 
   final Audience crew;
   final int id;
-  final List<Subscription> subscriptions = new ArrayList<>();
+  final List<CheckedTopic> subscriptions = new ArrayList<>();
 
   /** Nchan's position over all of a connection's channels. */
   @Nullable String lastMessageId;
 
   private final int site;
   private final Habit habit;
-  private @Nullable Session session;
+  private @Nullable ViewerSession session;
   private int replica;
   private int failures;
   private int sweeps;
@@ -48,13 +48,13 @@ final class Viewer {
   private long returnedMicros;
   private long caughtUpMicros;
 
-  Viewer(Audience crew, int id, int site, Habit habit, int[] topics) {
+  CheckingViewer(Audience crew, int id, int site, Habit habit, int[] topics) {
     this.crew = crew;
     this.id = id;
     this.site = site;
     this.habit = habit;
     this.replica = id;
-    for (int topic : topics) subscriptions.add(new Subscription(topic));
+    for (int topic : topics) subscriptions.add(new CheckedTopic(topic));
   }
 
   /** False if the viewer no longer wants to. */
@@ -62,7 +62,7 @@ final class Viewer {
     if (away || session != null) return false;
     subscriptions.removeIf(subscription -> subscription.leaving);
     subscriptions.forEach(subscription -> subscription.confirmed = false);
-    Session next =
+    ViewerSession next =
         switch (crew.setting.plan().dialect()) {
           case LANTERN ->
               habit == Habit.EVENT_STREAM
@@ -100,7 +100,7 @@ final class Viewer {
   }
 
   /** The subscriptions that are owed every acknowledged event. */
-  Stream<Subscription> held() {
+  Stream<CheckedTopic> held() {
     return subscriptions.stream().filter(any -> any.epoch != null && !any.leaving);
   }
 
@@ -134,10 +134,10 @@ final class Viewer {
   /** Churn: closes one board and opens another. */
   void switchTo(int topic) {
     if (!(session instanceof LanternSession.Socket socket) || slow() || !subscribed()) return;
-    Subscription old = subscriptions.getFirst();
+    CheckedTopic old = subscriptions.getFirst();
     if (old.leaving || old.topic == crew.catalog.board() || find(topic) != null) return;
     old.leaving = true;
-    var next = new Subscription(topic);
+    var next = new CheckedTopic(topic);
     subscriptions.add(next);
     socket.replace(old, next);
   }
@@ -167,7 +167,7 @@ final class Viewer {
   }
 
   private void hangUp() {
-    Session old = session;
+    ViewerSession old = session;
     detach();
     broken = false;
     if (old != null) old.close();
@@ -194,7 +194,7 @@ final class Viewer {
 
   // What follows is called by the session.
 
-  boolean uses(Session candidate) {
+  boolean uses(ViewerSession candidate) {
     return candidate.equals(session);
   }
 
@@ -221,7 +221,7 @@ final class Viewer {
     crew.tally.add(Count.CONNECTED, 1);
   }
 
-  @Nullable Subscription find(int topic) {
+  @Nullable CheckedTopic find(int topic) {
     for (int i = 0; i < subscriptions.size(); i++) {
       if (subscriptions.get(i).topic == topic) return subscriptions.get(i);
     }
@@ -230,7 +230,7 @@ final class Viewer {
 
   /** For a server that numbers nothing, and confirms a connection's topics all at once. */
   void confirmAll() {
-    for (Subscription subscription : subscriptions) subscription.subscribed("", subscription.seq);
+    for (CheckedTopic subscription : subscriptions) subscription.subscribed("", subscription.seq);
     confirmed();
   }
 
@@ -242,7 +242,7 @@ final class Viewer {
   }
 
   void event(int topic, int seq, @Nullable Stamp stamp) {
-    Subscription subscription = find(topic);
+    CheckedTopic subscription = find(topic);
     if (subscription == null || !subscription.confirmed) {
       report(new Violation(Kind.UNASKED, "topic " + topic + " #" + seq));
     } else if (stamp == null || stamp.topic() != topic) {

@@ -20,7 +20,7 @@ import lantern.lab.bench.history.Violation.Kind;
  * assertEquals(List.of(), history.violations());
  * }</pre>
  */
-public final class History {
+public final class Transcript {
   private final Map<String, Story> stories = new HashMap<>();
   private final List<Reader> readers = new ArrayList<>();
   private final List<Violation> found = new ArrayList<>();
@@ -34,7 +34,7 @@ public final class History {
   }
 
   /** For a run that outlasts the retention, in which a reset is an honest answer. */
-  public synchronized History allowingResets() {
+  public synchronized Transcript allowingResets() {
     resetsAllowed = true;
     return this;
   }
@@ -104,7 +104,7 @@ public final class History {
     }
 
     public void acknowledged(long seq) {
-      synchronized (History.this) {
+      synchronized (Transcript.this) {
         seenAt(seq);
         story(topic).acknowledgedSeq = Math.max(story(topic).acknowledgedSeq, seq);
       }
@@ -112,7 +112,7 @@ public final class History {
 
     /** Every attempt was answered with "not stored", and there will be no other. */
     public void refused() {
-      synchronized (History.this) {
+      synchronized (Transcript.this) {
         refused = true;
         if (storedSeq != 0) report(Kind.REFUSED_BUT_STORED, at(storedSeq));
       }
@@ -146,7 +146,7 @@ public final class History {
 
     /** The next event was promised to be {@code seq + 1}. */
     public void subscribed(String topic, long seq) {
-      synchronized (History.this) {
+      synchronized (Transcript.this) {
         Long last = cursors.put(topic, seq);
         if (last != null && last != seq) {
           report(
@@ -156,7 +156,7 @@ public final class History {
     }
 
     public void event(String topic, long seq, String data) {
-      synchronized (History.this) {
+      synchronized (Transcript.this) {
         String got = name + " got " + topic + " #" + seq;
         Long last = cursors.replace(topic, seq);
         if (last == null) report(Kind.UNASKED, got);
@@ -168,7 +168,7 @@ public final class History {
     }
 
     public void reset(String topic, long seq) {
-      synchronized (History.this) {
+      synchronized (Transcript.this) {
         cursors.put(topic, seq);
         if (!resetsAllowed) report(Kind.NEEDLESS_RESET, name + " on " + topic + " at " + seq);
       }
@@ -176,7 +176,7 @@ public final class History {
 
     /** The reader wants no more of the topic, so it can no longer miss anything. */
     public void unsubscribed(String topic) {
-      synchronized (History.this) {
+      synchronized (Transcript.this) {
         cursors.remove(topic);
       }
     }
