@@ -7,7 +7,8 @@
 folder=$(mktemp -d)
 pids=()
 admins=()
-peer_tls=none
+auth=none client_tls=none peer_tls=none
+export LANTERN_FORM=1
 trap '{ kill -KILL "${pids[@]}" || true; wait; } 2>/dev/null; rm -rf "$folder"' EXIT
 
 # Call it before configure. All share one certificate, which is fit for a benchmark and nothing else.
@@ -17,10 +18,17 @@ use_peer_tls() {
   peer_tls='{ca: tls.pem, cert: tls.pem, key: tls.key}'
 }
 
+# Call it before configure. Clients then show tokens, and every connection has TLS.
+use_tokens_and_tls() {
+  use_peer_tls
+  openssl rand -hex 32 >"$folder/jwt.key"
+  auth='{hmac_secret_file: jwt.key}' client_tls='{cert: tls.pem, key: tls.key}'
+}
+
 # configure REGION:REPLICAS...
 configure() {
   local region i port=$((10000 + RANDOM % 200 * 30)) # Below the ports that connections take.
-  printf '%s\n' 'auth: none' 'client_tls: none' "peer_tls: $peer_tls" \
+  printf '%s\n' 'cluster: bench' "auth: $auth" "client_tls: $client_tls" "peer_tls: $peer_tls" \
     "retention: ${RETENTION:-10m}" 'regions:'
   for region; do
     echo "  ${region%:*}:"

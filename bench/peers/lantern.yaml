@@ -1,3 +1,4 @@
+cluster: bench
 auth: none
 client_tls: none
 peer_tls: none
