@@ -107,6 +107,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Sweeping the simulator](sweeping-the-simulator.md)
 - [What the audit found, run by run](audit-runs.md)
 - [Open bugs with no test](open-bugs-with-no-test.md)
+- [What each release up to 0.5.0 fixed](fixes-by-release.md)
 - [What the fixes since 0.4.0 cost](what-the-fixes-cost.md)
 - [Distance and faults on one machine](dev-cluster.md)
 - [A load generator that checks two million viewers](load-generator.md)
