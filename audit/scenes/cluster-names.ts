@@ -12,7 +12,7 @@ export function mixClusters(run: Run, annex: Annex): Promise<void> {
     const body = JSON.stringify({ topic: `${home}/names`, data: 1 });
     return (await request(annex.port(on), '/v1/publish', { body })).status;
   };
-  return annex.with(['auth: none', 'cluster: amber'], async () => {
+  return annex.with(['auth: none'], async () => {
     const isTaken = await eventually(
       ANSWER_MS,
       async () => (await publish('west', 'east')) === 200,
@@ -20,11 +20,11 @@ export function mixClusters(run: Run, annex: Annex): Promise<void> {
     note(run, 'cluster-name', 'a publish crosses while the names agree', true, isTaken);
 
     await annex.destroy('west');
-    annex.configure(['auth: none', 'cluster: violet']);
+    annex.configure(['auth: none'], 'violet');
     await annex.start('west');
     for (const [region, other] of [
       ['east', 'violet'],
-      ['west', 'amber'],
+      ['west', '"annex"'],
     ] as const) {
       const isSaid = () => readFileSync(annex.file(`${region}.log`), 'utf8').includes(other);
       note(

@@ -35,7 +35,7 @@ export class Annex {
   }
 
   /** For replicas that start from now on. */
-  configure(settings: string[]): void {
+  configure(settings: string[], cluster = 'annex'): void {
     const line = (region: Region) => {
       const addresses = (['client', 'peer', 'admin'] as const).map(
         (use) => `${use}: "127.0.0.1:${this.port(region, use)}"`,
@@ -43,6 +43,7 @@ export class Annex {
       return `  ${region}: [{id: ${region}-1, ${addresses.join(', ')}}]`;
     };
     const lines = [
+      `cluster: ${cluster}`,
       ...settings,
       'client_tls: none',
       'peer_tls: none',
@@ -66,6 +67,7 @@ export class Annex {
     const env = {
       ...process.env,
       CACHE_DIRECTORY: this.folder,
+      LANTERN_FORM: '1',
       JAVA_OPTS: `-Xmx128m ${SMALL_JVM}`,
     };
     this.#processes.set(

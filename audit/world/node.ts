@@ -67,6 +67,7 @@ export abstract class Node {
       env: {
         ...process.env,
         CACHE_DIRECTORY: this.folder,
+        LANTERN_FORM: '1',
         JAVA_OPTS: process.env.JAVA_OPTS ?? `-Xmx${this.blueprint.heapMib}m ${SMALL_JVM}`,
         LD_PRELOAD: fakeTimeLibrary(),
         FAKETIME_TIMESTAMP_FILE: this.file('clock'),

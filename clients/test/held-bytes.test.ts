@@ -87,7 +87,7 @@ async function startReplica(cores: number) {
   const config = join(folder, 'lantern.yaml');
   writeFileSync(
     config,
-    `{drain: 1s, auth: {hmac_secret_file: jwt.key}, client_tls: none, peer_tls: none, regions: {
+    `{cluster: test, drain: 1s, auth: {hmac_secret_file: jwt.key}, client_tls: none, peer_tls: none, regions: {
       lisbon: [{id: lisbon-1, client: ${at(client)}, peer: ${at(peer)}, admin: ${at(admin)}}]}}`,
   );
   const data = mkdtempSync(join(folder, 'data-'));
@@ -99,6 +99,7 @@ async function startReplica(cores: number) {
       env: {
         ...process.env,
         CACHE_DIRECTORY: folder,
+        LANTERN_FORM: '1',
         JAVA_OPTS: `-Xms32m -Xmx${HEAP_MIB}m -XX:ActiveProcessorCount=${cores}`,
       },
     },

@@ -33,7 +33,11 @@ before(async () => {
   )) {
     replicas.push({ client: `https://${client}`, admin: `http://${admin}` });
     const args = `serve --config ${id}/lantern.yaml --replica ${id} --data data/${id}`.split(' ');
-    const env = { ...process.env, JAVA_OPTS: '-Xmx256m -XX:TieredStopAtLevel=1' };
+    const env = {
+      ...process.env,
+      LANTERN_FORM: '1',
+      JAVA_OPTS: '-Xmx256m -XX:TieredStopAtLevel=1',
+    };
     processes.push(spawn(LAUNCHER, args, { cwd: folder, env, stdio: 'ignore' }));
   }
   token = await lantern('token', '--subscribe=*', '--publish=*');

@@ -26,6 +26,7 @@ async function start(args: string, admin: string): Promise<ChildProcess> {
   const env = {
     ...process.env,
     CACHE_DIRECTORY: folder,
+    LANTERN_FORM: '1',
     JAVA_OPTS: '-Xmx256m -XX:TieredStopAtLevel=1',
   };
   const started = spawn(LAUNCHER, args.split(' '), { cwd: folder, env, stdio: 'ignore' });

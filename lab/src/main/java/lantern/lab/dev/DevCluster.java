@@ -34,6 +34,7 @@ public final class DevCluster implements AutoCloseable {
   private static final Duration READY_PATIENCE = Duration.ofMinutes(3);
   private static final int LOG_EXCERPT_LINES = 15;
 
+  private final String name;
   private final Ports ports;
   private final Wan wan = new Wan(Geography::delayMs);
   private final HttpClient http = newHttpClient();
@@ -43,6 +44,7 @@ public final class DevCluster implements AutoCloseable {
   /** Writes the config files, and starts no replica. */
   public DevCluster(Plan plan) {
     this.plan = plan;
+    this.name = DevFolder.clusterName(plan.folder());
     this.ports = new Ports(plan.basePort());
     try {
       replan(plan);
@@ -226,7 +228,8 @@ public final class DevCluster implements AutoCloseable {
 
   private void writeConfig(Region reader) {
     var text = new StringBuilder("# Written by lantern dev, for the replicas of " + reader + ".\n");
-    new TreeMap<>(plan.settings()).forEach((name, yaml) -> text.append(name + ": " + yaml + "\n"));
+    text.append("cluster: " + name + "\n");
+    new TreeMap<>(plan.settings()).forEach((key, yaml) -> text.append(key + ": " + yaml + "\n"));
     text.append("regions:\n");
     for (var region : regions()) {
       text.append("  \"" + region + "\":\n");

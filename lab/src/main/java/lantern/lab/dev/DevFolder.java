@@ -5,10 +5,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
 /** A dev cluster's folder, held by one process at a time. */
@@ -16,6 +18,7 @@ final class DevFolder implements AutoCloseable {
   private static final String LOCK = "dev.lock";
   private static final String URL = "dev.url";
   private static final String LAYOUT = "dev.layout";
+  private static final String NAME = "dev.name";
 
   private final Path path;
   private final FileChannel lock;
@@ -45,6 +48,18 @@ final class DevFolder implements AutoCloseable {
       }
     }
     throw new DevException("no dev cluster is ready in " + path + ". Start one with: lantern dev");
+  }
+
+  /** Drawn once for each folder, so that dev clusters which reuse a port never mix. */
+  static String clusterName(Path path) {
+    try {
+      var file = Files.createDirectories(path).resolve(NAME);
+      if (!Files.exists(file))
+        replace(file, "dev-%08x".formatted(ThreadLocalRandom.current().nextInt()));
+      return Files.readString(file).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void forgetEarlierRuns() throws IOException {
@@ -84,7 +99,7 @@ final class DevFolder implements AutoCloseable {
     }
   }
 
-  private void replace(Path file, String line) throws IOException {
-    Files.move(Files.writeString(path.resolve("dev.draft"), line + "\n"), file, ATOMIC_MOVE);
+  private static void replace(Path file, String line) throws IOException {
+    Files.move(Files.writeString(file.resolveSibling("dev.draft"), line + "\n"), file, ATOMIC_MOVE);
   }
 }

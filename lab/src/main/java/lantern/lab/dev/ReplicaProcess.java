@@ -110,6 +110,7 @@ public final class ReplicaProcess {
       var builder = new ProcessBuilder(command);
       Path odometers = Files.createDirectories(plan.folder().resolve("odometers"));
       builder.environment().put("CACHE_DIRECTORY", odometers.toString());
+      builder.environment().put("LANTERN_FORM", "1");
       process =
           builder
               .redirectErrorStream(true)
