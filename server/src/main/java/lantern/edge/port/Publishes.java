@@ -14,7 +14,9 @@ import lantern.base.access.Verdict;
 import lantern.base.admission.Door;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
+import lantern.base.admission.Publisher;
 import lantern.base.cluster.Region;
+import lantern.base.cluster.Topology;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -59,19 +61,22 @@ final class Publishes {
    * @param isForPublishers the loop serves no subscribers
    */
   Publishes(
-      ClientPort.Parts parts,
+      Topology topology,
+      Region region,
+      Publisher publisher,
+      InstantSource wallClock,
       Admission admission,
       Counters results,
       ScheduledExecutorService loop,
       boolean isForPublishers) {
-    this.names = new TopicNames(parts.topology());
-    this.homes = parts.topology().regions();
+    this.names = new TopicNames(topology);
+    this.homes = topology.regions();
     this.admission = admission;
     this.loop = loop;
-    this.wallClock = parts.wallClock();
+    this.wallClock = wallClock;
     this.replies = new PublishReplies(results, admission.meters.refusals);
-    this.beat = new Beat(parts.publisher(), loop, isForPublishers, this::turn);
-    this.door = new Door(beat, admission.publishBytes, parts.region(), admission::doorNanos);
+    this.beat = new Beat(publisher, loop, isForPublishers, this::turn);
+    this.door = new Door(beat, admission.publishBytes, region, admission::doorNanos);
   }
 
   /** Whether the request will be refused, whatever the rest of its text is. */

@@ -78,7 +78,16 @@ final class Shard {
     this.writeBuffer =
         new WriteBuffer(limits.unsentBytes(), limits.spillBytes(), spill, this::execute);
     this.names = new TopicNames(parts.topology());
-    this.publishes = new Publishes(parts, admission, results, loop, isForPublishers);
+    this.publishes =
+        new Publishes(
+            parts.topology(),
+            parts.region(),
+            parts.publisher(),
+            parts.wallClock(),
+            admission,
+            results,
+            loop,
+            isForPublishers);
     this.histories = new Histories(parts.topics(), parts.freshness(), names, admission, loop);
     this.delivery =
         new Delivery(

@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** How often the two ends of a lane's link speak. None of these depends on the link's length. */
 final class Beats {
+  /** How often each lane checks its timers. */
+  static final long TEND_NANOS = MILLISECONDS.toNanos(50);
+
   /** Progress of a busy lane. */
   static final long FAST_NANOS = MILLISECONDS.toNanos(25);
 

@@ -14,7 +14,7 @@ import lantern.replication.wan.WanLink;
 import org.jspecify.annotations.Nullable;
 
 /** What this replica sends of one lane to one puller of another region. Requests go first. */
-final class Child {
+final class Child implements Scheduler.Sender {
   /** A piece holds at least an entry's header, unless the entry or the range ends sooner. */
   private static final int MIN_PIECE_BYTES = 2 * Entry.HEADER_BYTES;
 
@@ -60,7 +60,8 @@ final class Child {
     this.beatAtNanos = nowNanos;
   }
 
-  WanLink link() {
+  @Override
+  public WanLink link() {
     return link;
   }
 
@@ -80,8 +81,8 @@ final class Child {
     return outflow != null && outflow.isAccepted();
   }
 
-  /** Whether the scheduler has anything to do for it. */
-  boolean isActive(long nowNanos) {
+  @Override
+  public boolean isActive(long nowNanos) {
     return !requests.isEmpty() || (outflow != null && outflow.isWatched(nowNanos));
   }
 
@@ -95,7 +96,7 @@ final class Child {
   /** Call it only to send the result. */
   Head head() {
     promisedHead = needsHeads();
-    long beatNanos = Relay.TEND_NANOS + (promisedHead ? 0 : Beats.POLL_NANOS);
+    long beatNanos = Beats.TEND_NANOS + (promisedHead ? 0 : Beats.POLL_NANOS);
     return new Head(localLane.position(), localLane.lane().committed().clockMillis(), beatNanos);
   }
 
@@ -166,8 +167,8 @@ final class Child {
     declareDemand(nowNanos);
   }
 
-  /** The kind of piece that it would send now, if any. */
-  @Nullable Priority due(long nowNanos) {
+  @Override
+  public @Nullable Priority due(long nowNanos) {
     if (outflow != null && shedding(nowNanos) == Shedding.THIS_PULLER) {
       outflow.shed(nowNanos);
       requests.clear();
@@ -178,7 +179,8 @@ final class Child {
     return outflow.isFresh(entry) ? Priority.FRESH : Priority.BACKLOG;
   }
 
-  void sendPiece(Priority priority, long nowNanos) {
+  @Override
+  public void sendPiece(Priority priority, long nowNanos) {
     var entry = requests.due(isSubscribed(), nowNanos);
     if (entry != null) {
       requests.pass(entry, send(0, entry, requests.next(), requests.until(), priority, nowNanos));
@@ -189,8 +191,8 @@ final class Child {
     }
   }
 
-  /** Ends a turn by telling what has been passed. Returns the latest time for the next. */
-  long finishTurn(boolean linkIsReady, long nowNanos) {
+  @Override
+  public long finishTurn(boolean linkIsReady, long nowNanos) {
     boolean isLoading = !requests.isEmpty() || (outflow != null && outflow.isLoading());
     long nextNanos = isLoading && linkIsReady ? nowNanos + LOAD_NANOS : Long.MAX_VALUE;
     if (!linkIsReady) requests.giveBackIfOverdue(nowNanos);

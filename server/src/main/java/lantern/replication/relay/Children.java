@@ -150,7 +150,7 @@ final class Children {
   }
 
   private static boolean isHeard(Child child, long nowNanos) {
-    return child.silenceNanos(nowNanos) < Beats.LEASE_NANOS - Relay.TEND_NANOS;
+    return child.silenceNanos(nowNanos) < Beats.LEASE_NANOS - Beats.TEND_NANOS;
   }
 
   /** A region has one puller, so the newest to subscribe has taken over. */

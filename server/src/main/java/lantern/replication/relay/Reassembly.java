@@ -228,7 +228,7 @@ final class Reassembly {
         hole != null
             && hole.from() < limit
             && bytes < maxBytes
-            && ranges.size() < Source.MAX_RANGES;
+            && ranges.size() < WanCodec.MAX_RANGES;
         hole = wanted.first()) {
       long until = hole.from();
       while (until < Math.min(limit, hole.until()) && bytes < maxBytes) {

@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves committed entries between the replicas of a region, and between regions. */
 public final class Relay implements Endpoint, Wan.Listener {
-  static final long TEND_NANOS = MILLISECONDS.toNanos(50);
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(4);
   private static final long CUT_OFF_NANOS = MILLISECONDS.toNanos(2500);
@@ -316,7 +315,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     if (nowNanos - tendAtNanos > PAUSE_NANOS) {
       neighbourhood.wake(nowNanos - tendAtNanos, nowNanos);
     }
-    tendAtNanos = nowNanos + TEND_NANOS;
+    tendAtNanos = nowNanos + Beats.TEND_NANOS;
     neighbourhood.tend(nowNanos);
     if (neighbourhood.hasLostAt(nowNanos)) for (var lane : lanes) lane.children().announce();
     for (var lane : lanes) lane.tend(nowNanos);

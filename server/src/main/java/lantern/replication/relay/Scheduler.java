@@ -6,25 +6,42 @@ import java.util.List;
 import java.util.Map;
 import lantern.replication.wan.Priority;
 import lantern.replication.wan.WanLink;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares each link's rate among the lanes that use it, a piece at a time. They take turns, but
  * while the link has room for all, those that are live go before those that are catching up.
  */
 final class Scheduler {
-  /** One link's children, the next in turn first. */
+  /** What one lane sends to one puller. */
+  public interface Sender {
+    WanLink link();
+
+    /** Whether the scheduler has anything to do for it. */
+    boolean isActive(long nowNanos);
+
+    /** The kind of piece that it would send now, if any. */
+    @Nullable Priority due(long nowNanos);
+
+    void sendPiece(Priority priority, long nowNanos);
+
+    /** Ends a turn by telling what has been passed. Returns the latest time for the next. */
+    long finishTurn(boolean linkIsReady, long nowNanos);
+  }
+
+  /** One link's senders, the next in turn first. */
   private static final class Queue {
-    final List<Child> children = new ArrayList<>();
+    final List<Sender> senders = new ArrayList<>();
     boolean stirred;
     long dueNanos;
   }
 
   private final Map<WanLink, Queue> queues = new LinkedHashMap<>();
 
-  /** The child may have something new to send. */
-  void add(Child child) {
-    var queue = queues.computeIfAbsent(child.link(), _ -> new Queue());
-    if (!queue.children.contains(child)) queue.children.add(child);
+  /** The sender may have something new to send. */
+  void add(Sender sender) {
+    var queue = queues.computeIfAbsent(sender.link(), _ -> new Queue());
+    if (!queue.senders.contains(sender)) queue.senders.add(sender);
     queue.stirred = true;
   }
 
@@ -35,33 +52,33 @@ final class Scheduler {
       var entry = each.next();
       var queue = entry.getValue();
       if (queue.stirred || nowNanos >= queue.dueNanos) serve(entry.getKey(), queue, nowNanos);
-      if (queue.children.isEmpty()) each.remove();
+      if (queue.senders.isEmpty()) each.remove();
       else nextNanos = Math.min(nextNanos, queue.dueNanos);
     }
     return nextNanos;
   }
 
   private static void serve(WanLink link, Queue queue, long nowNanos) {
-    boolean ranOut = fill(link, queue.children, nowNanos);
+    boolean ranOut = fill(link, queue.senders, nowNanos);
     queue.stirred = false;
     // Waking for each datagram would cost more than it smooths.
     queue.dueNanos =
         ranOut ? Long.MAX_VALUE : Math.max(link.readyAtNanos(), nowNanos + Beats.FAST_NANOS / 25);
-    for (var child : queue.children) {
-      queue.dueNanos = Math.min(queue.dueNanos, child.finishTurn(ranOut, nowNanos));
+    for (var sender : queue.senders) {
+      queue.dueNanos = Math.min(queue.dueNanos, sender.finishTurn(ranOut, nowNanos));
     }
-    queue.children.removeIf(child -> !child.isActive(nowNanos));
+    queue.senders.removeIf(sender -> !sender.isActive(nowNanos));
   }
 
   /** Returns whether it was the pieces that ran out, and not the link's room. */
-  private static boolean fill(WanLink link, List<Child> children, long nowNanos) {
+  private static boolean fill(WanLink link, List<Sender> senders, long nowNanos) {
     boolean isFull = link.outbound().isFull(2 * link.demand());
     while (true) {
       int chosen = -1;
       Priority priority = null;
-      for (int i = 0; i < children.size() && priority != Priority.FRESH; i++) {
+      for (int i = 0; i < senders.size() && priority != Priority.FRESH; i++) {
         if (priority != null && isFull) break;
-        var due = children.get(i).due(nowNanos);
+        var due = senders.get(i).due(nowNanos);
         if (due != null && (priority == null || due == Priority.FRESH)) {
           chosen = i;
           priority = due;
@@ -69,9 +86,9 @@ final class Scheduler {
       }
       if (priority == null) return true;
       if (!link.isReady(nowNanos)) return false;
-      var child = children.remove(chosen);
-      children.add(child);
-      child.sendPiece(priority, nowNanos);
+      var sender = senders.remove(chosen);
+      senders.add(sender);
+      sender.sendPiece(priority, nowNanos);
     }
   }
 }

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica of another region, as a lane's puller sees it: what it has, and what it owes. */
 final class Source {
-  /** The most in one request, so that it fits a datagram. */
-  static final int MAX_RANGES = 128;
-
   /** A full link may drop this much of one flow in a row. */
   private static final long LOSS_RUN_BYTES = 12_000;
 
@@ -249,7 +246,9 @@ final class Source {
     var ranges =
         last.ranges().stream().flatMap(it -> reassembly.missing(it.from(), it.until()).stream());
     codec.send(
-        link, new Request(series, last.number(), ranges.limit(MAX_RANGES).toList()), nowNanos);
+        link,
+        new Request(series, last.number(), ranges.limit(WanCodec.MAX_RANGES).toList()),
+        nowNanos);
   }
 
   private void releaseRequests(long throughNumber, Reassembly reassembly) {

@@ -31,6 +31,9 @@ import lantern.replication.wan.WanLink;
 
 /** The format of the relay's messages between regions. Each is led by its lane's key. */
 final class WanCodec {
+  /** The most in one request, so that it fits a datagram. */
+  static final int MAX_RANGES = 128;
+
   /** The most that a piece takes beside its bytes. */
   static final int PIECE_OVERHEAD_BYTES = 22;
 
@@ -186,7 +189,7 @@ final class WanCodec {
   private static List<Range> ranges(WireReader in) {
     var ranges = new ArrayList<Range>();
     long at = 0;
-    for (int left = in.below(Source.MAX_RANGES + 1); left > 0; left--) {
+    for (int left = in.below(MAX_RANGES + 1); left > 0; left--) {
       long from = Math.min(Offsets.END, at + offset(in));
       at = Math.min(Offsets.END, from + offset(in));
       ranges.add(new Range(from, at));
