@@ -22,7 +22,7 @@ import org.opentest4j.TestAbortedException;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(KnownBug.Interceptor.class)
 public @interface KnownBug {
-  /** The bug's name, as in the README's known issues. */
+  /** The bug's name, as in docs/known-issues.md. */
   String value();
 
   final class Interceptor implements InvocationInterceptor {

@@ -12,9 +12,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import lantern.base.access.Access;
 import lantern.node.admin.Admin;
+import lantern.node.admin.AdminReply;
 import lantern.node.admin.Exposition;
 import lantern.node.admin.Guard;
-import lantern.node.admin.Reply;
 
 /** An outbox relay's admin port: its probes and metrics. */
 public record OutboxAdmin(Supplier<Report> relay) {
@@ -23,19 +23,19 @@ public record OutboxAdmin(Supplier<Report> relay) {
     return Admin.start(resolved, new Guard(Access.OFF, this::route));
   }
 
-  private Optional<Reply> route(String method, String path, HttpExchange exchange)
+  private Optional<AdminReply> route(String method, String path, HttpExchange exchange)
       throws IOException {
     return Optional.ofNullable(
         switch (method + " " + path) {
-          case "GET /healthz" -> Reply.text(200, "ok");
+          case "GET /healthz" -> AdminReply.text(200, "ok");
           case "GET /readyz" ->
-              Reply.readiness(relay.get().troubles().stream().reduce((a, b) -> a + "\n" + b));
+              AdminReply.readiness(relay.get().troubles().stream().reduce((a, b) -> a + "\n" + b));
           case "GET /metrics" -> metrics(relay.get());
           default -> null;
         });
   }
 
-  private static Reply metrics(Report report) throws IOException {
+  private static AdminReply metrics(Report report) throws IOException {
     var out = new Exposition();
     out.gauge(
         "outbox_ready", "1 if rows and heartbeats flow.", report.troubles().isEmpty() ? 1 : 0);

@@ -6,10 +6,10 @@ import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics.Page;
 import lantern.base.topic.Topics.Read;
-import lantern.slices.Upstream;
+import lantern.slices.consume.Upstream;
 
 /** Reads one topic's unexpired events back from one replica, and holds them against the truth. */
-final class Auditor {
+public final class Auditor {
   private static final long RETRY_NANOS = 100_000_000;
 
   private final World world;
@@ -28,7 +28,7 @@ final class Auditor {
   }
 
   /** Damage that nobody has read yet shows here, and must be repaired in time. */
-  static void readEverything(World world) {
+  public static void readEverything(World world) {
     var auditors =
         world.machines.stream()
             .flatMap(machine -> world.topics.stream().map(topic -> new Auditor(machine, topic)))

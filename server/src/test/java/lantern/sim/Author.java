@@ -13,14 +13,14 @@ import lantern.base.admission.Outcome;
 import lantern.base.topic.Topic;
 
 /** The publishers of a world. */
-final class Author {
+public final class Author {
   private final World world;
   private long attempts;
   private long keys;
   private boolean writing;
 
   /** About how many fields each event has. With many, lanes come to use dictionaries. */
-  int fields;
+  public int fields;
 
   /** Whether some of its publishes are resets. */
   boolean resets;
@@ -29,22 +29,22 @@ final class Author {
     this.world = world;
   }
 
-  Draft draft(Topic topic) {
+  public Draft draft(Topic topic) {
     return draft(topic, null, OptionalLong.empty());
   }
 
-  Draft draft(Topic topic, String key, OptionalLong seq) {
+  public Draft draft(Topic topic, String key, OptionalLong seq) {
     return new Draft(topic, data().getBytes(UTF_8), key == null ? null : key.getBytes(UTF_8), seq);
   }
 
   /** An event that takes so many bytes even when it is compressed. */
-  Draft noise(Topic topic, int bytes) {
+  public Draft noise(Topic topic, int bytes) {
     byte[] data = new byte[bytes];
     world.random.nextBytes(data);
     return new Draft(topic, data, null, OptionalLong.empty());
   }
 
-  Draft reset(Topic topic, OptionalLong seq) {
+  public Draft reset(Topic topic, OptionalLong seq) {
     return Draft.reset(topic, ("reset" + attempts++).getBytes(UTF_8), seq).allowedToSkip();
   }
 
@@ -57,7 +57,7 @@ final class Author {
   }
 
   /** One attempt. There is no answer if the replica dies first. */
-  void publish(Host via, List<Draft> drafts, Consumer<List<Outcome>> answer) {
+  public void publish(Host via, List<Draft> drafts, Consumer<List<Outcome>> answer) {
     var process = via.running();
     if (process == null) return;
     long askedAtNanos = world.time.nowNanos();
@@ -86,12 +86,12 @@ final class Author {
   }
 
   /** Publishes a mix of requests through random replicas, until {@link #stop}. */
-  void start(long meanGapNanos) {
+  public void start(long meanGapNanos) {
     writing = true;
     write(meanGapNanos);
   }
 
-  void stop() {
+  public void stop() {
     writing = false;
   }
 

@@ -13,15 +13,15 @@ import lantern.base.batch.Dictionary;
 import lantern.base.batch.TopicDigest;
 import lantern.base.batch.Unpacker;
 import lantern.base.log.Entry;
-import lantern.base.topic.Event;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 
 /** Every entry that a world has written, and the events in it. */
 final class Batches implements AutoCloseable {
   private static final String RESET = "reset ";
 
-  private record Written(Entry entry, List<Event> events) {}
+  private record Written(Entry entry, List<TopicEvent> events) {}
 
   private final Map<TopicDigest, Topic> topics = new HashMap<>();
   private final Map<Long, Written> byChain = new HashMap<>();
@@ -64,7 +64,7 @@ final class Batches implements AutoCloseable {
     return entries.reversed();
   }
 
-  List<Event> eventsOf(Entry entry) {
+  List<TopicEvent> eventsOf(Entry entry) {
     return byChain.get(entry.chain()).events;
   }
 
@@ -74,18 +74,18 @@ final class Batches implements AutoCloseable {
     unpacker.close();
   }
 
-  private List<Event> decode(Entry entry) {
+  private List<TopicEvent> decode(Entry entry) {
     if (entry.kind() != Entry.Kind.BATCH) return List.of();
     var batch = Batch.ofCommitted(entry);
     var dictionary = batch.dictionaryPosition() == 0 ? null : dictionaryOf(entry, batch);
-    var events = new ArrayList<Event>();
+    var events = new ArrayList<TopicEvent>();
     for (var group : batch.groups()) {
       var topic = topics.get(group.topic());
       if (topic == null) continue; // A reset's second group.
       if (batch.isReset(group)) {
         var key = batch.bytesOf(group).position(group.offset() + 1);
         String name = RESET + new KeyDigest(key.getLong(), key.getInt());
-        events.add(new Event(topic, group.firstSeq(), name.getBytes(ISO_8859_1)));
+        events.add(new TopicEvent(topic, group.firstSeq(), name.getBytes(ISO_8859_1)));
       } else {
         unpacker.unpack(batch.bytesOf(group), group, dictionary, topic, 0, events::add);
       }

@@ -9,7 +9,7 @@ import lantern.base.cluster.Region;
 import lantern.base.log.Entry;
 
 /** Times each batch of one home, from its commit there to its commit on each other replica. */
-final class Delays implements Watcher {
+public final class Delays implements Watcher {
   private static final long SECOND = 1_000_000_000;
 
   private record Batch(LaneId lane, long position) {}
@@ -22,7 +22,7 @@ final class Delays implements Watcher {
   private final Map<Batch, Long> committedAtNanos = new HashMap<>();
   private final Map<Machine, Map<Batch, Long>> delays = new HashMap<>();
 
-  Delays(World world, Region home) {
+  public Delays(World world, Region home) {
     this.world = world;
     this.home = home;
     world.watchers.add(this);
@@ -51,7 +51,7 @@ final class Delays implements Watcher {
    * The highest p99 of any of these replicas, over the batches of any 5 s between two times. One
    * that has not arrived counts as arriving now.
    */
-  long worstP99Millis(List<Machine> machines, long fromNanos, long untilNanos) {
+  public long worstP99Millis(List<Machine> machines, long fromNanos, long untilNanos) {
     long worst = 0;
     for (long start = fromNanos; start + 5 * SECOND <= untilNanos; start += SECOND) {
       for (var machine : machines) {

@@ -13,15 +13,15 @@ import lantern.base.admission.Draft;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Topic;
 import lantern.replication.relay.Inspection;
-import lantern.replication.relay.RelayReport;
+import lantern.replication.relay.state.RelayReport;
 
 /** A world with real distances, seen from the lanes of its first region. */
-final class Feeds {
-  static final int LISBON = 0;
-  static final int VIRGINIA = 1;
-  static final int OREGON = 2;
-  static final int MUMBAI = 3;
-  static final int SYDNEY = 4;
+public final class Feeds {
+  public static final int LISBON = 0;
+  public static final int VIRGINIA = 1;
+  public static final int OREGON = 2;
+  public static final int MUMBAI = 3;
+  public static final int SYDNEY = 4;
 
   private static final int[][] ONE_WAY_MILLIS = {
     {}, {60}, {75, 30}, {100, 130, 140}, {200, 165, 145, 125}
@@ -29,30 +29,30 @@ final class Feeds {
   private static final int EVENT_BYTES = 6000;
   private static final int BATCHES_PER_SECOND = 20;
 
-  final World world;
-  final Region home;
+  public final World world;
+  public final Region home;
 
   /** Data that does not compress, and never repeats. */
   private final SplittableRandom noise = new SplittableRandom(1);
 
-  Feeds(Settings settings) {
+  public Feeds(Settings settings) {
     this(settings, LISBON, VIRGINIA, OREGON, MUMBAI, SYDNEY);
   }
 
   /**
    * @param places where each region lies, in rising order
    */
-  Feeds(Settings settings, int... places) {
+  public Feeds(Settings settings, int... places) {
     this(1L, settings, places);
     world.settle().runFor(Duration.ofSeconds(8));
   }
 
   /** Five regions, as soon as every replica is ready. */
-  static Feeds justStarted(Settings settings, long seed) {
+  public static Feeds justStarted(Settings settings, long seed) {
     return justStarted(settings, seed, LISBON, VIRGINIA, OREGON, MUMBAI, SYDNEY);
   }
 
-  static Feeds justStarted(Settings settings, long seed, int... places) {
+  public static Feeds justStarted(Settings settings, long seed, int... places) {
     var feeds = new Feeds(seed, settings, places);
     var world = feeds.world;
     world.machines.forEach(Machine::start);
@@ -70,7 +70,7 @@ final class Feeds {
   }
 
   /** From now on, spreads this many bytes a second over the home's lanes. */
-  Feeds load(int bytesPerSecond) {
+  public Feeds load(int bytesPerSecond) {
     var lanes = world.topology.lanes(home);
     int bytes = Long.BYTES + bytesPerSecond / BATCHES_PER_SECOND / lanes.size();
     var topics = lanes.stream().map(lane -> world.topicsOf(lane).getFirst()).toList();
@@ -79,14 +79,14 @@ final class Feeds {
   }
 
   /** The same in events of 6 KB, each at a random moment and to a random lane. */
-  Feeds loadUnevenly(int bytesPerSecond) {
+  public Feeds loadUnevenly(int bytesPerSecond) {
     var topics = world.topology.lanes(home).stream().map(lane -> world.topicsOf(lane).getFirst());
     publishAtRandom(topics.toList(), 1e9 * EVENT_BYTES / bytesPerSecond);
     return run(3);
   }
 
   /** From now on, any home's lanes get events at random moments, in these proportions. */
-  void loadLanes(int home, double bytesPerSecond, double... weights) {
+  public void loadLanes(int home, double bytesPerSecond, double... weights) {
     var lanes = world.topology.lanes(world.topology.regions().get(home));
     double sum = Arrays.stream(weights).sum();
     for (var lane : lanes) {
@@ -95,26 +95,26 @@ final class Feeds {
     }
   }
 
-  static boolean isPlanner(Machine machine) {
+  public static boolean isPlanner(Machine machine) {
     return Inspection.isPlanner(RelayJudge.relay(machine));
   }
 
-  Feeds run(int seconds) {
+  public Feeds run(int seconds) {
     world.runFor(Duration.ofSeconds(seconds));
     return this;
   }
 
-  Runnable cut(int one, int other) {
+  public Runnable cut(int one, int other) {
     return world.cut(world.in(one), world.in(other));
   }
 
   /** Sets something on every path from one region to another. */
-  void change(int from, int to, Consumer<Wires.Path> change) {
+  public void change(int from, int to, Consumer<Wires.Path> change) {
     world.in(from).forEach(a -> world.in(to).forEach(b -> change.accept(world.wires.path(a, b))));
   }
 
   /** The parent of each lane that the region pulls, by the region's number. */
-  List<Integer> parents(int region) {
+  public List<Integer> parents(int region) {
     return reports(region)
         .flatMap(report -> report.feeds().stream())
         .filter(feed -> feed.lane().home().equals(home))
@@ -122,30 +122,30 @@ final class Feeds {
         .toList();
   }
 
-  long routeChanges(int region) {
+  public long routeChanges(int region) {
     return reports(region).mapToLong(report -> report.totals().get(home).routeChanges()).sum();
   }
 
-  long bytesReceived(int region) {
+  public long bytesReceived(int region) {
     return reports(region).mapToLong(report -> report.totals().get(home).bytesReceived()).sum();
   }
 
-  boolean isCutOff(Machine machine) {
+  public boolean isCutOff(Machine machine) {
     return machine.process.standing(home).cutOff();
   }
 
   /** The lag that a replica would report, which the judge holds to be no less than the truth. */
-  long lagMillis(Machine machine) {
+  public long lagMillis(Machine machine) {
     return lagMillis(machine, home);
   }
 
-  long lagMillis(Machine machine, Region home) {
+  public long lagMillis(Machine machine, Region home) {
     long asOfNanos = machine.process.standing(home).asOfNanos().orElseThrow();
     return (machine.nowNanos() - asOfNanos) / 1_000_000;
   }
 
   /** Runs on, and gives the worst lag of these replicas meanwhile. */
-  long worstLagMillis(List<Machine> machines, int seconds) {
+  public long worstLagMillis(List<Machine> machines, int seconds) {
     long worst = 0;
     for (int step = 0; step < seconds * 20; step++) {
       world.runFor(Duration.ofMillis(50));

@@ -10,12 +10,12 @@ import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
-import lantern.slices.Census;
-import lantern.slices.Upstream;
-import lantern.slices.UpstreamReport;
+import lantern.slices.consume.Upstream;
+import lantern.slices.consume.UpstreamReport;
+import lantern.slices.message.Census;
 
 /** A gateway's host. It has no disk. */
-final class GatewayHost extends Host {
+public final class GatewayHost extends Host {
   private Run process;
 
   GatewayHost(World world, int number, Region region) {
@@ -23,11 +23,11 @@ final class GatewayHost extends Host {
   }
 
   @Override
-  Program running() {
+  public Program running() {
     return process;
   }
 
-  GatewayHost start() {
+  public GatewayHost start() {
     off = false;
     if (process == null) process = new Run(this);
     return this;
@@ -36,7 +36,7 @@ final class GatewayHost extends Host {
   /**
    * @param silently its replicas do not see their connections close
    */
-  GatewayHost kill(boolean silently) {
+  public GatewayHost kill(boolean silently) {
     if (process == null) return this;
     List.copyOf(process.ends).forEach(silently ? Wires.End::reset : Wires.End::close);
     process
@@ -49,12 +49,12 @@ final class GatewayHost extends Host {
     return this;
   }
 
-  UpstreamReport report() {
+  public UpstreamReport report() {
     return process.report();
   }
 
   /** The replica that it uses, or null. */
-  Machine upstream() {
+  public Machine upstream() {
     return process == null ? null : report().replica().map(world::machine).orElse(null);
   }
 
@@ -72,7 +72,7 @@ final class GatewayHost extends Host {
     }
 
     @Override
-    Topics topics() {
+    public Topics topics() {
       return upstream;
     }
 
@@ -82,7 +82,7 @@ final class GatewayHost extends Host {
     }
 
     @Override
-    boolean isReady() {
+    public boolean isReady() {
       return upstream.isReady();
     }
 
@@ -97,7 +97,7 @@ final class GatewayHost extends Host {
     }
 
     @Override
-    Upstream upstream() {
+    public Upstream upstream() {
       return upstream;
     }
 

@@ -5,23 +5,23 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 
 /** A place on the network, with a clock of its own. */
-abstract class Host {
-  final int number;
-  final ReplicaId id;
-  final Region region;
-  final World world;
+public abstract class Host {
+  public final int number;
+  public final ReplicaId id;
+  public final Region region;
+  public final World world;
 
   /** It has no power, so what is sent to it meets silence. */
   boolean off;
 
   /** Draws how long each turn keeps its core thread. The turn's datagrams leave when it ends. */
-  LongSupplier turnNanos = () -> 0;
+  public LongSupplier turnNanos = () -> 0;
 
   /** How fast its core thread empties the UDP socket, or 0 for at once. */
-  long readBytesPerSecond;
+  public long readBytesPerSecond;
 
   /** What the UDP socket holds. A process that does not read in time loses the rest. */
-  int socketDatagrams = 3000;
+  public int socketDatagrams = 3000;
 
   private final long driftPerMillion;
   private long clockOffsetNanos;
@@ -36,9 +36,9 @@ abstract class Host {
   }
 
   /** Null while down. */
-  abstract Program running();
+  public abstract Program running();
 
-  long nowNanos() {
+  public long nowNanos() {
     long trueNanos = world.time.nowNanos();
     return clockOffsetNanos + trueNanos + trueNanos * driftPerMillion / 1_000_000;
   }
@@ -48,7 +48,7 @@ abstract class Host {
         + Math.round((localNanos - nowNanos()) / (1 + driftPerMillion / 1e6));
   }
 
-  void jumpClock(long forwardNanos) {
+  public void jumpClock(long forwardNanos) {
     clockOffsetNanos += forwardNanos;
   }
 

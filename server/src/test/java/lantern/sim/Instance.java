@@ -18,30 +18,30 @@ import lantern.base.topic.Topics;
 import lantern.node.replica.Controls.Change;
 import lantern.node.replica.Replica;
 import lantern.node.replica.ReplicaReport;
-import lantern.slices.Electorate;
-import lantern.slices.FirstSearch;
-import lantern.slices.Fitness;
-import lantern.slices.GatewayService;
-import lantern.slices.RoutedTopics;
-import lantern.slices.Upstream;
-import lantern.slices.WatchLimit;
+import lantern.slices.consume.FirstSearch;
+import lantern.slices.consume.RoutedTopics;
+import lantern.slices.consume.Upstream;
+import lantern.slices.message.Electorate;
+import lantern.slices.message.Fitness;
+import lantern.slices.serve.SliceService;
+import lantern.slices.serve.WatchLimit;
 import lantern.storage.disk.Disk;
 import lantern.storage.index.Indexes;
 
 /** One run of the production cores on a machine, driven as the server drives them. */
-final class Instance extends Program {
+public final class Instance extends Program {
 
-  final Machine machine;
+  public final Machine machine;
   final Topology topology;
-  final Replica replica;
+  public final Replica replica;
   final DatagramSocket socket;
-  final Disk disk;
+  public final Disk disk;
   final Indexes indexes;
 
   /** Of the lanes that it keeps. */
-  final Topics topics;
+  public final Topics topics;
 
-  final List<Lane> lanes = new ArrayList<>();
+  public final List<Lane> lanes = new ArrayList<>();
 
   // These three are null in a region of one column.
   private Upstream upstream;
@@ -49,7 +49,7 @@ final class Instance extends Program {
   private FirstSearch search;
 
   /** Started when the first gateway calls. */
-  private GatewayService gateways;
+  private SliceService gateways;
 
   Instance(Machine machine) throws IOException {
     super(machine);
@@ -98,11 +98,11 @@ final class Instance extends Program {
     workers.isOpen = true;
   }
 
-  Lane lane(LaneId id) {
+  public Lane lane(LaneId id) {
     return lanes.stream().filter(lane -> lane.id().equals(id)).findFirst().orElseThrow();
   }
 
-  ReplicaReport report() {
+  public ReplicaReport report() {
     return replica.report(nowNanos());
   }
 
@@ -126,12 +126,12 @@ final class Instance extends Program {
     }
   }
 
-  Optional<String> change(Change change) {
+  public Optional<String> change(Change change) {
     return replica.change(change, nowNanos());
   }
 
   @Override
-  Freshness.Standing standing(Region home) {
+  public Freshness.Standing standing(Region home) {
     return routed == null ? keptStanding(home) : routed.of(home);
   }
 
@@ -146,17 +146,17 @@ final class Instance extends Program {
   }
 
   @Override
-  Topics topics() {
+  public Topics topics() {
     return routed == null ? topics : routed;
   }
 
   @Override
-  Upstream upstream() {
+  public Upstream upstream() {
     return upstream;
   }
 
   @Override
-  boolean isReady() {
+  public boolean isReady() {
     return replica.notReady(nowNanos()).isEmpty()
         && (search == null || search.notReady(nowNanos()).isEmpty());
   }
@@ -171,7 +171,7 @@ final class Instance extends Program {
     if (service != Service.GATEWAY) return replica.endpoint(service);
     if (gateways == null) {
       var source =
-          new GatewayService.Source(
+          new SliceService.Source(
               topology,
               indexes::applied,
               () -> indexes.packedReader(2000),
@@ -188,7 +188,7 @@ final class Instance extends Program {
               () -> gateways.attached(),
               replica::noteOldGateways,
               (lane, theirs) -> replica.dispute(lane, theirs, nowNanos()));
-      gateways = new GatewayService(source, this::wake, nowNanos());
+      gateways = new SliceService(source, this::wake, nowNanos());
       indexes.whenApplied(gateways::noteApplied);
     }
     return gateways;

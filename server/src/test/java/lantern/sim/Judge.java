@@ -26,7 +26,7 @@ import lantern.base.topic.Topic;
 import lantern.sim.Truth.Stored;
 
 /** Keeps the one true history of each lane, and holds every step against the promises. */
-final class Judge implements Watcher, AutoCloseable {
+public final class Judge implements Watcher, AutoCloseable {
   /** Simulated clocks drift, so their measure of a long time may be off by this much. */
   private static final long SLACK_NANOS = MILLISECONDS.toNanos(20);
 
@@ -48,7 +48,7 @@ final class Judge implements Watcher, AutoCloseable {
   private final Set<Long> writtenInShortage = new HashSet<>();
 
   /** Disks were lost in a way that no promise covers, so histories are no longer judged. */
-  boolean historyIsLost;
+  public boolean historyIsLost;
 
   Judge(World world) {
     this.world = world;
@@ -64,7 +64,7 @@ final class Judge implements Watcher, AutoCloseable {
   }
 
   /** The home may lose events from now on, but only by starting a new epoch. */
-  void excuseLoss(Region home) {
+  public void excuseLoss(Region home) {
     lostHomes.add(home);
   }
 
@@ -294,7 +294,7 @@ final class Judge implements Watcher, AutoCloseable {
     }
   }
 
-  long head(Topic topic) {
+  public long head(Topic topic) {
     return newest(topic).head(topic);
   }
 
@@ -311,11 +311,11 @@ final class Judge implements Watcher, AutoCloseable {
             >= asOfNanos;
   }
 
-  boolean hasExpired(Topic topic, long seq) {
+  public boolean hasExpired(Topic topic, long seq) {
     return newest(topic).hasExpired(topic, seq);
   }
 
-  Truth truth(Topic topic, Epoch epoch) {
+  public Truth truth(Topic topic, Epoch epoch) {
     var truth = epochs(laneOf(topic)).get(epoch);
     require(truth != null, "a cursor has an epoch of its lane");
     return truth;
@@ -340,7 +340,7 @@ final class Judge implements Watcher, AutoCloseable {
         && (position > kept.size() || !isSame.test(kept.get((int) position - 1)));
   }
 
-  Truth newest(Topic topic) {
+  public Truth newest(Topic topic) {
     return newest(laneOf(topic));
   }
 

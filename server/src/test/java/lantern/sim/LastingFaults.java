@@ -11,10 +11,10 @@ import java.util.List;
  * Faults that last longer than {@code max_hold}, beside the nemesis's: slow fsyncs on all of a
  * region's disks, and ways into a region that are cut, or too thin for its feeds.
  */
-final class LastingFaults {
+public final class LastingFaults {
   static final String SLOW = "regions with slow fsyncs on every disk";
-  static final String ONE_WAY = "one-way cuts that outlasted max_hold";
-  static final String THIN = "thin links that outlasted max_hold";
+  public static final String ONE_WAY = "one-way cuts that outlasted max_hold";
+  public static final String THIN = "thin links that outlasted max_hold";
 
   private final World world;
   private final List<Runnable> repairs = new ArrayList<>();
@@ -50,7 +50,7 @@ final class LastingFaults {
   /** Ahead of any cap that the nemesis sets, which would replace this one. */
   private Runnable thin(List<Machine> from, List<Machine> to) {
     long bytesPerSecond = 20_000L << world.random.nextInt(5);
-    var cap = new Bottleneck(world, List.of(), List.of(), bytesPerSecond, ofMillis(100));
+    var cap = new SharedCap(world, List.of(), List.of(), bytesPerSecond, ofMillis(100));
     from.forEach(a -> to.forEach(b -> world.wires.path(a, b).egress = cap));
     return cap::lift;
   }

@@ -17,41 +17,41 @@ import lantern.base.log.Room;
 import lantern.storage.disk.SimulatedDisk;
 
 /** A replica's host: a disk, a clock, and the process when one runs. */
-final class Machine extends Host {
+public final class Machine extends Host {
   private static final long USUAL_SYNC_NANOS = MICROSECONDS.toNanos(800);
   private static final long AILING_NANOS = MILLISECONDS.toNanos(250);
 
   /** A copy of a disk. */
-  record Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {
+  public record Snapshot(Map<String, byte[]> files, Map<String, Long> births, long markedToken) {
     /** What is left when this is copied over another, and nothing is deleted. */
-    Snapshot over(Snapshot under) {
+    public Snapshot over(Snapshot under) {
       var mixed = new TreeMap<>(under.files);
       mixed.putAll(files);
       return new Snapshot(mixed, births, markedToken);
     }
   }
 
-  final SimulatedDisk disk;
+  public final SimulatedDisk disk;
 
   /** Those of the process that runs, or that ran last. */
-  final Map<LaneId, WatchedLog> logs = new LinkedHashMap<>();
+  public final Map<LaneId, WatchedLog> logs = new LinkedHashMap<>();
 
   /** Null while down. */
-  Instance process;
+  public Instance process;
 
   /** The config file for its next start, if that is not the world's. */
-  Topology ownFile;
+  public Topology ownFile;
 
   /** How far its wall clock is behind the others'. */
-  long wallBehindMillis;
+  public long wallBehindMillis;
 
-  long syncNanos = USUAL_SYNC_NANOS;
+  public long syncNanos = USUAL_SYNC_NANOS;
 
   /** The longest that a worker thread waits for a processor. */
   long wakeNanos = MICROSECONDS.toNanos(60);
 
   /** How much longer the threads that apply entries take over each round. */
-  long applyNanos;
+  public long applyNanos;
 
   boolean areReadsHung;
 
@@ -59,10 +59,10 @@ final class Machine extends Host {
   long accessNanos;
 
   /** What the disk says of its free space. Writes fail only if the volume is really full. */
-  Room room = Room.PLENTY;
+  public Room room = Room.PLENTY;
 
   /** Its files were changed behind its back, power failed, or it died in installing a snapshot. */
-  boolean wasHarmed;
+  public boolean wasHarmed;
 
   /** Its own home's files were damaged. That may lie unseen for good. */
   boolean wasDamaged;
@@ -81,7 +81,7 @@ final class Machine extends Host {
   }
 
   @Override
-  Program running() {
+  public Program running() {
     return process;
   }
 
@@ -90,7 +90,7 @@ final class Machine extends Host {
   }
 
   /** From its next start, its config file lists only these replicas in its own region. */
-  Machine listing(List<Machine> replicas) {
+  public Machine listing(List<Machine> replicas) {
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     world.topology.regions().forEach(it -> regions.put(it, world.topology.replicas(it)));
     regions.put(region, replicas.stream().map(it -> it.id).toList());
@@ -98,7 +98,7 @@ final class Machine extends Host {
     return this;
   }
 
-  boolean isUp() {
+  public boolean isUp() {
     return process != null;
   }
 
@@ -111,7 +111,7 @@ final class Machine extends Host {
   }
 
   /** It stays down if it refuses its folder. */
-  Machine start() {
+  public Machine start() {
     off = false;
     try {
       if (process == null) process = new Instance(this);
@@ -123,7 +123,7 @@ final class Machine extends Host {
   }
 
   /** Peers see their connections close. The disk can prove that it is current. */
-  Machine kill() {
+  public Machine kill() {
     if (process == null) return this;
     for (var lane : process.lanes) {
       wasHarmed |= logs.get(lane.id()).wasInstalled && !lane.survivesRestart();
@@ -135,7 +135,7 @@ final class Machine extends Host {
   }
 
   /** Peers see only silence, and the proof of the disk is gone. */
-  Machine cutPower() {
+  public Machine cutPower() {
     if (process != null) List.copyOf(process.ends).forEach(Wires.End::reset);
     kill();
     off = true;
@@ -145,17 +145,17 @@ final class Machine extends Host {
     return this;
   }
 
-  Machine wipe() {
+  public Machine wipe() {
     return replaceDisk(() -> disk.volume.restore(Map.of()));
   }
 
-  Snapshot snapshot() {
+  public Snapshot snapshot() {
     return new Snapshot(disk.volume.copy(), disk.volume.births(), disk.marker.token);
   }
 
   /** As {@link #restoreDataVolume}, but the system disk shows nothing either. */
-  Machine restoreBlocks(Snapshot snapshot) {
-    restoreDataVolume(snapshot).disk.odometer.clear();
+  public Machine restoreBlocks(Snapshot snapshot) {
+    restoreDataVolume(snapshot).disk.rollbackGuard.clear();
     return this;
   }
 
@@ -163,21 +163,21 @@ final class Machine extends Host {
    * The device goes back to a snapshot. Nothing on it shows that. Beside a marker that was put back
    * too it would pass for a restart, which the promises exclude, so such a marker is removed.
    */
-  Machine restoreDataVolume(Snapshot snapshot) {
+  public Machine restoreDataVolume(Snapshot snapshot) {
     if (disk.marker.token == restoredToken) disk.marker.token = 0;
     return replaceDisk(() -> disk.volume.revert(snapshot.files, snapshot.births));
   }
 
   /** The files are copied back from a backup, and so is the marker. */
-  Machine restore(Snapshot snapshot) {
+  public Machine restore(Snapshot snapshot) {
     replaceDisk(() -> disk.volume.restore(snapshot.files));
-    disk.odometer.clear(); // As on a new machine, so that only the folder shows the copy.
+    disk.rollbackGuard.clear(); // As on a new machine, so that only the folder shows the copy.
     disk.marker.token = restoredToken = snapshot.markedToken;
     return this;
   }
 
   /** The whole machine goes back to a snapshot, memory and all, and only its clock shows that. */
-  Machine revert(Snapshot snapshot) {
+  public Machine revert(Snapshot snapshot) {
     restoreBlocks(snapshot);
     disk.marker.token = restoredToken = snapshot.markedToken;
     disk.marker.hasClockLeapt = true;
@@ -185,7 +185,7 @@ final class Machine extends Host {
   }
 
   /** No sync returns until the result is run, and a thread that reads or writes stops too. */
-  Runnable hangDisk() {
+  public Runnable hangDisk() {
     diskHangs++;
     return () -> {
       if (--diskHangs > 0) return;
@@ -196,13 +196,13 @@ final class Machine extends Host {
   }
 
   /** Its workers wait up to this much longer for each task, until the result is run. */
-  Runnable slowThreads(long nanos) {
+  public Runnable slowThreads(long nanos) {
     wakeNanos += nanos;
     return () -> wakeNanos -= nanos;
   }
 
   /** The thread that reads old entries for the core starts nothing until the result is run. */
-  Runnable hangReads() {
+  public Runnable hangReads() {
     areReadsHung = true;
     return () -> areReadsHung = false;
   }
@@ -211,7 +211,7 @@ final class Machine extends Host {
     return diskIsBad || wasDamaged;
   }
 
-  boolean isDiskHung() {
+  public boolean isDiskHung() {
     return diskHangs > 0;
   }
 

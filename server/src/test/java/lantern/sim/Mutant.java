@@ -5,13 +5,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 
 /**
- * A safety rule, and a change to the product that breaks it: one paragraph of {@code mutants.txt}.
+ * A safety rule, and a change to the product that breaks it: one paragraph of a file in {@code
+ * mutants/}. Its lines are the rule, its file, the code that keeps it, and code that breaks it. A
+ * fifth line names the test that must fail, as {@code sim.AREA.CLASS} or with {@code #METHOD}.
  *
  * @param scenario the test that must notice, or empty if random seeds must
  */
@@ -20,8 +23,11 @@ record Mutant(String rule, Path file, String right, String wrong, String scenari
    * @param module the server's folder
    */
   static List<Mutant> all(Path module) throws IOException {
-    String rules = Files.readString(module.resolve("src/test/resources/lantern/sim/mutants.txt"));
-    return Arrays.stream(rules.split("\n\n"))
+    var rules = new StringJoiner("\n\n");
+    try (var files = Files.list(module.resolve("src/test/resources/lantern/sim/mutants"))) {
+      for (var file : files.sorted().toList()) rules.add(Files.readString(file).strip());
+    }
+    return Arrays.stream(rules.toString().split("\n\n"))
         .map(paragraph -> paragraph.lines().filter(line -> !line.startsWith("#")).toList())
         .filter(lines -> !lines.isEmpty())
         .map(

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Breaks each safety rule on purpose, and requires the simulator to notice. {@code scripts/simulate
- * mutants} starts it. The rules are in {@code mutants.txt}.
+ * mutants} starts it. The rules are in {@code mutants/}, by area.
  */
 public final class Mutants {
   private static final Path MODULE = Path.of("server");
@@ -123,10 +123,10 @@ public final class Mutants {
       }
     }
 
-    /** Takes {@code CLASS} or {@code CLASS#METHOD}. A class with no package is in this one. */
+    /** Takes {@code CLASS} or {@code CLASS#METHOD}, with the package below {@code lantern}. */
     static List<Method> named(String scenario) throws ClassNotFoundException {
       String[] parts = scenario.split("#", 2);
-      var type = Class.forName((parts[0].contains(".") ? "lantern." : "lantern.sim.") + parts[0]);
+      var type = Class.forName("lantern." + parts[0]);
       return Arrays.stream(type.getDeclaredMethods())
           .filter(method -> method.isAnnotationPresent(Test.class))
           .filter(method -> parts.length == 1 || method.getName().equals(parts[1]))

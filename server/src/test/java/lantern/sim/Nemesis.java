@@ -187,7 +187,7 @@ final class Nemesis implements Watcher {
       }
       case FULL_LINK -> {
         long bytesPerSecond = 5000L << world.random.nextInt(6);
-        if (!elsewhere.equals(home)) later(Bottleneck.cap(world, home, elsewhere, bytesPerSecond));
+        if (!elsewhere.equals(home)) later(SharedCap.cap(world, home, elsewhere, bytesPerSecond));
       }
       case REORDERING -> {
         eachPath(home, elsewhere, path -> path.jitterNanos = MILLISECONDS.toNanos(10));

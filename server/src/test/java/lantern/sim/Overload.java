@@ -14,7 +14,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
-import lantern.base.admission.Door;
+import lantern.base.admission.AdmissionController;
 import lantern.base.admission.Draft;
 import lantern.base.admission.InFlight;
 import lantern.base.admission.Outcome;
@@ -27,9 +27,9 @@ import lantern.base.topic.Topic;
  * is offered several times that, by clients that give up after a second and try five times. It must
  * go on storing, answer within the second, spare a quiet project, and be well once the retries end.
  */
-final class Overload {
+public final class Overload {
   /** Where the publishers connect. */
-  enum Entry {
+  public enum Entry {
     REPLICAS,
     GATEWAYS,
     ABROAD
@@ -38,7 +38,7 @@ final class Overload {
   /**
    * @param times how many times the capacity is offered
    */
-  record Scene(Entry entry, int replicas, int projects, int array, double times) {
+  public record Scene(Entry entry, int replicas, int projects, int array, double times) {
     static Scene draw(SplittableRandom random) {
       return new Scene(
           Entry.values()[random.nextInt(Entry.values().length)],
@@ -90,7 +90,7 @@ final class Overload {
   private final Scene scene;
   private final World world;
   private final Region home;
-  private final List<Door> doors = new ArrayList<>();
+  private final List<AdmissionController> doors = new ArrayList<>();
   private final Stretch quiet = new Stretch();
   private Stretch stretch = new Stretch();
   private double times = CALM;
@@ -119,7 +119,7 @@ final class Overload {
   }
 
   /** Throws if a promise breaks, and otherwise gives its figures. */
-  static Map<String, Long> run(Scene scene, long seed) {
+  public static Map<String, Long> run(Scene scene, long seed) {
     var overload = new Overload(scene, seed);
     Seeds.showProductLog(overload.world);
     try (var _ = overload.world) {
@@ -172,13 +172,13 @@ final class Overload {
           };
       if (scene.entry != Entry.ABROAD || doors.isEmpty())
         doors.add(
-            new Door(
+            new AdmissionController(
                 (drafts, _, answer) -> world.author.publish(entry, drafts, answer),
                 new InFlight(32 << 20),
                 entry.region,
                 world.time::nowNanos));
       var others = new ArrayList<>(replicas);
-      Bottleneck.cap(world, List.of(others.remove(i)), others, scene.hostRate());
+      SharedCap.cap(world, List.of(others.remove(i)), others, scene.hostRate());
     }
     world.runFor(ofSeconds(2));
   }
@@ -212,7 +212,8 @@ final class Overload {
     return Topic.parse(home + "/" + project + "/" + random.nextInt(64)).orElseThrow();
   }
 
-  private void attempt(Door door, List<Topic> topics, long key, Stretch began, int number) {
+  private void attempt(
+      AdmissionController door, List<Topic> topics, long key, Stretch began, int number) {
     long atNanos = world.time.nowNanos();
     var outcomes = new ArrayList<Outcome>();
     began.offered += topics.size();

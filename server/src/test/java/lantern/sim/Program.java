@@ -16,16 +16,16 @@ import lantern.base.peer.Service;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.edge.delivery.Delivery;
-import lantern.slices.Upstream;
+import lantern.slices.consume.Upstream;
 
 /** One run of a replica or a gateway: it takes turns, serves clients, and can be frozen. */
-abstract class Program {
+public abstract class Program {
   private static final long TURN_NANOS = MICROSECONDS.toNanos(100);
   private static final long NEVER = Long.MAX_VALUE;
 
-  final Host host;
+  public final Host host;
   final World world;
-  final Set<Wires.End> ends = new LinkedHashSet<>();
+  public final Set<Wires.End> ends = new LinkedHashSet<>();
   boolean ended;
 
   /** When it was last frozen, or its clock last jumped. */
@@ -44,19 +44,19 @@ abstract class Program {
     this.world = host.world;
   }
 
-  abstract Topics topics();
+  public abstract Topics topics();
 
   /** As its clients are told. */
   abstract Freshness.Standing standing(Region home);
 
-  abstract boolean isReady();
+  public abstract boolean isReady();
 
   abstract void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer);
 
   abstract Endpoint endpoint(Service service);
 
   /** Its end of the links over which it takes slices, or null. */
-  abstract Upstream upstream();
+  public abstract Upstream upstream();
 
   /** Gives its cores a turn, and returns the latest time for the next. */
   abstract long work(long nowNanos);
@@ -90,7 +90,7 @@ abstract class Program {
     }
   }
 
-  long nowNanos() {
+  public long nowNanos() {
     return host.nowNanos();
   }
 
@@ -103,7 +103,7 @@ abstract class Program {
   }
 
   /** Runs something on the core thread, now or when the process thaws. A turn follows. */
-  void input(Runnable input) {
+  public void input(Runnable input) {
     if (ended) return;
     if (pauses > 0) {
       unread.add(input);
@@ -121,13 +121,13 @@ abstract class Program {
     else step.run();
   }
 
-  void pause() {
+  public void pause() {
     pauses++;
     disturbedAtNanos = world.time.nowNanos();
   }
 
   /** The timers may fire before the sockets are read, or after. */
-  void resume() {
+  public void resume() {
     disturbedAtNanos = world.time.nowNanos();
     thaw(world.random::nextBoolean);
   }
@@ -142,7 +142,7 @@ abstract class Program {
     wake();
   }
 
-  boolean isPaused() {
+  public boolean isPaused() {
     return pauses > 0;
   }
 

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
 import lantern.base.cluster.Region;
+import lantern.sim.health.HealthTest;
 
 /**
  * Checks that trouble ends with its cause. Links and egresses are capped at random around planted
@@ -21,7 +22,7 @@ import lantern.base.cluster.Region;
  * Every region must be live within twice the backlog over the spare rate, plus 5 s. For every
  * fourth seed, each region of three has a host that is steadily slow, and must end with no duty.
  */
-final class Recovery {
+public final class Recovery {
   /**
    * @param homes how many regions are busy
    * @param room what the planted trees can carry, over what they must
@@ -79,7 +80,7 @@ final class Recovery {
    *
    * @param tight the planted trees have 1.3 times the room that they need, and not 1.5 to 3
    */
-  static Map<String, Long> run(long seed, boolean tight) {
+  public static Map<String, Long> run(long seed, boolean tight) {
     var figures = new TreeMap<>(Overload.run(seed));
     var recovery = new Recovery(seed, tight);
     Seeds.showProductLog(recovery.world);
@@ -173,14 +174,14 @@ final class Recovery {
     for (int from = 0; from < REGIONS; from++) {
       double sent = Math.max(feed / 2, Arrays.stream(need[from]).sum());
       long egress = (long) (scene.room * sent) + (REGIONS - 1L) * scene.controlRate();
-      Bottleneck.capEgress(world, world.in(from), egress);
+      SharedCap.capEgress(world, world.in(from), egress);
       world.trace("egress %s: %d of %d".formatted(region(from), (long) sent / 1000, egress / 1000));
       for (int to = 0; to < REGIONS; to++) {
         if (to == from || random.nextBoolean()) continue;
         double thin = (scene.homes == 1 ? feed : feed / 2) * random.nextDouble(0.2, 0.7);
         long rate =
             (long) (need[from][to] > 0 ? scene.room * need[from][to] : thin) + scene.controlRate();
-        Bottleneck.cap(world, world.in(from), world.in(to), rate);
+        SharedCap.cap(world, world.in(from), world.in(to), rate);
         world.trace(
             "link %s to %s: %d of %d"
                 .formatted(region(from), region(to), (long) need[from][to] / 1000, rate / 1000));

@@ -17,7 +17,7 @@ import lantern.replication.relay.Relay;
  * Holds the relay tree to its rules: no cycle of parents, one puller for each lane, and one copy
  * into each region, which {@link Crossings} judges.
  */
-final class RelayJudge implements Watcher {
+public final class RelayJudge implements Watcher {
   private static final long CENSUS_NANOS = MILLISECONDS.toNanos(330);
 
   private final World world;
@@ -33,12 +33,12 @@ final class RelayJudge implements Watcher {
     world.time.after(CENSUS_NANOS, this::requireOnePuller);
   }
 
-  static Relay relay(Machine machine) {
+  public static Relay relay(Machine machine) {
     return (Relay) machine.process.replica.endpoint(Service.RELAY);
   }
 
   /** How many pieces of batches have reached a region again, with a failure to explain it. */
-  long secondCopies() {
+  public long secondCopies() {
     return crossings.secondCopies();
   }
 

@@ -35,7 +35,7 @@ public final class Seeds {
     return run(seed, draw, _ -> () -> {});
   }
 
-  static Map<String, Long> runWithHeap(long seed, long heapBytes) {
+  public static Map<String, Long> runWithHeap(long seed, long heapBytes) {
     return run(seed, Settings::draw, _ -> () -> {}, world -> world.heapBytes = heapBytes);
   }
 
@@ -105,7 +105,7 @@ public final class Seeds {
     }
   }
 
-  static void showProductLog(World world) {
+  public static void showProductLog(World world) {
     PRODUCT_LOG.setLevel(World.TRACING ? Level.INFO : Level.OFF);
     if (!World.TRACING) return;
     PRODUCT_LOG.setUseParentHandlers(false);

@@ -14,7 +14,7 @@ import lantern.replication.consensus.Retention;
  * @param tinyDisks segments, caches and backlogs hold only a few entries
  * @param steadyClocks no monotonic clock jumps, so promises about time can be checked too
  */
-record Settings(
+public record Settings(
     List<Integer> replicas,
     int lanesPerHome,
     Retention.Policy retention,
@@ -26,7 +26,7 @@ record Settings(
 
   private static final Duration LONG = Duration.ofMinutes(30);
 
-  Settings(
+  public Settings(
       List<Integer> replicas,
       int lanesPerHome,
       Retention.Policy retention,
@@ -37,7 +37,7 @@ record Settings(
   }
 
   /** Default settings, with regions of these sizes. */
-  static Settings of(Integer... replicas) {
+  public static Settings of(Integer... replicas) {
     return new Settings(
         List.of(replicas),
         2,
@@ -86,7 +86,7 @@ record Settings(
     return random.nextInt(4) == 0 ? 2 : 1;
   }
 
-  Settings withRetention(Duration retention, Duration maxHold) {
+  public Settings withRetention(Duration retention, Duration maxHold) {
     return new Settings(
         replicas,
         lanesPerHome,
@@ -97,16 +97,16 @@ record Settings(
         layout);
   }
 
-  Settings withLanes(int lanes) {
+  public Settings withLanes(int lanes) {
     return new Settings(replicas, lanes, retention, tinyDisks, steadyClocks, changesVoters, layout);
   }
 
-  Settings changingVoters() {
+  public Settings changingVoters() {
     return new Settings(replicas, lanesPerHome, retention, tinyDisks, steadyClocks, true, layout);
   }
 
   /** Regions of 2 to 4 stand in two columns, and larger ones in four. One whole keeper will do. */
-  Settings inColumns() {
+  public Settings inColumns() {
     return with(new Layout(2, 5, 1, layout.forwardingFrom(), layout.forwarders()));
   }
 
@@ -121,7 +121,7 @@ record Settings(
             forwarders));
   }
 
-  Settings with(Layout other) {
+  public Settings with(Layout other) {
     return new Settings(
         replicas, lanesPerHome, retention, tinyDisks, steadyClocks, changesVoters, other);
   }

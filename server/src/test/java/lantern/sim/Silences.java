@@ -228,7 +228,7 @@ final class Silences {
     return world.time.nowNanos() + LEASE_NANOS + back.delayNanos + back.extraNanos;
   }
 
-  private static boolean isFull(Bottleneck cap) {
+  private static boolean isFull(SharedCap cap) {
     return cap != null && cap.wasFullWithin(SURVEY_NANOS);
   }
 

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * time, in short slices, and each of its workers waits again for every task. It never pauses for
  * long, and never gets better.
  */
-final class SlowHost {
+public final class SlowHost {
   private static final int OFF_FOR_EACH_ON = 3;
 
   private final Machine machine;
@@ -22,12 +22,12 @@ final class SlowHost {
   }
 
   /** Any thread waits up to so long for a processor, until the result is run. */
-  static Runnable begin(Machine machine, Duration wait) {
+  public static Runnable begin(Machine machine, Duration wait) {
     return begin(machine, wait::toNanos);
   }
 
   /** The same, with a wait that may change. */
-  static Runnable begin(Machine machine, LongSupplier waitNanos) {
+  public static Runnable begin(Machine machine, LongSupplier waitNanos) {
     var host = new SlowHost(machine, waitNanos);
     host.deschedule();
     return () -> host.isOver = true;

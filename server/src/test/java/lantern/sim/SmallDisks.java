@@ -14,8 +14,8 @@ import lantern.base.log.Room;
  * Random faults on disks that stay small, under more events than fit. Once the faults and the load
  * have ended, every disk must free itself and every home publish.
  */
-final class SmallDisks {
-  static final String NO_ROOM = "moments at which a disk had no room";
+public final class SmallDisks {
+  public static final String NO_ROOM = "moments at which a disk had no room";
 
   private static final int MIB = 1 << 20;
   private static final Duration FAULTS_FOR = ofSeconds(50);
@@ -30,11 +30,11 @@ final class SmallDisks {
     this.world = world;
   }
 
-  static Map<String, Long> run(long seed) {
+  public static Map<String, Long> run(long seed) {
     return run(seed, false);
   }
 
-  static Map<String, Long> runWithLastingFaults(long seed) {
+  public static Map<String, Long> runWithLastingFaults(long seed) {
     return run(seed, true);
   }
 

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.logging.Level;
 
 /** Times the first 5 s of a link fault, with three replicas a region and a busy home in Lisbon. */
-enum Strain {
+public enum Strain {
   CUT(3, 48),
   HALF_CAP(3, 48),
   TWO_CAPS(3, 48),
@@ -39,7 +39,7 @@ enum Strain {
     return Map.of("ms of p99 in the worst region", millis);
   }
 
-  long p99Millis(long seed) {
+  public long p99Millis(long seed) {
     var settings = Settings.of(Collections.nCopies(regions, 3).toArray(Integer[]::new));
     Seeds.PRODUCT_LOG.setLevel(Level.OFF);
     var feeds =
@@ -48,7 +48,7 @@ enum Strain {
             : Feeds.justStarted(settings.withLanes(8), seed, LISBON, VIRGINIA, SYDNEY);
     try (var world = feeds.world) {
       Seeds.showProductLog(world);
-      var egress = Bottleneck.capEgress(world, world.in(0), Long.MAX_VALUE);
+      var egress = SharedCap.capEgress(world, world.in(0), Long.MAX_VALUE);
       feeds.run(3).loadLanes(LISBON, feed, EVEN);
       feeds.run(3);
       if (this == EGRESS_BURST) egress.resize(36 * MBIT);
@@ -68,14 +68,14 @@ enum Strain {
     }
   }
 
-  private void begin(Feeds feeds, Bottleneck egress) {
+  private void begin(Feeds feeds, SharedCap egress) {
     var world = feeds.world;
     switch (this) {
       case CUT -> feeds.cut(0, 2);
-      case HALF_CAP -> Bottleneck.cap(world, world.in(0), world.in(2), 24 * MBIT);
+      case HALF_CAP -> SharedCap.cap(world, world.in(0), world.in(2), 24 * MBIT);
       case TWO_CAPS -> {
-        Bottleneck.cap(world, world.in(0), world.in(2), 28 * MBIT);
-        Bottleneck.cap(world, world.in(1), world.in(2), 42 * MBIT);
+        SharedCap.cap(world, world.in(0), world.in(2), 28 * MBIT);
+        SharedCap.cap(world, world.in(1), world.in(2), 42 * MBIT);
       }
       case EGRESS -> egress.resize(52 * MBIT);
       case EGRESS_BURST -> feeds.loadLanes(LISBON, 2 * feed, EVEN);
@@ -83,7 +83,7 @@ enum Strain {
   }
 
   /** The egress in Mbit/s over the last 100 ms, and each region's lag and parents. */
-  private String describe(Feeds feeds, Bottleneck egress) {
+  private String describe(Feeds feeds, SharedCap egress) {
     var world = feeds.world;
     var line = new StringBuilder();
     line.append("sent %3d".formatted(10 * egress.passedBytes / MBIT));

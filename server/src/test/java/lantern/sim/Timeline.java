@@ -4,7 +4,7 @@ import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 
 /** Simulated time. Steps due at the same moment run in the order in which they were planned. */
-final class Timeline {
+public final class Timeline {
   private record Step(long atNanos, long order, Runnable action) implements Comparable<Step> {
     @Override
     public int compareTo(Step other) {
@@ -17,7 +17,7 @@ final class Timeline {
   private long nowNanos;
   private long planned;
 
-  long nowNanos() {
+  public long nowNanos() {
     return nowNanos;
   }
 
@@ -25,12 +25,12 @@ final class Timeline {
     steps.add(new Step(Math.max(atNanos, nowNanos), planned++, action));
   }
 
-  void after(long delayNanos, Runnable action) {
+  public void after(long delayNanos, Runnable action) {
     at(nowNanos + delayNanos, action);
   }
 
   /** Runs until the time is up or {@code stop} holds, and returns whether it holds. */
-  boolean run(long forNanos, BooleanSupplier stop) {
+  public boolean run(long forNanos, BooleanSupplier stop) {
     long endNanos = nowNanos + forNanos;
     while (!steps.isEmpty() && steps.peek().atNanos <= endNanos) {
       var step = steps.poll();

@@ -9,9 +9,9 @@ import lantern.base.log.Entry;
 import lantern.base.topic.Topic;
 
 /** The one true history of a lane in one epoch, from position 1. */
-final class Truth {
+public final class Truth {
   /** A committed event. Each attempt has its own data, so the data names it. */
-  record Stored(String data, String key, long position) {}
+  public record Stored(String data, String key, long position) {}
 
   final List<Entry> entries = new ArrayList<>();
   final List<Long> committedAtNanos = new ArrayList<>();
@@ -35,17 +35,17 @@ final class Truth {
     return topics.computeIfAbsent(topic, _ -> new ArrayList<>());
   }
 
-  long head(Topic topic) {
+  public long head(Topic topic) {
     return events(topic).size();
   }
 
-  Stored event(Topic topic, long seq) {
+  public Stored event(Topic topic, long seq) {
     Judge.require(seq <= head(topic), "an event that a client sees has committed in its epoch");
     return events(topic).get((int) seq - 1);
   }
 
   /** The number of the last reset up to this one, or 0. */
-  long lastReset(Topic topic, long throughSeq) {
+  public long lastReset(Topic topic, long throughSeq) {
     long seq = throughSeq;
     while (seq > 0 && !Batches.isReset(event(topic, seq).data)) seq--;
     return seq;
@@ -57,7 +57,7 @@ final class Truth {
         || (seq <= head(topic) && event(topic, seq).position <= overdueThrough);
   }
 
-  boolean hasExpired(Topic topic, long seq) {
+  public boolean hasExpired(Topic topic, long seq) {
     return seq <= head(topic) && event(topic, seq).position <= last().expiredThrough();
   }
 }

@@ -17,13 +17,13 @@ import lantern.edge.delivery.Session;
 import lantern.edge.delivery.Start;
 
 /** A subscriber that keeps its cursors, resumes anywhere, and checks every frame. */
-final class Viewer implements Outlet {
+public final class Viewer implements Outlet {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(300);
 
-  final List<Frame.Reset> resets = new ArrayList<>();
-  final Map<Region, Frame.Status> statuses = new HashMap<>();
+  public final List<Frame.Reset> resets = new ArrayList<>();
+  public final Map<Region, Frame.Status> statuses = new HashMap<>();
 
-  int connections;
+  public int connections;
 
   private final World world;
   private final List<Topic> topics;
@@ -42,11 +42,11 @@ final class Viewer implements Outlet {
     keepConnected();
   }
 
-  long seq(Topic topic) {
+  public long seq(Topic topic) {
     return cursors.containsKey(topic) ? cursors.get(topic).seq() : 0;
   }
 
-  boolean hasEverything() {
+  public boolean hasEverything() {
     return topics.stream().allMatch(topic -> subscribed.contains(topic) && isAtHead(topic));
   }
 
@@ -70,7 +70,7 @@ final class Viewer implements Outlet {
   }
 
   /** The topics that it is subscribed to on that process. */
-  List<Topic> topicsOn(Program program) {
+  public List<Topic> topicsOn(Program program) {
     return program.equals(process)
         ? topics.stream().filter(subscribed::contains).toList()
         : List.of();

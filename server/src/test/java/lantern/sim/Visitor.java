@@ -9,44 +9,44 @@ import lantern.edge.delivery.Session;
 import lantern.edge.delivery.Start;
 
 /** A client that brings one cursor, notes how it is answered, and leaves. */
-final class Visitor implements Outlet {
+public final class Visitor implements Outlet {
   /**
    * @param kind {@code SUBSCRIBED}, a reset's reason, or an error's code
    * @param head null with an error
    */
-  record Answer(String kind, Cursor head) {}
+  public record Answer(String kind, Cursor head) {}
 
   /** Null until it has come. */
-  Answer answer;
+  public Answer answer;
 
   private final Program process;
   private final Session session;
   private boolean isStalled;
 
-  Visitor(Host host) {
+  public Visitor(Host host) {
     this.process = host.running();
     this.session = process.delivery().open(this, process.nowNanos());
   }
 
-  Visitor ask(Topic topic, Start start) {
+  public Visitor ask(Topic topic, Start start) {
     process.input(() -> session.subscribe(topic, start));
     return this;
   }
 
   /** Its socket fills, so that its session has no turn until {@link #resume}. */
-  Visitor stall() {
+  public Visitor stall() {
     isStalled = true;
     process.input(() -> session.say(new Frame.Ping()));
     process.world.runFor(Duration.ofMillis(1));
     return this;
   }
 
-  void resume() {
+  public void resume() {
     isStalled = false;
     process.input(session::resume);
   }
 
-  Answer awaitAnswer() {
+  public Answer awaitAnswer() {
     process.world.runUntil("a cursor is answered", () -> answer != null);
     return answer;
   }

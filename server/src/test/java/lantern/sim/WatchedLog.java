@@ -10,7 +10,7 @@ import lantern.base.log.LaneLog;
 import lantern.base.topic.Epoch;
 
 /** A real log that shows the judge what is written to it, synced and committed. */
-final class WatchedLog implements LaneLog {
+public final class WatchedLog implements LaneLog {
   private final Machine machine;
   private final Judge judge;
   private final LaneId lane;
@@ -18,10 +18,10 @@ final class WatchedLog implements LaneLog {
   private long shownSyncedThrough;
 
   /** It held entries, and has been emptied with nothing to take their place. */
-  boolean wasDropped;
+  public boolean wasDropped;
 
   /** This process has replaced it with a snapshot. */
-  boolean wasInstalled;
+  public boolean wasInstalled;
 
   WatchedLog(Machine machine, LaneId lane, LaneLog log) {
     this.machine = machine;

@@ -3,7 +3,7 @@ package lantern.sim;
 import lantern.base.peer.Service;
 
 /** Looks on while a world runs, and throws if it sees something wrong. */
-interface Watcher {
+public interface Watcher {
   /** A replica has just had a turn. */
   default void turned(Instance process) {}
 

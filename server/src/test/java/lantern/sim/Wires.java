@@ -18,24 +18,24 @@ import lantern.base.peer.Service;
  * The network, as TCP shows it: a lost packet delays all that follows it, a cut is silent, and a
  * stalled connection finds out that it has healed only after a back-off.
  */
-final class Wires {
+public final class Wires {
   private static final long BACK_OFF_NANOS = MILLISECONDS.toNanos(200);
   private static final long TRICKLE_NANOS = MILLISECONDS.toNanos(50);
   private static final int KERNEL_BUFFER_BYTES = 64 << 10;
 
   /** One direction between two machines. */
-  static final class Path {
-    long delayNanos;
-    long extraNanos;
-    double loss;
+  public static final class Path {
+    public long delayNanos;
+    public long extraNanos;
+    public double loss;
 
     /** A random extra delay for each datagram, which reorders them. */
-    long jitterNanos;
+    public long jitterNanos;
 
-    Bottleneck bottleneck;
+    SharedCap bottleneck;
 
     /** The largest datagram that crosses. */
-    int carriedBytes = 1350;
+    public int carriedBytes = 1350;
 
     /** What the sender's search has found of that. */
     int foundBytes = carriedBytes;
@@ -44,26 +44,26 @@ final class Wires {
     int largestAllowedBytes = Datagrams.MIN_BYTES;
 
     /** Datagrams go over TCP, which holds them up until the time given. */
-    boolean isTcpOnly;
+    public boolean isTcpOnly;
 
-    long heldUntilNanos;
+    public long heldUntilNanos;
 
     /** The cap on all that leaves the sender's region, which a datagram passes first. */
-    Bottleneck egress;
+    SharedCap egress;
 
     /** How many faults block it now. */
     int cuts;
 
     /** The sender's name for the other machine leads nowhere, so its dials stay silent. */
-    boolean hasStaleName;
+    public boolean hasStaleName;
   }
 
   /** Stands in for a release that sends other bytes. */
-  interface Rewrite {
+  public interface Rewrite {
     List<byte[]> frames(End from, byte[] frame, int headBytes);
   }
 
-  Rewrite rewrite = (_, frame, _) -> List.of(frame);
+  public Rewrite rewrite = (_, frame, _) -> List.of(frame);
 
   private final World world;
   private final Path[][] paths;
@@ -74,7 +74,7 @@ final class Wires {
     for (var row : paths) Arrays.setAll(row, _ -> new Path());
   }
 
-  Path path(Host from, Host to) {
+  public Path path(Host from, Host to) {
     return paths[from.number][to.number];
   }
 
@@ -87,12 +87,12 @@ final class Wires {
   }
 
   /** One end of a connection, with the frames that it has sent and the other has not yet read. */
-  final class End implements Pipe {
+  public final class End implements Pipe {
     private record Frame(long dueNanos, byte[] bytes) {}
 
-    final Program process;
-    final Host remote;
-    final Service service;
+    public final Program process;
+    public final Host remote;
+    public final Service service;
     final Link link = new Link(this);
     private final Deque<Frame> outgoing = new ArrayDeque<>();
     private End other;

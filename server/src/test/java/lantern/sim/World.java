@@ -25,40 +25,40 @@ import lantern.replication.consensus.GroupReport;
 import lantern.storage.index.IndexLimits;
 
 /** A whole cluster and its clients, run in simulated time from one seed. */
-final class World implements AutoCloseable {
+public final class World implements AutoCloseable {
   static final boolean TRACING = Boolean.getBoolean("trace");
 
   private static final int TOPICS_PER_LANE = 2;
   private static final int MAX_GATEWAYS = 12;
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
-  final Settings settings;
-  final SplittableRandom random;
-  final Timeline time = new Timeline();
-  final Judge judge = new Judge(this);
-  final Author author = new Author(this);
-  final Wires wires;
-  final RelayJudge relayJudge;
-  final List<Machine> machines = new ArrayList<>();
-  final List<GatewayHost> gateways = new ArrayList<>();
-  final List<Topic> topics = new ArrayList<>();
+  public final Settings settings;
+  public final SplittableRandom random;
+  public final Timeline time = new Timeline();
+  public final Judge judge = new Judge(this);
+  public final Author author = new Author(this);
+  public final Wires wires;
+  public final RelayJudge relayJudge;
+  public final List<Machine> machines = new ArrayList<>();
+  public final List<GatewayHost> gateways = new ArrayList<>();
+  public final List<Topic> topics = new ArrayList<>();
 
   /** For the processes that start from now on. */
-  long heapBytes = 1 << 30;
+  public long heapBytes = 1 << 30;
 
-  IndexLimits indexLimits = new IndexLimits(1 << 20, 1 << 20, 1 << 20, 1 << 20, 1);
+  public IndexLimits indexLimits = new IndexLimits(1 << 20, 1 << 20, 1 << 20, 1 << 20, 1);
 
   /** The same. Only its layout ever changes. */
-  Topology topology;
+  public Topology topology;
 
-  /** Each taker of slices that starts from now on draws its window from these. */
-  List<Integer> windowBytes = List.of(1, 1000, 2 << 20);
+  /** Each consumer of slices that starts from now on draws its window from these. */
+  public List<Integer> windowBytes = List.of(1, 1000, 2 << 20);
 
-  final List<Viewer> viewers = new ArrayList<>();
-  final List<Watcher> watchers = new ArrayList<>();
+  public final List<Viewer> viewers = new ArrayList<>();
+  public final List<Watcher> watchers = new ArrayList<>();
 
   /** How often each kind of thing happened. */
-  final Map<String, Long> counts = new TreeMap<>();
+  public final Map<String, Long> counts = new TreeMap<>();
 
   /** Whose code is running, for the trace. */
   Host acting;
@@ -66,7 +66,7 @@ final class World implements AutoCloseable {
   private final Map<ReplicaId, Machine> byId = new LinkedHashMap<>();
 
   /** No machine runs yet. */
-  World(Settings settings, long seed) {
+  public World(Settings settings, long seed) {
     this.settings = settings;
     this.random = new SplittableRandom(seed);
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
@@ -90,7 +90,7 @@ final class World implements AutoCloseable {
   }
 
   /** A world in which every replica is ready. */
-  static World running(Settings settings, long seed) {
+  public static World running(Settings settings, long seed) {
     return new World(settings, seed).settle();
   }
 
@@ -111,13 +111,13 @@ final class World implements AutoCloseable {
   }
 
   /** Stands for a release, or a size of region, with another layout. */
-  void layOut(Layout layout) {
+  public void layOut(Layout layout) {
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     topology.regions().forEach(region -> regions.put(region, topology.replicas(region)));
     topology = new Topology(regions, topology.lanesPerHome(), layout);
   }
 
-  List<Topic> topicsOf(LaneId lane) {
+  public List<Topic> topicsOf(LaneId lane) {
     return IntStream.iterate(0, i -> i + 1)
         .mapToObj(i -> Topic.parse(lane.home() + "/board/" + i).orElseThrow())
         .filter(topic -> topic.lane(topology).equals(lane))
@@ -125,31 +125,31 @@ final class World implements AutoCloseable {
         .toList();
   }
 
-  Machine machine(ReplicaId id) {
+  public Machine machine(ReplicaId id) {
     return byId.get(id);
   }
 
-  List<Machine> in(Region region) {
+  public List<Machine> in(Region region) {
     return topology.replicas(region).stream().map(byId::get).toList();
   }
 
   /** By its place in {@link Settings#REGIONS}. */
-  List<Machine> in(int region) {
+  public List<Machine> in(int region) {
     return in(topology.regions().get(region));
   }
 
-  <T> T any(List<T> items) {
+  public <T> T any(List<T> items) {
     return items.get(random.nextInt(items.size()));
   }
 
   /** The machines that believe they lead a lane. */
-  List<Machine> leaders(LaneId lane) {
+  public List<Machine> leaders(LaneId lane) {
     return in(lane.home()).stream()
         .filter(machine -> machine.isUp() && machine.id.equals(group(machine, lane).leader()))
         .toList();
   }
 
-  GroupReport group(Machine machine, LaneId lane) {
+  public GroupReport group(Machine machine, LaneId lane) {
     return machine.process.report().groups().get(lane.number());
   }
 
@@ -162,7 +162,7 @@ final class World implements AutoCloseable {
   }
 
   /** Starts one, which no replica knows of. */
-  GatewayHost addGateway(Region region) {
+  public GatewayHost addGateway(Region region) {
     var gateway = new GatewayHost(this, machines.size() + gateways.size(), region);
     for (var machine : in(region)) {
       wires.path(gateway, machine).delayNanos = MICROSECONDS.toNanos(300);
@@ -173,24 +173,24 @@ final class World implements AutoCloseable {
   }
 
   /** Where clients may connect. */
-  List<Host> hosts() {
+  public List<Host> hosts() {
     return Stream.<Host>concat(machines.stream(), gateways.stream()).toList();
   }
 
-  Viewer view(List<Topic> watched, List<? extends Host> hosts) {
+  public Viewer view(List<Topic> watched, List<? extends Host> hosts) {
     viewers.add(new Viewer(this, watched, hosts));
     return viewers.getLast();
   }
 
   /** Silently drops what one side sends to the other, until the result is run. */
-  Runnable cutOneWay(List<? extends Host> from, List<? extends Host> to) {
+  public Runnable cutOneWay(List<? extends Host> from, List<? extends Host> to) {
     var cut = new ArrayList<Wires.Path>();
     from.forEach(a -> to.forEach(b -> cut.add(wires.path(a, b))));
     cut.forEach(path -> path.cuts++);
     return () -> cut.forEach(path -> path.cuts--);
   }
 
-  Runnable cut(List<? extends Host> one, List<? extends Host> other) {
+  public Runnable cut(List<? extends Host> one, List<? extends Host> other) {
     Runnable there = cutOneWay(one, other);
     Runnable back = cutOneWay(other, one);
     return () -> {
@@ -199,29 +199,29 @@ final class World implements AutoCloseable {
     };
   }
 
-  Runnable isolate(List<Machine> side) {
+  public Runnable isolate(List<Machine> side) {
     return cut(side, machines.stream().filter(machine -> !side.contains(machine)).toList());
   }
 
   /** Publishes one event, and runs until it is answered. */
-  Outcome publish(Host via, Topic topic) {
+  public Outcome publish(Host via, Topic topic) {
     return publish(via, List.of(author.draft(topic))).getFirst();
   }
 
-  List<Outcome> publish(Host via, List<Draft> drafts) {
+  public List<Outcome> publish(Host via, List<Draft> drafts) {
     var answers = new ArrayList<Outcome>();
     author.publish(via, drafts, answers::addAll);
     time.run(PATIENCE.toNanos(), () -> !answers.isEmpty());
     return answers;
   }
 
-  World runFor(Duration duration) {
+  public World runFor(Duration duration) {
     time.run(duration.toNanos(), () -> false);
     return this;
   }
 
   /** Returns how long it took, to within 10 ms. */
-  Duration runUntil(String what, BooleanSupplier done) {
+  public Duration runUntil(String what, BooleanSupplier done) {
     long startNanos = time.nowNanos();
     while (!done.getAsBoolean()) {
       Judge.require(time.nowNanos() - startNanos < PATIENCE.toNanos(), "in the end " + what);
@@ -231,7 +231,7 @@ final class World implements AutoCloseable {
   }
 
   /** With no fault left in force: starts every machine, and requires everyone to catch up. */
-  World settle() {
+  public World settle() {
     machines.forEach(Machine::start);
     gateways.forEach(GatewayHost::start);
     requireProgress(machines);
@@ -249,7 +249,7 @@ final class World implements AutoCloseable {
   }
 
   /** Requires these machines to store publishes and to stay level, whatever ails the others. */
-  void requireProgress(List<Machine> well) {
+  public void requireProgress(List<Machine> well) {
     runUntil(
         "every replica is ready, and every voter confirmed",
         () -> well.stream().allMatch(this::isWell));
@@ -273,7 +273,7 @@ final class World implements AutoCloseable {
     judge.close();
   }
 
-  boolean isWell(Machine machine) {
+  public boolean isWell(Machine machine) {
     if (!machine.isUp()) return false;
     var report = machine.process.report();
     return report.notReady() == null

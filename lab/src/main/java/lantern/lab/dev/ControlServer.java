@@ -12,8 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import lantern.node.admin.AdminReply;
 import lantern.node.admin.ConsoleFiles;
-import lantern.node.admin.Reply;
 import org.jspecify.annotations.Nullable;
 
 /** The dev cluster's own port: its state, its orders, and a console that outlives any replica. */
@@ -56,7 +56,7 @@ final class ControlServer implements AutoCloseable {
 
   private void handle(HttpExchange exchange) throws IOException {
     try (exchange) {
-      var reply = isOwn(exchange) ? answer(exchange) : Reply.text(403, "not for other sites");
+      var reply = isOwn(exchange) ? answer(exchange) : AdminReply.text(403, "not for other sites");
       reply.send(exchange);
     }
   }
@@ -73,35 +73,36 @@ final class ControlServer implements AutoCloseable {
         && (origin == null || origin.equals("http://" + host));
   }
 
-  private Reply answer(HttpExchange exchange) throws IOException {
+  private AdminReply answer(HttpExchange exchange) throws IOException {
     var path = exchange.getRequestURI().getPath();
     var method = exchange.getRequestMethod();
     if (method.equals("POST") && path.startsWith(ORDERS))
       return obey(List.of(path.substring(ORDERS.length()).split("/", -1)));
-    if (!method.equals("GET")) return Reply.text(405, "POST to /dev/ORDER/..., and GET the rest");
+    if (!method.equals("GET"))
+      return AdminReply.text(405, "POST to /dev/ORDER/..., and GET the rest");
     return switch (path) {
       case "/dev/board" ->
           boards
               .snapshot(String.valueOf(exchange.getRequestURI().getQuery()))
-              .map(board -> Reply.json(200, board))
-              .orElse(Reply.text(503, "the board's home does not answer"));
-      case "/dev/state" -> Reply.json(200, DevState.of(cluster));
+              .map(board -> AdminReply.json(200, board))
+              .orElse(AdminReply.text(503, "the board's home does not answer"));
+      case "/dev/state" -> AdminReply.json(200, DevState.of(cluster));
       case VIEW -> view(exchange.getRequestHeaders().getFirst("Authorization"));
-      default -> ConsoleFiles.find(path).orElse(Reply.text(404, "no such page"));
+      default -> ConsoleFiles.find(path).orElse(AdminReply.text(404, "no such page"));
     };
   }
 
-  private Reply obey(List<String> words) {
+  private AdminReply obey(List<String> words) {
     try {
       new Faults(cluster).obey(words.getFirst(), words.subList(1, words.size()));
-      return Reply.json(200, DevState.of(cluster));
+      return AdminReply.json(200, DevState.of(cluster));
     } catch (DevException | IllegalArgumentException e) {
-      return Reply.text(400, String.valueOf(e.getMessage()));
+      return AdminReply.text(400, String.valueOf(e.getMessage()));
     }
   }
 
   /** The first replica that answers gathers the view, and judges the token. */
-  private Reply view(@Nullable String authorization) {
+  private AdminReply view(@Nullable String authorization) {
     for (var replica : cluster.replicas()) {
       if (replica.state() != ReplicaProcess.State.RUNNING) continue;
       var request = HttpRequest.newBuilder(replica.adminUrl().resolve(VIEW)).timeout(VIEW_TIMEOUT);
@@ -111,8 +112,8 @@ final class ControlServer implements AutoCloseable {
               .exceptionally(_ -> null)
               .join();
       if (response != null)
-        return new Reply(response.statusCode(), "application/json", response.body());
+        return new AdminReply(response.statusCode(), "application/json", response.body());
     }
-    return Reply.text(503, "no replica answers");
+    return AdminReply.text(503, "no replica answers");
   }
 }

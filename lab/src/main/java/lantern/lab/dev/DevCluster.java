@@ -24,7 +24,7 @@ import lantern.base.access.Mint;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
-import lantern.lab.dev.wan.Wan;
+import lantern.lab.dev.wan.DevWan;
 import lantern.node.admin.AdminClient;
 import lantern.node.admin.ClusterView;
 import lantern.node.admin.ReplicaState;
@@ -36,13 +36,13 @@ public final class DevCluster implements AutoCloseable {
 
   private final String name;
   private final Ports ports;
-  private final Wan wan = new Wan(Geography::delayMs);
+  private final DevWan wan = new DevWan(Geography::delayMs);
   private final HttpClient http = newHttpClient();
-  private volatile Plan plan;
+  private volatile DevLayout plan;
   private volatile List<ReplicaProcess> processes = List.of();
 
   /** Writes the config files, and starts no replica. */
-  public DevCluster(Plan plan) {
+  public DevCluster(DevLayout plan) {
     this.plan = plan;
     this.name = DevFolder.clusterName(plan.folder());
     this.ports = new Ports(plan.basePort());
@@ -65,7 +65,7 @@ public final class DevCluster implements AutoCloseable {
    * Rewrites the config files, which each replica reads when it next starts. New replicas are not
    * started, and those no longer in the plan are killed.
    */
-  public synchronized void replan(Plan next) {
+  public synchronized void replan(DevLayout next) {
     var kept = new ArrayList<ReplicaProcess>();
     var regions = List.copyOf(next.regions().keySet());
     next.regions()
@@ -80,11 +80,11 @@ public final class DevCluster implements AutoCloseable {
     regions.forEach(this::writeConfig);
   }
 
-  public Plan plan() {
+  public DevLayout plan() {
     return plan;
   }
 
-  public Wan wan() {
+  public DevWan wan() {
     return wan;
   }
 
@@ -211,7 +211,7 @@ public final class DevCluster implements AutoCloseable {
   }
 
   /** A region's gateways take the numbers, and so the ports, that follow its replicas'. */
-  private ReplicaProcess findOrAdd(Region region, int regionIndex, int number, Plan next) {
+  private ReplicaProcess findOrAdd(Region region, int regionIndex, int number, DevLayout next) {
     int gateway = number - next.regions().getOrDefault(region, 0);
     var id = new ReplicaId(region + (gateway > 0 ? "-gateway-" + gateway : "-" + number));
     return find(id)

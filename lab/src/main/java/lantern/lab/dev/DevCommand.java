@@ -100,14 +100,14 @@ public final class DevCommand implements Subcommand, Callable<Integer> {
     }
   }
 
-  private Plan plan() {
+  private DevLayout plan() {
     try {
       Notation.duration(retention);
     } catch (IllegalArgumentException e) {
       throw new DevException("--retention: " + e.getMessage());
     }
     var plan =
-        Plan.of(data, List.of(regions.split(",", -1)), replicas)
+        DevLayout.of(data, List.of(regions.split(",", -1)), replicas)
             .withGateways(gateways)
             .withBasePort(port)
             .withJvm(forLoad ? Jvm.FULL : Jvm.LIGHT)

@@ -69,7 +69,7 @@ final class DevFolder implements AutoCloseable {
   }
 
   /** Voters are recorded in the replicas' logs, so the data fits only the layout that wrote it. */
-  void requireLayout(Plan plan) throws IOException {
+  void requireLayout(DevLayout plan) throws IOException {
     var wanted =
         plan.regions().entrySet().stream()
             .map(region -> region.getKey() + " x " + region.getValue())

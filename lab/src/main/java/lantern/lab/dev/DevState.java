@@ -3,7 +3,7 @@ package lantern.lab.dev;
 import java.util.List;
 import java.util.Locale;
 import lantern.base.cluster.Region;
-import lantern.lab.dev.wan.Wan;
+import lantern.lab.dev.wan.DevWan;
 
 /** The answer to {@code GET /dev/state}, and to every order. */
 record DevState(List<Replica> replicas, List<Link> links, List<Egress> egresses) {
@@ -31,7 +31,7 @@ record DevState(List<Replica> replicas, List<Link> links, List<Egress> egresses)
       double capMbit,
       double lossPercent,
       double rivalMbit) {
-    static Link of(Wan wan, Region a, Region b) {
+    static Link of(DevWan wan, Region a, Region b) {
       var now = wan.conditions(a, b);
       return new Link(
           a.name(),

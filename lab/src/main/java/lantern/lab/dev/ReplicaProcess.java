@@ -43,11 +43,11 @@ public final class ReplicaProcess {
   private final ReplicaId id;
   private final Region region;
   private final Addresses addresses;
-  private final Plan plan;
+  private final DevLayout plan;
   private volatile @Nullable Process process;
   private volatile State wanted = State.DOWN;
 
-  ReplicaProcess(ReplicaId id, Region region, Addresses addresses, Plan plan) {
+  ReplicaProcess(ReplicaId id, Region region, Addresses addresses, DevLayout plan) {
     this.id = id;
     this.region = region;
     this.addresses = addresses;
@@ -108,8 +108,8 @@ public final class ReplicaProcess {
       Files.createDirectories(log().getParent());
       if (!isGateway()) Files.createDirectories(data());
       var builder = new ProcessBuilder(command);
-      Path odometers = Files.createDirectories(plan.folder().resolve("odometers"));
-      builder.environment().put("CACHE_DIRECTORY", odometers.toString());
+      Path rollbackGuards = Files.createDirectories(plan.folder().resolve("odometers"));
+      builder.environment().put("CACHE_DIRECTORY", rollbackGuards.toString());
       builder.environment().put("LANTERN_FORM", "1");
       process =
           builder

@@ -23,7 +23,7 @@ class ControlServerTest {
   private final String ownHost;
 
   ControlServerTest(@TempDir Path folder) throws IOException {
-    cluster = new DevCluster(Plan.of(folder, List.of("lisbon", "mumbai", "sydney"), 1));
+    cluster = new DevCluster(DevLayout.of(folder, List.of("lisbon", "mumbai", "sydney"), 1));
     server = new ControlServer(cluster, 0);
     ownHost = "Host: " + server.url().getAuthority();
   }

@@ -24,7 +24,8 @@ class DemoBoardsTest {
   void afterARestartItKeepsMovesThoughNoPageHasShownAToken(@TempDir Path folder) throws Exception {
     Files.writeString(folder.resolve("jwt.key"), Authority.newSecret());
     var plan =
-        Plan.of(folder, List.of("lisbon"), 1).withSetting("auth", "{hmac_secret_file: jwt.key}");
+        DevLayout.of(folder, List.of("lisbon"), 1)
+            .withSetting("auth", "{hmac_secret_file: jwt.key}");
     try (var cluster = new DevCluster(plan).start();
         var http = DevCluster.newHttpClient()) {
       try (var boards = new DemoBoards(cluster, http)) {

@@ -127,7 +127,7 @@ public final class IndexBench {
         disk.flush();
       }
     }
-    indexes.tend();
+    indexes.tick();
     System.out.printf(
         "applying takes %.3f of the time; a batch of every lane: p50 %d, p99.9 %d, max %d us; %s%n",
         applyNanos / 1e9 / seconds,

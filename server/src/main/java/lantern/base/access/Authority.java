@@ -64,7 +64,7 @@ public final class Authority {
 
   /** For a client that trusts the authorities in this file and no others. */
   public static SSLContext trusting(KeyFile file) throws GeneralSecurityException, IOException {
-    var trust = Chains.trusting(KeyBytes.read(file).certificates());
+    var trust = CertificateChains.trusting(KeyBytes.read(file).certificates());
     var context = SSLContext.getInstance("TLS");
     context.init(null, trust.getTrustManagers(), null);
     return context;

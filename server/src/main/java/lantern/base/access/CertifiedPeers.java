@@ -103,7 +103,7 @@ final class CertifiedPeers implements PeerTls {
   private static Collection<List<?>> alternativeNames(X509Certificate certificate) {
     try {
       Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-      return names == null || !Chains.suitsPeers(certificate) ? List.of() : names;
+      return names == null || !CertificateChains.suitsPeers(certificate) ? List.of() : names;
     } catch (CertificateParsingException e) {
       return List.of();
     }

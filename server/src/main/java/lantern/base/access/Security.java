@@ -130,7 +130,7 @@ public final class Security implements AutoCloseable {
                 List.of(tls.ca(), tls.identity().cert(), tls.identity().key()),
                 read -> TlsContexts.forPeers(read.get(0), read.get(1), read.get(2)),
                 read -> {
-                  Chains.requireAccepted(read.get(1), read.get(0));
+                  CertificateChains.requireAccepted(read.get(1), read.get(0));
                   CertifiedPeers.requireNamed(read.get(1), self, replicas);
                 }));
     expiries.put("peer_tls", () -> files.get().expiry());

@@ -20,7 +20,7 @@ final class TlsContexts {
   private TlsContexts() {}
 
   static ForClients forClients(KeyBytes cert, KeyBytes key) {
-    List<X509Certificate> chain = Chains.forClients(cert);
+    List<X509Certificate> chain = CertificateChains.forClients(cert);
     var accepting =
         SslContextBuilder.forServer(key.privateKeyOf(chain.getFirst()), chain)
             .protocols("TLSv1.3", "TLSv1.2");
@@ -29,7 +29,7 @@ final class TlsContexts {
 
   static ForPeers forPeers(KeyBytes ca, KeyBytes cert, KeyBytes key) {
     List<X509Certificate> authorities = ca.certificates();
-    List<X509Certificate> chain = Chains.forPeers(cert);
+    List<X509Certificate> chain = CertificateChains.forPeers(cert);
     PrivateKey privateKey = key.privateKeyOf(chain.getFirst());
     var accepting = SslContextBuilder.forServer(privateKey, chain).clientAuth(ClientAuth.REQUIRE);
     // A certificate may name the replica and not its host, so CertifiedPeers checks the name.

@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import lantern.base.topic.Event;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,7 @@ public record Draft(
   }
 
   private boolean isWithinLimits() {
-    return data.length <= Event.MAX_DATA_BYTES
+    return data.length <= TopicEvent.MAX_DATA_BYTES
         && (key == null || (key.length > 0 && key.length <= MAX_KEY_BYTES))
         && seq.orElse(1) > 0
         && !(isReset() && seq.orElse(1) > MAX_RESET_SEQ);

@@ -16,14 +16,17 @@ public final class InFlight {
   }
 
   /** For publishes that have passed a door in another process, and only need room in this one. */
-  public Publisher bound(Publisher inside) {
+  public PublishService bound(PublishService inside) {
     return (drafts, askedAtNanos, answer) ->
         SplitRequest.split(
             drafts, Topic::home, answer, (part, then) -> pass(inside, part, askedAtNanos, then));
   }
 
   private void pass(
-      Publisher inside, List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {
+      PublishService inside,
+      List<Draft> drafts,
+      long askedAtNanos,
+      Consumer<List<Outcome>> answer) {
     var party = Party.of(drafts);
     long bytes = Draft.sizeBytes(drafts);
     if (!tryTake(party, bytes)) {

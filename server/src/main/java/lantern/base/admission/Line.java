@@ -6,7 +6,9 @@ import java.util.List;
 import lantern.base.fairness.FairQueue;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that wait at one door for one home's {@link Window}. Projects take turns. */
+/**
+ * The requests that wait at one door for one home's {@link AdmissionWindow}. Projects take turns.
+ */
 final class Line {
   /** While the home is overloaded, a request that has waited this long is refused. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(80);
@@ -43,9 +45,14 @@ final class Line {
    * @param askedAtNanos when its client's request was read, wherever that was
    * @param cameAtNanos when it reached this process
    */
-  record Waiter(Party party, long bytes, long askedAtNanos, long cameAtNanos, Door.Caller caller) {}
+  record Waiter(
+      Party party,
+      long bytes,
+      long askedAtNanos,
+      long cameAtNanos,
+      AdmissionController.Caller caller) {}
 
-  final Window window;
+  final AdmissionWindow window;
 
   private final FairQueue<Party, Waiter> waiters = new FairQueue<>();
   private final Demand demand;
@@ -61,7 +68,7 @@ final class Line {
   private @Nullable Party lastIn;
 
   Line(boolean isAbroad, long nowNanos) {
-    this.window = new Window(isAbroad, waiters::size, () -> insideBytes, nowNanos);
+    this.window = new AdmissionWindow(isAbroad, waiters::size, () -> insideBytes, nowNanos);
     this.demand = new Demand(nowNanos);
     this.sweepAtNanos = this.retriesFromNanos = this.sharedUntilNanos = nowNanos;
   }

@@ -4,7 +4,7 @@ import java.util.List;
 import lantern.base.cluster.Region;
 
 /**
- * Whose share a publish counts against at a {@link Door}.
+ * Whose share a publish counts against at a {@link AdmissionController}.
  *
  * @param project empty for requests of many projects, none of which has a large part
  */

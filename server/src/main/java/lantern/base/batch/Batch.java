@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import lantern.base.log.Checksum;
 import lantern.base.log.Entry;
-import lantern.base.topic.Event;
 import lantern.base.topic.KeyDigest;
+import lantern.base.topic.TopicEvent;
 
 /**
  * A batch entry, parsed. Numbers are unsigned LEB128.
@@ -30,7 +30,7 @@ public final class Batch {
   static final int IS_COMPRESSED = 2;
   static final int FLAG_BITS = 2;
 
-  static final int MAX_DATA_BYTES = Event.MAX_DATA_BYTES;
+  static final int MAX_DATA_BYTES = TopicEvent.MAX_DATA_BYTES;
   static final int MAX_DICTIONARY_DISTANCE = 1 << 19;
 
   /** A longer series of events is split, so that a reader can take a little of it at a time. */

@@ -6,8 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 import lantern.base.peer.WireReader;
-import lantern.base.topic.Event;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics.Page;
 import lantern.base.topic.Topics.Page.Part;
 import lantern.base.topic.Topics.Read;
@@ -31,13 +31,13 @@ public final class PartUnpacker {
    * @param firstSeq the number of the part's first event
    */
   public void unpack(
-      Part part, Topic topic, long firstSeq, long fromSeq, Predicate<Event> wantsMore) {
+      Part part, Topic topic, long firstSeq, long fromSeq, Predicate<TopicEvent> wantsMore) {
     long lastSeq = firstSeq + part.count() - 1;
     if (lastSeq < fromSeq) return;
     var blobs = ByteBuffer.wrap(part.blobs());
     for (long seq = firstSeq; seq <= lastSeq; seq++) {
       byte[] data = next(blobs, part, seq >= fromSeq);
-      if (data != null && !wantsMore.test(new Event(topic, seq, data))) return;
+      if (data != null && !wantsMore.test(new TopicEvent(topic, seq, data))) return;
     }
   }
 
@@ -55,9 +55,9 @@ public final class PartUnpacker {
 
   /** As many of the page's events as the read allows, and at least one if it has any. */
   public Page.Events unpack(Page.Packed page, Read read) {
-    var events = new ArrayList<Event>();
+    var events = new ArrayList<TopicEvent>();
     long[] bytes = {0};
-    Predicate<Event> wantsMore =
+    Predicate<TopicEvent> wantsMore =
         event -> {
           bytes[0] += event.data().length;
           if (events.isEmpty() || bytes[0] <= read.maxBytes()) events.add(event);

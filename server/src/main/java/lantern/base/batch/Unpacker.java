@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import lantern.base.log.Entry;
-import lantern.base.topic.Event;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import org.jspecify.annotations.Nullable;
 
 /** Decompresses events. Each thread needs its own. */
@@ -32,11 +32,12 @@ public final class Unpacker implements AutoCloseable {
       @Nullable Dictionary dictionary,
       Topic topic,
       long fromSeq,
-      Predicate<Event> wantsMore) {
+      Predicate<TopicEvent> wantsMore) {
     var context = dictionary == null ? plain : dictionary.context();
     for (long seq = group.firstSeq(); seq <= group.lastSeq(); seq++) {
       var blob = Batch.blob(bytes);
-      if (seq >= fromSeq && !wantsMore.test(new Event(topic, seq, expand(blob, context)))) return;
+      if (seq >= fromSeq && !wantsMore.test(new TopicEvent(topic, seq, expand(blob, context))))
+        return;
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * brings nothing, since the lower may hold a stale address for it.
  */
 public final class Mesh implements Endpoint {
-  private static final long TEND_NANOS = MILLISECONDS.toNanos(100);
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
   private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(450);
   private static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(1500);
   private static final long HIGHER_WAITS_NANOS = MILLISECONDS.toNanos(600);
@@ -38,7 +38,7 @@ public final class Mesh implements Endpoint {
   private final Map<ReplicaId, Slot> slots = new LinkedHashMap<>();
   private final List<Channel> channels = new ArrayList<>();
   private boolean isDialling;
-  private long tendAtNanos;
+  private long tickAtNanos;
 
   /**
    * @param graceNanos given the time, how much longer than usual a silence must be to count
@@ -54,7 +54,7 @@ public final class Mesh implements Endpoint {
     this.network = network;
     this.service = service;
     this.graceNanos = graceNanos;
-    this.tendAtNanos = nowNanos;
+    this.tickAtNanos = nowNanos;
     for (var id : neighbours) {
       var slot = new Slot();
       slot.dialAtNanos = nowNanos + waitNanos(id);
@@ -79,13 +79,13 @@ public final class Mesh implements Endpoint {
 
   @Override
   public long turn(long nowNanos) {
-    if (nowNanos >= tendAtNanos) {
-      tendAtNanos = (Math.floorDiv(nowNanos, TEND_NANOS) + 1) * TEND_NANOS;
+    if (nowNanos >= tickAtNanos) {
+      tickAtNanos = (Math.floorDiv(nowNanos, TICK_NANOS) + 1) * TICK_NANOS;
       long giveUpNanos = GIVE_UP_NANOS + graceNanos.applyAsLong(nowNanos);
-      slots.forEach((id, slot) -> tend(id, slot, giveUpNanos, nowNanos));
+      slots.forEach((id, slot) -> tick(id, slot, giveUpNanos, nowNanos));
     }
     if (isDialling) greet(nowNanos);
-    return tendAtNanos;
+    return tickAtNanos;
   }
 
   /**
@@ -108,7 +108,7 @@ public final class Mesh implements Endpoint {
     connect(slot, link);
   }
 
-  private void tend(ReplicaId id, Slot slot, long giveUpNanos, long nowNanos) {
+  private void tick(ReplicaId id, Slot slot, long giveUpNanos, long nowNanos) {
     var link = slot.link;
     if (link != null && link.silenceNanos(nowNanos) > giveUpNanos) link.close();
     if (link != null && link.isClosed()) {

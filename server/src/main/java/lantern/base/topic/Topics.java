@@ -113,7 +113,7 @@ public interface Topics {
   /** The answer to a read. */
   sealed interface Page extends Answer {
     /** Consecutive events from the cursor on; none if it is at or past {@code head}. */
-    record Events(List<Event> events, Cursor head) implements Page {}
+    record Events(List<TopicEvent> events, Cursor head) implements Page {}
 
     /**
      * Consecutive events as they are stored, which only a {@link Reader} gives. They include the
@@ -151,8 +151,8 @@ public interface Topics {
     @Override
     default long heapBytes() {
       long bytes = 0;
-      if (this instanceof Events(List<Event> events, _)) {
-        for (Event event : events) bytes += event.data().length + 48;
+      if (this instanceof Events(List<TopicEvent> events, _)) {
+        for (TopicEvent event : events) bytes += event.data().length + 48;
       }
       return bytes;
     }
@@ -181,7 +181,7 @@ public interface Topics {
 
   /** What happened to a watched topic. */
   sealed interface Change {
-    record Published(Epoch epoch, Event event) implements Change {}
+    record Published(Epoch epoch, TopicEvent event) implements Change {}
 
     /** The head or epoch moved with no event passing here, as on a reset. Read to learn why. */
     record Jumped(Topic topic, Cursor head) implements Change {}

@@ -32,10 +32,10 @@ public final class Delivery {
 
   final Counts counts = new Counts();
 
-  final Feeds feeds;
+  final TopicFeeds feeds;
 
   /** For each session, its subscriptions that have something to send. */
-  final Chains<Subscription> due = new Chains<>();
+  final LinkedQueues<Subscription> due = new LinkedQueues<>();
 
   // Sessions that replay many topics at once have a budget apart, so that nobody waits for them.
   final Replays narrowReplays;
@@ -75,7 +75,7 @@ public final class Delivery {
     this.lines = new Lines(counts, wake);
     this.inbox = new Inbox(wake);
     this.tails = new Tails(tailsBytes);
-    this.feeds = new Feeds(topics, freshness, inbox, tails);
+    this.feeds = new TopicFeeds(topics, freshness, inbox, tails);
     // Pages overlap and share their events, so they take less memory than they count for.
     this.narrowReplays = new Replays(topics, inbox, 3 * tailsBytes);
     this.broadReplays = new Replays(topics, inbox, tailsBytes);

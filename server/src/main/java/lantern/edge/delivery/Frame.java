@@ -4,8 +4,8 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Cursor;
-import lantern.base.topic.Event;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import org.jspecify.annotations.Nullable;
 
 /** What a subscriber is sent, whatever the transport. */
@@ -34,12 +34,12 @@ public sealed interface Frame {
    * then each object on the way is a cache miss.
    */
   final class Published implements Frame {
-    private final Feed feed;
+    private final TopicFeed feed;
     private final long seq;
     private final byte[] data;
     final long arrivedNanos;
 
-    Published(Feed feed, Event event, long arrivedNanos) {
+    Published(TopicFeed feed, TopicEvent event, long arrivedNanos) {
       this.feed = feed;
       this.seq = event.seq();
       this.data = event.data();

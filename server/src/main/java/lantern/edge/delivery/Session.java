@@ -55,12 +55,12 @@ public final class Session extends Bag.Member {
   private final Delivery delivery;
   private final Bag<Session> round;
   private Outlet outlet;
-  private final Requests requests = new Requests();
+  private final ClientRequests requests = new ClientRequests();
   private final Statuses statuses = new Statuses();
   private final Subscriptions subscriptions;
 
   /** The subscriptions that have something to send, as a chain in {@link Delivery#due}. */
-  private int due = Chains.EMPTY;
+  private int due = LinkedQueues.EMPTY;
 
   /** Whose turn its reads take. Sessions of no known user each count as one. */
   private Object user = this;
@@ -100,16 +100,16 @@ public final class Session extends Bag.Member {
     // So that the heads of all the topics that it asks for are fetched together.
     if (flow != Flow.CLOSED) subscriptions.fetchHead(topic);
     project = topic.project();
-    ask(new Requests.Subscribe(topic, start, arrivedNanos));
+    ask(new ClientRequests.Subscribe(topic, start, arrivedNanos));
   }
 
   public void unsubscribe(Topic topic) {
-    ask(new Requests.Unsubscribe(topic));
+    ask(new ClientRequests.Unsubscribe(topic));
   }
 
   /** Sends a frame in its place among the answers to requests. */
   public void say(Frame frame) {
-    ask(new Requests.Say(frame));
+    ask(new ClientRequests.Say(frame));
   }
 
   /** Says {@link Frame.Unsubscribed#ROUND_TRIP}. One that comes alone is not queued. */
@@ -316,7 +316,7 @@ public final class Session extends Bag.Member {
     if (paging.hasPages()) delivery.due.forEach(due, Subscription::dropPage);
   }
 
-  private void ask(Requests.Request request) {
+  private void ask(ClientRequests.Request request) {
     if (flow == Flow.CLOSED) return;
     requests.addLast(request);
     askForTurn();
@@ -325,7 +325,7 @@ public final class Session extends Bag.Member {
   // Waiting in line.
 
   private boolean hasDue() {
-    return due != Chains.EMPTY;
+    return due != LinkedQueues.EMPTY;
   }
 
   private Subscription takeDue() {

@@ -56,7 +56,7 @@ final class Statuses {
   /**
    * Whether a connection with no backlog of its own has something to be told.
    *
-   * @param stateChanges see {@link Feeds#stateChanges}
+   * @param stateChanges see {@link TopicFeeds#stateChanges}
    */
   boolean hasNews(long stateChanges, long nowNanos) {
     if (agreedAtChange != stateChanges) {

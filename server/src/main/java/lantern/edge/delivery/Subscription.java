@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
-import lantern.base.topic.Event;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ final class Subscription extends Bag.Member {
 
   private static final long UNKNOWN_NANOS = Long.MIN_VALUE;
 
-  final Feed feed;
+  final TopicFeed feed;
   private final Session session;
 
   /** It asked for the first event, so it has no epoch of its own until it is answered. */
@@ -74,7 +74,8 @@ final class Subscription extends Bag.Member {
 
   private long milestoneNanos = UNKNOWN_NANOS;
 
-  Subscription(Session session, Feed feed, Cursor at, Requests.Subscribe request, long nowNanos) {
+  Subscription(
+      Session session, TopicFeed feed, Cursor at, ClientRequests.Subscribe request, long nowNanos) {
     this.suitsAnyEpoch = request.start() instanceof Start.First;
     this.arrivedNanos = request.arrivedNanos();
     this.session = session;
@@ -210,7 +211,7 @@ final class Subscription extends Bag.Member {
   }
 
   private boolean isShortAndLast(Page received) {
-    return received instanceof Page.Events(List<Event> events, Cursor head)
+    return received instanceof Page.Events(List<TopicEvent> events, Cursor head)
         && seq + events.size() == head.seq()
         && received.heapBytes() < PAGE_MIN_BYTES;
   }
@@ -243,7 +244,7 @@ final class Subscription extends Bag.Member {
   /** False if the page brought nothing, and the subscription now waits or has ended. */
   private boolean sendPage(Page received, long nowNanos) {
     switch (received) {
-      case Page.Events(List<Event> events, Cursor head) -> {
+      case Page.Events(List<TopicEvent> events, Cursor head) -> {
         if (!answered) {
           accept(head);
           startBehind(head);

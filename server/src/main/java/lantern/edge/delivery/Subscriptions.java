@@ -15,12 +15,12 @@ final class Subscriptions {
       "no room for more subscriptions of this user or project; retry later, or on another replica";
 
   private final Session session;
-  private final Requests requests;
+  private final ClientRequests requests;
   private final Delivery delivery;
   private final Map<Topic, Subscription> byTopic = new Object2ObjectOpenHashMap<>(2);
   private Predicate<Topic> permitted = _ -> true;
 
-  Subscriptions(Session session, Requests requests, Delivery delivery) {
+  Subscriptions(Session session, ClientRequests requests, Delivery delivery) {
     this.session = session;
     this.requests = requests;
     this.delivery = delivery;
@@ -37,7 +37,7 @@ final class Subscriptions {
       Topic topic = subscription.feed.topic;
       if (topics.test(topic)) continue;
       remove(subscription);
-      requests.addFirst(new Requests.Say(forbidden(topic)));
+      requests.addFirst(new ClientRequests.Say(forbidden(topic)));
       session.askForTurn();
     }
   }
@@ -62,29 +62,29 @@ final class Subscriptions {
   }
 
   void answerRequests(long nowNanos) {
-    while (session.hasRoom() && nextRequest() instanceof Requests.Request request) {
+    while (session.hasRoom() && nextRequest() instanceof ClientRequests.Request request) {
       requests.removeFirst();
       switch (request) {
-        case Requests.Subscribe subscribe -> open(subscribe, nowNanos);
-        case Requests.Unsubscribe(Topic topic) -> {
+        case ClientRequests.Subscribe subscribe -> open(subscribe, nowNanos);
+        case ClientRequests.Unsubscribe(Topic topic) -> {
           Subscription subscription = byTopic.get(topic);
           if (subscription != null) remove(subscription);
           session.send(new Frame.Unsubscribed(topic.name()));
         }
-        case Requests.Say(Frame frame) -> session.send(frame);
+        case ClientRequests.Say(Frame frame) -> session.send(frame);
       }
     }
   }
 
   /** The first request, unless it has to wait. */
-  private Requests.@Nullable Request nextRequest() {
+  private ClientRequests.@Nullable Request nextRequest() {
     var first = requests.first();
     boolean mustWait =
         switch (first) {
           case null -> false;
-          case Requests.Subscribe(Topic topic, _, _) -> lacksHead(topic) || owesAnswer(topic);
-          case Requests.Unsubscribe(Topic topic) -> owesAnswer(topic);
-          case Requests.Say _ -> false;
+          case ClientRequests.Subscribe(Topic topic, _, _) -> lacksHead(topic) || owesAnswer(topic);
+          case ClientRequests.Unsubscribe(Topic topic) -> owesAnswer(topic);
+          case ClientRequests.Say _ -> false;
         };
     return mustWait ? null : first;
   }
@@ -99,7 +99,7 @@ final class Subscriptions {
     return byTopic.get(topic) instanceof Subscription earlier && !earlier.isAnswered();
   }
 
-  private void open(Requests.Subscribe request, long nowNanos) {
+  private void open(ClientRequests.Subscribe request, long nowNanos) {
     Topic topic = request.topic();
     if (byTopic.containsKey(topic)) {
       refuse(topic, ErrorCode.ALREADY_SUBSCRIBED, "unsubscribe first to use another cursor");
@@ -117,7 +117,7 @@ final class Subscriptions {
   }
 
   /** False if it has been refused. */
-  private boolean tryJoin(Requests.Subscribe request, long nowNanos) {
+  private boolean tryJoin(ClientRequests.Subscribe request, long nowNanos) {
     Topic topic = request.topic();
     boolean isFirst = !delivery.feeds.has(topic);
     Runnable giveBack = isFirst ? session.outlet().tryTakeFeed(topic) : () -> {};
@@ -125,7 +125,7 @@ final class Subscriptions {
       refuse(topic, ErrorCode.OVERLOADED, NO_ROOM);
       return false;
     }
-    if (delivery.feeds.join(topic).orElse(null) instanceof Feeds.Joined(var feed, var head)) {
+    if (delivery.feeds.join(topic).orElse(null) instanceof TopicFeeds.Joined(var feed, var head)) {
       if (isFirst) feed.giveBack = giveBack;
       add(feed, request, head, nowNanos);
       return true;
@@ -138,7 +138,7 @@ final class Subscriptions {
     return false;
   }
 
-  private void add(Feed feed, Requests.Subscribe request, Cursor head, long nowNanos) {
+  private void add(TopicFeed feed, ClientRequests.Subscribe request, Cursor head, long nowNanos) {
     Cursor at = request.start().on(feed.topic, head);
     var subscription = new Subscription(session, feed, at, request, nowNanos);
     byTopic.put(feed.topic, subscription);

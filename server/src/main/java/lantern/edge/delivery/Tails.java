@@ -20,10 +20,11 @@ final class Tails {
   private static final int FRAME_OVERHEAD_BYTES = 192;
 
   /** Those that have a tail. */
-  private final Bag<Feed> feeds = new Bag<>();
+  private final Bag<TopicFeed> feeds = new Bag<>();
 
   /**
-   * By their places in that bag. A feed does not hold its own, for the reason in {@link Chains}.
+   * By their places in that bag. A feed does not hold its own, for the reason in {@link
+   * LinkedQueues}.
    */
   private Frame.@Nullable Published[][] rings = new Frame.Published[64][];
 
@@ -34,22 +35,22 @@ final class Tails {
     this.maxBytes = maxBytes;
   }
 
-  void open(Feed feed) {
+  void open(TopicFeed feed) {
     if (feeds.size() == rings.length) rings = Arrays.copyOf(rings, 2 * rings.length);
     feeds.add(feed);
     setRing(feed, new Frame.Published[2]);
   }
 
   /** Its length is a power of two, and it is indexed by seq. */
-  Frame.@Nullable Published[] ringOf(Feed feed) {
+  Frame.@Nullable Published[] ringOf(TopicFeed feed) {
     return rings[Bag.placeOf(feed)];
   }
 
-  void setRing(Feed feed, Frame.@Nullable Published[] ring) {
+  void setRing(TopicFeed feed, Frame.@Nullable Published[] ring) {
     rings[Bag.placeOf(feed)] = ring;
   }
 
-  void close(Feed feed) {
+  void close(TopicFeed feed) {
     int last = feeds.size() - 1;
     setRing(feed, rings[last]);
     rings[last] = null;

@@ -12,7 +12,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
-import lantern.edge.port.wire.Wire;
+import lantern.edge.port.limits.ClientHeap;
+import lantern.edge.port.wire.ClientWire;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   private static final long LINGER_SECONDS = 2;
 
   final Shard shard;
-  final Wire wire;
+  final ClientWire wire;
   private @Nullable Future<?> alarm;
 
   // Whose share of the sockets it has taken. With auth off, neither is known.
@@ -36,7 +37,7 @@ abstract class Client extends ChannelInboundHandlerAdapter {
   /** What it has taken of the {@link ClientHeap}, less its subscriptions. */
   private int keptBytes;
 
-  Client(Shard shard, Wire wire) {
+  Client(Shard shard, ClientWire wire) {
     this.shard = shard;
     this.wire = wire;
   }

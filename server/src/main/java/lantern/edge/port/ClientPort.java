@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import lantern.base.access.Access;
 import lantern.base.access.Origins;
 import lantern.base.admission.InFlight;
-import lantern.base.admission.Publisher;
+import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.meter.Meters;
@@ -38,6 +38,11 @@ import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.edge.delivery.Delivery;
 import lantern.edge.delivery.Tally;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.limits.Counters;
+import lantern.edge.port.limits.PortLimits;
+import lantern.edge.port.publishing.PublishReplies;
+import lantern.edge.port.publishing.Screen;
 import lantern.edge.port.wire.SpillFile;
 import lantern.edge.port.wire.Transport;
 
@@ -69,7 +74,7 @@ public final class ClientPort implements AutoCloseable {
       Region region,
       Topics topics,
       Freshness freshness,
-      Publisher publisher,
+      PublishService publisher,
       BooleanSupplier ready,
       Access access,
       Optional<Supplier<SslContext>> tls,
@@ -81,7 +86,7 @@ public final class ClientPort implements AutoCloseable {
 
   private final PortLimits limits;
   private final Screen screen;
-  final Admission admission;
+  final ClientAdmission admission;
   private final Counters publishResults = PublishReplies.newResults();
   private final SpillFile spill;
   private final EventLoopGroup loops;
@@ -91,7 +96,7 @@ public final class ClientPort implements AutoCloseable {
 
   private ClientPort(Parts parts, PortLimits limits, Transport transport) {
     this.limits = limits;
-    this.admission = new Admission(limits, parts.ready(), parts.meters());
+    this.admission = new ClientAdmission(limits, parts.ready(), parts.meters());
     this.screen = new Screen(admission, parts.access(), parts.topology().regions());
     this.spill = new SpillFile(parts.spillFile(), parts.diskHasRoom());
     int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);

@@ -21,7 +21,13 @@ import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Session;
 import lantern.edge.delivery.Start;
-import lantern.edge.port.wire.Wire;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.limits.ClientHeap;
+import lantern.edge.port.protocol.FrameJson;
+import lantern.edge.port.protocol.HttpReply;
+import lantern.edge.port.protocol.Query;
+import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.wire.ClientWire;
 
 /**
  * A subscriber on {@code /v1/events}. Its response is always a 200, since a browser gives up for
@@ -58,7 +64,7 @@ final class EventStream extends Subscriber {
   private static final String RESPONSE =
       "HTTP/1.1 200 OK\r\ncontent-type: text/event-stream; charset=utf-8\r\n"
           + "cache-control: no-store\r\nx-accel-buffering: no\r\n"
-          + Reply.CORS;
+          + HttpReply.CORS;
 
   private static final byte[] LINE_END = {'\r', '\n'};
 
@@ -85,7 +91,7 @@ final class EventStream extends Subscriber {
   private boolean failed;
   private boolean closing;
 
-  EventStream(Shard shard, Wire wire) {
+  EventStream(Shard shard, ClientWire wire) {
     super(shard, wire);
   }
 
@@ -112,7 +118,7 @@ final class EventStream extends Subscriber {
     if (!admit(token, session)) return;
     List<Topic> named = topics(query, token.grant());
     if (!tryKeepBeyondSocket(named.stream().mapToInt(ClientHeap::streamBytes).sum())) {
-      dismiss(shard.admission.count(Admission.Reason.MEMORY));
+      dismiss(shard.admission.count(ClientAdmission.Reason.MEMORY));
       return;
     }
     String joined = lastId.isEmpty() ? query.single("cursor").orElse("") : lastId;
@@ -236,8 +242,8 @@ final class EventStream extends Subscriber {
   }
 
   @Override
-  void dismiss(Admission.Reason reason) {
-    boolean isDrained = reason == Admission.Reason.STOPPING && !topics.isEmpty();
+  void dismiss(ClientAdmission.Reason reason) {
+    boolean isDrained = reason == ClientAdmission.Reason.STOPPING && !topics.isEmpty();
     close(isDrained ? Retry.PROMPT : Retry.SLOW);
   }
 

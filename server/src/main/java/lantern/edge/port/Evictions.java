@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import lantern.edge.port.limits.ClientAdmission;
 
 /**
  * One shard's sockets that have no share of the limit, and are closed when the port has too many.
@@ -18,9 +19,9 @@ final class Evictions {
   private final SequencedMap<Client, Long> strangers = new LinkedHashMap<>();
 
   private final SequencedMap<Client, Long> readers = new LinkedHashMap<>();
-  private final Admission admission;
+  private final ClientAdmission admission;
 
-  Evictions(Admission admission) {
+  Evictions(ClientAdmission admission) {
     this.admission = admission;
   }
 
@@ -50,7 +51,7 @@ final class Evictions {
         && nowNanos - line.firstEntry().getValue() > GRACE_NANOS) {
       Client oldest = line.firstEntry().getKey();
       remove(oldest);
-      admission.count(Admission.Reason.EVICTED);
+      admission.count(ClientAdmission.Reason.EVICTED);
       oldest.evict();
     }
   }

@@ -9,15 +9,23 @@ import java.util.concurrent.ScheduledExecutorService;
 import lantern.base.access.Grant;
 import lantern.base.fairness.Holdings.Owner;
 import lantern.base.topic.Cursor;
-import lantern.base.topic.Event;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Freshness.Standing;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Page;
 import lantern.edge.delivery.Certainty;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Start;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.limits.HeldPages;
+import lantern.edge.port.protocol.Exchange;
+import lantern.edge.port.protocol.HttpReply;
+import lantern.edge.port.protocol.JsonWriter;
+import lantern.edge.port.protocol.Query;
+import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.TopicNames;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@code GET /v1/history}. */
@@ -25,7 +33,7 @@ record Histories(
     Topics topics,
     Freshness freshness,
     TopicNames names,
-    Admission admission,
+    ClientAdmission admission,
     ScheduledExecutorService loop) {
   private static final int DEFAULT_LIMIT = 100;
   private static final int MAX_LIMIT = 1000;
@@ -65,7 +73,7 @@ record Histories(
     try {
       begin(asked, exchange);
     } catch (Refusal refusal) {
-      exchange.answer(Reply.of(refusal));
+      exchange.answer(HttpReply.of(refusal));
     }
   }
 
@@ -113,13 +121,14 @@ record Histories(
   private Runnable admit(Call call, Standing standing, Page page) {
     return admission.historyPages.tryHold(call.claim, BYTES_WHILE_READING + page.heapBytes())
         ? () -> answer(call, standing, page)
-        : () -> call.exchange.answer(Reply.of(noRoom(call.read.topic())));
+        : () -> call.exchange.answer(HttpReply.of(noRoom(call.read.topic())));
   }
 
   private void answer(Call call, Standing standing, Page page) {
     try {
       switch (page) {
-        case Page.Events(List<Event> events, Cursor head) -> answer(call, standing, events, head);
+        case Page.Events(List<TopicEvent> events, Cursor head) ->
+            answer(call, standing, events, head);
         case Page.Expired _ ->
             throw new Refusal(ErrorCode.EXPIRED, "events after this cursor have expired; reload");
         case Page.Requested _ ->
@@ -132,11 +141,11 @@ record Histories(
             throw new Refusal(ErrorCode.OVERLOADED, "the topic cannot be read just now; retry");
       }
     } catch (Refusal refusal) {
-      call.exchange.answer(Reply.of(refusal));
+      call.exchange.answer(HttpReply.of(refusal));
     }
   }
 
-  private void answer(Call call, Standing standing, List<Event> events, Cursor head)
+  private void answer(Call call, Standing standing, List<TopicEvent> events, Cursor head)
       throws Refusal {
     Cursor after = call.read.after();
     if (after.seq() > head.seq() && asksAgain(call, standing)) return;
@@ -156,23 +165,23 @@ record Histories(
   private void drop(Topic topic, Reader reader, Exchange exchange) {
     if (exchange.isOver()) return;
     var refusal = noRoom(topic);
-    if (exchange.reply() == null) exchange.answer(Reply.of(refusal));
+    if (exchange.reply() == null) exchange.answer(HttpReply.of(refusal));
     else reader.connection.wire.channel().close();
   }
 
   private Refusal noRoom(Topic topic) {
     admission.meters.refusals.add(topic.project(), "history_bytes", 1, System.nanoTime());
-    return admission.refuse(Admission.Reason.MEMORY);
+    return admission.refuse(ClientAdmission.Reason.MEMORY);
   }
 
-  private static Reply page(
-      Topic topic, List<Event> events, Cursor after, Cursor head, Standing standing) {
+  private static HttpReply page(
+      Topic topic, List<TopicEvent> events, Cursor after, Cursor head, Standing standing) {
     var json =
         new JsonWriter(new Page.Events(events, head).heapBytes() + 128)
             .open('{')
             .name("events")
             .open('[');
-    for (Event event : events) {
+    for (TopicEvent event : events) {
       json.open('{').member("seq", event.seq()).rawMember("data", event.data()).close('}');
     }
     json.close(']')
@@ -181,7 +190,7 @@ record Histories(
             new Cursor(after.epoch(), after.seq() + events.size()).renamedFor(topic).toString())
         .member("head", head.seq())
         .member("lag_ms", lagMillis(standing));
-    return Reply.json(200, json.close('}'));
+    return HttpReply.json(200, json.close('}'));
   }
 
   private static OptionalLong lagMillis(Standing standing) {

@@ -7,11 +7,11 @@ import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static lantern.edge.port.Heads.isRead;
-import static lantern.edge.port.Heads.isReusable;
-import static lantern.edge.port.Heads.pathOf;
-import static lantern.edge.port.Heads.requireGetOrHead;
-import static lantern.edge.port.Heads.requireMethod;
+import static lantern.edge.port.protocol.RequestHeads.isRead;
+import static lantern.edge.port.protocol.RequestHeads.isReusable;
+import static lantern.edge.port.protocol.RequestHeads.pathOf;
+import static lantern.edge.port.protocol.RequestHeads.requireGetOrHead;
+import static lantern.edge.port.protocol.RequestHeads.requireMethod;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -31,8 +31,21 @@ import java.util.Set;
 import lantern.base.access.Access;
 import lantern.base.access.Verdict;
 import lantern.edge.delivery.ErrorCode;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.protocol.ArrivalWindow;
+import lantern.edge.port.protocol.BrowserClient;
+import lantern.edge.port.protocol.Exchange;
+import lantern.edge.port.protocol.HttpReply;
+import lantern.edge.port.protocol.Query;
+import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.protocol.ReplyQueue;
+import lantern.edge.port.protocol.RequestDecoder;
+import lantern.edge.port.protocol.TopicNames;
+import lantern.edge.port.publishing.Publishes;
+import lantern.edge.port.publishing.Screen;
+import lantern.edge.port.publishing.Upload;
+import lantern.edge.port.wire.ClientWire;
 import lantern.edge.port.wire.Transport;
-import lantern.edge.port.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** Routes one connection's HTTP requests, until one of them turns it into a subscriber. */
@@ -41,8 +54,8 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private static final String REFUSAL_HEADER = "lantern-refusal";
 
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1);
-  private static final Reply CUT_SHORT =
-      Reply.of(
+  private static final HttpReply CUT_SHORT =
+      HttpReply.of(
           new Refusal(
               ErrorCode.OUTCOME_UNKNOWN,
               "perhaps stored: the socket was needed by others; retry with the same key or seq"));
@@ -84,14 +97,14 @@ final class HttpConnection extends Client implements Publishes.Asker {
   /** When the last request's head or a part of its body came. */
   private long heardNanos;
 
-  private HttpConnection(Shard shard, Wire wire) {
+  private HttpConnection(Shard shard, ClientWire wire) {
     super(shard, wire);
     this.decoder = new RequestDecoder(wire.valve, this::skim);
     this.isStale = Screen.isStale(wire.channel());
     this.replies = new ReplyQueue(wire, this::end, () -> shard.heldInput.forgetIfFree(this));
   }
 
-  static void install(Shard shard, Wire wire) {
+  static void install(Shard shard, ClientWire wire) {
     var connection = new HttpConnection(shard, wire);
     wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     wire.channel().pipeline().addLast("http", connection.decoder);
@@ -194,7 +207,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   /** An unfinished head gets no answer: it may be an event stream's, which any error would end. */
   @Override
   void shedInput() {
-    Refusal refusal = shard.admission.refuse(Admission.Reason.MEMORY);
+    Refusal refusal = shard.admission.refuse(ClientAdmission.Reason.MEMORY);
     if (reading instanceof Reading.Publish publish) {
       publish.upload.release();
       shard.publishes.replies.countRefused(refusal);
@@ -222,7 +235,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     boolean welcome = objection.isEmpty();
     String path = pathOf(request.uri());
     // A proxy can pass a subscriber on to another server only before the upgrade or the 200.
-    Optional<Admission.Reason> bar =
+    Optional<ClientAdmission.Reason> bar =
         welcome
                 && SUBSCRIBER_PATHS.contains(path)
                 && request.headers().contains(REFUSAL_HEADER, "503", false)
@@ -245,7 +258,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     reading = exchange.last ? new Reading.Nothing() : new Reading.Head();
     try {
       if (objection.isPresent()) throw new Refusal(ErrorCode.FORBIDDEN, objection.get());
-      if (bar.isPresent()) throw Admission.asRefusal(bar.get());
+      if (bar.isPresent()) throw ClientAdmission.asRefusal(bar.get());
       route(request, path, exchange);
     } catch (Refusal refusal) {
       if (path.equals("/v1/publish")) shard.publishes.replies.countRefused(refusal);
@@ -259,7 +272,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
 
   private void route(HttpRequest request, String path, Exchange exchange) throws Refusal {
     if (request.method().equals(HttpMethod.OPTIONS)) {
-      exchange.answer(Reply.PREFLIGHT);
+      exchange.answer(HttpReply.PREFLIGHT);
       return;
     }
     switch (path) {
@@ -272,8 +285,8 @@ final class HttpConnection extends Client implements Publishes.Asker {
         Verdict.Accepted token = authenticate(request);
         identify(token);
         if (!hasShare()) shard.evictions.addReader(this);
-        Admission.Reason bar = shard.admission.barToReading().orElse(null);
-        if (bar != null) throw Admission.asRefusal(bar);
+        ClientAdmission.Reason bar = shard.admission.barToReading().orElse(null);
+        if (bar != null) throw ClientAdmission.asRefusal(bar);
         shard.histories.read(Query.of(request.uri()), token.grant(), reader(token), exchange);
         // A page is costly, so a client that does not read gets one made, and little of it sent.
         if (replies.size() > 0) Transport.limitUnsentBytes(wire.channel());
@@ -337,7 +350,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   }
 
   @Override
-  public void answerNext(Reply reply) {
+  public void answerNext(HttpReply reply) {
     heardNanos = System.nanoTime();
     Exchange exchange = replies.add();
     giveWayIfRefused(reply);
@@ -366,7 +379,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
 
   /** A publish cannot be refused once it is stored, so a reply that has to wait is held input. */
   @Override
-  public void answer(Exchange exchange, Reply reply) {
+  public void answer(Exchange exchange, HttpReply reply) {
     replies.countUntilOver(exchange, reply.body().length);
     giveWayIfRefused(reply);
     exchange.answer(reply);
@@ -374,7 +387,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   }
 
   /** Publishers that are being refused open ever more sockets, and could leave viewers none. */
-  private void giveWayIfRefused(Reply reply) {
+  private void giveWayIfRefused(HttpReply reply) {
     if (!reply.isOverloaded() || !shard.admission.sockets.areScarce()) return;
     if (!(reading instanceof Reading.Head)) return;
     reading = new Reading.Nothing();
@@ -408,7 +421,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
       exchange.last = true;
       reading = new Reading.Nothing();
     }
-    exchange.answer(Reply.of(refusal));
+    exchange.answer(HttpReply.of(refusal));
   }
 
   private Verdict.Accepted authenticate(HttpRequest request) throws Refusal {

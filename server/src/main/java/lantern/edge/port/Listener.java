@@ -8,6 +8,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.lang.System.Logger.Level;
 import java.util.List;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.limits.OpenSockets;
+import lantern.edge.port.limits.Turnstile;
+import lantern.edge.port.publishing.Screen;
 
 /** Counts accepted sockets, and deals them out to the shards. */
 final class Listener extends ChannelInboundHandlerAdapter {
@@ -22,7 +26,7 @@ final class Listener extends ChannelInboundHandlerAdapter {
   private final ChannelFutureListener uncount;
   private int next;
 
-  Listener(List<Shard> shards, List<Shard> publishers, Admission admission, Screen screen) {
+  Listener(List<Shard> shards, List<Shard> publishers, ClientAdmission admission, Screen screen) {
     this.shards = shards;
     this.publishers = publishers;
     this.sockets = admission.sockets;

@@ -12,11 +12,17 @@ import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.edge.delivery.Delivery;
 import lantern.edge.delivery.Tally;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.limits.Counters;
+import lantern.edge.port.limits.PortLimits;
+import lantern.edge.port.protocol.TopicNames;
+import lantern.edge.port.publishing.Publishes;
+import lantern.edge.port.publishing.Screen;
+import lantern.edge.port.wire.ClientWire;
 import lantern.edge.port.wire.Newcomer;
 import lantern.edge.port.wire.SpillFile;
 import lantern.edge.port.wire.Tls;
 import lantern.edge.port.wire.Valve;
-import lantern.edge.port.wire.Wire;
 import lantern.edge.port.wire.WriteBuffer;
 
 /** One event loop, with its connections and its delivery core. */
@@ -37,7 +43,7 @@ final class Shard {
 
   final EventLoop loop;
   final ClientPort.Parts parts;
-  final Admission admission;
+  final ClientAdmission admission;
   final TopicNames names;
   final Delivery delivery;
   final Publishes publishes;
@@ -63,7 +69,7 @@ final class Shard {
       ClientPort.Parts parts,
       boolean isForPublishers,
       PortLimits limits,
-      Admission admission,
+      ClientAdmission admission,
       Counters results,
       SpillFile spill,
       Pressure pressure) {
@@ -198,7 +204,7 @@ final class Shard {
       if (waitedNanos < LOBBY_MAX_NANOS && !hasLeft) {
         start(arrival);
       } else {
-        admission.count(Admission.Reason.HANDSHAKES);
+        admission.count(ClientAdmission.Reason.HANDSHAKES);
         Screen.refuseIfPublisher(channel, scratch);
         loop.register(channel).addListener(_ -> channel.close());
       }
@@ -218,6 +224,6 @@ final class Shard {
   /** Starts reading HTTP from a channel that is registered with this loop. */
   void serve(Channel channel) {
 
-    HttpConnection.install(this, new Wire(channel, writeBuffer));
+    HttpConnection.install(this, new ClientWire(channel, writeBuffer));
   }
 }

@@ -9,8 +9,13 @@ import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Outlet;
 import lantern.edge.delivery.Session;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.limits.ClientHeap;
+import lantern.edge.port.protocol.FrameJson;
+import lantern.edge.port.protocol.Query;
+import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.wire.ClientWire;
 import lantern.edge.port.wire.Transport;
-import lantern.edge.port.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** What WebSockets and event streams have in common: a session, and a token that runs out. */
@@ -24,7 +29,7 @@ abstract class Subscriber extends Client implements Outlet {
   /** Null until it is admitted, and again once it has been sent away. */
   private @Nullable Session session;
 
-  Subscriber(Shard shard, Wire wire) {
+  Subscriber(Shard shard, ClientWire wire) {
     super(shard, wire);
   }
 
@@ -36,7 +41,7 @@ abstract class Subscriber extends Client implements Outlet {
   abstract void put(FrameJson json);
 
   /** Tells the client to come back later, and leaves. */
-  abstract void dismiss(Admission.Reason reason);
+  abstract void dismiss(ClientAdmission.Reason reason);
 
   /** Tells the client what is wrong with its request or token, and leaves. */
   abstract void refuse(Refusal refusal);
@@ -44,7 +49,7 @@ abstract class Subscriber extends Client implements Outlet {
   final void takeOver(HttpRequest request) {
     Transport.limitUnsentBytes(wire.channel());
     greet(request);
-    Optional<Admission.Reason> bar = shard.admission.barToReading();
+    Optional<ClientAdmission.Reason> bar = shard.admission.barToReading();
     if (bar.isPresent()) {
       dismiss(bar.get());
       return;
@@ -87,7 +92,7 @@ abstract class Subscriber extends Client implements Outlet {
   /** False if it has been sent away instead. */
   final boolean admit(Verdict.Accepted token, Session session) {
     if (!takeShare(token)) {
-      dismiss(shard.admission.count(Admission.Reason.CONNECTIONS));
+      dismiss(shard.admission.count(ClientAdmission.Reason.CONNECTIONS));
       return false;
     }
     if (user() instanceof String user) session.setUser(user);

@@ -9,19 +9,21 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import lantern.base.access.Verdict;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.protocol.Refusal;
 
 /** One shard's subscribers, and what ends them from our side: tokens, drains and falling behind. */
 final class Subscribers {
   private static final int DISMISS_ONE_IN = 6;
 
   private final Set<Subscriber> members = new HashSet<>();
-  private final Admission admission;
+  private final ClientAdmission admission;
   private final InstantSource wallClock;
 
   /** No member's token runs out before this. */
   private long nextExpiryMillis = Long.MAX_VALUE;
 
-  Subscribers(Admission admission, InstantSource wallClock) {
+  Subscribers(ClientAdmission admission, InstantSource wallClock) {
     this.admission = admission;
     this.wallClock = wallClock;
   }
@@ -56,7 +58,7 @@ final class Subscribers {
     long count = Math.min(atMost, Math.ceilDiv(members.size(), DISMISS_ONE_IN));
     for (Subscriber member :
         members.stream().filter(it -> it.session() != null).limit(count).toList()) {
-      member.dismiss(admission.count(Admission.Reason.BEHIND));
+      member.dismiss(admission.count(ClientAdmission.Reason.BEHIND));
     }
   }
 
@@ -64,7 +66,7 @@ final class Subscribers {
   void dismissAll(Duration over, ScheduledExecutorService loop) {
     long delayNanos = 0;
     for (Subscriber member : members) {
-      loop.schedule(() -> member.dismiss(Admission.Reason.STOPPING), delayNanos, NANOSECONDS);
+      loop.schedule(() -> member.dismiss(ClientAdmission.Reason.STOPPING), delayNanos, NANOSECONDS);
       delayNanos += over.toNanos() / members.size();
     }
   }

@@ -31,7 +31,15 @@ import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Session;
 import lantern.edge.delivery.Start;
-import lantern.edge.port.wire.Wire;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.protocol.ClientFrame;
+import lantern.edge.port.protocol.Fragments;
+import lantern.edge.port.protocol.FrameDecoder;
+import lantern.edge.port.protocol.FrameJson;
+import lantern.edge.port.protocol.HttpReply;
+import lantern.edge.port.protocol.Query;
+import lantern.edge.port.protocol.Refusal;
+import lantern.edge.port.wire.ClientWire;
 import org.jspecify.annotations.Nullable;
 
 /** A subscriber on {@code /v1/ws}. Netty decodes its frames; ours go straight onto the wire. */
@@ -48,8 +56,8 @@ final class WebSocket extends Subscriber {
   private static final int FINAL_PONG = 0x8a;
 
   /** RFC 6455, section 4.2.2: a refused handshake must say which version would do. */
-  static final Reply BAD_HANDSHAKE =
-      Reply.of(Refusal.badRequest("connect with a version 13 WebSocket"))
+  static final HttpReply BAD_HANDSHAKE =
+      HttpReply.of(Refusal.badRequest("connect with a version 13 WebSocket"))
           .with("sec-websocket-version: 13\r\n");
 
   private @Nullable FrameDecoder decoder;
@@ -63,7 +71,7 @@ final class WebSocket extends Subscriber {
   /** The latest ping's payload, while the wire is too full for its pong. */
   private byte @Nullable [] unansweredPing;
 
-  WebSocket(Shard shard, Wire wire) {
+  WebSocket(Shard shard, ClientWire wire) {
     super(shard, wire);
   }
 
@@ -125,7 +133,7 @@ final class WebSocket extends Subscriber {
 
   @Override
   void shedInput() {
-    dismiss(shard.admission.count(Admission.Reason.MEMORY));
+    dismiss(shard.admission.count(ClientAdmission.Reason.MEMORY));
     if (decoder != null) wire.remove(decoder);
     decoder = null;
     unfinished = null;
@@ -168,9 +176,10 @@ final class WebSocket extends Subscriber {
   }
 
   @Override
-  void dismiss(Admission.Reason reason) {
+  void dismiss(ClientAdmission.Reason reason) {
     close(
-        new WebSocketCloseStatus(reason == Admission.Reason.STOPPING ? 1012 : 1013, reason.advice));
+        new WebSocketCloseStatus(
+            reason == ClientAdmission.Reason.STOPPING ? 1012 : 1013, reason.advice));
   }
 
   @Override
@@ -237,7 +246,7 @@ final class WebSocket extends Subscriber {
     if (!admit(accepted, session)) return false;
     Grant kept = accepted.grant().toSubscribeOnly();
     if (!tryKeep(kept)) {
-      dismiss(shard.admission.count(Admission.Reason.MEMORY));
+      dismiss(shard.admission.count(ClientAdmission.Reason.MEMORY));
       return false;
     }
     authenticated = true;

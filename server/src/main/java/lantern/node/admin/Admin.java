@@ -18,9 +18,9 @@ import lantern.base.topic.Freshness;
 import lantern.edge.port.PortReport;
 import lantern.node.net.NetworkReport;
 import lantern.node.replica.Controls;
-import lantern.slices.Departures;
-import lantern.slices.GatewayService;
-import lantern.slices.UpstreamReport;
+import lantern.slices.consume.UpstreamReport;
+import lantern.slices.serve.Departures;
+import lantern.slices.serve.SliceService;
 import lantern.storage.disk.DiskReport;
 import lantern.storage.index.IndexReport;
 
@@ -46,7 +46,7 @@ public final class Admin implements AutoCloseable {
       Supplier<DiskReport> disk,
       Supplier<IndexReport> index,
       Supplier<NetworkReport> network,
-      Supplier<List<GatewayService.Attached>> gateways,
+      Supplier<List<SliceService.Attached>> gateways,
       Supplier<List<Departures.Departed>> departedGateways,
       Supplier<CompletableFuture<UpstreamReport>> otherColumns,
       Meters meters) {}

@@ -99,7 +99,7 @@ public final class AdminClient implements AutoCloseable {
   private static Answer answer(String id, HttpResponse<byte[]> reply) {
     try {
       if (reply.statusCode() != 200) {
-        return new Answer(id, null, Json.read(reply.body(), Refusal.class).message());
+        return new Answer(id, null, Json.read(reply.body(), AdminError.class).message());
       }
       ReplicaState state = Json.read(reply.body(), ReplicaState.class);
       if (id.equals(state.replica())) return new Answer(id, state, null);
@@ -113,7 +113,7 @@ public final class AdminClient implements AutoCloseable {
   private static Optional<String> refusal(HttpResponse<byte[]> reply) {
     if (reply.statusCode() / 100 != 4) return Optional.empty();
     try {
-      return Optional.ofNullable(Json.read(reply.body(), Refusal.class).message());
+      return Optional.ofNullable(Json.read(reply.body(), AdminError.class).message());
     } catch (IOException e) {
       return Optional.of("status " + reply.statusCode());
     }

@@ -20,12 +20,14 @@ public final class ConsoleFiles {
   private ConsoleFiles() {}
 
   /** Serves {@code /}, {@code /console/NAME} and {@code /client.js}. */
-  public static Optional<Reply> find(String path) throws IOException {
+  public static Optional<AdminReply> find(String path) throws IOException {
     Matcher file = PATH.matcher(path.equals("/") ? "/console/index.html" : path);
     String type = file.matches() ? TYPES.get(file.group(1)) : null;
     if (type == null) return Optional.empty();
     try (InputStream in = ConsoleFiles.class.getResourceAsStream("/lantern" + file.group())) {
-      return in == null ? Optional.empty() : Optional.of(new Reply(200, type, in.readAllBytes()));
+      return in == null
+          ? Optional.empty()
+          : Optional.of(new AdminReply(200, type, in.readAllBytes()));
     }
   }
 }

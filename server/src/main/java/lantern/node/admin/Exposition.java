@@ -28,7 +28,7 @@ import lantern.base.meter.Histogram;
 import lantern.base.meter.Meters;
 import lantern.edge.port.PortReport;
 import lantern.node.admin.Reading.Lag;
-import lantern.slices.UpstreamReport;
+import lantern.slices.consume.UpstreamReport;
 
 /**
  * Builds Prometheus text, and knows the metrics that replicas and gateways share. Clients name only
@@ -47,11 +47,11 @@ public final class Exposition {
   private final MetricSnapshots.Builder all = MetricSnapshots.builder();
 
   /** Adds the metrics of the process itself. */
-  public Reply toReply() throws IOException {
+  public AdminReply toReply() throws IOException {
     PROCESS.scrape().forEach(all::metricSnapshot);
     var text = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(text, all.build());
-    return new Reply(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+    return new AdminReply(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
   }
 
   /**

@@ -17,8 +17,8 @@ import lantern.base.meter.Meters;
 import lantern.base.meter.Usage;
 import lantern.base.topic.Freshness;
 import lantern.edge.port.PortReport;
-import lantern.slices.Census;
-import lantern.slices.UpstreamReport;
+import lantern.slices.consume.UpstreamReport;
+import lantern.slices.message.Census;
 
 /** A gateway's admin port: the same probes and client metrics as a replica's, and its links. */
 public final class GatewayAdmin {
@@ -78,23 +78,23 @@ public final class GatewayAdmin {
     return Duration.ofNanos(System.nanoTime() - startedNanos).toMillis();
   }
 
-  private Optional<Reply> route(String method, String path, HttpExchange exchange)
-      throws IOException, Probe.Stuck {
+  private Optional<AdminReply> route(String method, String path, HttpExchange exchange)
+      throws IOException, ReplicaProbe.Stuck {
     return Optional.ofNullable(
         switch (method + " " + path) {
           case "GET /healthz" -> {
             upstream();
-            yield Reply.text(200, "ok");
+            yield AdminReply.text(200, "ok");
           }
-          case "GET /readyz" -> Reply.readiness(parts.notReady.get());
+          case "GET /readyz" -> AdminReply.readiness(parts.notReady.get());
           case "GET /metrics" -> metrics(upstream());
-          case "GET /v1/state" -> Reply.json(200, state(upstream()));
+          case "GET /v1/state" -> AdminReply.json(200, state(upstream()));
           default -> null;
         });
   }
 
-  private UpstreamReport upstream() throws Probe.Stuck {
-    return Probe.await(parts.upstream.get());
+  private UpstreamReport upstream() throws ReplicaProbe.Stuck {
+    return ReplicaProbe.await(parts.upstream.get());
   }
 
   private List<Reading.Lag> lags() {
@@ -120,7 +120,7 @@ public final class GatewayAdmin {
         Reading.clients(parts.port.get()));
   }
 
-  private Reply metrics(UpstreamReport upstream) throws IOException {
+  private AdminReply metrics(UpstreamReport upstream) throws IOException {
     var out = new Exposition();
     out.identity("gateway", parts.name, parts.region, parts.notReady.get().isEmpty());
     out.keys(parts.security.troubles(), parts.security.certificateExpiries());

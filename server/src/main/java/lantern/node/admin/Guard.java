@@ -21,8 +21,8 @@ public record Guard(Access access, Router router) implements HttpHandler {
   /** The paths of a replica's admin port, or of a gateway's. */
   public interface Router extends AutoCloseable {
     /** Empty if there is no such path for this method. */
-    Optional<Reply> route(String method, String path, HttpExchange exchange)
-        throws IOException, Probe.Stuck;
+    Optional<AdminReply> route(String method, String path, HttpExchange exchange)
+        throws IOException, ReplicaProbe.Stuck;
 
     @Override
     default void close() {}
@@ -42,39 +42,39 @@ public record Guard(Access access, Router router) implements HttpHandler {
         .map(matcher -> matcher.group(1));
   }
 
-  private Reply answer(HttpExchange exchange) throws IOException {
+  private AdminReply answer(HttpExchange exchange) throws IOException {
     try {
       return route(exchange);
-    } catch (Probe.Stuck e) {
-      return Reply.error(503, "not_ready", Probe.Stuck.ADVICE);
+    } catch (ReplicaProbe.Stuck e) {
+      return AdminReply.error(503, "not_ready", ReplicaProbe.Stuck.ADVICE);
     } catch (RuntimeException e) {
       LOG.log(Level.ERROR, "an admin request failed", e);
-      return Reply.error(500, "internal", "its admin port failed; see its log");
+      return AdminReply.error(500, "internal", "its admin port failed; see its log");
     }
   }
 
-  private Reply route(HttpExchange exchange) throws IOException, Probe.Stuck {
+  private AdminReply route(HttpExchange exchange) throws IOException, ReplicaProbe.Stuck {
     String path = exchange.getRequestURI().getRawPath();
     if (path.startsWith("/v1/") && access.isOn()) {
       Verdict verdict =
           bearer(exchange.getRequestHeaders()).map(access::verify).orElse(Verdict.NO_TOKEN);
       if (verdict instanceof Verdict.Refused(String cause)) {
-        return Reply.error(401, "unauthorized", "needs a valid admin token: " + cause);
+        return AdminReply.error(401, "unauthorized", "needs a valid admin token: " + cause);
       }
       if (verdict instanceof Verdict.Accepted(Grant grant, _) && !grant.isAdmin()) {
-        return Reply.error(403, "forbidden", "the token lacks `admin`");
+        return AdminReply.error(403, "forbidden", "the token lacks `admin`");
       }
     }
     // HAProxy's health checks are OPTIONS by default.
     String method = exchange.getRequestMethod().replace("HEAD", "GET").replace("OPTIONS", "GET");
     return (path.equals("/") ? root(method, exchange) : router.route(method, path, exchange))
-        .orElseGet(() -> Reply.error(404, "not_found", "no such path for this method"));
+        .orElseGet(() -> AdminReply.error(404, "not_found", "no such path for this method"));
   }
 
   /** Most load balancers check {@code /} by default, so only a browser is spared a 503 there. */
-  private Optional<Reply> root(String method, HttpExchange exchange)
-      throws IOException, Probe.Stuck {
-    Optional<Reply> page = router.route(method, "/", exchange);
+  private Optional<AdminReply> root(String method, HttpExchange exchange)
+      throws IOException, ReplicaProbe.Stuck {
+    Optional<AdminReply> page = router.route(method, "/", exchange);
     String accept = exchange.getRequestHeaders().getFirst("Accept");
     if (page.isPresent() && accept != null && accept.contains("text/html")) return page;
     return router

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
-import lantern.replication.relay.RelayReport.Totals;
+import lantern.replication.relay.state.RelayReport.Totals;
 
 /** A replica's reading as metrics. */
 final class Metrics {
@@ -21,7 +21,7 @@ final class Metrics {
     this.now = now;
   }
 
-  static Reply of(Reading now) throws IOException {
+  static AdminReply of(Reading now) throws IOException {
     var metrics = new Metrics(now);
     metrics.replica();
     metrics.out.clients(now.gateway());

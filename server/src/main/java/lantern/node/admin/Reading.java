@@ -19,11 +19,11 @@ import lantern.node.net.NetworkReport;
 import lantern.node.replica.ReplicaReport;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
-import lantern.replication.relay.RelayReport;
-import lantern.slices.Census;
-import lantern.slices.Departures;
-import lantern.slices.GatewayService;
-import lantern.slices.UpstreamReport;
+import lantern.replication.relay.state.RelayReport;
+import lantern.slices.consume.UpstreamReport;
+import lantern.slices.message.Census;
+import lantern.slices.serve.Departures;
+import lantern.slices.serve.SliceService;
 import lantern.storage.disk.DiskReport;
 import lantern.storage.index.IndexReport;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ record Reading(
     ReplicaReport replica,
     List<Lag> lags,
     PortReport gateway,
-    List<GatewayService.Attached> gateways,
+    List<SliceService.Attached> gateways,
     List<ReplicaState.Gateway> departedGateways,
     UpstreamReport otherColumns,
     DiskReport disk,

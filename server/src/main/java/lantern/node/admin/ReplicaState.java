@@ -6,7 +6,7 @@ import java.util.Objects;
 import lantern.base.meter.Refusals;
 import lantern.base.meter.Usage;
 import lantern.node.net.NetworkReport;
-import lantern.slices.Census;
+import lantern.slices.message.Census;
 import org.jspecify.annotations.Nullable;
 
 /**

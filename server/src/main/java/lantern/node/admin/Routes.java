@@ -19,7 +19,7 @@ final class Routes implements Guard.Router {
 
   private final Config config;
   private final Controls controls;
-  private final Probe probe;
+  private final ReplicaProbe probe;
   private final Semaphore views = new Semaphore(VIEWS_MAX_AT_ONCE);
 
   /** Made on first use: most replicas are never asked, and it takes time to start. */
@@ -28,7 +28,7 @@ final class Routes implements Guard.Router {
   Routes(Admin.Parts parts) {
     this.config = parts.config();
     this.controls = parts.controls();
-    this.probe = new Probe(parts);
+    this.probe = new ReplicaProbe(parts);
   }
 
   @Override
@@ -37,60 +37,64 @@ final class Routes implements Guard.Router {
   }
 
   @Override
-  public Optional<Reply> route(String method, String path, HttpExchange exchange)
-      throws IOException, Probe.Stuck {
+  public Optional<AdminReply> route(String method, String path, HttpExchange exchange)
+      throws IOException, ReplicaProbe.Stuck {
     return Optional.ofNullable(
         switch (method + " " + path) {
           case "GET /healthz" -> health();
-          case "GET /readyz" -> Reply.readiness(probe.notReady());
+          case "GET /readyz" -> AdminReply.readiness(probe.notReady());
           case "GET /votez" ->
-              probe.notVoting().map(why -> Reply.text(503, why)).orElse(Reply.text(200, "ok"));
+              probe
+                  .notVoting()
+                  .map(why -> AdminReply.text(503, why))
+                  .orElse(AdminReply.text(200, "ok"));
           case "GET /stopz" ->
               probe
                   .report()
                   .whyNeeded()
-                  .map(why -> Reply.text(409, why + "; bring the other replicas back first"))
-                  .orElse(Reply.text(200, "ok"));
+                  .map(why -> AdminReply.text(409, why + "; bring the other replicas back first"))
+                  .orElse(AdminReply.text(200, "ok"));
           case "GET /metrics" -> Metrics.of(probe.read());
-          case "GET /v1/state" -> Reply.json(200, probe.read().state());
+          case "GET /v1/state" -> AdminReply.json(200, probe.read().state());
           case "GET /v1/cluster" -> cluster(Guard.bearer(exchange.getRequestHeaders()));
           case "POST /v1/members" -> change(exchange);
           default -> method.equals("GET") ? ConsoleFiles.find(path).orElse(null) : null;
         });
   }
 
-  private Reply health() throws Probe.Stuck {
+  private AdminReply health() throws ReplicaProbe.Stuck {
     probe.report();
-    return Reply.text(200, "ok");
+    return AdminReply.text(200, "ok");
   }
 
-  private Reply cluster(Optional<String> token) {
-    if (!views.tryAcquire()) return Reply.error(429, "overloaded", "too many views at once; retry");
+  private AdminReply cluster(Optional<String> token) {
+    if (!views.tryAcquire())
+      return AdminReply.error(429, "overloaded", "too many views at once; retry");
     try {
-      return Reply.json(200, client().view(token));
+      return AdminReply.json(200, client().view(token));
     } finally {
       views.release();
     }
   }
 
-  private Reply change(HttpExchange exchange) throws IOException, Probe.Stuck {
+  private AdminReply change(HttpExchange exchange) throws IOException, ReplicaProbe.Stuck {
     // Browsers put an Origin on every POST, even to a host whose name the page has rebound to ours.
     Headers headers = exchange.getRequestHeaders();
     String type = headers.getFirst("Content-Type");
     if (headers.containsKey("Origin") || type == null || !type.startsWith("application/json")) {
-      return Reply.error(403, "forbidden", "send application/json, and not from a web page");
+      return AdminReply.error(403, "forbidden", "send application/json, and not from a web page");
     }
     Change change;
     try {
       byte[] body = exchange.getRequestBody().readNBytes(CHANGE_MAX_BYTES);
       change = Json.read(body, ChangeRequest.class).toChange();
     } catch (IOException | IllegalArgumentException e) {
-      return Reply.error(
+      return AdminReply.error(
           400, "bad_request", "send {\"add\": ID}, {\"remove\": ID} or {\"gone\": [ID, ...]}");
     }
-    return Probe.await(controls.change(change))
-        .map(reason -> Reply.error(409, "refused", reason))
-        .orElse(Reply.json(202, ChangeRequest.of(change)));
+    return ReplicaProbe.await(controls.change(change))
+        .map(reason -> AdminReply.error(409, "refused", reason))
+        .orElse(AdminReply.json(202, ChangeRequest.of(change)));
   }
 
   private synchronized AdminClient client() {

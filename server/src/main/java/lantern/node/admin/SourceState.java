@@ -3,7 +3,7 @@ package lantern.node.admin;
 import java.util.List;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.ReplicaId;
-import lantern.slices.UpstreamReport;
+import lantern.slices.consume.UpstreamReport;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -104,8 +104,8 @@ public final class Logs extends Handler {
   }
 
   /**
-   * {@code lantern.replication.relay.Puller} gives {@code relay}, and {@code io.netty.Any} gives
-   * netty.
+   * {@code lantern.replication.relay.pull.Puller} gives {@code relay}, and {@code io.netty.Any}
+   * gives netty.
    */
   private static String part(LogRecord record) {
     String name = Objects.requireNonNullElse(record.getLoggerName(), "");

@@ -155,9 +155,9 @@ final class Acceptor {
             channel.close();
           } else {
             admit(channel, greeting, isGateway);
-            if (isGateway ? !judge.canJudgeTaker(greeting) : !judge.admits(greeting, host)) {
+            if (isGateway ? !judge.canJudgeConsumer(greeting) : !judge.admits(greeting, host)) {
               channel.close();
-            } else if (isGateway && !judge.admitsTaker(greeting, host)) {
+            } else if (isGateway && !judge.admitsConsumer(greeting, host)) {
               answer(channel, greeting.withPurpose(Greeting.NAMESAKE), _ -> _ -> {});
             } else {
               deadline.cancel(false);

@@ -16,8 +16,8 @@ import lantern.base.topic.Sha256;
  * Tells this cluster's replicas from their namesakes in another, where neither cluster has a name.
  * A caller must be the process at the address that the config file lists for its id. Either its own
  * file gives it that address too, or it has answered a call there. If nobody answers there, it may
- * have moved, and passes if the two files agree on where the other replicas are. A taker of slices
- * has no address to be called at, so only that agreement speaks for it.
+ * have moved, and passes if the two files agree on where the other replicas are. A consumer of
+ * slices has no address to be called at, so only that agreement speaks for it.
  */
 final class Callers {
   /** As many as fit a greeting beside the longest names. */
@@ -78,18 +78,19 @@ final class Callers {
     return false;
   }
 
-  /** False until this replica has looked up what it would judge the taker by. Any thread. */
-  boolean canJudgeTaker(Greeting greeting) {
+  /** False until this replica has looked up what it would judge the consumer by. Any thread. */
+  boolean canJudgeConsumer(Greeting greeting) {
     return !isJudged(greeting) || addresses.hasTriedAll();
   }
 
   /** Any thread. */
-  boolean admitsTaker(Greeting greeting, String host) {
-    var taker = greeting.sender();
+  boolean admitsConsumer(Greeting greeting, String host) {
+    var consumer = greeting.sender();
     // Behind NAT or a proxy it knows every replica by another address, so none tells anything.
-    if (!isJudged(greeting) || !taker.called().equals(addresses.text(greeting.to()))) return true;
+    if (!isJudged(greeting) || !consumer.called().equals(addresses.text(greeting.to())))
+      return true;
     boolean isAlone = addresses.ids().size() == 1;
-    if (isAlone ? taker.others().isEmpty() : agreesOnHalf(greeting)) return true;
+    if (isAlone ? consumer.others().isEmpty() : agreesOnHalf(greeting)) return true;
     refuse(greeting, host);
     return false;
   }

@@ -63,7 +63,7 @@ final class DatagramNetwork implements Datagrams {
    * The loop would drop a task that throws, and say nothing. The thread's handler ends the process.
    */
   static void everyTick(EventLoop loop, Runnable task) {
-    loop.scheduleWithFixedDelay(task, 0, Session.TICK_NANOS, NANOSECONDS)
+    loop.scheduleWithFixedDelay(task, 0, DatagramSession.TICK_NANOS, NANOSECONDS)
         .addListener(
             ended -> {
               var thread = Thread.currentThread();

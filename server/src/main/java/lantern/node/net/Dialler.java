@@ -94,9 +94,9 @@ final class Dialler {
       long purpose,
       Consumer<ByteBuffer> frames,
       Runnable greeted) {
-    boolean isTaker = purpose == Greeting.purposeOf(Optional.of(Service.GATEWAY));
-    // A taker that could name no other replica would pass for one of any cluster.
-    if (isTaker && channels.cluster.isEmpty() && !addresses.hasTriedAll()) connection.close();
+    boolean isConsumer = purpose == Greeting.purposeOf(Optional.of(Service.GATEWAY));
+    // A consumer that could name no other replica would pass for one of any cluster.
+    if (isConsumer && channels.cluster.isEmpty() && !addresses.hasTriedAll()) connection.close();
     if (connection.isClosed()) return;
     var sender =
         channels.cluster.isEmpty()
@@ -112,7 +112,7 @@ final class Dialler {
     client.handler(
         Channels.initializer(
             channel -> {
-              if (isTaker) Preface.queue(channel);
+              if (isConsumer) Preface.queue(channel);
               channels.tls.ifPresent(
                   peerTls -> channel.pipeline().addLast(peerTls.dialling(channel.alloc())));
               channel.pipeline().addLast(channels.receiver(channel, _ -> {}));

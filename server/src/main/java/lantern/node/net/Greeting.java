@@ -38,7 +38,7 @@ record Greeting(
   /** The caller only wants to know who answers. */
   static final long CALL_BACK = 127;
 
-  /** In an answer: the taker that has called is of another cluster with no name. */
+  /** In an answer: the consumer that has called is of another cluster with no name. */
   static final long NAMESAKE = 126;
 
   private static final long DATAGRAMS = 0;

@@ -89,7 +89,7 @@ final class Opener {
   private Udp judge(Signal.Report report, long nowNanos) {
     if (newestNumber < report.sinceNumber()) {
       if (missingSinceNanos == NEVER) missingSinceNanos = nowNanos;
-      boolean lasts = nowNanos - missingSinceNanos >= Session.TICK_NANOS * 3 / 4;
+      boolean lasts = nowNanos - missingSinceNanos >= DatagramSession.TICK_NANOS * 3 / 4;
       return lasts ? Udp.BLOCKED : Udp.IN_DOUBT;
     }
     missingSinceNanos = NEVER;

@@ -96,7 +96,7 @@ final class Pipes {
    *
    * @param urgent whether to call again while earlier calls still ring
    */
-  void tend(boolean urgent, long nowNanos) {
+  void tick(boolean urgent, long nowNanos) {
     if (nowNanos - callAtNanos < 0 || working(nowNanos) != null) return;
     calls.removeIf(Pipe::isClosed);
     if (calls.size() >= (urgent ? CALLS_MAX : 1)) return;

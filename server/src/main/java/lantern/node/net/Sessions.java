@@ -36,7 +36,7 @@ final class Sessions {
   private final ReplicaId self;
   private final Edge edge;
   private final RandomGenerator random;
-  private final Map<ReplicaId, Session> sessions = new HashMap<>();
+  private final Map<ReplicaId, DatagramSession> sessions = new HashMap<>();
   private final Map<Long, Opener> openers = new HashMap<>();
   private final Map<Region, Policing> policings = new HashMap<>();
 
@@ -59,11 +59,12 @@ final class Sessions {
   }
 
   boolean isReliable(ReplicaId to, long nowNanos) {
-    return sessions.get(to) instanceof Session session && session.onTcp(nowNanos).isPresent();
+    return sessions.get(to) instanceof DatagramSession session
+        && session.onTcp(nowNanos).isPresent();
   }
 
   void fallsBehind(ReplicaId to, boolean queues) {
-    if (sessions.get(to) instanceof Session session) session.fallsBehind(queues);
+    if (sessions.get(to) instanceof DatagramSession session) session.fallsBehind(queues);
   }
 
   /** Takes a connection, dialled by either end, once it is known who is at the other. */
@@ -91,7 +92,7 @@ final class Sessions {
     if (datagram != null) session(opener.peer, nowNanos).receiveByUdp(datagram, nowNanos);
   }
 
-  /** Call it every {@link Session#TICK_NANOS}. */
+  /** Call it every {@link DatagramSession#TICK_NANOS}. */
   void tick(long nowNanos) {
     sessions.values().forEach(session -> session.tick(nowNanos));
   }
@@ -104,12 +105,13 @@ final class Sessions {
     return causes;
   }
 
-  private Session session(ReplicaId peer, long nowNanos) {
+  private DatagramSession session(ReplicaId peer, long nowNanos) {
     return sessions.computeIfAbsent(peer, _ -> newSession(peer, nowNanos));
   }
 
-  private Session newSession(ReplicaId peer, long nowNanos) {
+  private DatagramSession newSession(ReplicaId peer, long nowNanos) {
     var policing = policings.computeIfAbsent(edge.regionOf(peer), _ -> new Policing(nowNanos));
-    return new Session(self, peer, edge, new Inbound(peer, openers, random), policing, nowNanos);
+    return new DatagramSession(
+        self, peer, edge, new Inbound(peer, openers, random), policing, nowNanos);
   }
 }

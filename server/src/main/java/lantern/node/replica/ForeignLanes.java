@@ -16,7 +16,7 @@ import lantern.replication.relay.Relay;
  */
 final class ForeignLanes {
   private static final System.Logger LOG = System.getLogger(ForeignLanes.class.getName());
-  private static final long TEND_NANOS = MILLISECONDS.toNanos(100);
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
 
   /** A lane under load is caught up only now and then. */
   private static final long WHOLE_FOR_NANOS = MILLISECONDS.toNanos(2000);
@@ -67,14 +67,14 @@ final class ForeignLanes {
   private final Relay relay;
   private final Map<LaneId, Copy> copies = new LinkedHashMap<>();
   private boolean servesOldGateway;
-  private long tendAtNanos;
+  private long tickAtNanos;
   private long deleteAtNanos;
 
   ForeignLanes(Column column, List<Lane> lanes, Keepers keepers, Relay relay, long nowNanos) {
     this.column = column;
     this.keepers = keepers;
     this.relay = relay;
-    this.tendAtNanos = nowNanos;
+    this.tickAtNanos = nowNanos;
     this.deleteAtNanos = nowNanos;
     lanes.forEach(lane -> copies.put(lane.id(), new Copy(lane, nowNanos)));
   }
@@ -92,9 +92,9 @@ final class ForeignLanes {
    * @param isAnyServing some replica of the region takes clients
    */
   void turn(boolean isStaying, boolean isAnyServing, long nowNanos) {
-    if (nowNanos < tendAtNanos) return;
-    boolean hasSlept = nowNanos - tendAtNanos > NOTICE_NANOS / 2;
-    tendAtNanos = nowNanos + TEND_NANOS;
+    if (nowNanos < tickAtNanos) return;
+    boolean hasSlept = nowNanos - tickAtNanos > NOTICE_NANOS / 2;
+    tickAtNanos = nowNanos + TICK_NANOS;
     int wholeLanes = isStaying ? -1 : 0;
     for (var copy : copies.values()) {
       if (isCaughtUp(copy.lane, nowNanos)) {

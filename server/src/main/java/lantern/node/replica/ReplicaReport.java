@@ -8,7 +8,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Room;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
-import lantern.replication.relay.RelayReport;
+import lantern.replication.relay.state.RelayReport;
 import org.jspecify.annotations.Nullable;
 
 /**

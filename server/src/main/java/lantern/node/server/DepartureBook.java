@@ -12,9 +12,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import lantern.node.admin.Json;
-import lantern.slices.Census;
-import lantern.slices.Departures;
-import lantern.slices.Departures.Departed;
+import lantern.slices.message.Census;
+import lantern.slices.serve.Departures;
+import lantern.slices.serve.Departures.Departed;
 
 /**
  * Keeps the departed gateways in a file, so that a restart does not hide that one is missing. Only

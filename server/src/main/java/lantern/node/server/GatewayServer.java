@@ -19,9 +19,9 @@ import lantern.base.meter.Meters;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.GatewayAdmin;
 import lantern.node.net.AddressBook;
-import lantern.slices.Census;
-import lantern.slices.FirstSearch;
-import lantern.slices.Upstream;
+import lantern.slices.consume.FirstSearch;
+import lantern.slices.consume.Upstream;
+import lantern.slices.message.Census;
 
 /** Builds a gateway: a replica's client port, over links to replicas in place of a log. */
 public final class GatewayServer {

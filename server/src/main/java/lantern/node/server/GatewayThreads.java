@@ -9,10 +9,10 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 import lantern.node.net.AddressBook;
 import lantern.node.net.PeerNetwork;
-import lantern.slices.Departures;
-import lantern.slices.Electorate;
-import lantern.slices.GatewayService;
-import lantern.slices.WatchLimit;
+import lantern.slices.message.Electorate;
+import lantern.slices.serve.Departures;
+import lantern.slices.serve.SliceService;
+import lantern.slices.serve.WatchLimit;
 import lantern.storage.index.Indexes;
 
 /**
@@ -33,8 +33,8 @@ final class GatewayThreads {
 
   private volatile long pageBudgetBytes = pageBudgetBytes(Runtime.getRuntime().maxMemory(), 1);
 
-  private final List<LinkThread<GatewayService>> threads = new ArrayList<>();
-  private boolean hasTakersOfAll;
+  private final List<LinkThread<SliceService>> threads = new ArrayList<>();
+  private boolean hasConsumersOfAll;
 
   GatewayThreads(
       Config config,
@@ -46,7 +46,7 @@ final class GatewayThreads {
     // Each thread reads every batch, so more of them cost more when all is calm.
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     var source =
-        new GatewayService.Source(
+        new SliceService.Source(
             config.topology(),
             indexes::applied,
             () -> indexes.packedReader(() -> pageBudgetBytes),
@@ -62,8 +62,8 @@ final class GatewayThreads {
                     replica.voters(),
                     replica.epoch()),
             replica::serves,
-            this::countTakers,
-            isAny -> noteTakersOfAll(isAny, replica),
+            this::countConsumers,
+            isAny -> noteConsumersOfAll(isAny, replica),
             replica::dispute);
     for (int i = 0; i < count; i++) {
       threads.add(
@@ -73,7 +73,7 @@ final class GatewayThreads {
               self,
               tls,
               AddressBook.none(),
-              (_, wake) -> new GatewayService(source, wake, System.nanoTime())));
+              (_, wake) -> new SliceService(source, wake, System.nanoTime())));
     }
     threads.forEach(thread -> indexes.whenApplied(thread.core::noteApplied));
     threads.forEach(LinkThread::start);
@@ -84,8 +84,8 @@ final class GatewayThreads {
   }
 
   /** Safe on any thread. */
-  List<GatewayService.Attached> gateways() {
-    return takers().stream().filter(one -> !one.taker().isReplica()).toList();
+  List<SliceService.Attached> gateways() {
+    return consumers().stream().filter(one -> !one.consumer().isReplica()).toList();
   }
 
   /** Safe on any thread. */
@@ -100,24 +100,24 @@ final class GatewayThreads {
     threads.forEach(LinkThread::stop);
   }
 
-  private List<GatewayService.Attached> takers() {
+  private List<SliceService.Attached> consumers() {
     return threads.stream().flatMap(thread -> thread.core.attached().stream()).toList();
   }
 
   /** Each thread asks as it reports, so this is also when the budget for pages is shared anew. */
-  private List<GatewayService.Attached> countTakers() {
-    var takers = takers();
-    pageBudgetBytes = pageBudgetBytes(Runtime.getRuntime().maxMemory(), takers.size());
-    return takers;
+  private List<SliceService.Attached> countConsumers() {
+    var consumers = consumers();
+    pageBudgetBytes = pageBudgetBytes(Runtime.getRuntime().maxMemory(), consumers.size());
+    return consumers;
   }
 
-  /** All takers together get an eighth of the heap. */
-  static long pageBudgetBytes(long heapBytes, int takers) {
-    return Math.clamp(heapBytes / 8 / Math.max(1, takers), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+  /** All consumers together get an eighth of the heap. */
+  static long pageBudgetBytes(long heapBytes, int consumers) {
+    return Math.clamp(heapBytes / 8 / Math.max(1, consumers), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
   }
 
-  private synchronized void noteTakersOfAll(boolean isAny, RunningReplica replica) {
-    if (hasTakersOfAll != isAny) replica.noteOldGateways(isAny);
-    hasTakersOfAll = isAny;
+  private synchronized void noteConsumersOfAll(boolean isAny, RunningReplica replica) {
+    if (hasConsumersOfAll != isAny) replica.noteOldGateways(isAny);
+    hasConsumersOfAll = isAny;
   }
 }

@@ -17,7 +17,7 @@ import lantern.base.peer.Network;
 import lantern.base.peer.Service;
 import lantern.node.net.AddressBook;
 import lantern.node.net.PeerNetwork;
-import lantern.slices.Upstream;
+import lantern.slices.consume.Upstream;
 
 /** Runs one end of the links between gateways and replicas, on a thread and network of its own. */
 final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {

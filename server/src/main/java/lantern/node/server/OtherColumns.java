@@ -9,10 +9,10 @@ import lantern.base.config.Config;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.node.net.AddressBook;
-import lantern.slices.FirstSearch;
-import lantern.slices.RoutedTopics;
-import lantern.slices.Upstream;
-import lantern.slices.UpstreamReport;
+import lantern.slices.consume.FirstSearch;
+import lantern.slices.consume.RoutedTopics;
+import lantern.slices.consume.Upstream;
+import lantern.slices.consume.UpstreamReport;
 
 /** The thread on which a replica takes slices of the lanes that other columns keep. */
 final class OtherColumns {

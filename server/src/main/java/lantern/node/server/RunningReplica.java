@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import lantern.base.access.PeerTls;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
-import lantern.base.admission.Publisher;
+import lantern.base.admission.PublishService;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -43,12 +43,12 @@ import lantern.node.replica.Controls;
 import lantern.node.replica.Replica;
 import lantern.node.replica.ReplicaReport;
 import lantern.replication.consensus.Retention;
-import lantern.slices.Fitness;
+import lantern.slices.message.Fitness;
 import lantern.storage.disk.Disk;
 import lantern.storage.index.Indexes;
 
 /** A replica on its thread, with a real disk and network, as the other threads may use it. */
-final class RunningReplica implements Publisher, Freshness, Controls {
+final class RunningReplica implements PublishService, Freshness, Controls {
   private static final System.Logger LOG = System.getLogger(RunningReplica.class.getName());
   private static final long SHOW_EVERY_NANOS = MILLISECONDS.toNanos(15);
   private static final Standing NEVER_HEARD = new Standing(OptionalLong.empty(), false);

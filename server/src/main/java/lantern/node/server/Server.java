@@ -24,7 +24,7 @@ import lantern.base.topic.Topics;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.Admin;
 import lantern.node.net.AddressBook;
-import lantern.slices.UpstreamReport;
+import lantern.slices.consume.UpstreamReport;
 import lantern.storage.disk.Disk;
 import lantern.storage.index.IndexLimits;
 import lantern.storage.index.Indexes;

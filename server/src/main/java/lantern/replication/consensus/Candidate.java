@@ -10,8 +10,8 @@ import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
 import lantern.replication.consensus.Configuration.Voter;
-import lantern.replication.consensus.Message.RequestVote;
-import lantern.replication.consensus.Message.RequestVoteReply;
+import lantern.replication.consensus.RaftMessage.RequestVote;
+import lantern.replication.consensus.RaftMessage.RequestVoteReply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Candidate implements Role {
   /**
-   * For its own term to be synced, and as long again for the votes. {@link Tempo} lengthens it. A
-   * round that cannot be won ends as soon as that is known.
+   * For its own term to be synced, and as long again for the votes. {@link CommitLatency} lengthens
+   * it. A round that cannot be won ends as soon as that is known.
    */
   static final long ROUND_NANOS = MILLISECONDS.toNanos(1500);
 
@@ -98,7 +98,9 @@ final class Candidate implements Role {
   }
 
   private long roundNanos() {
-    return stage instanceof Stage.PreVote ? ROUND_NANOS : group.tempo.patienceNanos(ROUND_NANOS);
+    return stage instanceof Stage.PreVote
+        ? ROUND_NANOS
+        : group.commitLatency.patienceNanos(ROUND_NANOS);
   }
 
   /** It has entered a term, and asks for votes as soon as that is on its disk. */

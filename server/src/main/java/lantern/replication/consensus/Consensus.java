@@ -26,7 +26,7 @@ import lantern.base.peer.Network;
 import lantern.base.peer.WireReader;
 import lantern.replication.health.Health;
 import lantern.replication.history.Mandates;
-import lantern.replication.relay.HomeLanes;
+import lantern.replication.relay.state.HomeLanes;
 
 /** The groups of all this replica's home lanes, over one link to each neighbour. */
 public final class Consensus implements Endpoint, HomeLanes, Leaders {
@@ -43,7 +43,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     Optional<ReplicaId> leaderOutOfReach(LaneId lane, long nowNanos);
   }
 
-  private final Host host;
+  private final GroupContext host;
   private final Region home;
   private final List<Group> groups;
   private final Mandates mandates;
@@ -67,7 +67,8 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       long nowNanos) {
     this.home = topology.regionOf(self);
     var retention = new Retention(policy, topology, home, homeLanes, nowNanos);
-    var host = new Host(self, topology, health, retention, witnesses, room, random, wallMillis);
+    var host =
+        new GroupContext(self, topology, health, retention, witnesses, room, random, wallMillis);
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
     this.mandates = new Electorates(topology, groups, witnesses.lanes());
@@ -80,7 +81,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
 
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
-    groups.get(in.below(groups.size())).receive(link, Message.decode(in), nowNanos);
+    groups.get(in.below(groups.size())).receive(link, RaftMessage.decode(in), nowNanos);
   }
 
   /**
@@ -202,7 +203,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     var group = groups.get(lane.number());
     group.asLeader().ifPresent(leader -> leader.dispute(theirs));
     leader(lane.number(), nowNanos)
-        .ifPresent(leader -> group.send(leader, new Message.Dispute(theirs), nowNanos));
+        .ifPresent(leader -> group.send(leader, new RaftMessage.Dispute(theirs), nowNanos));
   }
 
   @Override

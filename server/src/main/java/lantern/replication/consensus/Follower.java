@@ -10,10 +10,10 @@ import lantern.base.log.LogId;
 import lantern.base.log.Room;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
-import lantern.replication.consensus.Message.Ack;
-import lantern.replication.consensus.Message.Append;
-import lantern.replication.consensus.Message.RequestVote;
-import lantern.replication.consensus.Message.RequestVoteReply;
+import lantern.replication.consensus.RaftMessage.Ack;
+import lantern.replication.consensus.RaftMessage.Append;
+import lantern.replication.consensus.RaftMessage.RequestVote;
+import lantern.replication.consensus.RaftMessage.RequestVoteReply;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the leader's entries, and stands for election when the leader falls silent. */
@@ -247,7 +247,7 @@ final class Follower implements Role {
     if (candidate == null) return false;
     long waitedNanos = nowNanos - sinceNanos;
     return waitedNanos < LEADER_SILENT_NANOS
-        || (waitedNanos < group.tempo.patienceNanos(LEADER_SILENT_NANOS)
+        || (waitedNanos < group.commitLatency.patienceNanos(LEADER_SILENT_NANOS)
             && group.host.health.isHeard(candidate, nowNanos));
   }
 

@@ -11,10 +11,10 @@ import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
 import lantern.base.log.Room;
 import lantern.base.peer.Link;
-import lantern.replication.consensus.Message.Ack;
-import lantern.replication.consensus.Message.Append;
-import lantern.replication.consensus.Message.Committed;
-import lantern.replication.consensus.Message.Forward;
+import lantern.replication.consensus.RaftMessage.Ack;
+import lantern.replication.consensus.RaftMessage.Append;
+import lantern.replication.consensus.RaftMessage.Committed;
+import lantern.replication.consensus.RaftMessage.Forward;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's entries on their way to one follower, and what that follower last said. */

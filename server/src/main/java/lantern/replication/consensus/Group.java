@@ -15,28 +15,28 @@ import lantern.base.log.LaneLog;
 import lantern.base.peer.Encoder;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
-import lantern.replication.consensus.Message.Ack;
-import lantern.replication.consensus.Message.Append;
-import lantern.replication.consensus.Message.Committed;
-import lantern.replication.consensus.Message.Dispute;
-import lantern.replication.consensus.Message.Forward;
-import lantern.replication.consensus.Message.Forwarded;
-import lantern.replication.consensus.Message.History;
-import lantern.replication.consensus.Message.RequestVote;
-import lantern.replication.consensus.Message.RequestVoteReply;
-import lantern.replication.consensus.Message.TimeoutNow;
+import lantern.replication.consensus.RaftMessage.Ack;
+import lantern.replication.consensus.RaftMessage.Append;
+import lantern.replication.consensus.RaftMessage.Committed;
+import lantern.replication.consensus.RaftMessage.Dispute;
+import lantern.replication.consensus.RaftMessage.Forward;
+import lantern.replication.consensus.RaftMessage.Forwarded;
+import lantern.replication.consensus.RaftMessage.History;
+import lantern.replication.consensus.RaftMessage.RequestVote;
+import lantern.replication.consensus.RaftMessage.RequestVoteReply;
+import lantern.replication.consensus.RaftMessage.TimeoutNow;
 
 /**
  * This replica's part in one lane's Raft group: its term, its vote, its join token and its role.
  */
 final class Group {
-  final Host host;
+  final GroupContext host;
   final Lane lane;
   final LaneLog log;
-  final Rivals rivals;
-  final Tempo tempo = new Tempo(this);
+  final DivergentLogs rivals;
+  final CommitLatency commitLatency = new CommitLatency(this);
 
-  private final Encoder<Message> encoder;
+  private final Encoder<RaftMessage> encoder;
   private Role role;
   private Configuration configuration;
 
@@ -54,20 +54,20 @@ final class Group {
   private boolean hasMetAll;
   private long forwardsUntilNanos = Long.MIN_VALUE;
 
-  Group(Host host, Lane lane, long nowNanos) {
+  Group(GroupContext host, Lane lane, long nowNanos) {
     this.host = host;
     this.lane = lane;
     this.log = lane.log();
     this.encoder = new Encoder<>(message -> message.encode(lane.id().number()));
     this.configuration = seed();
-    this.rivals = new Rivals(this, nowNanos);
+    this.rivals = new DivergentLogs(this, nowNanos);
     this.grewAtNanos = nowNanos;
     this.incarnatedAtNanos = nowNanos;
     this.role = new Follower(this, nowNanos);
     refresh(nowNanos);
   }
 
-  void receive(Link link, Message message, long nowNanos) {
+  void receive(Link link, RaftMessage message, long nowNanos) {
     refresh(nowNanos);
     switch (message) {
       case History history -> rivals.hear(link, history);
@@ -174,7 +174,7 @@ final class Group {
 
   void advance(long nowNanos) {
     refresh(nowNanos);
-    tempo.watch(nowNanos);
+    commitLatency.watch(nowNanos);
     if (rivals.isStray()) resign(nowNanos);
     role.advance(nowNanos);
   }
@@ -282,14 +282,14 @@ final class Group {
   void enter(long term) {
     if (term <= term()) return;
     lane.store(new HardState(term, log.hardState().incarnation(), log.hardState().joinToken()));
-    tempo.noteNewTerm();
+    commitLatency.noteNewTerm();
   }
 
   void countElection() {
     elections++;
   }
 
-  void send(ReplicaId to, Message message, long nowNanos) {
+  void send(ReplicaId to, RaftMessage message, long nowNanos) {
     rivals.introduce(to, nowNanos);
     host.mesh.send(to, encoder.encode(message), nowNanos);
   }

@@ -103,7 +103,7 @@ final class Inquiry {
     link.close();
   }
 
-  void tend(long nowNanos) {
+  void tick(long nowNanos) {
     for (var link : List.copyOf(links.keySet())) {
       if (link.silenceNanos(nowNanos) > PATIENCE_NANOS) link.close();
       if (link.isClosed()) {

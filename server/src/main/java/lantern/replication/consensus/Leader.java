@@ -16,7 +16,7 @@ import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
 import lantern.base.log.Room;
 import lantern.base.topic.Epoch;
-import lantern.replication.consensus.Message.Ack;
+import lantern.replication.consensus.RaftMessage.Ack;
 
 /**
  * Writes the lane, one entry at a time: the next is written when the last has committed. Load then
@@ -33,7 +33,7 @@ final class Leader implements Role, Appender {
   private static final long STALLED_NANOS = MILLISECONDS.toNanos(5000);
 
   private final Group group;
-  private final Host host;
+  private final GroupContext host;
   private final LaneLog log;
   private final Map<ReplicaId, FollowerStream> streams = new TreeMap<>();
   private final Fanout fanout;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
 import lantern.base.cluster.ReplicaId;
-import lantern.replication.consensus.Message.TimeoutNow;
+import lantern.replication.consensus.RaftMessage.TimeoutNow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ final class LeadershipTransfer {
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
 
   private final Group group;
-  private final Host host;
+  private final GroupContext host;
   private final Map<ReplicaId, FollowerStream> streams;
 
   private @Nullable ReplicaId target;
@@ -49,7 +49,8 @@ final class LeadershipTransfer {
       retryAtNanos = nowNanos + RETRY_NANOS;
     }
     if (!host.willingToLead) {
-      retryAtNanos = Math.min(retryAtNanos, sinceNanos + 2 * group.tempo.stretched(GIVE_UP_NANOS));
+      retryAtNanos =
+          Math.min(retryAtNanos, sinceNanos + 2 * group.commitLatency.stretched(GIVE_UP_NANOS));
     }
     if (target != null || nowNanos < retryAtNanos) return;
     target = chooseTarget(nowNanos);
@@ -59,7 +60,7 @@ final class LeadershipTransfer {
 
   private long patienceNanos(ReplicaId target, long nowNanos) {
     return host.health.isHeard(target, nowNanos)
-        ? group.tempo.stretched(GIVE_UP_NANOS)
+        ? group.commitLatency.stretched(GIVE_UP_NANOS)
         : GIVE_UP_NANOS;
   }
 
@@ -70,13 +71,13 @@ final class LeadershipTransfer {
     told = stream.ack().syncedThrough() == group.log.last().position();
     if (!told) return;
     group.send(target, new TimeoutNow(group.term()), nowNanos);
-    if (group.tempo.isSlow()) sinceNanos = nowNanos;
+    if (group.commitLatency.isSlow()) sinceNanos = nowNanos;
   }
 
   private @Nullable ReplicaId chooseTarget(long nowNanos) {
     boolean staying = host.willingToLead && group.configuration().has(host.self);
     // A handover takes as long as three commits, and publishes would not wait for it.
-    if (staying && group.tempo.isSlow()) return null;
+    if (staying && group.commitLatency.isSlow()) return null;
     int round = group.lane.id().number() / group.configuration().ids().size();
     long steadyNanos = staying ? STEADY_NANOS + round * BETWEEN_LANES_NANOS : 0;
     ReplicaId slowHeir = null;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Membership {
   private final Group group;
-  private final Host host;
+  private final GroupContext host;
   private final Map<ReplicaId, FollowerStream> streams;
 
   /** An operator's change, and the configuration that it was judged against. */

@@ -1,8 +1,8 @@
 package lantern.replication.consensus;
 
 import lantern.base.cluster.ReplicaId;
-import lantern.replication.consensus.Message.RequestVote;
-import lantern.replication.consensus.Message.RequestVoteReply;
+import lantern.replication.consensus.RaftMessage.RequestVote;
+import lantern.replication.consensus.RaftMessage.RequestVoteReply;
 import org.jspecify.annotations.Nullable;
 
 /**

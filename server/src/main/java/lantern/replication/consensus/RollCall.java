@@ -41,7 +41,7 @@ final class RollCall implements Endpoint {
     }
   }
 
-  private final Host host;
+  private final GroupContext host;
   private final Group group;
   private final Network network;
   private final Map<ReplicaId, Absentee> absentees = new HashMap<>();
@@ -70,7 +70,7 @@ final class RollCall implements Endpoint {
     boolean leads = group.role() instanceof Leader;
     for (var id : host.neighbours) {
       if (leads && !host.health.isHeard(id, nowNanos)) {
-        tend(id, absentees.computeIfAbsent(id, _ -> new Absentee(nowNanos)), nowNanos);
+        tick(id, absentees.computeIfAbsent(id, _ -> new Absentee(nowNanos)), nowNanos);
       } else if (absentees.remove(id) instanceof Absentee back) {
         back.hangUp();
       }
@@ -78,7 +78,7 @@ final class RollCall implements Endpoint {
     return Long.MAX_VALUE;
   }
 
-  private void tend(ReplicaId id, Absentee it, long nowNanos) {
+  private void tick(ReplicaId id, Absentee it, long nowNanos) {
     var call = it.call;
     long sinceDialNanos = nowNanos - it.dialledAtNanos;
     if (call == null || call.isClosed()) {

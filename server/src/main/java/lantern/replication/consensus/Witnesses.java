@@ -124,7 +124,7 @@ public final class Witnesses implements Endpoint {
       inquiries.forEach(Inquiry::close);
       inquiries.clear();
     }
-    for (var inquiry : inquiries) inquiry.tend(nowNanos);
+    for (var inquiry : inquiries) inquiry.tick(nowNanos);
     for (var link : askers) if (link.silenceNanos(nowNanos) > Inquiry.PATIENCE_NANOS) link.close();
     askers.removeIf(Link::isClosed);
     return Long.MAX_VALUE;

@@ -17,7 +17,7 @@ import lantern.base.peer.Mesh;
 import lantern.base.peer.Network;
 import lantern.base.peer.Service;
 import lantern.base.peer.WireReader;
-import lantern.replication.health.Heartbeat.State;
+import lantern.replication.health.HealthBeat.State;
 
 /**
  * The one view of this replica's health and its neighbours', for consensus, publishing and the
@@ -60,9 +60,9 @@ public final class Health implements Endpoint {
   private final Pauses pauses;
   private final Vitals vitals;
   private final Sickness sickness;
-  private final Backlog backlog;
+  private final ReplicaLag backlog;
   private final Map<ReplicaId, Link> toldOn = new HashMap<>();
-  private Heartbeat told = Heartbeat.UNHEARD;
+  private HealthBeat told = HealthBeat.UNHEARD;
   private boolean isServing;
   private Stall shownSickness = Stall.NONE;
   private boolean isUnready;
@@ -94,7 +94,7 @@ public final class Health implements Endpoint {
     pauses = new Pauses(nowNanos);
     vitals = new Vitals(homeLanes, lanes, nowNanos);
     sickness = new Sickness(nowNanos);
-    backlog = new Backlog(nowNanos);
+    backlog = new ReplicaLag(nowNanos);
     tickAtNanos = nowNanos;
     judgeAtNanos = nowNanos;
   }
@@ -254,7 +254,7 @@ public final class Health implements Endpoint {
 
   @Override
   public void receive(Link link, WireReader message, long nowNanos) {
-    neighbours.said(link.peer(), Heartbeat.read(message));
+    neighbours.said(link.peer(), HealthBeat.read(message));
   }
 
   /** Call it first in every turn, since it times the gaps between them. */
@@ -339,7 +339,7 @@ public final class Health implements Endpoint {
 
   private void writeHeartbeat(long nowNanos) {
     var own =
-        new Heartbeat(
+        new HealthBeat(
             pauses.isBusy(),
             pauses.roundedLostNanos(),
             state(),

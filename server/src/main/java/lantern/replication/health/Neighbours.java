@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import lantern.base.cluster.ReplicaId;
-import lantern.replication.health.Heartbeat.State;
+import lantern.replication.health.HealthBeat.State;
 import org.jspecify.annotations.Nullable;
 
 /** What the neighbours last said of their health, and what those who are heard add up to. */
@@ -16,8 +16,8 @@ final class Neighbours {
 
   private final ReplicaId self;
   private final List<ReplicaId> ids;
-  private final Map<ReplicaId, Heartbeat> said = new HashMap<>();
-  private final Map<ReplicaId, Heartbeat> heard = new LinkedHashMap<>();
+  private final Map<ReplicaId, HealthBeat> said = new HashMap<>();
+  private final Map<ReplicaId, HealthBeat> heard = new LinkedHashMap<>();
   private int busy;
 
   /** Worked out again after any news. */
@@ -32,7 +32,7 @@ final class Neighbours {
     return ids;
   }
 
-  void said(ReplicaId id, Heartbeat heartbeat) {
+  void said(ReplicaId id, HealthBeat heartbeat) {
     said.put(id, heartbeat);
     if (heard.replace(id, heartbeat) != null) changed();
   }
@@ -40,7 +40,7 @@ final class Neighbours {
   /** Returns whether that is news. */
   boolean setHeard(ReplicaId id, boolean isHeard) {
     if (isHeard == heard.containsKey(id)) return false;
-    if (isHeard) heard.put(id, said.getOrDefault(id, Heartbeat.UNHEARD));
+    if (isHeard) heard.put(id, said.getOrDefault(id, HealthBeat.UNHEARD));
     else heard.remove(id);
     changed();
     return true;
@@ -48,7 +48,7 @@ final class Neighbours {
 
   private void changed() {
     usual = null;
-    busy = count(Heartbeat::isBusy);
+    busy = count(HealthBeat::isBusy);
   }
 
   boolean isAnyHeard() {
@@ -60,7 +60,7 @@ final class Neighbours {
   }
 
   boolean isAway(ReplicaId id) {
-    return heard.get(id) instanceof Heartbeat it && it.state() == State.AWAY;
+    return heard.get(id) instanceof HealthBeat it && it.state() == State.AWAY;
   }
 
   boolean mostAreBusy() {
@@ -68,15 +68,15 @@ final class Neighbours {
   }
 
   int duties(ReplicaId id) {
-    return said.getOrDefault(id, Heartbeat.UNHEARD).duties();
+    return said.getOrDefault(id, HealthBeat.UNHEARD).duties();
   }
 
   long processorNanos(ReplicaId id) {
-    return said.getOrDefault(id, Heartbeat.UNHEARD).waits().processorNanos();
+    return said.getOrDefault(id, HealthBeat.UNHEARD).waits().processorNanos();
   }
 
   long diskStillNanos(ReplicaId id) {
-    return heard.getOrDefault(id, Heartbeat.UNHEARD).diskStillNanos();
+    return heard.getOrDefault(id, HealthBeat.UNHEARD).diskStillNanos();
   }
 
   int takingViewers() {
@@ -101,7 +101,7 @@ final class Neighbours {
     return usual;
   }
 
-  private int count(Predicate<Heartbeat> which) {
+  private int count(Predicate<HealthBeat> which) {
     return (int) heard.values().stream().filter(which).count();
   }
 }

@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import lantern.replication.health.Heartbeat.State;
+import lantern.replication.health.HealthBeat.State;
 
 /**
  * What a replica judges its own waits against. Where a duty is itself what makes a replica slow,
@@ -25,7 +25,7 @@ record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
    * @param neighbours how many there are, heard or not. For lags one that does not serve counts as
    *     far behind, so that viewers are sent away only if most replicas would do better.
    */
-  static Usual of(Collection<Heartbeat> heard, int neighbours) {
+  static Usual of(Collection<HealthBeat> heard, int neighbours) {
     var serving = heard.stream().filter(it -> it.state() != State.AWAY).toList();
     var working =
         serving.stream().filter(it -> it.duties() > 0 || it.state() != State.WELL).toList();
@@ -38,7 +38,7 @@ record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
     }
     int middle = peers.size() / 2;
     int tail = Math.max(0, peers.size() - Math.max(2, (peers.size() + 1) / 4));
-    ToLongFunction<Heartbeat> processor = it -> it.waits().processorNanos();
+    ToLongFunction<HealthBeat> processor = it -> it.waits().processorNanos();
     return new Usual(
         new Waits(
             ranked(peers, processor, middle),
@@ -46,12 +46,12 @@ record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
             lagNanos),
         ranked(peers, it -> Math.max(processor.applyAsLong(it), it.sickAtNanos()), tail),
         !peers.isEmpty() && ranked(peers, processor, (peers.size() - 1) / 2) > STRAINED_NANOS,
-        ranked(peers, Heartbeat::duties, middle));
+        ranked(peers, HealthBeat::duties, middle));
   }
 
   /** What a whole column lacks, no other replica could serve. So it is held only against itself. */
-  private static long usualLagNanos(String key, List<Heartbeat> serving, int neighbours) {
-    ToLongFunction<Heartbeat> lag = it -> it.waits().lagNanos(key);
+  private static long usualLagNanos(String key, List<HealthBeat> serving, int neighbours) {
+    ToLongFunction<HealthBeat> lag = it -> it.waits().lagNanos(key);
     if (!Waits.isColumnKey(key)) return ranked(serving, lag, neighbours / 2);
     var column = serving.stream().filter(it -> it.waits().lagNanos().containsKey(key)).toList();
     return ranked(column, lag, column.size() / 2);
@@ -67,7 +67,7 @@ record Usual(Waits median, long tailNanos, boolean isStrained, long duties) {
   }
 
   /** The figure that so many are smaller than. */
-  private static long ranked(List<Heartbeat> among, ToLongFunction<Heartbeat> figure, int rank) {
+  private static long ranked(List<HealthBeat> among, ToLongFunction<HealthBeat> figure, int rank) {
     return among.stream().mapToLong(figure).sorted().skip(rank).findFirst().orElse(Waits.UNKNOWN);
   }
 }

@@ -1,14 +1,14 @@
 package lantern.replication.plan;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static lantern.replication.plan.Feed.LIVE_MILLIS;
+import static lantern.replication.plan.LaneFeed.LIVE_MILLIS;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
-import lantern.replication.plan.Plan.Route;
+import lantern.replication.plan.RoutePlan.Route;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's tree as the planner knows it: the parents reported, and the moves under way. */
@@ -48,7 +48,7 @@ final class LaneTree {
   private final List<Outbound> outbound;
   private final int home;
   private final Node[] nodes;
-  private final Demand demand;
+  private final LaneDemand demand;
   private long movedAtNanos;
 
   LaneTree(LaneId lane, List<Region> regions, List<Outbound> outbound, long nowNanos) {
@@ -58,11 +58,11 @@ final class LaneTree {
     this.home = regions.indexOf(lane.home());
     this.nodes = new Node[regions.size()];
     Arrays.setAll(nodes, _ -> new Node(home, nowNanos));
-    this.demand = new Demand(nowNanos);
+    this.demand = new LaneDemand(nowNanos);
     this.movedAtNanos = nowNanos - FORGIVE_NANOS;
   }
 
-  Demand demand() {
+  LaneDemand demand() {
     return demand;
   }
 
@@ -85,7 +85,7 @@ final class LaneTree {
 
   /** A region that reports nothing is taken to pull as it last did, and is not moved. */
   void read(@Nullable Survey[] surveys, long nowNanos) {
-    Feed atHome = null;
+    LaneFeed atHome = null;
     double lagMillis = 0;
     double leastLagMillis = Double.POSITIVE_INFINITY;
     for (int region = 0; region < nodes.length; region++) {
@@ -112,7 +112,7 @@ final class LaneTree {
     }
   }
 
-  private void read(Feed feed, int region, long nowNanos) {
+  private void read(LaneFeed feed, int region, long nowNanos) {
     var node = nodes[region];
     int parent = regions.indexOf(feed.parent());
     boolean isUnderWay = parent == node.reported && nowNanos - movedAtNanos < MOVE_NANOS;

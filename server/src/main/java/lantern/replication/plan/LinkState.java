@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param plan only if it is the one that plans
  */
 record LinkState(
-    Region region, long atNanos, Survey survey, List<Region> known, @Nullable Plan plan) {
+    Region region, long atNanos, Survey survey, List<Region> known, @Nullable RoutePlan plan) {
   LinkState at(long nanos) {
     return new LinkState(region, nanos, survey, known, plan);
   }

@@ -129,7 +129,7 @@ final class Outbound {
   }
 
   /** One at a time, since they share the egress. That is probed through the widest link. */
-  @Nullable Probe probe(Region from, List<Region> regions, long nowNanos) {
+  @Nullable LinkProbe probe(Region from, List<Region> regions, long nowNanos) {
     if (egress.isFull(nowNanos)) return null;
     Link widest = null;
     var schedules = new LinkedHashMap<ProbeSchedule, Link>();

@@ -8,8 +8,8 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
-import lantern.replication.plan.Plan.Bottleneck;
-import lantern.replication.plan.Plan.Route;
+import lantern.replication.plan.RoutePlan.Bottleneck;
+import lantern.replication.plan.RoutePlan.Route;
 
 /**
  * The format of routing's messages. Each starts with the names of its sender's regions, and then
@@ -25,9 +25,9 @@ final class PlanCodec {
   record OfRegion(LinkState state) implements Message {}
 
   /** From a designated replica to its neighbours. */
-  record Advice(Plan plan) implements Message {}
+  record Advice(RoutePlan plan) implements Message {}
 
-  /** One of a {@link Probe}'s datagrams. */
+  /** One of a {@link LinkProbe}'s datagrams. */
   record Padding(long id, long count) implements Message {
     /** As many of the lanes' bytes as a small datagram holds. */
     static final int BYTES = 1000;
@@ -113,11 +113,11 @@ final class PlanCodec {
     out.number(flow.lossMillis());
   }
 
-  private void write(WireWriter out, Feed feed) {
+  private void write(WireWriter out, LaneFeed feed) {
     write(out, feed.parent()).number(feed.rate()).number(feed.burstRate()).number(feed.lagMillis());
   }
 
-  private void write(WireWriter out, Plan plan) {
+  private void write(WireWriter out, RoutePlan plan) {
     out.packed(
         plan.routes(),
         it -> write(write(write(write(out, it.lane()), it.region()), it.present()), it.advised()));
@@ -155,9 +155,9 @@ final class PlanCodec {
 
     Survey survey() {
       var inflows = new LinkedHashMap<Region, LinkSample>();
-      var feeds = new LinkedHashMap<LaneId, Feed>();
+      var feeds = new LinkedHashMap<LaneId, LaneFeed>();
       in.list(() -> inflows.put(region(), inflow()));
-      in.list(() -> feeds.put(lane(), new Feed(region(), size(), size(), size())));
+      in.list(() -> feeds.put(lane(), new LaneFeed(region(), size(), size(), size())));
       inflows.keySet().retainAll(topology.regions());
       feeds.entrySet().removeIf(it -> !knows(it.getKey().home(), it.getValue().parent()));
       long shedRate = in.hasMore() ? size() : 0;
@@ -170,7 +170,7 @@ final class PlanCodec {
       return new LinkSample(size(), size(), size(), in.flag(), in.hasMore() ? size() : 0);
     }
 
-    Plan plan() {
+    RoutePlan plan() {
       var routes =
           new ArrayList<>(in.packed(() -> new Route(lane(), region(), region(), region())));
       routes.removeIf(it -> !knows(it.lane().home(), it.region(), it.present(), it.advised()));
@@ -183,11 +183,11 @@ final class PlanCodec {
                 new Bottleneck(from, to.equals(from) ? null : to, size(), size(), in.flag());
             return knows(from, to) && bottlenecks.add(bottleneck);
           });
-      var probes = new ArrayList<Probe>();
+      var probes = new ArrayList<LinkProbe>();
       if (in.hasMore())
-        in.list(() -> probes.add(new Probe(in.int64(), region(), region(), size())));
+        in.list(() -> probes.add(new LinkProbe(in.int64(), region(), region(), size())));
       probes.removeIf(it -> !knows(it.from(), it.to()) || it.from().equals(it.to()));
-      return new Plan(routes, bottlenecks, probes);
+      return new RoutePlan(routes, bottlenecks, probes);
     }
 
     private boolean knows(Region... regions) {

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
-import lantern.replication.plan.Plan.Bottleneck;
-import lantern.replication.plan.Plan.Route;
+import lantern.replication.plan.RoutePlan.Bottleneck;
+import lantern.replication.plan.RoutePlan.Route;
 import lantern.replication.plan.TreeSearch.Limit;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ final class Planner {
   private long hopefulAtNanos;
   private int nextTurn;
 
-  Planner(Topology topology, Plan last, long nowNanos) {
+  Planner(Topology topology, RoutePlan last, long nowNanos) {
     this.regions = topology.regions();
     this.lanesPerHome = topology.lanesPerHome();
     this.hopefulAtNanos = nowNanos;
@@ -61,16 +61,16 @@ final class Planner {
   /**
    * @param heard the surveys of the regions that are heard
    */
-  Plan plan(Map<Region, Survey> heard, long nowNanos) {
+  RoutePlan plan(Map<Region, Survey> heard, long nowNanos) {
     var surveys = regions.stream().map(heard::get).toArray(Survey[]::new);
     for (int from = 0; from < regions.size(); from++) readLinks(from, surveys, nowNanos);
     trees.forEach(tree -> tree.read(surveys, nowNanos));
     var demands = trees.stream().map(LaneTree::demand).toList();
     for (int first = 0; first < trees.size(); first += lanesPerHome) {
-      Demand.followBurst(demands.subList(first, first + lanesPerHome));
+      LaneDemand.followBurst(demands.subList(first, first + lanesPerHome));
     }
 
-    var lanes = lanes(Demand.meanUrgency(demands), nowNanos);
+    var lanes = lanes(LaneDemand.meanUrgency(demands), nowNanos);
     int[][] better = newSearch(nowNanos).improve(lanes);
     for (int i = 0; i < better.length; i++) {
       if (!mayMoveNow(lanes.get(i).tree(), better[i], nowNanos)) better[i] = lanes.get(i).tree();
@@ -79,19 +79,19 @@ final class Planner {
     for (int i = 0; i < better.length; i++) routes.addAll(trees.get(i).advise(better[i], nowNanos));
     var bottlenecks = bottlenecks(nowNanos);
     if (bottlenecks.stream().noneMatch(it -> it.load() > it.capacity())) hopefulAtNanos = nowNanos;
-    return new Plan(routes, bottlenecks, probes(surveys, nowNanos));
+    return new RoutePlan(routes, bottlenecks, probes(surveys, nowNanos));
   }
 
-  private List<Probe> probes(@Nullable Survey[] surveys, long nowNanos) {
+  private List<LinkProbe> probes(@Nullable Survey[] surveys, long nowNanos) {
     double allFeeds = trees.stream().mapToDouble(tree -> tree.demand().rate()).sum();
-    var probes = new ArrayList<Probe>();
+    var probes = new ArrayList<LinkProbe>();
     for (int from = 0; from < regions.size(); from++) {
       if (!(surveys[from] instanceof Survey survey)) continue;
       var out = outbound.get(from);
       if (out.reviewProbes(survey.probeMicros(), allFeeds, nowNanos)) {
         trees.forEach(tree -> tree.forgive(nowNanos));
       }
-      if (out.probe(regions.get(from), regions, nowNanos) instanceof Probe it) probes.add(it);
+      if (out.probe(regions.get(from), regions, nowNanos) instanceof LinkProbe it) probes.add(it);
     }
     return probes;
   }

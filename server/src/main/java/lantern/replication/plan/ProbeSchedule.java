@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tests whether one finding still holds. The lanes cannot, since they have left.
  *
- * <p>A {@link Probe} is as many bytes as the finding would carry in 40 ms, so if that holds, the
- * probe costs a queue of 40 ms and no loss. If several in a row get through much sooner, the
+ * <p>A {@link LinkProbe} is as many bytes as the finding would carry in 40 ms, so if that holds,
+ * the probe costs a queue of 40 ms and no loss. If several in a row get through much sooner, the
  * finding is raised and tested again at once, until it is too large to matter.
  */
 final class ProbeSchedule {
@@ -51,7 +51,7 @@ final class ProbeSchedule {
 
   private final Capacity capacity;
   private final double controlRate;
-  private @Nullable Probe pending;
+  private @Nullable LinkProbe pending;
   private long triedAtNanos;
   private long confirmedAtNanos;
   private int quickProbes;
@@ -98,7 +98,7 @@ final class ProbeSchedule {
     return Double.isInfinite(capacity.rate());
   }
 
-  @Nullable Probe pending() {
+  @Nullable LinkProbe pending() {
     return pending;
   }
 
@@ -108,9 +108,9 @@ final class ProbeSchedule {
     return Math.max(triedAtNanos, capacity.fullAtNanos()) + (EVERY_NANOS << relapses);
   }
 
-  Probe start(Region from, Region to, long nowNanos) {
+  LinkProbe start(Region from, Region to, long nowNanos) {
     triedAtNanos = nowNanos;
-    pending = new Probe(nowNanos, from, to, bytes());
+    pending = new LinkProbe(nowNanos, from, to, bytes());
     return pending;
   }
 
@@ -119,7 +119,7 @@ final class ProbeSchedule {
   }
 
   private boolean isTooLarge() {
-    return bytes() > Probe.MAX_BYTES;
+    return bytes() > LinkProbe.MAX_BYTES;
   }
 
   private void raise(double rate, long nowNanos) {

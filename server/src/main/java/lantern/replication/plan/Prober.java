@@ -16,7 +16,7 @@ import lantern.replication.wan.Priority;
 import lantern.replication.wan.Wan;
 import lantern.replication.wan.WanLink;
 
-/** Sends the {@link Probe}s that a plan asks of this region, and answers those of others. */
+/** Sends the {@link LinkProbe}s that a plan asks of this region, and answers those of others. */
 final class Prober {
   /**
    * A probe counts as arrived without one in this many of its datagrams, which may be stray loss.
@@ -40,14 +40,14 @@ final class Prober {
   }
 
   /** Sends those that are new. */
-  void send(List<Probe> probes, Function<Region, WanLink> linkTo, long nowNanos) {
-    var ids = probes.stream().map(Probe::id).collect(Collectors.toSet());
+  void send(List<LinkProbe> probes, Function<Region, WanLink> linkTo, long nowNanos) {
+    var ids = probes.stream().map(LinkProbe::id).collect(Collectors.toSet());
     sent.retainAll(ids);
     delayMicros.keySet().retainAll(ids);
     for (var probe : probes) {
       if (!sent.add(probe.id())) continue;
       var link = linkTo.apply(probe.to());
-      long count = Math.ceilDiv(Math.min(probe.bytes(), Probe.MAX_BYTES), Padding.BYTES);
+      long count = Math.ceilDiv(Math.min(probe.bytes(), LinkProbe.MAX_BYTES), Padding.BYTES);
       byte[] message = codec.write(new Padding(probe.id(), count));
       for (long i = 0; i < count; i++)
         link.send(Wan.User.PLAN, Priority.CONTROL, message, nowNanos);

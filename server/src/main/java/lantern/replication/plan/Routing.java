@@ -22,8 +22,8 @@ import lantern.base.peer.Channel;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
-import lantern.replication.plan.Plan.Bottleneck;
-import lantern.replication.plan.Plan.Route;
+import lantern.replication.plan.RoutePlan.Bottleneck;
+import lantern.replication.plan.RoutePlan.Route;
 import lantern.replication.wan.Priority;
 import lantern.replication.wan.Wan;
 import lantern.replication.wan.WanLink;
@@ -65,7 +65,7 @@ public final class Routing implements Endpoint, Wan.Listener {
 
   private @Nullable ReplicaId designated;
   private @Nullable Planner planner;
-  private Plan plan = Plan.NONE;
+  private RoutePlan plan = RoutePlan.NONE;
   private List<Region> heard = List.of();
   private boolean hasPlan;
   private long planAtNanos;
@@ -147,11 +147,11 @@ public final class Routing implements Endpoint, Wan.Listener {
    * @param designated the replica that speaks for this region, if any can
    * @param feeds the lanes that this replica is the puller of
    */
-  public void tend(
-      @Nullable ReplicaId designated, Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
+  public void tick(
+      @Nullable ReplicaId designated, Supplier<Map<LaneId, LaneFeed>> feeds, long nowNanos) {
     this.designated = designated;
     if (nowNanos - planAtNanos > 2 * STALE_NANOS) {
-      adopt(Plan.NONE, nowNanos);
+      adopt(RoutePlan.NONE, nowNanos);
       hasPlan = false;
     }
     if (nowNanos - surveyedAtNanos >= ROUND_NANOS) survey(feeds, nowNanos);
@@ -193,7 +193,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     return Long.MAX_VALUE;
   }
 
-  private void survey(Supplier<Map<LaneId, Feed>> feeds, long nowNanos) {
+  private void survey(Supplier<Map<LaneId, LaneFeed>> feeds, long nowNanos) {
     var pulled = feeds.get();
     long shedRate = wan.egress().isShedding() ? Survey.homeRate(pulled) : 0;
     var survey = new Survey(meter.read(nowNanos), pulled, shedRate, prober.delayMicros());
@@ -287,7 +287,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   }
 
   /** Adopts a plan, and gives the neighbours this region's part of it. */
-  private void follow(Plan next, long nowNanos) {
+  private void follow(RoutePlan next, long nowNanos) {
     var before = Map.copyOf(routes);
     adopt(next, nowNanos);
     var probes = next.probes().stream().filter(it -> it.from().equals(region)).toList();
@@ -295,7 +295,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     if (routes.equals(before) && nowNanos - toldAtNanos < STALE_NANOS / 2) return;
     toldAtNanos = nowNanos;
     var part =
-        new Plan(
+        new RoutePlan(
             next.routes().stream().filter(routes::containsValue).toList(),
             next.bottlenecks(),
             List.of());
@@ -304,7 +304,7 @@ public final class Routing implements Endpoint, Wan.Listener {
   }
 
   /** Lanes that come back to a mended link must not meet the rates that it was left with. */
-  private void liftLimits(Plan next, long nowNanos) {
+  private void liftLimits(RoutePlan next, long nowNanos) {
     for (var old : plan.bottlenecks()) {
       boolean stands =
           next.bottlenecks().stream()
@@ -337,7 +337,7 @@ public final class Routing implements Endpoint, Wan.Listener {
     return bottleneck.to() == null || region.equals(bottleneck.to());
   }
 
-  private void adopt(Plan next, long nowNanos) {
+  private void adopt(RoutePlan next, long nowNanos) {
     if (nowNanos - planAtNanos < STALE_NANOS) liftLimits(next, nowNanos);
     plan = next;
     hasPlan = true;

@@ -12,11 +12,11 @@ import lantern.base.cluster.Region;
  * What one replica, or a whole region, receives and pulls.
  *
  * @param shedRate the rate of the home's own lanes whose senders are shedding
- * @param probeMicros by id, the delays of the {@link Probe}s that it has sent
+ * @param probeMicros by id, the delays of the {@link LinkProbe}s that it has sent
  */
 record Survey(
     Map<Region, LinkSample> inflows,
-    Map<LaneId, Feed> feeds,
+    Map<LaneId, LaneFeed> feeds,
     long shedRate,
     Map<Long, Long> probeMicros) {
   private static final long QUEUED_MILLIS = 8;
@@ -24,7 +24,7 @@ record Survey(
 
   static Survey sum(Collection<Survey> surveys) {
     var flows = new LinkedHashMap<Region, List<LinkSample>>();
-    var feeds = new LinkedHashMap<LaneId, Feed>();
+    var feeds = new LinkedHashMap<LaneId, LaneFeed>();
     var probeMicros = new LinkedHashMap<Long, Long>();
     for (var survey : surveys) {
       probeMicros.putAll(survey.probeMicros);
@@ -38,8 +38,8 @@ record Survey(
         inflows, feeds, surveys.stream().mapToLong(Survey::shedRate).sum(), probeMicros);
   }
 
-  static long homeRate(Map<LaneId, Feed> feeds) {
-    return feeds.values().stream().mapToLong(Feed::rate).sum();
+  static long homeRate(Map<LaneId, LaneFeed> feeds) {
+    return feeds.values().stream().mapToLong(LaneFeed::rate).sum();
   }
 
   /** A few senders may have met their own machines' limits, but most have met the region's. */

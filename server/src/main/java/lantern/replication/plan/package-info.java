@@ -4,7 +4,7 @@
  * <p>Every replica measures its incoming links ({@code Meter}). One replica of each region adds
  * those up into a {@code LinkState}, and floods it to the other regions ({@code Routing}). One of
  * them runs the {@code Planner}, which learns each {@code Capacity} and looks for better trees
- * ({@code TreeSearch}). Its {@code Plan} is only advice: the relay alone keeps the trees safe.
+ * ({@code TreeSearch}). Its {@code RoutePlan} is only advice: the relay alone keeps the trees safe.
  *
  * <p>Runs on the core thread. Uses {@code peer} and {@code wan}; touches no socket, file or clock.
  */

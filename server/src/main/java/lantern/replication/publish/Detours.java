@@ -13,8 +13,8 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.peer.Link;
 import lantern.replication.health.Health;
-import lantern.replication.publish.Message.Way;
-import lantern.replication.publish.Message.Ways;
+import lantern.replication.publish.PublishMessage.Way;
+import lantern.replication.publish.PublishMessage.Ways;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Detours {
   /**
-   * A fault that all share reaches them at slightly different times. A parcel sent to one that has
-   * yet to notice would be left in doubt, so a detour waits for the news.
+   * A fault that all share reaches them at slightly different times. A proposal sent to one that
+   * has yet to notice would be left in doubt, so a detour waits for the news.
    */
   private static final long SETTLE_NANOS = MILLISECONDS.toNanos(250);
 

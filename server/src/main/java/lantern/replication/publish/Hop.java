@@ -15,13 +15,14 @@ import lantern.base.cluster.LaneId;
 import lantern.base.fairness.FairQueue;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
-import lantern.replication.publish.Message.Forward;
-import lantern.replication.publish.Message.Reply;
+import lantern.replication.publish.PublishMessage.Forward;
+import lantern.replication.publish.PublishMessage.Reply;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parcels that go out on one link. The link's own queue is first come, first served, so it is
- * kept short. Parcels wait here instead, where projects take turns and a refusal is still possible.
+ * The proposals that go out on one link. The link's own queue is first come, first served, so it is
+ * kept short. Proposals wait here instead, where projects take turns and a refusal is still
+ * possible.
  */
 final class Hop {
   /** A project with no more than this waiting or unanswered is never heavy. */
@@ -30,7 +31,7 @@ final class Hop {
   private static final int NEIGHBOUR_QUEUE_BYTES = 256 << 10;
 
   /**
-   * Parcels count after their callers have given up too, so this also bounds the peer's replies.
+   * Proposals count after their callers have given up too, so this also bounds the peer's replies.
    */
   private static final long UNREPLIED_MAX_BYTES = 64 << 20;
 
@@ -39,15 +40,15 @@ final class Hop {
   /**
    * @param scope for the receiver
    */
-  private record Waiting(Parcel parcel, Parcel.Scope scope, long untilNanos) {}
+  private record Waiting(Proposal proposal, Proposal.Scope scope, long untilNanos) {}
 
   private final Link link;
   private final @Nullable Tunnel tunnel;
-  private final Consumer<Parcel> notStored;
+  private final Consumer<Proposal> notStored;
   private final FairQueue<String, Waiting> light = new FairQueue<>();
   private final FairQueue<String, Waiting> heavy = new FairQueue<>();
-  private final Backlog backlog = new Backlog();
-  private final Map<Long, Parcel> unreplied = new LinkedHashMap<>();
+  private final ProposalQueueLimit backlog = new ProposalQueueLimit();
+  private final Map<Long, Proposal> unreplied = new LinkedHashMap<>();
 
   /** Waiting or unreplied. */
   private final Map<String, Long> bytesByProject = new HashMap<>();
@@ -57,110 +58,111 @@ final class Hop {
 
   /**
    * @param tunnel the link's, or null for a link to a neighbour
-   * @param notStored takes back a parcel that was certainly not stored by way of this link
+   * @param notStored takes back a proposal that was certainly not stored by way of this link
    */
-  Hop(Link link, @Nullable Tunnel tunnel, Consumer<Parcel> notStored) {
+  Hop(Link link, @Nullable Tunnel tunnel, Consumer<Proposal> notStored) {
     this.link = link;
     this.tunnel = tunnel;
     this.notStored = notStored;
   }
 
-  void add(Parcel parcel, Parcel.Scope scope, long nowNanos) {
+  void add(Proposal proposal, Proposal.Scope scope, long nowNanos) {
     if (!hasWaiting()) backlog.clear();
-    long own = bytesByProject.merge(parcel.project, parcel.sizeBytes, Long::sum);
-    long all = light.size() + heavy.size() + unrepliedBytes + parcel.sizeBytes;
+    long own = bytesByProject.merge(proposal.project, proposal.sizeBytes, Long::sum);
+    long all = light.size() + heavy.size() + unrepliedBytes + proposal.sizeBytes;
     var queue = own > LIGHT_BYTES && own * bytesByProject.size() >= all ? heavy : light;
-    long untilNanos = Math.min(parcel.deadlineNanos, nowNanos + WAIT_NANOS);
-    queue.add(parcel.project, new Waiting(parcel, scope, untilNanos), parcel.sizeBytes);
+    long untilNanos = Math.min(proposal.deadlineNanos, nowNanos + WAIT_NANOS);
+    queue.add(proposal.project, new Waiting(proposal, scope, untilNanos), proposal.sizeBytes);
   }
 
   /** Sends what the link has room for, and returns whether more waits. */
   boolean pump(long nowNanos) {
     long firstId = nextId;
-    pump(light, Traffic.LIGHT, nowNanos);
-    pump(heavy, Traffic.HEAVY, nowNanos);
+    pump(light, TrafficClass.LIGHT, nowNanos);
+    pump(heavy, TrafficClass.HEAVY, nowNanos);
     // Between regions a burst may well take a second, while the link's rate is being found.
     if (tunnel == null && nextId > firstId && backlog.needsSweep(!hasWaiting(), nowNanos)) {
-      refuseIf(it -> Backlog.isOverdue(it.parcel, nowNanos));
+      refuseIf(it -> ProposalQueueLimit.isOverdue(it.proposal, nowNanos));
     }
     return hasWaiting();
   }
 
-  private void pump(FairQueue<String, Waiting> queue, Traffic traffic, long nowNanos) {
+  private void pump(FairQueue<String, Waiting> queue, TrafficClass traffic, long nowNanos) {
     while (!queue.isEmpty() && hasRoom(traffic, nowNanos)) {
       var next = queue.takeNext().item();
-      var parcel = next.parcel;
-      parcel.leave();
-      unreplied.put(nextId, parcel);
-      unrepliedBytes += parcel.sizeBytes;
-      long deadlineNanos = link.toPeerNanos(parcel.deadlineNanos);
-      byte[] message = new Forward(nextId++, deadlineNanos, next.scope, parcel.drafts).encode();
+      var proposal = next.proposal;
+      proposal.leave();
+      unreplied.put(nextId, proposal);
+      unrepliedBytes += proposal.sizeBytes;
+      long deadlineNanos = link.toPeerNanos(proposal.deadlineNanos);
+      byte[] message = new Forward(nextId++, deadlineNanos, next.scope, proposal.drafts).encode();
       if (tunnel == null) link.send(message, nowNanos);
       else tunnel.send(traffic, message, nowNanos);
     }
   }
 
   /** A link to a neighbour also carries copies of lanes, and publishes do not wait for those. */
-  private boolean hasRoom(Traffic traffic, long nowNanos) {
+  private boolean hasRoom(TrafficClass traffic, long nowNanos) {
     if (!link.isUp() || unrepliedBytes >= UNREPLIED_MAX_BYTES) return false;
     if (tunnel != null) return !tunnel.isBackedUp(traffic, nowNanos);
     return Math.min(link.queuedBytes(), unrepliedBytes) < NEIGHBOUR_QUEUE_BYTES;
   }
 
   void receive(Reply reply) {
-    var parcel = unreplied.get(reply.id());
-    if (parcel == null) return;
+    var proposal = unreplied.get(reply.id());
+    if (proposal == null) return;
     int count = reply.outcomes().size();
-    if (count != 0 && count != parcel.drafts.size()) {
-      throw new WireReader.Malformed("a reply does not fit its parcel");
+    if (count != 0 && count != proposal.drafts.size()) {
+      throw new WireReader.Malformed("a reply does not fit its proposal");
     }
     unreplied.remove(reply.id());
-    unrepliedBytes -= parcel.sizeBytes;
-    forget(parcel);
+    unrepliedBytes -= proposal.sizeBytes;
+    forget(proposal);
     check(
         bytesByProject.isEmpty() == (unrepliedBytes == 0 && !hasWaiting()),
-        "a link's bytes are those of its parcels");
-    if (count == 0) notStored.accept(parcel);
-    else parcel.answer(reply.outcomes());
+        "a link's bytes are those of its proposals");
+    if (count == 0) notStored.accept(proposal);
+    else proposal.answer(reply.outcomes());
   }
 
   /** Hands back what should now go another way, and refuses what has waited too long. */
   void shed(Predicate<LaneId> leadsTo, long nowNanos) {
     if (!hasWaiting()) return;
-    takeIf(it -> !leadsTo.test(it.parcel.lane)).forEach(notStored);
+    takeIf(it -> !leadsTo.test(it.proposal.lane)).forEach(notStored);
     refuseIf(it -> nowNanos > it.untilNanos);
   }
 
   private void refuseIf(Predicate<Waiting> isChosen) {
-    takeIf(isChosen).forEach(parcel -> parcel.refuse(Outcome.Refused.OVERLOADED));
+    takeIf(isChosen).forEach(proposal -> proposal.refuse(Outcome.Refused.OVERLOADED));
   }
 
-  private List<Parcel> takeIf(Predicate<Waiting> isChosen) {
-    var taken = new ArrayList<Parcel>();
+  private List<Proposal> takeIf(Predicate<Waiting> isChosen) {
+    var taken = new ArrayList<Proposal>();
     for (var queue : List.of(light, heavy))
-      queue.takeIf(isChosen).forEach(it -> taken.add(it.parcel));
+      queue.takeIf(isChosen).forEach(it -> taken.add(it.proposal));
     taken.forEach(this::forget);
     return taken;
   }
 
   /** The peer may have stored these, so only their callers can try again. */
   void giveUp(Predicate<LaneId> isLost) {
-    for (var parcel : unreplied.values()) {
-      if (isLost.test(parcel.lane)) parcel.giveUp();
+    for (var proposal : unreplied.values()) {
+      if (isLost.test(proposal.lane)) proposal.giveUp();
     }
   }
 
   /** Whether a caller still awaits an answer by way of this link. */
   boolean isBusy() {
-    return hasWaiting() || unreplied.values().stream().anyMatch(parcel -> !parcel.isAnswered());
+    return hasWaiting() || unreplied.values().stream().anyMatch(proposal -> !proposal.isAnswered());
   }
 
   private boolean hasWaiting() {
     return !light.isEmpty() || !heavy.isEmpty();
   }
 
-  private void forget(Parcel parcel) {
+  private void forget(Proposal proposal) {
     bytesByProject.computeIfPresent(
-        parcel.project, (_, bytes) -> bytes == parcel.sizeBytes ? null : bytes - parcel.sizeBytes);
+        proposal.project,
+        (_, bytes) -> bytes == proposal.sizeBytes ? null : bytes - proposal.sizeBytes);
   }
 }

@@ -28,7 +28,7 @@ final class Numbering {
   /**
    * An entry's body, and the answers that become true if it commits.
    *
-   * @param outcomes a list for each parcel
+   * @param outcomes a list for each proposal
    */
   record Batch(int eventCount, byte[] body, List<List<Outcome>> outcomes) {}
 
@@ -37,7 +37,7 @@ final class Numbering {
     final Draft draft;
     final @Nullable KeyDigest key;
 
-    /** The parcel's next draft of the same topic. */
+    /** The proposal's next draft of the same topic. */
     @Nullable Slot next;
 
     Outcome outcome = Refused.OVERLOADED;
@@ -52,7 +52,7 @@ final class Numbering {
   private static final class Series {
     final List<Numbered> events = new ArrayList<>(1);
 
-    /** Its drafts in the parcel being numbered. */
+    /** Its drafts in the proposal being numbered. */
     @Nullable Slot first;
 
     @Nullable Slot last;
@@ -78,12 +78,12 @@ final class Numbering {
     this.keysInBatch = HashMap.newHashMap(keys);
   }
 
-  static Batch batchOf(List<List<Draft>> parcels, LaneIndex index, Epoch epoch, Limits limits) {
+  static Batch batchOf(List<List<Draft>> proposals, LaneIndex index, Epoch epoch, Limits limits) {
     var slots = new ArrayList<Slot>();
     var topics = new ArrayList<Topic>();
     var keys = new ArrayList<KeyDigest>();
-    for (var parcel : parcels) {
-      for (var draft : parcel) {
+    for (var proposal : proposals) {
+      for (var draft : proposal) {
         var slot = new Slot(draft);
         slots.add(slot);
         topics.add(draft.topic());
@@ -93,11 +93,11 @@ final class Numbering {
     index.prefetch(topics, keys);
 
     var numbering = new Numbering(index, epoch, limits, topics.size(), keys.size());
-    var outcomes = new ArrayList<List<Outcome>>(parcels.size());
+    var outcomes = new ArrayList<List<Outcome>>(proposals.size());
     int start = 0;
-    for (var parcel : parcels) {
-      outcomes.add(numbering.number(slots.subList(start, start + parcel.size())));
-      start += parcel.size();
+    for (var proposal : proposals) {
+      outcomes.add(numbering.number(slots.subList(start, start + proposal.size())));
+      start += proposal.size();
     }
     var events = new ArrayList<Numbered>(slots.size());
     for (var series : numbering.byTopic.values()) series.events.forEach(events::add);
@@ -105,9 +105,9 @@ final class Numbering {
         events.size(), events.isEmpty() ? new byte[0] : index.encode(events), outcomes);
   }
 
-  private List<Outcome> number(List<Slot> parcel) {
-    var touched = new ArrayList<Series>(parcel.size());
-    for (var slot : parcel) {
+  private List<Outcome> number(List<Slot> proposal) {
+    var touched = new ArrayList<Series>(proposal.size());
+    for (var slot : proposal) {
       var series = byTopic.computeIfAbsent(slot.draft.topic(), _ -> new Series());
       if (series.first == null) touched.add(series);
       series.add(slot);
@@ -120,8 +120,8 @@ final class Numbering {
       }
       series.first = series.last = null;
     }
-    var outcomes = new ArrayList<Outcome>(parcel.size());
-    for (var slot : parcel) outcomes.add(slot.outcome);
+    var outcomes = new ArrayList<Outcome>(proposal.size());
+    for (var slot : proposal) outcomes.add(slot.outcome);
     return outcomes;
   }
 

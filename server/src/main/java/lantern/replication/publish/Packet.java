@@ -41,10 +41,10 @@ sealed interface Packet {
 
   sealed interface Body {}
 
-  record Segment(Traffic traffic, long number, byte[] bytes) implements Body {}
+  record Segment(TrafficClass traffic, long number, byte[] bytes) implements Body {}
 
   /** Every segment before {@code next} has arrived, and those after it that the bits show. */
-  record Ack(Traffic traffic, long next, BitSet beyond) implements Body {}
+  record Ack(TrafficClass traffic, long next, BitSet beyond) implements Body {}
 
   record Close() implements Body {}
 
@@ -78,8 +78,8 @@ sealed interface Packet {
 
   private static Body readBody(WireReader in) {
     return switch (in.kind(3)) {
-      case 0 -> new Segment(in.choice(Traffic.values()), in.count(), in.bytes());
-      case 1 -> new Ack(in.choice(Traffic.values()), in.count(), BitSet.valueOf(in.bytes()));
+      case 0 -> new Segment(in.choice(TrafficClass.values()), in.count(), in.bytes());
+      case 1 -> new Ack(in.choice(TrafficClass.values()), in.count(), BitSet.valueOf(in.bytes()));
       default -> new Close();
     };
   }

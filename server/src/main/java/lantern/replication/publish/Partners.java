@@ -19,8 +19,8 @@ import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.replication.history.Mandate;
 import lantern.replication.history.Mandates;
-import lantern.replication.publish.Message.Credentials;
-import lantern.replication.publish.Message.Status;
+import lantern.replication.publish.PublishMessage.Credentials;
+import lantern.replication.publish.PublishMessage.Status;
 import lantern.replication.wan.Wan;
 import lantern.replication.wan.WanLink;
 import org.jspecify.annotations.Nullable;
@@ -169,7 +169,7 @@ final class Partners {
     for (var partner : partners) {
       // Finding routes takes time, and an idle tunnel's can wait for the next news of them.
       boolean isIdle = partner.tunnel != null && !busy.test(partner.tunnel.link);
-      if (beats || tells || !isIdle) tend(partner, beats, busy, nowNanos);
+      if (beats || tells || !isIdle) tick(partner, beats, busy, nowNanos);
     }
     var inTouch = sick ? Status.SICK : Status.IN_TOUCH;
     var status = paths.unseenNanos(region, nowNanos) < BEAT_NANOS ? inTouch : Status.OUT_OF_TOUCH;
@@ -199,7 +199,7 @@ final class Partners {
     }
   }
 
-  private void tend(Partner partner, boolean beats, Predicate<Link> busy, long nowNanos) {
+  private void tick(Partner partner, boolean beats, Predicate<Link> busy, long nowNanos) {
     var tunnel = partner.tunnel;
     if (tunnel == null || tunnel.isClosed()) {
       if (nowNanos - partner.dialledAtNanos >= BEAT_NANOS) dial(partner, nowNanos);

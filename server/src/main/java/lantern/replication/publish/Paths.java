@@ -37,7 +37,7 @@ final class Paths {
   /** What a lost segment costs, and so what it is worth to avoid a full or lossy link. */
   private static final long STRAIN_NANOS = MILLISECONDS.toNanos(400);
 
-  private static final Comparator<Route> BEST_FIRST =
+  private static final Comparator<PublishRoute> BEST_FIRST =
       Comparator.comparingLong(
           route ->
               route.roundTripNanos()
@@ -123,24 +123,24 @@ final class Paths {
   }
 
   /** The working routes to a replica, the best first. With none, only the direct link is left. */
-  List<Route> routesTo(ReplicaId peer, long nowNanos) {
-    var routes = new ArrayList<Route>();
-    if (hears(peer, nowNanos)) routes.add(Route.direct(wan.link(peer)));
+  List<PublishRoute> routesTo(ReplicaId peer, long nowNanos) {
+    var routes = new ArrayList<PublishRoute>();
+    if (hears(peer, nowNanos)) routes.add(PublishRoute.direct(wan.link(peer)));
     for (var detour : detours(topology.regionOf(peer), nowNanos)) {
       var hops = new ArrayList<>(detour.hops());
       hops.add(peer);
-      routes.add(new Route(hops, detour.link(), detour.roundTripNanos(), detour.strained()));
+      routes.add(new PublishRoute(hops, detour.link(), detour.roundTripNanos(), detour.strained()));
     }
     routes.sort(BEST_FIRST);
-    return routes.isEmpty() ? List.of(Route.direct(wan.link(peer))) : routes;
+    return routes.isEmpty() ? List.of(PublishRoute.direct(wan.link(peer))) : routes;
   }
 
   /**
    * One through each other region, since its replicas share their links. The hops stop short of the
    * home, any of whose replicas may be the last.
    */
-  private List<Route> detours(Region home, long nowNanos) {
-    var byFirstRegion = new LinkedHashMap<Region, Route>();
+  private List<PublishRoute> detours(Region home, long nowNanos) {
+    var byFirstRegion = new LinkedHashMap<Region, PublishRoute>();
     heard.forEach(
         (link, last) -> {
           if (link.region().equals(home) || nowNanos - last.atNanos >= SILENT_NANOS) return;
@@ -150,11 +150,11 @@ final class Paths {
             var hops = new ArrayList<>(List.of(link.peer()));
             hops.addAll(offer.transits());
             var route =
-                new Route(
+                new PublishRoute(
                     hops,
                     link,
                     link.roundTripNanos() + offer.roundTripNanos(),
-                    offer.strained() || Route.isStrained(link));
+                    offer.strained() || PublishRoute.isStrained(link));
             byFirstRegion.merge(link.region(), route, Paths::unlessWorse);
           }
         });
@@ -162,7 +162,7 @@ final class Paths {
   }
 
   /** Keeps to one of two routes that differ only by chance. */
-  private static Route unlessWorse(Route kept, Route other) {
+  private static PublishRoute unlessWorse(PublishRoute kept, PublishRoute other) {
     return kept.hops().size() > other.hops().size() || (kept.strained() && !other.strained())
         ? other
         : kept;
@@ -192,7 +192,7 @@ final class Paths {
       for (var link : heard.keySet()) {
         if (link.region().equals(home) && hears(link.peer(), nowNanos))
           routes.add(
-              new Route(
+              new PublishRoute(
                   List.of(),
                   link,
                   link.roundTripNanos(),

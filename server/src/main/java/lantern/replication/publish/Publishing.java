@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import lantern.base.admission.Door;
+import lantern.base.admission.AdmissionController;
 import lantern.base.admission.Draft;
 import lantern.base.admission.InFlight;
 import lantern.base.admission.Outcome;
@@ -33,16 +33,16 @@ import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
 import lantern.replication.consensus.Leaders;
 import lantern.replication.health.Health;
-import lantern.replication.publish.Message.Credentials;
-import lantern.replication.publish.Message.Forward;
-import lantern.replication.publish.Message.Reply;
-import lantern.replication.publish.Message.Status;
-import lantern.replication.publish.Message.Ways;
-import lantern.replication.publish.Parcel.Scope;
+import lantern.replication.publish.Proposal.Scope;
+import lantern.replication.publish.PublishMessage.Credentials;
+import lantern.replication.publish.PublishMessage.Forward;
+import lantern.replication.publish.PublishMessage.Reply;
+import lantern.replication.publish.PublishMessage.Status;
+import lantern.replication.publish.PublishMessage.Ways;
 import lantern.replication.wan.Wan;
 import org.jspecify.annotations.Nullable;
 
-/** Moves each parcel one step: to the sequencer here, to its leader, or towards its home. */
+/** Moves each proposal one step: to the sequencer here, to its leader, or towards its home. */
 public final class Publishing implements Endpoint {
   private static final long WRITE_WITHIN_NANOS = MILLISECONDS.toNanos(3000);
 
@@ -71,14 +71,14 @@ public final class Publishing implements Endpoint {
   private final Router router;
   private final Sequencers sequencers;
 
-  private final Set<Parcel> inHand = new LinkedHashSet<>();
+  private final Set<Proposal> inHand = new LinkedHashSet<>();
   private final Shares<String> inHandBytes = new Shares<>(IN_HAND_MAX_BYTES);
   private final Map<Link, Hop> hops = new LinkedHashMap<>();
   private final List<Due> replies = new ArrayList<>();
-  private List<Parcel> held = new ArrayList<>();
+  private List<Proposal> held = new ArrayList<>();
 
   /** The sender's own door cannot tell this region's queue from the distance to it. */
-  private final Door fromAbroad;
+  private final AdmissionController fromAbroad;
 
   /** The door's clock: the time of the call that is under way. */
   private long clockNanos;
@@ -110,7 +110,7 @@ public final class Publishing implements Endpoint {
         new Sequencers(
             homeLanes, leaders, topology.replicas(region).size(), this::takeBack, nowNanos);
     this.fromAbroad =
-        new Door(
+        new AdmissionController(
             (drafts, askedAtNanos, answer) ->
                 accept(
                     drafts, askedAtNanos + WRITE_WITHIN_NANOS, Scope.ANY_WAY, answer, clockNanos),
@@ -135,7 +135,7 @@ public final class Publishing implements Endpoint {
   @Override
   public void receive(Link link, WireReader in, long nowNanos) {
     clockNanos = nowNanos;
-    switch (Message.decode(in)) {
+    switch (PublishMessage.decode(in)) {
       case Status status -> partners.receive(link, status);
       case Credentials credentials -> partners.receive(link, credentials);
       case Forward forward -> receive(link, forward, nowNanos);
@@ -149,11 +149,11 @@ public final class Publishing implements Endpoint {
   private void receive(Link link, Forward forward, long nowNanos) {
     var drafts = forward.drafts();
     if (drafts.stream().map(draft -> draft.topic().lane(topology)).distinct().count() != 1) {
-      throw new WireReader.Malformed("a parcel is not of one lane");
+      throw new WireReader.Malformed("a proposal is not of one lane");
     }
     var home = drafts.getFirst().topic().home();
     if (forward.scope() == Scope.OWN_WAY ? !topology.has(home) : !home.equals(region)) {
-      throw new WireReader.Malformed("a parcel has come the wrong way for its home");
+      throw new WireReader.Malformed("a proposal has come the wrong way for its home");
     }
     long deadlineNanos = Math.min(forward.deadlineNanos(), nowNanos + WRITE_WITHIN_NANOS);
     Consumer<List<Outcome>> answer =
@@ -172,8 +172,8 @@ public final class Publishing implements Endpoint {
       Consumer<List<Outcome>> caller,
       long nowNanos) {
     LaneId lane = drafts.getFirst().topic().lane(topology);
-    var parcel =
-        new Parcel(
+    var proposal =
+        new Proposal(
             lane,
             drafts,
             deadlineNanos,
@@ -183,45 +183,45 @@ public final class Publishing implements Endpoint {
               if (inHand.remove(done)) inHandBytes.giveBack(done.project, done.sizeBytes);
               caller.accept(outcomes);
             });
-    if (inHandBytes.tryTake(parcel.project, parcel.sizeBytes)) {
-      inHand.add(parcel);
-      dispatch(parcel, nowNanos);
+    if (inHandBytes.tryTake(proposal.project, proposal.sizeBytes)) {
+      inHand.add(proposal);
+      dispatch(proposal, nowNanos);
     } else {
-      parcel.refuse(Refused.OVERLOADED);
+      proposal.refuse(Refused.OVERLOADED);
     }
   }
 
-  private void dispatch(Parcel parcel, long nowNanos) {
-    if (nowNanos > parcel.deadlineNanos) {
-      parcel.refuse(Refused.HOME_UNREACHABLE);
-    } else if (router.leads(parcel.lane)) {
-      sequencers.add(parcel);
-    } else if (router.next(parcel.lane, parcel.scope, nowNanos) instanceof Router.Next next) {
-      forward(parcel, next, nowNanos);
-    } else if (parcel.scope != Scope.ANY_WAY || canPublish(parcel.lane.home(), nowNanos)) {
-      takeBack(parcel); // An election or a reroute is worth waiting for.
+  private void dispatch(Proposal proposal, long nowNanos) {
+    if (nowNanos > proposal.deadlineNanos) {
+      proposal.refuse(Refused.HOME_UNREACHABLE);
+    } else if (router.leads(proposal.lane)) {
+      sequencers.add(proposal);
+    } else if (router.next(proposal.lane, proposal.scope, nowNanos) instanceof Router.Next next) {
+      forward(proposal, next, nowNanos);
+    } else if (proposal.scope != Scope.ANY_WAY || canPublish(proposal.lane.home(), nowNanos)) {
+      takeBack(proposal); // An election or a reroute is worth waiting for.
     } else {
-      boolean isFull = parcel.lane.home().equals(region) && room.get() == Room.FULL;
-      parcel.refuse(isFull ? Refused.NO_DISK_SPACE : Refused.HOME_UNREACHABLE);
+      boolean isFull = proposal.lane.home().equals(region) && room.get() == Room.FULL;
+      proposal.refuse(isFull ? Refused.NO_DISK_SPACE : Refused.HOME_UNREACHABLE);
     }
   }
 
-  private void forward(Parcel parcel, Router.Next next, long nowNanos) {
+  private void forward(Proposal proposal, Router.Next next, long nowNanos) {
     var tunnel = next.tunnel();
     if (tunnel != null
         && tunnel.route().roundTripNanos() > WRITE_WITHIN_NANOS + ANSWER_WITHIN_NANOS) {
-      parcel.refuse(Refused.HOME_UNREACHABLE);
+      proposal.refuse(Refused.HOME_UNREACHABLE);
     } else {
       hops.computeIfAbsent(next.link(), link -> new Hop(link, tunnel, this::takeBack))
-          .add(parcel, next.scope(), nowNanos);
+          .add(proposal, next.scope(), nowNanos);
     }
   }
 
-  /** The parcel was certainly not stored, so whoever looks for its way may try again. */
-  private void takeBack(Parcel parcel) {
-    parcel.comeBack();
-    if (parcel.scope != Scope.ANY_WAY) parcel.giveBack();
-    else if (!parcel.isAnswered()) held.add(parcel);
+  /** The proposal was certainly not stored, so whoever looks for its way may try again. */
+  private void takeBack(Proposal proposal) {
+    proposal.comeBack();
+    if (proposal.scope != Scope.ANY_WAY) proposal.giveBack();
+    else if (!proposal.isAnswered()) held.add(proposal);
   }
 
   @Override
@@ -232,7 +232,7 @@ public final class Publishing implements Endpoint {
       retryAtNanos = nowNanos + RETRY_NANOS;
       var again = held;
       held = new ArrayList<>();
-      again.forEach(parcel -> dispatch(parcel, nowNanos));
+      again.forEach(proposal -> dispatch(proposal, nowNanos));
     }
     sequencers.settle();
     long next = fromAbroad.turn(nowNanos);
@@ -259,10 +259,10 @@ public final class Publishing implements Endpoint {
     hops.forEach((link, hop) -> review(link, hop, nowNanos));
     hops.keySet().removeIf(Link::isClosed);
     inHand.stream()
-        .filter(parcel -> nowNanos > parcel.deadlineNanos + ANSWER_WITHIN_NANOS)
+        .filter(proposal -> nowNanos > proposal.deadlineNanos + ANSWER_WITHIN_NANOS)
         .toList()
-        .forEach(Parcel::giveUp);
-    held.removeIf(Parcel::isAnswered);
+        .forEach(Proposal::giveUp);
+    held.removeIf(Proposal::isAnswered);
     check(inHand.isEmpty() == (inHandBytes.used() == 0), "bytes are held only for publishes");
   }
 

@@ -9,8 +9,8 @@ import lantern.base.cluster.Topology;
 import lantern.base.peer.Link;
 import lantern.replication.consensus.Leaders;
 import lantern.replication.health.Health;
-import lantern.replication.publish.Message.Way;
-import lantern.replication.publish.Parcel.Scope;
+import lantern.replication.publish.Proposal.Scope;
+import lantern.replication.publish.PublishMessage.Way;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -19,11 +19,11 @@ import lantern.replication.consensus.Appender;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the parcels that wait at a lane's leader into batches, and answers them on commit. Projects
- * take turns, so a flood from one delays another by a batch or two.
+ * Turns the proposals that wait at a lane's leader into batches, and answers them on commit.
+ * Projects take turns, so a flood from one delays another by a batch or two.
  */
 final class Sequencer {
-  /** A batch ends with the parcel that takes it past this. */
+  /** A batch ends with the proposal that takes it past this. */
   private static final int BATCH_BYTES = 1 << 20;
 
   /** Or one project's part past this for each worker: a few milliseconds of their time. */
@@ -31,23 +31,25 @@ final class Sequencer {
 
   private static final int BACKLOG_BYTES = 6 << 20;
 
-  /** A parcel this near its deadline is refused, lest it pass while its batch is being prepared. */
+  /**
+   * A proposal this near its deadline is refused, lest it pass while its batch is being prepared.
+   */
   private static final long PREPARE_NANOS = MILLISECONDS.toNanos(100);
 
-  private record Preparing(List<Place<String, Parcel>> places, Prepared<Numbering.Batch> batch) {}
+  private record Preparing(List<Place<String, Proposal>> places, Prepared<Numbering.Batch> batch) {}
 
-  private record Written(List<Parcel> parcels, List<List<Outcome>> outcomes, Entry entry) {}
+  private record Written(List<Proposal> proposals, List<List<Outcome>> outcomes, Entry entry) {}
 
   private final Lane lane;
-  private final Consumer<Parcel> notStored;
+  private final Consumer<Proposal> notStored;
   private final int projectBatchBytes;
-  private final FairQueue<String, Parcel> waiting = new FairQueue<>();
-  private final Backlog backlog = new Backlog();
+  private final FairQueue<String, Proposal> waiting = new FairQueue<>();
+  private final ProposalQueueLimit backlog = new ProposalQueueLimit();
 
   /** Used by the worker, so only between batches here. */
   private final Numbering.Limits limits;
 
-  /** No later than the deadline of any parcel that has not been written. */
+  /** No later than the deadline of any proposal that has not been written. */
   private long firstDeadlineNanos = Long.MAX_VALUE;
 
   /** A project that has the lane to itself delays nobody, and may fill whole batches. */
@@ -58,9 +60,9 @@ final class Sequencer {
   private @Nullable Written written;
 
   /**
-   * @param notStored takes back a parcel that this replica will certainly never store
+   * @param notStored takes back a proposal that this replica will certainly never store
    */
-  Sequencer(Lane lane, Consumer<Parcel> notStored, long nowNanos) {
+  Sequencer(Lane lane, Consumer<Proposal> notStored, long nowNanos) {
     this.lane = lane;
     this.notStored = notStored;
     this.projectBatchBytes =
@@ -72,12 +74,12 @@ final class Sequencer {
             new Rations(lane.index()::topics, nowNanos));
   }
 
-  void add(Parcel parcel) {
+  void add(Proposal proposal) {
     if (waiting.isEmpty()) backlog.clear();
-    if (!parcel.project.equals(lastProject)) sharedUntilNanos = parcel.deadlineNanos;
-    lastProject = parcel.project;
-    waiting.add(parcel.project, parcel, parcel.sizeBytes);
-    firstDeadlineNanos = Math.min(firstDeadlineNanos, parcel.deadlineNanos);
+    if (!proposal.project.equals(lastProject)) sharedUntilNanos = proposal.deadlineNanos;
+    lastProject = proposal.project;
+    waiting.add(proposal.project, proposal, proposal.sizeBytes);
+    firstDeadlineNanos = Math.min(firstDeadlineNanos, proposal.deadlineNanos);
   }
 
   boolean hasWaiting() {
@@ -108,10 +110,10 @@ final class Sequencer {
     written = null;
     if (committed.isEmpty() || committed.get().chain() != batch.entry.chain()) {
       // A backup may hold the batch that was overwritten, so it must never be called not stored.
-      batch.parcels.forEach(Parcel::giveUp);
+      batch.proposals.forEach(Proposal::giveUp);
     } else {
-      for (int i = 0; i < batch.parcels.size(); i++)
-        batch.parcels.get(i).answer(batch.outcomes.get(i));
+      for (int i = 0; i < batch.proposals.size(); i++)
+        batch.proposals.get(i).answer(batch.outcomes.get(i));
     }
   }
 
@@ -131,13 +133,13 @@ final class Sequencer {
     boolean isFull = appender.room() == Room.FULL;
     boolean isStuck = isHomeLost || (isFull && !lane.log().canAppend());
     if (!isStuck && nowNanos <= firstDeadlineNanos) return;
-    Predicate<Parcel> isLate = parcel -> nowNanos + PREPARE_NANOS > parcel.deadlineNanos;
-    var beingPrepared = preparing == null ? List.<Parcel>of() : parcelsIn(preparing.places);
+    Predicate<Proposal> isLate = proposal -> nowNanos + PREPARE_NANOS > proposal.deadlineNanos;
+    var beingPrepared = preparing == null ? List.<Proposal>of() : proposalsIn(preparing.places);
     if (isStuck || beingPrepared.stream().anyMatch(isLate)) abandonBatch();
     firstDeadlineNanos = nowNanos + PREPARE_NANOS;
     var why = isHomeLost ? Refused.HOME_UNREACHABLE : Refused.OVERLOADED;
-    for (var parcel : waiting.takeIf(isLate.or(_ -> isStuck))) {
-      parcel.refuse(isFull ? Refused.NO_DISK_SPACE : why);
+    for (var proposal : waiting.takeIf(isLate.or(_ -> isStuck))) {
+      proposal.refuse(isFull ? Refused.NO_DISK_SPACE : why);
     }
   }
 
@@ -153,46 +155,46 @@ final class Sequencer {
         waiting.take(BATCH_BYTES, nowNanos < sharedUntilNanos ? projectBatchBytes : BATCH_BYTES);
     if (backlog.needsSweep(waiting.isEmpty(), nowNanos)) {
       waiting
-          .takeIf(it -> Backlog.isOverdue(it, nowNanos))
+          .takeIf(it -> ProposalQueueLimit.isOverdue(it, nowNanos))
           .forEach(it -> it.refuse(Refused.OVERLOADED));
     }
-    var parcels = places.stream().map(place -> place.item().drafts).toList();
+    var proposals = places.stream().map(place -> place.item().drafts).toList();
     var index = lane.index();
     var epoch = lane.committed().epoch();
     preparing =
         new Preparing(
-            places, index.prepare(() -> Numbering.batchOf(parcels, index, epoch, limits)));
+            places, index.prepare(() -> Numbering.batchOf(proposals, index, epoch, limits)));
   }
 
-  /** Call it after {@link #shed}, so that no parcel is written after its deadline. */
+  /** Call it after {@link #shed}, so that no proposal is written after its deadline. */
   void writeIfPrepared(Appender appender, long nowNanos) {
     if (preparing == null || !preparing.batch.isDone() || !appender.isReady()) return;
-    var parcels = parcelsIn(preparing.places);
+    var proposals = proposalsIn(preparing.places);
     var batch = preparing.batch.result().orElse(null);
     if (batch == null) abandonBatch();
     preparing = null;
-    if (batch == null || parcels.isEmpty()) return;
+    if (batch == null || proposals.isEmpty()) return;
     if (written != null) {
       // The lane was replaced under it, so its position will never tell.
-      written.parcels.forEach(Parcel::giveUp);
+      written.proposals.forEach(Proposal::giveUp);
     }
-    check(batch.outcomes().size() == parcels.size(), "a batch answers each of its parcels");
-    for (var parcel : parcels) {
-      check(nowNanos <= parcel.deadlineNanos, "no publish is written after its deadline");
-      parcel.leave();
+    check(batch.outcomes().size() == proposals.size(), "a batch answers each of its proposals");
+    for (var proposal : proposals) {
+      check(nowNanos <= proposal.deadlineNanos, "no publish is written after its deadline");
+      proposal.leave();
     }
     var entry = appender.write(batch.eventCount(), batch.body(), nowNanos);
-    written = new Written(parcels, batch.outcomes(), entry);
+    written = new Written(proposals, batch.outcomes(), entry);
   }
 
-  /** Its parcels wait again, but no other batch starts until the worker has finished with it. */
+  /** Its proposals wait again, but no other batch starts until the worker has finished with it. */
   private void abandonBatch() {
     if (preparing == null) return;
     preparing.places.forEach(waiting::putBack);
     preparing = preparing.batch.isDone() ? null : new Preparing(List.of(), preparing.batch);
   }
 
-  private static List<Parcel> parcelsIn(List<Place<String, Parcel>> places) {
+  private static List<Proposal> proposalsIn(List<Place<String, Proposal>> places) {
     return places.stream().map(Place::item).toList();
   }
 }

@@ -17,13 +17,13 @@ final class Sequencers {
   private int newEvents;
 
   /**
-   * @param notStored takes back a parcel that this replica will certainly never store
+   * @param notStored takes back a proposal that this replica will certainly never store
    */
   Sequencers(
       List<Lane> homeLanes,
       Leaders leaders,
       int replicas,
-      Consumer<Parcel> notStored,
+      Consumer<Proposal> notStored,
       long nowNanos) {
     this.sequencers =
         homeLanes.stream().map(lane -> new Sequencer(lane, notStored, nowNanos)).toList();
@@ -31,9 +31,9 @@ final class Sequencers {
     this.cadence = new Cadence(replicas, nowNanos);
   }
 
-  void add(Parcel parcel) {
-    sequencers.get(parcel.lane.number()).add(parcel);
-    newEvents += parcel.drafts.size();
+  void add(Proposal proposal) {
+    sequencers.get(proposal.lane.number()).add(proposal);
+    newEvents += proposal.drafts.size();
   }
 
   /** Answers what has committed. Call it before each turn. */

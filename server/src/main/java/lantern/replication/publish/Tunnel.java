@@ -18,7 +18,7 @@ import lantern.base.peer.WireReader;
  */
 final class Tunnel implements Pipe {
   interface Carrier {
-    void send(Tunnel tunnel, Route route, Packet.Body body, long nowNanos);
+    void send(Tunnel tunnel, PublishRoute route, Packet.Body body, long nowNanos);
   }
 
   final long id;
@@ -30,25 +30,25 @@ final class Tunnel implements Pipe {
   long peerId;
 
   private final ReplicaId peer;
-  private final Map<Traffic, TunnelStream> streams = new EnumMap<>(Traffic.class);
-  private Traffic sending = Traffic.LIGHT;
-  private List<Route> routes;
+  private final Map<TrafficClass, TunnelStream> streams = new EnumMap<>(TrafficClass.class);
+  private TrafficClass sending = TrafficClass.LIGHT;
+  private List<PublishRoute> routes;
   private long heardAtNanos;
   private boolean closed;
 
-  Tunnel(long id, Route route, Carrier carrier, long nowNanos) {
+  Tunnel(long id, PublishRoute route, Carrier carrier, long nowNanos) {
     this.id = id;
     this.peer = route.hops().getLast();
     this.routes = List.of(route);
     this.heardAtNanos = nowNanos;
-    for (var traffic : Traffic.values()) {
+    for (var traffic : TrafficClass.values()) {
       streams.put(
           traffic,
           new TunnelStream(traffic, (by, body, atNanos) -> carrier.send(this, by, body, atNanos)));
     }
   }
 
-  Route route() {
+  PublishRoute route() {
     return routes.getFirst();
   }
 
@@ -57,24 +57,24 @@ final class Tunnel implements Pipe {
    *
    * @param routes at least one, the best first
    */
-  void use(List<Route> routes) {
+  void use(List<PublishRoute> routes) {
     if (!route().isSameWay(routes.getFirst())) beat();
     this.routes = routes;
   }
 
   void beat() {
-    stream(Traffic.LIGHT).beat();
+    stream(TrafficClass.LIGHT).beat();
   }
 
   /** Whether a new frame would be slow to arrive, and had better wait where it can be refused. */
-  boolean isBackedUp(Traffic traffic, long nowNanos) {
+  boolean isBackedUp(TrafficClass traffic, long nowNanos) {
     return stream(traffic).isBackedUp(routes, nowNanos);
   }
 
-  void send(Traffic traffic, byte[] message, long nowNanos) {
+  void send(TrafficClass traffic, byte[] message, long nowNanos) {
     sending = traffic;
     link.send(message, nowNanos);
-    sending = Traffic.LIGHT;
+    sending = TrafficClass.LIGHT;
   }
 
   /** Call it every few tens of milliseconds. */
@@ -84,8 +84,10 @@ final class Tunnel implements Pipe {
 
   /** Sends what the links have room for, and returns when to call again. */
   long pump(long nowNanos) {
-    long againNanos = stream(Traffic.LIGHT).pump(routes, nowNanos);
-    return againNanos < Long.MAX_VALUE ? againNanos : stream(Traffic.HEAVY).pump(routes, nowNanos);
+    long againNanos = stream(TrafficClass.LIGHT).pump(routes, nowNanos);
+    return againNanos < Long.MAX_VALUE
+        ? againNanos
+        : stream(TrafficClass.HEAVY).pump(routes, nowNanos);
   }
 
   void receive(Packet.Body body, Endpoint endpoint, long nowNanos) {
@@ -106,7 +108,7 @@ final class Tunnel implements Pipe {
     if (!closed) link.deliver(frame, endpoint, nowNanos);
   }
 
-  private TunnelStream stream(Traffic traffic) {
+  private TunnelStream stream(TrafficClass traffic) {
     return requireNonNull(streams.get(traffic));
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TunnelStream {
   interface Carrier {
-    void send(Route route, Packet.Body body, long nowNanos);
+    void send(PublishRoute route, Packet.Body body, long nowNanos);
   }
 
   /** With its headers, a segment fills the smallest datagram. */
@@ -41,10 +41,10 @@ final class TunnelStream {
   private static final class Unacknowledged {
     final Segment segment;
     final long firstSentAtNanos;
-    Route route;
+    PublishRoute route;
     long sentAtNanos;
 
-    Unacknowledged(Segment segment, Route route, long nowNanos) {
+    Unacknowledged(Segment segment, PublishRoute route, long nowNanos) {
       this.segment = segment;
       this.route = route;
       this.firstSentAtNanos = nowNanos;
@@ -52,7 +52,7 @@ final class TunnelStream {
     }
   }
 
-  private final Traffic traffic;
+  private final TrafficClass traffic;
   private final Carrier carrier;
 
   private final ArrayDeque<ByteBuffer> unsent = new ArrayDeque<>();
@@ -69,7 +69,7 @@ final class TunnelStream {
   private long nextToReceive;
   private boolean ackIsDue;
 
-  TunnelStream(Traffic traffic, Carrier carrier) {
+  TunnelStream(TrafficClass traffic, Carrier carrier) {
     this.traffic = traffic;
     this.carrier = carrier;
   }
@@ -79,7 +79,7 @@ final class TunnelStream {
   }
 
   /** Whether a new frame would be slow to arrive, and had better be refused while it still can. */
-  boolean isBackedUp(List<Route> routes, long nowNanos) {
+  boolean isBackedUp(List<PublishRoute> routes, long nowNanos) {
     long rate = 0;
     for (var route : routes) {
       var grant = route.link().outbound();
@@ -92,7 +92,7 @@ final class TunnelStream {
   }
 
   /** Acknowledges, and finds what to send again. Call it every few tens of milliseconds. */
-  void tick(List<Route> routes, long nowNanos) {
+  void tick(List<PublishRoute> routes, long nowNanos) {
     if (ackIsDue) {
       early.keySet().forEach(number -> earlyBits.set((int) (number - nextToReceive)));
       carrier.send(routes.getFirst(), new Ack(traffic, nextToReceive, earlyBits), nowNanos);
@@ -110,7 +110,7 @@ final class TunnelStream {
   }
 
   /** Sends what the links have room for, and returns when to call again: never, if all has gone. */
-  long pump(List<Route> routes, long nowNanos) {
+  long pump(List<PublishRoute> routes, long nowNanos) {
     while (!lost.isEmpty() || (!unsent.isEmpty() && hasWindow())) {
       var again = lost.peek();
       var route = choose(routes, again == null ? null : again.route, nowNanos);
@@ -131,7 +131,8 @@ final class TunnelStream {
   }
 
   /** What a full link has no room for spills onto the next route. What was lost tries another. */
-  private static @Nullable Route choose(List<Route> routes, @Nullable Route lostOn, long nowNanos) {
+  private static @Nullable PublishRoute choose(
+      List<PublishRoute> routes, @Nullable PublishRoute lostOn, long nowNanos) {
     for (var route : routes) {
       if (lostOn != null && routes.size() > 1 && route.isSameWay(lostOn)) continue;
       if (route.link().isReady(nowNanos)) return route;
@@ -155,7 +156,7 @@ final class TunnelStream {
     return new Segment(traffic, nextToSend++, bytes.array());
   }
 
-  private static long resendNanos(Route route) {
+  private static long resendNanos(PublishRoute route) {
     return route.roundTripNanos() + RESEND_NANOS;
   }
 

@@ -71,7 +71,7 @@ final class Tunnels {
   }
 
   /** The caller keeps it supplied with routes. */
-  Tunnel dial(Route route, long nowNanos) {
+  Tunnel dial(PublishRoute route, long nowNanos) {
     var tunnel = open(route, nowNanos);
     tunnel.link.ping(nowNanos);
     return tunnel;
@@ -99,7 +99,8 @@ final class Tunnels {
       if (hasRoom || !isData(packet)) send(next, packet, nowNanos);
       return;
     }
-    var back = new Route(path.subList(0, place).reversed(), from, packet.roundTripNanos(), false);
+    var back =
+        new PublishRoute(path.subList(0, place).reversed(), from, packet.roundTripNanos(), false);
     var tunnel = find(packet, back, nowNanos);
     if (tunnel == null) {
       if (!(packet.body() instanceof Packet.Close))
@@ -120,7 +121,7 @@ final class Tunnels {
         == path.size();
   }
 
-  private @Nullable Tunnel find(Routed packet, Route back, long nowNanos) {
+  private @Nullable Tunnel find(Routed packet, PublishRoute back, long nowNanos) {
     var caller = new Caller(back.hops().getLast(), packet.fromId());
     var tunnel = packet.toId() == 0 ? accepted.get(caller) : byId.get(packet.toId());
     if (tunnel == null && packet.toId() == 0 && accepted.size() < ACCEPTED_MAX) {
@@ -136,7 +137,7 @@ final class Tunnels {
     return tunnel;
   }
 
-  private Tunnel open(Route route, long nowNanos) {
+  private Tunnel open(PublishRoute route, long nowNanos) {
     var tunnel =
         new Tunnel(
             random.nextLong() | 1,
@@ -186,7 +187,7 @@ final class Tunnels {
     meters.values().removeIf(meter -> meter.declaredRate == 0);
   }
 
-  private void send(Route route, long fromId, long toId, Packet.Body body, long nowNanos) {
+  private void send(PublishRoute route, long fromId, long toId, Packet.Body body, long nowNanos) {
     var path = new ArrayList<ReplicaId>();
     if (route.hops().size() > 1) {
       path.add(self);
@@ -202,7 +203,7 @@ final class Tunnels {
     if (!isData(packet)) return;
     var meter = meters.computeIfAbsent(link, _ -> new Meter());
     meter.bytes += bytes.length;
-    meter.isStrained |= Route.isStrained(link);
+    meter.isStrained |= PublishRoute.isStrained(link);
   }
 
   private static boolean isData(Routed packet) {

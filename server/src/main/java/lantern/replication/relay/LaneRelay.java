@@ -10,29 +10,49 @@ import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
-import lantern.replication.plan.Feed;
-import lantern.replication.relay.LaneStatus.Claim;
-import lantern.replication.relay.LaneStatus.Fitness;
-import lantern.replication.relay.Message.Credit;
-import lantern.replication.relay.Message.Fetch;
-import lantern.replication.relay.Message.Fetched;
-import lantern.replication.relay.Message.Flow;
-import lantern.replication.relay.Message.Held;
-import lantern.replication.relay.Message.Install;
-import lantern.replication.relay.Message.Pull;
-import lantern.replication.relay.Message.Stop;
-import lantern.replication.relay.WanMessage.Advert;
-import lantern.replication.relay.WanMessage.Downstream;
-import lantern.replication.relay.WanMessage.Head;
-import lantern.replication.relay.WanMessage.Path;
-import lantern.replication.relay.WanMessage.Report;
-import lantern.replication.relay.WanMessage.Upstream;
+import lantern.replication.plan.LaneFeed;
+import lantern.replication.relay.copy.Copier;
+import lantern.replication.relay.copy.CopySenders;
+import lantern.replication.relay.duty.Candidacy;
+import lantern.replication.relay.duty.Succession;
+import lantern.replication.relay.message.LaneStatus;
+import lantern.replication.relay.message.LaneStatus.Claim;
+import lantern.replication.relay.message.LaneStatus.Fitness;
+import lantern.replication.relay.message.RelayMessage;
+import lantern.replication.relay.message.RelayMessage.Credit;
+import lantern.replication.relay.message.RelayMessage.Fetch;
+import lantern.replication.relay.message.RelayMessage.Fetched;
+import lantern.replication.relay.message.RelayMessage.Flow;
+import lantern.replication.relay.message.RelayMessage.Held;
+import lantern.replication.relay.message.RelayMessage.Install;
+import lantern.replication.relay.message.RelayMessage.Pull;
+import lantern.replication.relay.message.RelayMessage.Stop;
+import lantern.replication.relay.message.WanMessage;
+import lantern.replication.relay.message.WanMessage.Advert;
+import lantern.replication.relay.message.WanMessage.Downstream;
+import lantern.replication.relay.message.WanMessage.Head;
+import lantern.replication.relay.message.WanMessage.Path;
+import lantern.replication.relay.message.WanMessage.Report;
+import lantern.replication.relay.message.WanMessage.Upstream;
+import lantern.replication.relay.pull.Intake;
+import lantern.replication.relay.pull.Puller;
+import lantern.replication.relay.repair.DamageRepair;
+import lantern.replication.relay.repair.DeadEpoch;
+import lantern.replication.relay.repair.Reclaimer;
+import lantern.replication.relay.serve.Children;
+import lantern.replication.relay.serve.StandIn;
+import lantern.replication.relay.state.Bulletins;
+import lantern.replication.relay.state.LocalLane;
+import lantern.replication.relay.state.Peer;
+import lantern.replication.relay.state.Peers;
+import lantern.replication.relay.state.RelayContext;
+import lantern.replication.relay.state.RelayCounters;
 import lantern.replication.wan.WanLink;
 import org.jspecify.annotations.Nullable;
 
 /** One lane on this replica: where its entries come from, and who is served. */
 final class LaneRelay implements Children.Host {
-  private final Context context;
+  private final RelayContext context;
   private final LocalLane localLane;
   private final Bulletins bulletins = new Bulletins();
   private final Copier copier;
@@ -42,7 +62,7 @@ final class LaneRelay implements Children.Host {
   /** Idle in the lane's home, where consensus fills the log. */
   private final Intake intake;
 
-  private final Outlets outlets;
+  private final CopySenders outlets;
   private final Children children;
   private final DamageRepair repair;
   private final Reclaimer reclaimer;
@@ -55,7 +75,7 @@ final class LaneRelay implements Children.Host {
   private long passedOnThrough;
   private long dueNanos = Long.MAX_VALUE;
 
-  LaneRelay(Context context, Lane lane, RelayCounters tally, long nowNanos) {
+  LaneRelay(RelayContext context, Lane lane, RelayCounters tally, long nowNanos) {
     this.context = context;
     this.localLane = new LocalLane(lane, context.region(), nowNanos);
     this.copier = new Copier(context, localLane, nowNanos);
@@ -64,7 +84,7 @@ final class LaneRelay implements Children.Host {
     this.intake =
         new Intake(
             context, localLane, copier, candidacy, succession.duty(), bulletins, tally, nowNanos);
-    this.outlets = new Outlets(context, localLane);
+    this.outlets = new CopySenders(context, localLane);
     this.children = new Children(context, localLane, this);
     this.repair = new DamageRepair(context, localLane);
     this.reclaimer = new Reclaimer(lane, nowNanos);
@@ -83,7 +103,7 @@ final class LaneRelay implements Children.Host {
     return intake;
   }
 
-  Outlets outlets() {
+  CopySenders outlets() {
     return outlets;
   }
 
@@ -106,16 +126,16 @@ final class LaneRelay implements Children.Host {
   }
 
   /** What the planner needs to know, if this replica has the duty. */
-  @Nullable Feed feed(long nowNanos) {
+  @Nullable LaneFeed feed(long nowNanos) {
     if (!hasDuty()) return null;
     if (localLane.isHome()) {
       var rate = children.rate();
-      return new Feed(context.region(), rate.bytesPerSecond(), rate.heldBytesPerSecond(), 0);
+      return new LaneFeed(context.region(), rate.bytesPerSecond(), rate.heldBytesPerSecond(), 0);
     }
     long lagNanos = nowNanos - localLane.lane().asOfNanos().orElse(nowNanos);
     return parentRegion == null
         ? null
-        : new Feed(parentRegion, 0, 0, Math.max(0, lagNanos) / 1_000_000);
+        : new LaneFeed(parentRegion, 0, 0, Math.max(0, lagNanos) / 1_000_000);
   }
 
   /** Whether this replica, or a neighbour that keeps the lane, could feed the region now. */
@@ -172,7 +192,7 @@ final class LaneRelay implements Children.Host {
         && peers.any(peer -> peer.status().mark().position() >= pulledThrough);
   }
 
-  void receive(Link link, Message.OfLane message, long nowNanos) {
+  void receive(Link link, RelayMessage.OfLane message, long nowNanos) {
     switch (message) {
       case Flow flow -> {
         if (localLane.isHome() && !mayCopy(link.peer(), flow)) copier.stop(nowNanos);
@@ -211,7 +231,7 @@ final class LaneRelay implements Children.Host {
     boolean isFed = peers.get(from) instanceof Peer peer && peer.status().hasSource();
     List<Entry> entries =
         switch (flow) {
-          case Message.Entries it -> it.entries();
+          case RelayMessage.Entries it -> it.entries();
           case Install it -> List.of(it.roster());
           default -> List.of();
         };
@@ -268,7 +288,7 @@ final class LaneRelay implements Children.Host {
     return repair;
   }
 
-  void tend(long nowNanos) {
+  void tick(long nowNanos) {
     var neighbourhood = context.neighbourhood();
     peers = Peers.of(context.self(), localLane.id(), neighbourhood.heard());
     copier.heed(homeEpoch(nowNanos));
@@ -282,16 +302,16 @@ final class LaneRelay implements Children.Host {
       boolean wanted = context.home().wantsCatchUp(localLane.id());
       copier.follow(wanted ? copier.aheadOrPresent(donors()) : null, nowNanos);
     } else if (isKept()) {
-      intake.tend(peers, nowNanos);
+      intake.tick(peers, nowNanos);
     }
     // A region that is to take this one as its parent waits to see the new path.
     var next = intake.puller() instanceof Puller puller ? puller.nextParentRegion() : null;
     if (!Objects.equals(next, parentRegion)) children.announce();
     parentRegion = next;
-    outlets.tend();
-    children.tend(nowNanos);
-    repair.tend(nowNanos);
-    reclaimer.tend(peers, nowNanos);
+    outlets.tick();
+    children.tick(nowNanos);
+    repair.tick(nowNanos);
+    reclaimer.tick(peers, nowNanos);
     if (peers.any(it -> it.status().isReplayingExpired())) localLane.lane().index().expectReplay();
   }
 

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.Arrays;
 import java.util.List;
 import lantern.base.cluster.Region;
+import lantern.replication.relay.message.Bulletin;
+import lantern.replication.relay.state.HomeLanes;
 
 /** Tells the home what one other region's bulletins say of each of the home's lanes. */
 final class News {
@@ -28,7 +30,7 @@ final class News {
     Arrays.fill(toldThroughNanos, Long.MIN_VALUE);
   }
 
-  void tend(long nowNanos) {
+  void tick(long nowNanos) {
     if (nowNanos < tellAtNanos) return;
     tellAtNanos = nowNanos + TELL_EVERY_NANOS;
     for (var lane : homeLanes) {

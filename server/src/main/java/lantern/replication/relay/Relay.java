@@ -25,14 +25,28 @@ import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.log.RegionRoom;
 import lantern.base.log.Room;
+import lantern.base.meter.Streak;
 import lantern.base.peer.Encoder;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.WireReader;
 import lantern.replication.health.Health;
-import lantern.replication.plan.Feed;
+import lantern.replication.plan.LaneFeed;
 import lantern.replication.plan.Routing;
+import lantern.replication.relay.message.RelayCodec;
+import lantern.replication.relay.message.RelayMessage;
+import lantern.replication.relay.message.RelayTiming;
+import lantern.replication.relay.message.WanCodec;
+import lantern.replication.relay.state.DiskThrottle;
+import lantern.replication.relay.state.HomeLanes;
+import lantern.replication.relay.state.LinkScheduler;
+import lantern.replication.relay.state.Neighbourhood;
+import lantern.replication.relay.state.PullWindow;
+import lantern.replication.relay.state.RelayContext;
+import lantern.replication.relay.state.RelayCounters;
+import lantern.replication.relay.state.RelayReport;
+import lantern.replication.relay.state.ThinEnd;
 import lantern.replication.wan.Wan;
 import lantern.replication.wan.WanLink;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +62,7 @@ public final class Relay implements Endpoint, Wan.Listener {
   /** Packets cost more than bytes, so each one sent to a neighbour puts off the next round. */
   private static final long PACE_PER_PACKET_NANOS = MICROSECONDS.toNanos(500);
 
-  private final Context context;
+  private final RelayContext context;
   private final Map<LaneId, LaneRelay> byId = new LinkedHashMap<>();
   private final Map<Integer, LaneRelay> byKey = new HashMap<>();
   private final List<LaneRelay> lanes = new ArrayList<>();
@@ -64,7 +78,7 @@ public final class Relay implements Endpoint, Wan.Listener {
 
   private final Set<ReplicaId> reached = new HashSet<>();
   private final Streak draining = new Streak();
-  private long tendAtNanos;
+  private long tickAtNanos;
   private long spreadAtNanos;
   private long lanesDueNanos = Long.MAX_VALUE;
 
@@ -82,7 +96,7 @@ public final class Relay implements Endpoint, Wan.Listener {
       long nowNanos) {
     var region = topology.regionOf(self);
     this.context =
-        new Context(
+        new RelayContext(
             self,
             region,
             topology,
@@ -92,12 +106,12 @@ public final class Relay implements Endpoint, Wan.Listener {
             new Neighbourhood(self, topology, home, health, room, nowNanos),
             wan,
             new Routing(self, topology, wan, health.routing(), nowNanos),
-            new Scheduler(),
+            new LinkScheduler(),
             new DiskThrottle(nowNanos),
             new ThinEnd(),
-            new Window.Reserve(heapBytes, topology),
-            new Encoder<>(MessageCodec::write));
-    this.tendAtNanos = nowNanos;
+            new PullWindow.Reserve(heapBytes, topology),
+            new Encoder<>(RelayCodec::write));
+    this.tickAtNanos = nowNanos;
     this.spreadAtNanos = nowNanos;
     for (var id : topology.lanes()) {
       var tally = tallies.computeIfAbsent(id.home(), _ -> new RelayCounters());
@@ -118,12 +132,13 @@ public final class Relay implements Endpoint, Wan.Listener {
       link.close();
       return;
     }
-    switch (MessageCodec.read(in)) {
-      case Message.Status status -> receive(link, status, nowNanos);
-      case Message.Clear clear -> context.neighbourhood().receive(link, clear);
-      case Message.Call(long number) -> new Message.Answer(number).sendOn(link, nowNanos);
-      case Message.Answer answer -> context.neighbourhood().rollCall().receive(link.peer(), answer);
-      case Message.OfLane message -> receive(link, message, nowNanos);
+    switch (RelayCodec.read(in)) {
+      case RelayMessage.Status status -> receive(link, status, nowNanos);
+      case RelayMessage.Clear clear -> context.neighbourhood().receive(link, clear);
+      case RelayMessage.Call(long number) -> new RelayMessage.Answer(number).sendOn(link, nowNanos);
+      case RelayMessage.Answer answer ->
+          context.neighbourhood().rollCall().receive(link.peer(), answer);
+      case RelayMessage.OfLane message -> receive(link, message, nowNanos);
     }
   }
 
@@ -137,7 +152,7 @@ public final class Relay implements Endpoint, Wan.Listener {
 
   @Override
   public long turn(long nowNanos) {
-    if (nowNanos >= tendAtNanos || context.neighbourhood().hasNews()) tend(nowNanos);
+    if (nowNanos >= tickAtNanos || context.neighbourhood().hasNews()) tick(nowNanos);
     for (var lane : lanes) lane.repair().turn(nowNanos);
     for (var lane : homeLanes) if (lane.hasGrown()) stirred.add(lane);
     if (nowNanos >= lanesDueNanos) {
@@ -154,7 +169,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     spreading.addAll(stirred);
     stirred.clear();
     long nextNanos = Math.min(context.scheduler().turn(nowNanos), spread(nowNanos));
-    return Math.min(nextNanos, Math.min(tendAtNanos, lanesDueNanos));
+    return Math.min(nextNanos, Math.min(tickAtNanos, lanesDueNanos));
   }
 
   /** Whether every lane is level with the neighbours that can be reached. */
@@ -212,7 +227,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     return byId.get(lane) instanceof LaneRelay relay && relay.isOvertaken(nowNanos);
   }
 
-  /** See {@link DeadEpoch}. */
+  /** See {@link lantern.replication.relay.repair.DeadEpoch}. */
   public boolean isInDeadEpoch(LaneId lane, long nowNanos) {
     return byId.get(lane) instanceof LaneRelay relay && relay.isInDeadEpoch(nowNanos);
   }
@@ -260,7 +275,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     return Objects.requireNonNull(byId.get(id));
   }
 
-  private void receive(Link link, Message.Status status, long nowNanos) {
+  private void receive(Link link, RelayMessage.Status status, long nowNanos) {
     context.neighbourhood().receive(link, status, nowNanos);
     for (var laneStatus : status.lanes()) {
       var lane = laneStatus.bulletins().isEmpty() ? null : byId.get(laneStatus.lane());
@@ -283,7 +298,7 @@ public final class Relay implements Endpoint, Wan.Listener {
     return Long.MAX_VALUE;
   }
 
-  private void receive(Link link, Message.OfLane message, long nowNanos) {
+  private void receive(Link link, RelayMessage.OfLane message, long nowNanos) {
     var lane = byId.get(message.lane());
     if (lane == null) {
       link.close();
@@ -301,8 +316,8 @@ public final class Relay implements Endpoint, Wan.Listener {
     return homeLanes.getFirst().puller();
   }
 
-  private Map<LaneId, Feed> feeds(long nowNanos) {
-    var feeds = new LinkedHashMap<LaneId, Feed>();
+  private Map<LaneId, LaneFeed> feeds(long nowNanos) {
+    var feeds = new LinkedHashMap<LaneId, LaneFeed>();
     for (var lane : lanes) {
       var feed = lane.feed(nowNanos);
       if (feed != null) feeds.put(lane.localLane().id(), feed);
@@ -310,19 +325,19 @@ public final class Relay implements Endpoint, Wan.Listener {
     return feeds;
   }
 
-  private void tend(long nowNanos) {
+  private void tick(long nowNanos) {
     var neighbourhood = context.neighbourhood();
-    if (nowNanos - tendAtNanos > PAUSE_NANOS) {
-      neighbourhood.wake(nowNanos - tendAtNanos, nowNanos);
+    if (nowNanos - tickAtNanos > PAUSE_NANOS) {
+      neighbourhood.wake(nowNanos - tickAtNanos, nowNanos);
     }
-    tendAtNanos = nowNanos + Beats.TEND_NANOS;
-    neighbourhood.tend(nowNanos);
+    tickAtNanos = nowNanos + RelayTiming.TICK_NANOS;
+    neighbourhood.tick(nowNanos);
     if (neighbourhood.hasLostAt(nowNanos)) for (var lane : lanes) lane.children().announce();
-    for (var lane : lanes) lane.tend(nowNanos);
+    for (var lane : lanes) lane.tick(nowNanos);
     stirred.addAll(lanes);
     neighbourhood.health().setLanesPulled((int) lanes.stream().filter(LaneRelay::pullsIn).count());
-    if (!news.isEmpty()) context.routing().tend(designated(), () -> feeds(nowNanos), nowNanos);
-    for (var region : news) region.tend(nowNanos);
+    if (!news.isEmpty()) context.routing().tick(designated(), () -> feeds(nowNanos), nowNanos);
+    for (var region : news) region.tick(nowNanos);
     context.home().noteOwnRoom(new RegionRoom(neighbourhood.areMostDisksShort(), false));
     neighbourhood.sendStatusIfDue(
         () -> lanes.stream().filter(LaneRelay::isKept).map(lane -> lane.status(nowNanos)).toList(),

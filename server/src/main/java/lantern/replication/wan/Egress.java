@@ -68,8 +68,8 @@ public final class Egress {
     backlogAtNanos = nowNanos;
   }
 
-  void hear(WanLink link, Grant grant, long nowNanos) {
-    if (grant.queue() == Grant.Queue.SHORT) return;
+  void hear(WanLink link, RateGrant grant, long nowNanos) {
+    if (grant.queue() == RateGrant.Queue.SHORT) return;
     queuedAtNanos.put(link.region(), nowNanos);
     if (!grant.overflowing() || nowNanos - alarmAtNanos < REST_NANOS) return;
     if (nowNanos - backlogAtNanos < BACKLOG_NANOS) return;
@@ -78,10 +78,10 @@ public final class Egress {
     isAlarmed = true;
     alarmAtNanos = nowNanos;
     alarmRoundTripNanos = 2 * link.steadyDelayNanos();
-    tend(nowNanos);
+    tick(nowNanos);
   }
 
-  void tend(long nowNanos) {
+  void tick(long nowNanos) {
     if (!isAlarmed) return;
     isAlarmed = nowNanos - alarmAtNanos < ALARM_NANOS;
     for (var link : links) isAlarmed &= !contradicts(link, nowNanos);

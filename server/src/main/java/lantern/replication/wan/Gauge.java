@@ -3,7 +3,7 @@ package lantern.replication.wan;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import lantern.replication.wan.Grant.Queue;
+import lantern.replication.wan.RateGrant.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Measures what arrives on a link, one short window at a time. */

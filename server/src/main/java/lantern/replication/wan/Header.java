@@ -29,7 +29,7 @@ record Header(
     Pace pace,
     long slackNanos,
     long demand,
-    Grant grant) {
+    RateGrant grant) {
 
   /** The order is part of the peer format. */
   enum Kind {
@@ -55,7 +55,7 @@ record Header(
   private static final int LIMITED = 2;
   private static final int LOSSY = 4;
   private static final int OVERFLOWING = 128;
-  private static final Grant.Queue[] QUEUES = Grant.Queue.values();
+  private static final RateGrant.Queue[] QUEUES = RateGrant.Queue.values();
   private static final double RATE_STEPS = 1024;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
@@ -97,7 +97,7 @@ record Header(
         PACES[pace],
         unpackSpan(in.getShort()),
         unpackRate(in.getShort()),
-        new Grant(
+        new RateGrant(
             Math.max(RateControl.MIN_RATE, unpackRate(in.getShort())),
             (flags & LIMITED) != 0,
             (flags & LOSSY) != 0,

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import lantern.replication.wan.Gauge.Window;
-import lantern.replication.wan.Grant.Queue;
+import lantern.replication.wan.RateGrant.Queue;
 
 /**
  * Sets the rate of one direction of a link, at its receiver. A link that queues or loses much is
@@ -74,13 +74,13 @@ final class RateControl {
     return (long) (demand * Math.clamp(3.75 * roundTripNanos / LONG_ROUND_NANOS, 1.5, 3));
   }
 
-  Grant grant(Gauge gauge, long nowNanos) {
+  RateGrant grant(Gauge gauge, long nowNanos) {
     // A rate that is still doubling fills a queue fast, so it must yield sooner.
     var yieldsAt =
         nowNanos < liveUntilNanos
             ? Queue.ENDLESS
             : !limited ? Queue.LONG : hasSurplus ? Queue.NEARLY_FULL : Queue.ENDLESS;
-    return new Grant(
+    return new RateGrant(
         rate,
         limited,
         strayLoss.isLossy(),

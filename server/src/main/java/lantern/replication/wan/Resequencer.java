@@ -93,7 +93,7 @@ final class Resequencer {
         return slot.atNanos + reorderNanos;
       }
     }
-    return first.atNanos + Sender.GROUP_NANOS + reorderNanos;
+    return first.atNanos + LinkSender.GROUP_NANOS + reorderNanos;
   }
 
   private void skipTo(long number, long nowNanos) {

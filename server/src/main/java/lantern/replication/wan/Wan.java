@@ -63,7 +63,7 @@ public final class Wan {
   private Set<Region> fitting = Set.of();
   private boolean isAnyEgressTight;
   private long slackNanos;
-  private long tendAtNanos;
+  private long tickAtNanos;
   private long overflows;
   private long overflowedAtNanos;
 
@@ -77,7 +77,7 @@ public final class Wan {
     this.random = random;
     this.overflowedAtNanos = nowNanos - OVERFLOW_NANOS;
     this.egress = new Egress(links.values(), nowNanos);
-    this.tendAtNanos = nowNanos;
+    this.tickAtNanos = nowNanos;
     for (var _ : User.values()) listeners.add((_, _, _, _) -> {});
     for (var region : topology.regions()) {
       if (region.equals(topology.regionOf(self))) continue;
@@ -168,14 +168,14 @@ public final class Wan {
 
   /** Starts a turn: delivers what has waited for long enough behind a lost datagram. */
   public void advance(long nowNanos) {
-    egress.tend(nowNanos);
+    egress.tick(nowNanos);
     if (!stirred.isEmpty()) for (var link : List.copyOf(stirred)) link.advance(nowNanos);
   }
 
   /** Ends a turn, and returns the latest time for the next. */
   public long flush(long nowNanos) {
-    if (nowNanos >= tendAtNanos) keepWarm(nowNanos);
-    long nextNanos = tendAtNanos;
+    if (nowNanos >= tickAtNanos) keepWarm(nowNanos);
+    long nextNanos = tickAtNanos;
     for (var each = stirred.iterator(); each.hasNext(); ) {
       var link = each.next();
       long dueNanos = Math.min(link.flush(nowNanos), link.deliverAtNanos());
@@ -206,7 +206,7 @@ public final class Wan {
    * another. That one holds back until its own receiver, which may be much further, has had its
    * say.
    */
-  void queueGrew(Region region, Grant.Queue queue, long nowNanos) {
+  void queueGrew(Region region, RateGrant.Queue queue, long nowNanos) {
     for (var link : links.values()) {
       if (!link.region().equals(region)) link.yieldTo(queue, nowNanos);
     }
@@ -222,7 +222,7 @@ public final class Wan {
   }
 
   private void keepWarm(long nowNanos) {
-    tendAtNanos = nowNanos + RETRY_NANOS;
+    tickAtNanos = nowNanos + RETRY_NANOS;
     for (var link : links.values()) {
       if (link.idleNanos(nowNanos) >= (link.isUp() ? KEEP_WARM_NANOS : RETRY_NANOS)) link.ping();
     }

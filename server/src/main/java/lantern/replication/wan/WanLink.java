@@ -36,7 +36,7 @@ public final class WanLink {
   private final ReplicaId peer;
   private final Region region;
   private final Datagrams datagrams;
-  private final Sender sender;
+  private final LinkSender sender;
 
   private int session;
   private int nextNumber;
@@ -50,7 +50,7 @@ public final class WanLink {
     this.peer = peer;
     this.region = region;
     this.datagrams = datagrams;
-    this.sender = new Sender(peer, datagrams, this::nextHeader, nowNanos);
+    this.sender = new LinkSender(peer, datagrams, this::nextHeader, nowNanos);
     this.session = wan.drawSession();
     this.heardAtNanos = nowNanos - Wan.KEEP_WARM_NANOS;
   }
@@ -130,13 +130,13 @@ public final class WanLink {
   }
 
   /** The peer's verdict on what this end sends. */
-  public Grant outbound() {
+  public RateGrant outbound() {
     return sender.grant();
   }
 
   /** This end's verdict on what the peer sends. */
-  public Grant inbound() {
-    return receiver == null ? Grant.INITIAL : receiver.grant;
+  public RateGrant inbound() {
+    return receiver == null ? RateGrant.INITIAL : receiver.grant;
   }
 
   /**
@@ -208,7 +208,7 @@ public final class WanLink {
     return sender.idleNanos(nowNanos);
   }
 
-  void yieldTo(Grant.Queue queue, long nowNanos) {
+  void yieldTo(RateGrant.Queue queue, long nowNanos) {
     sender.noteOthersQueue(nowNanos);
     if (queue.compareTo(outbound().yieldsAt()) >= 0) sender.holdBack(nowNanos);
   }
@@ -275,7 +275,7 @@ public final class WanLink {
         pace,
         slackNanos(),
         sender.demand(),
-        receiver == null ? Grant.INITIAL : receiver.rates.grant(receiver.gauge, nowNanos));
+        receiver == null ? RateGrant.INITIAL : receiver.rates.grant(receiver.gauge, nowNanos));
   }
 
   /** TCP stands still for a round trip or more when it resends, and when BBR probes the path. */
@@ -293,7 +293,7 @@ public final class WanLink {
     final Resequencer resequencer;
     final Doubts doubts;
     final Gauge gauge;
-    Grant grant = Grant.INITIAL;
+    RateGrant grant = RateGrant.INITIAL;
     long peerDemand;
     long peerSlackNanos;
     final StandingQueue queue = new StandingQueue();
@@ -310,7 +310,7 @@ public final class WanLink {
       this.doubts = new Doubts(first.number(), wan.strayLoss(region));
       this.rates = new RateControl(wan.strayLoss(region), nowNanos);
       this.gauge = new Gauge(first.number(), nowNanos);
-      sender.obey(Grant.INITIAL, 0);
+      sender.obey(RateGrant.INITIAL, 0);
     }
 
     void receive(Header header, byte[] datagram, long nowNanos) {

@@ -57,7 +57,7 @@ public final class Disk implements AutoCloseable {
   record Host(
       Volume folder,
       Marker marker,
-      Odometer odometer,
+      RollbackGuard rollbackGuard,
       Workers workers,
       DiskHealth health,
       DiskLimits limits,
@@ -103,7 +103,7 @@ public final class Disk implements AutoCloseable {
         new Store(
             volume,
             host.marker,
-            host.odometer,
+            host.rollbackGuard,
             host.health,
             host.limits,
             new Store.Wakes(wakeCore, wal::wake, maintainer::wake, loader::wake),
@@ -239,7 +239,7 @@ public final class Disk implements AutoCloseable {
     return new Host(
         hold(volume, held),
         hold(marker(Marker.path(MEMORY, folder, self), lockFile), held),
-        hold(odometer(systemDisk, folder, self, lockFile), held),
+        hold(rollbackGuard(systemDisk, folder, self, lockFile), held),
         Workers.threads(),
         health,
         DiskLimits.forHeap(Runtime.getRuntime().maxMemory()),
@@ -268,13 +268,14 @@ public final class Disk implements AutoCloseable {
     }
   }
 
-  private static Odometer odometer(Path place, Path folder, ReplicaId self, Path ownFile) {
+  private static RollbackGuard rollbackGuard(
+      Path place, Path folder, ReplicaId self, Path ownFile) {
     try {
-      return OdometerFile.open(place, folder, self, ownFile);
+      return RollbackGuardFile.open(place, folder, self, ownFile);
     } catch (IOException absent) {
       DiskHealth.LOG.log(
           INFO, "No odometer, so a snapshot of the data volume passes for a reboot: " + absent);
-      return Odometer.ABSENT;
+      return RollbackGuard.ABSENT;
     }
   }
 

@@ -309,22 +309,22 @@ final class DiskLog implements LaneLog {
   }
 
   /** A suspect log acknowledges nothing, and must not lower the reading that it is short of. */
-  synchronized void advance(Odometer odometer, long walDistance) {
-    var reading = new Odometer.Reading(syncedThrough(), hardState.term(), walDistance);
+  synchronized void advance(RollbackGuard rollbackGuard, long walDistance) {
+    var reading = new RollbackGuard.Reading(syncedThrough(), hardState.term(), walDistance);
     if (reading.position() > 0 && !hardState.isSuspect()) {
-      odometer.set(history(), reading);
-      odometer.endEpochs(number, configurations.values(), reading);
+      rollbackGuard.set(history(), reading);
+      rollbackGuard.endEpochs(number, configurations.values(), reading);
     }
   }
 
   /** Whether it lacks entries that it once held, and does not know that yet. */
-  synchronized boolean isShortOf(Odometer odometer, long walDistance) {
-    var reading = new Odometer.Reading(tail.last().position(), hardState.term(), walDistance);
-    return !hardState.isSuspect() && reading.isBehind(odometer.reading(history()));
+  synchronized boolean isShortOf(RollbackGuard rollbackGuard, long walDistance) {
+    var reading = new RollbackGuard.Reading(tail.last().position(), hardState.term(), walDistance);
+    return !hardState.isSuspect() && reading.isBehind(rollbackGuard.reading(history()));
   }
 
-  private Odometer.History history() {
-    return new Odometer.History(number, tail.last().epoch());
+  private RollbackGuard.History history() {
+    return new RollbackGuard.History(number, tail.last().epoch());
   }
 
   /**

@@ -21,11 +21,11 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.topic.Epoch;
 
 /**
- * An odometer in files. Each path at which the replica has run has one, so that no two processes
- * write the same, and all are read, so that a volume may come back at any path. A thread of its own
- * writes, so that a slow or failing system disk holds up no acknowledgement.
+ * A rollback guard in files. Each path at which the replica has run has one, so that no two
+ * processes write the same, and all are read, so that a volume may come back at any path. A thread
+ * of its own writes, so that a slow or failing system disk holds up no acknowledgement.
  */
-final class OdometerFile implements Odometer {
+final class RollbackGuardFile implements RollbackGuard {
   /** The file that this process writes. */
   interface Output extends Closeable {
     void write(ByteBuffer readings, boolean sync) throws IOException;
@@ -69,7 +69,7 @@ final class OdometerFile implements Odometer {
   private volatile boolean isClosed;
 
   /** It takes the output over. */
-  OdometerFile(
+  RollbackGuardFile(
       Output output,
       SequencedMap<History, Reading> own,
       Map<History, Reading> elsewhere,
@@ -85,11 +85,12 @@ final class OdometerFile implements Odometer {
   /**
    * @param ownFile one that this user made
    */
-  static Odometer open(Path place, Path folder, ReplicaId self, Path ownFile) throws IOException {
+  static RollbackGuard open(Path place, Path folder, ReplicaId self, Path ownFile)
+      throws IOException {
     Path path = path(place, folder, self);
     var channel = PrivateFile.open(path, ownFile);
     try {
-      return new OdometerFile(
+      return new RollbackGuardFile(
           new ChannelOutput(channel), read(channel), readOthers(path, self, ownFile), SYNC_EVERY);
     } catch (IOException failure) {
       channel.close();

@@ -74,7 +74,7 @@ final class OffsetIndex {
 
   /** The last position whose entry ends by an offset. */
   synchronized long lastEndingBy(long offset) {
-    return firstPosition + Search.count(count, i -> offsets[i + 1] <= offset) - 1;
+    return firstPosition + BinarySearch.count(count, i -> offsets[i + 1] <= offset) - 1;
   }
 
   synchronized List<Entry> configurations() {
@@ -91,7 +91,7 @@ final class OffsetIndex {
   }
 
   synchronized OptionalLong reachedAsOf(long clockMillis) {
-    int old = Search.count(samples.size(), i -> samples.get(i).clockMillis <= clockMillis);
+    int old = BinarySearch.count(samples.size(), i -> samples.get(i).clockMillis <= clockMillis);
     return old == 0 ? OptionalLong.empty() : OptionalLong.of(samples.get(old - 1).reachedThrough);
   }
 

@@ -364,7 +364,7 @@ final class Segments {
 
   private Optional<Segment> segmentOf(long position) {
     List<Segment> held = segments;
-    int count = Search.count(held.size(), i -> held.get(i).firstPosition() <= position);
+    int count = BinarySearch.count(held.size(), i -> held.get(i).firstPosition() <= position);
     return count == 0 ? Optional.empty() : Optional.of(held.get(count - 1));
   }
 

@@ -39,7 +39,7 @@ final class Store {
 
   private final Volume volume;
   private final Marker marker;
-  private final Odometer odometer;
+  private final RollbackGuard rollbackGuard;
   private final DiskHealth health;
   private final DiskLimits limits;
   private final Wakes wakes;
@@ -74,7 +74,7 @@ final class Store {
   Store(
       Volume volume,
       Marker marker,
-      Odometer odometer,
+      RollbackGuard rollbackGuard,
       DiskHealth health,
       DiskLimits limits,
       Wakes wakes,
@@ -86,7 +86,7 @@ final class Store {
       throws IOException {
     this.volume = volume;
     this.marker = marker;
-    this.odometer = odometer;
+    this.rollbackGuard = rollbackGuard;
     this.health = health;
     this.limits = limits;
     this.wakes = wakes;
@@ -99,7 +99,7 @@ final class Store {
     health.attempt("write the write-ahead log", wal::settle);
     recover(home, ids, isCopy, mendsLostStart);
     if (marker.noticesRevert()) suspect(REVERTED);
-    else if (wal.hasGoneBack() || isShortOfOdometer()) {
+    else if (wal.hasGoneBack() || isShortOfRollbackGuard()) {
       suspect("its write-ahead log lacks what was last synced");
     }
     syncWal();
@@ -125,8 +125,8 @@ final class Store {
     return lanes.values().stream().mapToLong(it -> it.onDisk().usedBytes()).sum() + wal.usedBytes();
   }
 
-  private boolean isShortOfOdometer() {
-    return homeLanes.stream().anyMatch(lane -> lane.isShortOf(odometer, wal.distance()));
+  private boolean isShortOfRollbackGuard() {
+    return homeLanes.stream().anyMatch(lane -> lane.isShortOf(rollbackGuard, wal.distance()));
   }
 
   /** The home's lanes may lack entries that they acknowledged, so they must join again. */
@@ -185,7 +185,7 @@ final class Store {
                 wakes.core.run();
               } else if (wal.sync(homeLanes)) {
                 wakes.core.run();
-                homeLanes.forEach(lane -> lane.advance(odometer, wal.distance()));
+                homeLanes.forEach(lane -> lane.advance(rollbackGuard, wal.distance()));
               }
             });
     shrinkWalIfDue(hasWorked);

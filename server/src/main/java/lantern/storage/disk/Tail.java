@@ -64,7 +64,8 @@ final class Tail {
 
   /** The position of the newest entry written by a lane time; not a held one if there is none. */
   long positionAsOf(long clockMillis) {
-    int count = Search.count(slots.size(), i -> slots.get(i).entry.clockMillis() <= clockMillis);
+    int count =
+        BinarySearch.count(slots.size(), i -> slots.get(i).entry.clockMillis() <= clockMillis);
     return firstPosition() + count - 1;
   }
 
@@ -72,7 +73,7 @@ final class Tail {
   long positionWithin(long maxWeight) {
     long first = firstPosition();
     long last = last().position();
-    return first + Search.count(slots.size(), i -> weight(first + i, last) > maxWeight);
+    return first + BinarySearch.count(slots.size(), i -> weight(first + i, last) > maxWeight);
   }
 
   void add(Entry entry) {

@@ -9,13 +9,13 @@ import lantern.base.topic.Epoch;
 /** Builds heads from the pieces of a {@link HeadsWriter}. */
 final class HeadsReader {
   /** Heads that have every event through {@code fromPosition}, and none after {@code mark}. */
-  record Copy(Heads heads, long fromPosition, LogId mark) {
+  record Copy(TopicHeads heads, long fromPosition, LogId mark) {
     static Copy empty() {
-      return new Copy(new Heads(), 0, Entry.NONE.logId());
+      return new Copy(new TopicHeads(), 0, Entry.NONE.logId());
     }
   }
 
-  final Heads heads = new Heads();
+  final TopicHeads heads = new TopicHeads();
   private final long maxExpected;
   private int nextPiece;
   private Optional<Copy> finished = Optional.empty();

@@ -19,13 +19,13 @@ final class HeadsStore {
   private static final int GROWTH = 2;
 
   private static final class Merge {
-    final Heads heads;
+    final TopicHeads heads;
     final List<HeadsFile> inputs;
     final HeadsFileWriter output;
     final int slices;
     int nextSlice;
 
-    Merge(Heads heads, List<HeadsFile> inputs, HeadsFileWriter output) {
+    Merge(TopicHeads heads, List<HeadsFile> inputs, HeadsFileWriter output) {
       this.heads = heads;
       this.inputs = inputs;
       this.output = output;
@@ -44,7 +44,7 @@ final class HeadsStore {
   }
 
   /** Adds the files that a checkpoint names. */
-  void open(Heads heads, List<HeadsFile.Id> ids) throws IOException {
+  void open(TopicHeads heads, List<HeadsFile.Id> ids) throws IOException {
     var files = new ArrayList<>(heads.files());
     for (var id : ids) {
       files.add(HeadsFile.open(folder, id, filterBytesLeft, 0));
@@ -53,7 +53,7 @@ final class HeadsStore {
   }
 
   /** Moves the table to a new file. Topics that change meanwhile also stay in the table. */
-  void spill(Heads heads) throws IOException {
+  void spill(TopicHeads heads) throws IOException {
     var output = newFile();
     for (int shard = 0; shard < DigestTable.SHARDS; shard++) {
       output.add(heads.recent.copyAndMark(shard));
@@ -64,7 +64,7 @@ final class HeadsStore {
   }
 
   /** Takes the next step of a merge, if one is under way or due. */
-  void merge(Heads heads) throws IOException {
+  void merge(TopicHeads heads) throws IOException {
     var current = merge != null && merge.heads.equals(heads) ? merge : startMerge(heads);
     merge = null; // After a failure it starts again.
     if (current == null) return;
@@ -91,7 +91,7 @@ final class HeadsStore {
     }
   }
 
-  private @Nullable Merge startMerge(Heads heads) throws IOException {
+  private @Nullable Merge startMerge(TopicHeads heads) throws IOException {
     var files = heads.files();
     for (int first = 0; first < files.size() - 1; first++) {
       var inputs = files.subList(first, files.size());

@@ -26,7 +26,7 @@ final class HeadsWriter {
 
   private static final int MAX_HEADS = (MAX_PIECE_BYTES - HEADER_BYTES) / HEAD_BYTES;
 
-  private final Heads heads;
+  private final TopicHeads heads;
   private final int slices;
   private final IntFunction<long[]> copyOfSlice;
   private final long fromPosition;
@@ -37,7 +37,7 @@ final class HeadsWriter {
   private boolean isDone;
 
   private HeadsWriter(
-      Heads heads,
+      TopicHeads heads,
       int slices,
       IntFunction<long[]> copyOfSlice,
       long fromPosition,
@@ -50,7 +50,8 @@ final class HeadsWriter {
   }
 
   /** {@code newestMark} gives the last entry that the heads reflect, or nothing once discarded. */
-  static HeadsWriter ofAll(Heads heads, long fromPosition, Supplier<Optional<LogId>> newestMark) {
+  static HeadsWriter ofAll(
+      TopicHeads heads, long fromPosition, Supplier<Optional<LogId>> newestMark) {
     int slices = Slice.countFor(heads.size() - heads.recent.size());
     return new HeadsWriter(
         heads, slices, slice -> heads.copy(new Slice(slice, slices)), fromPosition, newestMark);
@@ -58,7 +59,7 @@ final class HeadsWriter {
 
   /** Leaves out those in files. Only for the thread that spills them. */
   static HeadsWriter ofRecent(
-      Heads heads, long fromPosition, Supplier<Optional<LogId>> newestMark) {
+      TopicHeads heads, long fromPosition, Supplier<Optional<LogId>> newestMark) {
     return new HeadsWriter(heads, DigestTable.SHARDS, heads.recent::copy, fromPosition, newestMark);
   }
 

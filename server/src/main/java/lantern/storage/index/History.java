@@ -48,9 +48,9 @@ final class History implements AutoCloseable {
     }
   }
 
-  final Heads heads;
+  final TopicHeads heads;
   final Runs runs;
-  final @Nullable Keys keys;
+  final @Nullable IdempotencyKeys keys;
 
   /** Where the heads and runs came from, in order. The log must pass through the same marks. */
   private final List<LogId> expected = new ArrayList<>();
@@ -77,7 +77,12 @@ final class History implements AutoCloseable {
   volatile long shownThrough;
 
   /** The heads already have every event through {@code headsThrough}. */
-  History(Heads heads, long headsThrough, Runs runs, @Nullable Keys keys, long appliedThrough) {
+  History(
+      TopicHeads heads,
+      long headsThrough,
+      Runs runs,
+      @Nullable IdempotencyKeys keys,
+      long appliedThrough) {
     this.headsThrough = headsThrough;
     this.heads = heads;
     this.runs = runs;

@@ -69,7 +69,7 @@ final class IndexFlusher {
   }
 
   /** Does what is due. On a disk that is full or failing, the next call tries again. */
-  void tend(History history) {
+  void tick(History history) {
     boolean isDone =
         attempt(
             () -> {
@@ -81,7 +81,7 @@ final class IndexFlusher {
                 storeHeardExpiry(history);
                 if (isCheckpointDue(history)) checkpoint(history);
               } finally {
-                history.runs.tend();
+                history.runs.tick();
               }
               if (laneFiles.log().hasRoom()) laneFiles.store().merge(history.heads);
             });
@@ -89,12 +89,12 @@ final class IndexFlusher {
   }
 
   /** Moves heads from memory to disk. False if the disk would not take them. */
-  boolean spill(Heads heads) {
+  boolean spill(TopicHeads heads) {
     return attempt(() -> laneFiles.store().spill(heads));
   }
 
   /** Deletes the files of heads that neither these nor the newest checkpoint need. */
-  void sweep(List<Heads> inUse) {
+  void sweep(List<TopicHeads> inUse) {
     if (isAdoptedUnsynced) return;
     var needed = new HashSet<HeadsFile.Id>();
     inUse.forEach(heads -> needed.addAll(heads.fileIds()));

@@ -83,7 +83,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     this.transfers = transfers;
     this.flusher = new IndexFlusher(laneFiles);
     this.applier = new Applier(laneFiles, watches, threads.unpacker);
-    this.history = laneFiles.newHistory(new Heads(), 0);
+    this.history = laneFiles.newHistory(new TopicHeads(), 0);
     this.replayHold = newReplayHold();
   }
 
@@ -130,7 +130,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
       return;
     }
     LOG.log(System.Logger.Level.WARNING, flaw.message + "; starting over", laneFiles.lane());
-    var fresh = laneFiles.newHistory(new Heads(), 0);
+    var fresh = laneFiles.newHistory(new TopicHeads(), 0);
     // Until it is level again its heads are old ones, and a good cursor would seem to lie ahead.
     fresh.notWholeBefore(laneFiles.log().committedThrough());
     replace(fresh);
@@ -330,7 +330,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
 
   @Override
   public void clear() {
-    replace(laneFiles.newHistory(new Heads(), 0));
+    replace(laneFiles.newHistory(new TopicHeads(), 0));
   }
 
   /** The head that a new watcher is given, and the changes that follow, leave no gap. */
@@ -353,10 +353,10 @@ final class Indexer implements LaneIndex, AutoCloseable {
   }
 
   /** Looks after the lane's files. Call it on the background thread. */
-  void tend() {
+  void tick() {
     var current = history;
     current.heads.retryFailedReads();
-    if (current.flaw() == null) flusher.tend(current);
+    if (current.flaw() == null) flusher.tick(current);
     else shared.wakeCore.run();
     transfers.forgetAbandoned();
     flusher.sweep(allHeads());
@@ -376,7 +376,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     if (packer != null) packer.close();
   }
 
-  private List<Heads> allHeads() {
+  private List<TopicHeads> allHeads() {
     var all = new ArrayList<>(transfers.beingImported());
     // Read second, so that an import which is installed meanwhile is not missed.
     all.add(history.heads);
@@ -395,7 +395,7 @@ final class Indexer implements LaneIndex, AutoCloseable {
     imported.expect(copy.mark());
     imported.notWholeBefore(wholeAtPosition);
     replace(imported);
-    shared.background.execute(this::tend);
+    shared.background.execute(this::tick);
   }
 
   /** A closed history knows no topic, so the next one is published first. */

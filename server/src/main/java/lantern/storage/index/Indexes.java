@@ -35,7 +35,7 @@ import lantern.storage.replay.Replayer;
 
 /** The index of every lane, and the {@link Topics} that they add up to. */
 public final class Indexes implements AutoCloseable {
-  private static final Duration TEND_EVERY = Duration.ofMillis(500);
+  private static final Duration TICK_EVERY = Duration.ofMillis(500);
 
   /** That read idle topics' heads. They mostly wait for the disk. */
   private static final int READ_THREADS = 4;
@@ -51,7 +51,7 @@ public final class Indexes implements AutoCloseable {
   private final Replayer replayer;
   private final AllTopics topics;
 
-  /** Restores the lanes, but leaves their files alone until {@link #tend} is called. */
+  /** Restores the lanes, but leaves their files alone until {@link #tick} is called. */
   Indexes(
       Volume folder,
       Workers workers,
@@ -141,7 +141,7 @@ public final class Indexes implements AutoCloseable {
             retention,
             limits,
             wakeCore);
-    indexes.background.execute(indexes::tendForEver);
+    indexes.background.execute(indexes::tickForEver);
     return indexes;
   }
 
@@ -184,7 +184,7 @@ public final class Indexes implements AutoCloseable {
   public Usage keys() {
     long count = 0;
     for (var lane : lanes.values())
-      if (lane.history().keys instanceof Keys keys) count += keys.size();
+      if (lane.history().keys instanceof IdempotencyKeys keys) count += keys.size();
     return new Usage("keys", count, limits.keys());
   }
 
@@ -226,18 +226,18 @@ public final class Indexes implements AutoCloseable {
   }
 
   /** Waits for a round of the background work. */
-  void tend() {
-    CompletableFuture.runAsync(this::tendAll, background).join();
+  void tick() {
+    CompletableFuture.runAsync(this::tickAll, background).join();
   }
 
-  private void tendAll() {
+  private void tickAll() {
     boolean maySpill = true;
     for (var lane : lanes.values()) {
       // A round may be long, and the tables fill meanwhile.
       while (maySpill && topicsInMemory().used() > limits.topicsInMemory() * 2 / 3) {
         maySpill = spillLargest();
       }
-      lane.tend();
+      lane.tick();
     }
   }
 
@@ -257,9 +257,9 @@ public final class Indexes implements AutoCloseable {
     applyListeners.forEach(Runnable::run);
   }
 
-  private void tendForEver() {
-    tendAll();
-    background.schedule(this::tendForEver, TEND_EVERY);
+  private void tickForEver() {
+    tickAll();
+    background.schedule(this::tickForEver, TICK_EVERY);
   }
 
   private static void restore(Indexer lane) {

@@ -23,11 +23,11 @@ record LaneFiles(
     return new Runs(folder, log, retention, runsBytes, nanoTime);
   }
 
-  @Nullable Keys newKeys() {
-    return isHome ? new Keys(retention) : null;
+  @Nullable IdempotencyKeys newKeys() {
+    return isHome ? new IdempotencyKeys(retention) : null;
   }
 
-  History newHistory(Heads heads, long appliedThrough) {
+  History newHistory(TopicHeads heads, long appliedThrough) {
     return new History(heads, appliedThrough, newRuns(), newKeys(), appliedThrough);
   }
 }

@@ -7,7 +7,7 @@ import lantern.base.batch.Unpacker;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex.Numbered;
 import lantern.base.topic.Cursor;
-import lantern.base.topic.Event;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics.Change;
 import lantern.storage.index.Watches.Watch;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ final class LiveFeed implements AutoCloseable {
           event -> offer(entry, watched, event));
     } else {
       for (var next : packed.subList(watched.firstEvent, watched.firstEvent + group.count())) {
-        if (!offer(entry, watched, new Event(next.topic(), next.seq(), next.data()))) return;
+        if (!offer(entry, watched, new TopicEvent(next.topic(), next.seq(), next.data()))) return;
       }
     }
   }
@@ -82,7 +82,7 @@ final class LiveFeed implements AutoCloseable {
   }
 
   /** Returns whether the group's next event is wanted. */
-  private boolean offer(Entry entry, Watched watched, Event event) {
+  private boolean offer(Entry entry, Watched watched, TopicEvent event) {
     toldBytes += event.data().length;
     var change = new Change.Published(entry.epoch(), event);
     for (var watch : watched.watches) watch.tap().add(change);

@@ -54,7 +54,7 @@ final class Transfers implements AutoCloseable {
   }
 
   /** Heads are listed here until after they have been installed. */
-  List<Heads> beingImported() {
+  List<TopicHeads> beingImported() {
     return imports.stream().map(incoming -> incoming.pieces.heads).toList();
   }
 

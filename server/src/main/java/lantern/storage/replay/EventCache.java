@@ -2,7 +2,7 @@ package lantern.storage.replay;
 
 import java.util.Arrays;
 import lantern.base.batch.TopicDigest;
-import lantern.base.topic.Event;
+import lantern.base.topic.TopicEvent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ final class EventCache {
   /** What the heap spends on an event besides its data. */
   private static final int OVERHEAD_BYTES = 96;
 
-  record Cached(Object history, Event event, long position) {}
+  record Cached(Object history, TopicEvent event, long position) {}
 
   private final long[] askedFor = new long[SLOTS];
   private final @Nullable Cached[] slots = new Cached[SLOTS];
@@ -63,7 +63,7 @@ final class EventCache {
     return isIt ? cached : null;
   }
 
-  void put(OpenPage reader, Event event, long position) {
+  void put(OpenPage reader, TopicEvent event, long position) {
     if (!reader.isShared) return;
     var cached = new Cached(reader.view.runs().identity(), event, position);
     put(slotOf(reader.topic, event.seq()), cached);
@@ -79,7 +79,7 @@ final class EventCache {
     slots[slot] = cached;
   }
 
-  private static int weight(Event event) {
+  private static int weight(TopicEvent event) {
     return event.data().length + OVERHEAD_BYTES;
   }
 

@@ -9,7 +9,7 @@ import lantern.base.batch.Unpacker;
 import lantern.base.log.Checksum;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
-import lantern.base.topic.Event;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics.Page;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,7 @@ final class Fetcher implements AutoCloseable {
     }
   }
 
-  private boolean take(OpenPage page, Event event, Posting posting) {
+  private boolean take(OpenPage page, TopicEvent event, Posting posting) {
     cache.put(page, event, posting.position());
     page.offer(event);
     return !page.isAnswered();

@@ -3,7 +3,7 @@ package lantern.storage.replay;
 import java.util.ArrayList;
 import java.util.List;
 import lantern.base.batch.TopicDigest;
-import lantern.base.topic.Event;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics.Answer;
 import lantern.base.topic.Topics.Page;
 
@@ -23,7 +23,7 @@ final class OpenPage {
   /** Newest first. Once the search is over, the last leads to its next event. */
   final List<Step> steps = new ArrayList<>();
 
-  private final List<Event> events = new ArrayList<>();
+  private final List<TopicEvent> events = new ArrayList<>();
   private long nextSeq;
   private long bytes;
   private boolean isAnswered;
@@ -66,7 +66,7 @@ final class OpenPage {
   }
 
   /** Takes the event at {@link #nextSeq} if it fits, and answers once the page is full. */
-  void offer(Event event) {
+  void offer(TopicEvent event) {
     bytes += event.data().length;
     boolean fits = events.isEmpty() || bytes <= maxBytes;
     if (fits) events.add(event);

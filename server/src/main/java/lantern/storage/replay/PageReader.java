@@ -94,7 +94,7 @@ final class PageReader implements AutoCloseable {
     var view = pages.getFirst().view;
     long sinceMillis = view.clockMillis() - source.reach.toMillis();
     try {
-      var older = new HashSet<>(Search.find(pages, view.runs(), files, sinceMillis));
+      var older = new HashSet<>(PageSearch.find(pages, view.runs(), files, sinceMillis));
       for (; !pages.isEmpty(); pages.removeFirst()) {
         var page = pages.getFirst();
         if (page.isAnswered()) continue;

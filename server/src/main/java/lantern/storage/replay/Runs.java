@@ -42,7 +42,7 @@ public final class Runs {
   private final long maxRunMillis;
   private final long maxRunBytes;
   private final LongSupplier nanoTime;
-  private final Timeline timeline = new Timeline();
+  private final LaneTimeline timeline = new LaneTimeline();
   private final Object identity = new Object();
   private final AtomicBoolean wasExpiredRead = new AtomicBoolean();
   private volatile List<Run> runs = List.of();
@@ -159,7 +159,7 @@ public final class Runs {
   }
 
   /** Drops the runs that the log has trimmed, stores the full ones and rebuilds the damaged. */
-  public void tend() throws IOException {
+  public void tick() throws IOException {
     for (var run : runs) {
       if (run.equals(growing)) return;
       if (run.span().last().position() < log.firstPosition()) {
@@ -194,7 +194,7 @@ public final class Runs {
     return identity;
   }
 
-  public Timeline timeline() {
+  public LaneTimeline timeline() {
     return timeline;
   }
 

@@ -41,10 +41,10 @@ final class DoorTest {
   private int capacity = 20;
   private int roundTripMillis = 5;
   private InFlight memory = new InFlight(32 << 20);
-  private Door door = newDoor();
+  private AdmissionController door = newDoor();
 
-  private Door newDoor() {
-    return new Door(
+  private AdmissionController newDoor() {
+    return new AdmissionController(
         (drafts, _, answer) -> queue.add(new Inside(drafts.size(), nowMillis, answer)),
         memory,
         new Region("lisbon"),
@@ -306,7 +306,7 @@ final class DoorTest {
     for (int i = 0; i < 100 * capacity; i++) offer(FLOOD, new Answers());
     var outcomes = new ArrayList<Outcome>();
     var caller =
-        new Door.Caller() {
+        new AdmissionController.Caller() {
           @Override
           public List<Draft> drafts() {
             return List.of(FLOOD);

@@ -19,9 +19,9 @@ import java.util.stream.Stream;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex.Numbered;
 import lantern.base.topic.Epoch;
-import lantern.base.topic.Event;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -198,7 +198,7 @@ final class BatchTest {
   }
 
   private void assertComesBack(List<Numbered> sent, Batch batch, @Nullable Dictionary dictionary) {
-    var events = new ArrayList<Event>();
+    var events = new ArrayList<TopicEvent>();
     for (var group : batch.groups()) {
       unpacker.unpack(batch.bytesOf(group), group, dictionary, BOARD, 0, events::add);
     }

@@ -14,9 +14,9 @@ class ChainsTest {
   @Test
   void eachChainActsAsAQueueOfItsOwnWhileLinksAreReused() {
     var random = new Random(1);
-    var chains = new Chains<Integer>();
+    var chains = new LinkedQueues<Integer>();
     int[] names = new int[100];
-    Arrays.fill(names, Chains.EMPTY);
+    Arrays.fill(names, LinkedQueues.EMPTY);
     var queues = Stream.generate(ArrayDeque<Integer>::new).limit(names.length).toList();
     for (int step = 0; step < 50_000; step++) {
       int i = random.nextInt(names.length);

@@ -14,8 +14,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.base.topic.Cursor;
-import lantern.base.topic.Event;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import org.junit.jupiter.api.Test;
 
 /** Readers ask, stall and leave at random, on tiny budgets, while the topics misbehave. */
@@ -101,7 +101,7 @@ class RandomReadersTest {
     void check(Frame frame) {
       switch (frame) {
         case Frame.Published published -> {
-          Event event = new Event(published.topic(), published.seq(), published.data());
+          TopicEvent event = new TopicEvent(published.topic(), published.seq(), published.data());
           Cursor cursor = cursors.get(event.topic());
           assertNotNull(cursor, "an event came while not subscribed");
           assertEquals(Long.toString(cursor.seq() + 1), new String(event.data(), UTF_8));

@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
-import lantern.base.topic.Event;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics;
 
 /** Topics in memory, with the ways in which the real ones can be awkward. */
@@ -23,7 +23,7 @@ public final class StoredTopics implements Topics {
 
   private record Expiry(long atNanos, int throughSeq) {}
 
-  private final Map<Topic, List<Event>> events = new HashMap<>();
+  private final Map<Topic, List<TopicEvent>> events = new HashMap<>();
   private final Map<Topic, List<Expiry>> expiries = new HashMap<>();
   private final Map<Topic, Long> resets = new HashMap<>();
   public volatile LongSupplier clock;
@@ -57,7 +57,7 @@ public final class StoredTopics implements Topics {
   }
 
   public synchronized Cursor publish(Topic topic, byte[] data) {
-    Event event = store(topic, data);
+    TopicEvent event = store(topic, data);
     announce(topic, new Change.Published(epoch, event));
     return headOf(topic);
   }
@@ -199,7 +199,7 @@ public final class StoredTopics implements Topics {
       if (read.after().seq() < expiry.throughSeq && !cameBefore(read, expiry))
         return new Page.Expired(head);
     }
-    var page = new ArrayList<Event>();
+    var page = new ArrayList<TopicEvent>();
     int bytes = 0;
     for (long seq = read.after().seq(); seq < head.seq(); seq++) {
       if (page.size() == read.maxEvents() || bytes >= read.maxBytes()) break;
@@ -219,8 +219,8 @@ public final class StoredTopics implements Topics {
     return Integer.toString(eventsOf(topic).size() + 1).getBytes(UTF_8);
   }
 
-  private Event store(Topic topic, byte[] data) {
-    var event = new Event(topic, eventsOf(topic).size() + 1, data);
+  private TopicEvent store(Topic topic, byte[] data) {
+    var event = new TopicEvent(topic, eventsOf(topic).size() + 1, data);
     eventsOf(topic).add(event);
     return event;
   }
@@ -231,7 +231,7 @@ public final class StoredTopics implements Topics {
     }
   }
 
-  private List<Event> eventsOf(Topic topic) {
+  private List<TopicEvent> eventsOf(Topic topic) {
     return events.computeIfAbsent(topic, _ -> new ArrayList<>());
   }
 }

@@ -18,6 +18,9 @@ import lantern.base.access.Access;
 import lantern.base.access.Grant;
 import lantern.base.access.Verdict;
 import lantern.base.meter.Meters;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.limits.Turnstile;
+import lantern.edge.port.publishing.Screen;
 import lantern.edge.port.wire.Newcomer;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
@@ -71,7 +74,7 @@ class BystandersTest {
               });
       loops.register(listener).sync();
       listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).sync();
-      var admission = new Admission(Port.ROOMY, () -> true, new Meters());
+      var admission = new ClientAdmission(Port.ROOMY, () -> true, new Meters());
       var screen = new Screen(admission, access, Port.TOPOLOGY.regions());
       long nowNanos = System.nanoTime();
       admission.turnstile.noteCrowd(nowNanos);

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import lantern.base.access.Grant;
 import lantern.base.topic.Topic;
+import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

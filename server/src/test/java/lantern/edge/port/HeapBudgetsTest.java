@@ -3,6 +3,7 @@ package lantern.edge.port;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import lantern.KnownBug;
+import lantern.edge.port.limits.PortLimits;
 import lantern.storage.index.IndexLimits;
 import org.junit.jupiter.api.Test;
 

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import lantern.base.access.Grant;
 import lantern.base.admission.Outcome;
 import lantern.base.meter.Meters;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -128,7 +130,7 @@ class KeptBytesTest {
   @Test
   void socketsWithNoTokenMayFillOnlyWhatViewersHaveLeftOfTheHeap() {
     var limits = PortLimits.of(2, 128 << 20, 20_000, false);
-    var admission = new Admission(limits, () -> true, new Meters());
+    var admission = new ClientAdmission(limits, () -> true, new Meters());
     for (int i = 0; i < limits.sockets(); i++) admission.sockets.accepted();
     assertFalse(admission.sockets.areTooMany());
 

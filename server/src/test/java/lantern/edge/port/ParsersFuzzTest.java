@@ -19,6 +19,11 @@ import lantern.base.admission.Draft;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.edge.delivery.Start;
+import lantern.edge.port.protocol.ClientFrame;
+import lantern.edge.port.protocol.HttpReply;
+import lantern.edge.port.protocol.JsonReader;
+import lantern.edge.port.protocol.JsonWriter;
+import lantern.edge.port.protocol.Refusal;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -72,7 +77,7 @@ class ParsersFuzzTest {
         assertTrue(tokens(draft.data()).isPresent());
       }
     } catch (Refusal refusal) {
-      assertTrue(tokens(Reply.of(refusal).body()).isPresent());
+      assertTrue(tokens(HttpReply.of(refusal).body()).isPresent());
     }
   }
 

@@ -21,7 +21,13 @@ import java.util.concurrent.TimeUnit;
 import lantern.base.access.Access;
 import lantern.base.meter.Meters;
 import lantern.base.meter.Refusals;
-import lantern.edge.port.Screen.Verdict;
+import lantern.edge.port.limits.ClientAdmission;
+import lantern.edge.port.limits.PortLimits;
+import lantern.edge.port.limits.Turnstile;
+import lantern.edge.port.publishing.Brake;
+import lantern.edge.port.publishing.PublishBeat;
+import lantern.edge.port.publishing.Screen;
+import lantern.edge.port.publishing.Screen.Verdict;
 import lantern.edge.port.wire.Newcomer;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
@@ -133,7 +139,7 @@ class PastCapacityTest {
             });
     loops.register(listener).sync();
     listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).sync();
-    var admission = new Admission(Port.ROOMY, () -> true, new Meters());
+    var admission = new ClientAdmission(Port.ROOMY, () -> true, new Meters());
     var screen = new Screen(admission, Access.OFF, Port.TOPOLOGY.regions());
     long nowNanos = System.nanoTime();
     admission.turnstile.noteCrowd(nowNanos);
@@ -171,7 +177,7 @@ class PastCapacityTest {
   @Test
   void aLongPassCountsAsWaitingOnlyIfItHasManyRequests() throws Exception {
     var tasks = new ArrayList<Runnable>();
-    var beat = new Beat((_, _, _) -> {}, tasks::add, false, () -> {});
+    var beat = new PublishBeat((_, _, _) -> {}, tasks::add, false, () -> {});
     beat.noteRequest();
     long firstNanos = beat.cameAtNanos();
     Port.await(() -> System.nanoTime() - firstNanos > MILLISECONDS.toNanos(200));

@@ -32,7 +32,7 @@ import lantern.base.access.Origins;
 import lantern.base.access.Verdict;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
-import lantern.base.admission.Publisher;
+import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -41,14 +41,15 @@ import lantern.base.meter.Meters;
 import lantern.base.topic.Freshness.Standing;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.StoredTopics;
+import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.wire.Transport;
 
 /** A gateway on loopback, in front of topics in memory. */
-final class Port implements AutoCloseable {
+public final class Port implements AutoCloseable {
   static final Topic BOARD = Topic.parse("lisbon/board").orElseThrow();
   static final PortLimits ROOMY = PortLimits.of(2, 256 << 20, 20_000, false);
   static final String FAULTY_TOKEN = "faulty";
-  static final Topology TOPOLOGY = topology();
+  public static final Topology TOPOLOGY = topology();
 
   final StoredTopics topics = new StoredTopics();
 
@@ -69,7 +70,7 @@ final class Port implements AutoCloseable {
   volatile Runnable beforeTokenCheck = () -> {};
   volatile Duration clockJump = Duration.ZERO;
   final Path folder = Files.createTempDirectory("lantern-port");
-  volatile Publisher publisher = (drafts, _, answer) -> answer.accept(store(drafts));
+  volatile PublishService publisher = (drafts, _, answer) -> answer.accept(store(drafts));
 
   private SocketFactory sockets = SocketFactory.getDefault();
   private final List<Caller> callers = new CopyOnWriteArrayList<>();

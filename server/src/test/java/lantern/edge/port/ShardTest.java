@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import lantern.edge.port.limits.Counters;
 import lantern.edge.port.wire.SpillFile;
 import org.junit.jupiter.api.Test;
 

@@ -17,8 +17,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import lantern.base.topic.Event;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
+import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -197,7 +198,7 @@ class StalledReadersTest {
   private static String data(int reader, int seq) {
     var digits = new StringBuilder("1");
     new Random(reader * 1000L + seq)
-        .ints(Event.MAX_DATA_BYTES - seq, 0, 10)
+        .ints(TopicEvent.MAX_DATA_BYTES - seq, 0, 10)
         .forEach(digits::append);
     return digits.toString();
   }

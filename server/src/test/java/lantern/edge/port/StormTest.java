@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import lantern.KnownBug;
 import lantern.base.access.Grant;
+import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

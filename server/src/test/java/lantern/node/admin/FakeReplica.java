@@ -28,9 +28,9 @@ import lantern.node.replica.Controls;
 import lantern.node.replica.ReplicaReport;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
-import lantern.replication.plan.Plan;
-import lantern.replication.relay.RelayReport;
-import lantern.slices.UpstreamReport;
+import lantern.replication.plan.RoutePlan;
+import lantern.replication.relay.state.RelayReport;
+import lantern.slices.consume.UpstreamReport;
 import lantern.storage.disk.DiskReport;
 import lantern.storage.index.IndexReport;
 
@@ -99,7 +99,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             Map.of(SYDNEY, new RelayReport.Totals(11, 10, 900, 0, 2)),
             List.of(),
             List.of(SYDNEY),
-            List.of(new Plan.Bottleneck(SYDNEY, null, 500, 600, true)));
+            List.of(new RoutePlan.Bottleneck(SYDNEY, null, 500, 600, true)));
     return CompletableFuture.completedFuture(
         new ReplicaReport(
             ID, notReady, sickness, Room.PLENTY, groups, List.of(), relay, column, Map.of()));

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.time.Instant;
 import java.util.List;
 import lantern.node.admin.ReplicaState.Gateway;
-import lantern.slices.Census;
+import lantern.slices.message.Census;
 import org.junit.jupiter.api.Test;
 
 class LostGatewaysTest {

@@ -154,7 +154,7 @@ final class Path {
         datagramsSent++;
         sessions.send(other().id, datagram, nowNanos());
       }
-      if (nowNanos() % Session.TICK_NANOS == 0) sessions.tick(nowNanos());
+      if (nowNanos() % DatagramSession.TICK_NANOS == 0) sessions.tick(nowNanos());
     }
 
     @Override

@@ -24,8 +24,8 @@ import lantern.base.log.MemoryLog;
 import lantern.base.log.Room;
 import lantern.base.peer.Tape;
 import lantern.base.peer.WireReader;
-import lantern.replication.consensus.Message.RequestVote;
-import lantern.replication.consensus.Message.RequestVoteReply;
+import lantern.replication.consensus.RaftMessage.RequestVote;
+import lantern.replication.consensus.RaftMessage.RequestVoteReply;
 import lantern.replication.health.Health;
 import org.junit.jupiter.api.Test;
 
@@ -111,9 +111,9 @@ class ElectionTest {
     }
   }
 
-  private static Message sentTo(Tape peer) {
+  private static RaftMessage sentTo(Tape peer) {
     byte[] frame = peer.frames.removeLast();
-    return Message.decode(new WireReader(Arrays.copyOfRange(frame, 18, frame.length)));
+    return RaftMessage.decode(new WireReader(Arrays.copyOfRange(frame, 18, frame.length)));
   }
 
   private Group group() {
@@ -136,7 +136,7 @@ class ElectionTest {
     var retention = new Retention(policy, topology, home, List.of(lane), 0);
     var witnesses = new Witnesses(home, topology, List.of(), null, null, new SplittableRandom(1));
     var host =
-        new Host(
+        new GroupContext(
             self,
             topology,
             health,

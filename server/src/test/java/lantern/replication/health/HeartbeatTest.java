@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
-import lantern.replication.health.Heartbeat.State;
+import lantern.replication.health.HealthBeat.State;
 import org.junit.jupiter.api.Test;
 
 /** The last release sends and reads only a heartbeat's first two fields. */
@@ -17,18 +17,18 @@ class HeartbeatTest {
   @Test
   void itBeginsWithWhatTheLastReleaseReads() {
     var heartbeat =
-        new Heartbeat(
+        new HealthBeat(
             true, LOST_NANOS, State.SICK, 3, 40, new Waits(5, 6, Map.of("lisbon", 7L)), 8);
     var old = new WireReader(heartbeat.encode());
 
     assertTrue(old.flag());
     assertEquals(LOST_NANOS, old.count());
-    assertEquals(heartbeat, Heartbeat.read(new WireReader(heartbeat.encode())));
+    assertEquals(heartbeat, HealthBeat.read(new WireReader(heartbeat.encode())));
   }
 
   @Test
   void aSlowReplicaFallsSickAmongOldOnes() {
-    var old = Heartbeat.read(new WireReader(new WireWriter().flag(false).number(0).toBytes()));
+    var old = HealthBeat.read(new WireReader(new WireWriter().flag(false).number(0).toBytes()));
     var usual = Usual.of(List.of(old, old), 2);
     var sickness = new Sickness(0);
 
@@ -42,7 +42,7 @@ class HeartbeatTest {
   @Test
   void oldNeighboursThatPausedExcuseAWaitAndAreSentNoViewers() {
     var old =
-        Heartbeat.read(new WireReader(new WireWriter().flag(true).number(LOST_NANOS).toBytes()));
+        HealthBeat.read(new WireReader(new WireWriter().flag(true).number(LOST_NANOS).toBytes()));
 
     var usual = Usual.of(List.of(old, old), 2);
 

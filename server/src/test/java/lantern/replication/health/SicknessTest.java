@@ -8,14 +8,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import lantern.replication.health.Heartbeat.State;
+import lantern.replication.health.HealthBeat.State;
 import org.junit.jupiter.api.Test;
 
 /** One replica of 40, whose neighbours each have one duty and wait 2 ms. */
 class SicknessTest {
-  private final List<Heartbeat> neighbours =
+  private final List<HealthBeat> neighbours =
       new ArrayList<>(
-          Collections.nCopies(39, new Heartbeat(false, 0, State.WELL, 1, 0, waits(2), 0)));
+          Collections.nCopies(39, new HealthBeat(false, 0, State.WELL, 1, 0, waits(2), 0)));
 
   @Test
   void anHeirWithTwoDutiesMayWaitFourTimesAsLong() {
@@ -26,7 +26,7 @@ class SicknessTest {
 
   @Test
   void onceAQuarterAreSickOnlyAFarSlowerOneJoinsThem() {
-    var sick = new Heartbeat(false, 0, State.SICK, 0, MILLISECONDS.toNanos(100), waits(0), 0);
+    var sick = new HealthBeat(false, 0, State.SICK, 0, MILLISECONDS.toNanos(100), waits(0), 0);
     Collections.fill(neighbours.subList(0, 9), sick);
     assertEquals(Stall.PROCESSOR, afterWaiting(100, 1));
 

@@ -12,8 +12,8 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.peer.WireReader;
-import lantern.replication.plan.Plan.Bottleneck;
-import lantern.replication.plan.Plan.Route;
+import lantern.replication.plan.RoutePlan.Bottleneck;
+import lantern.replication.plan.RoutePlan.Route;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -28,14 +28,14 @@ class PlanCodecFuzzTest {
   private static final Survey SURVEY =
       new Survey(
           Map.of(LISBON, FLOW, OREGON, FLOW),
-          Map.of(LANE, new Feed(OREGON, 1, 2, 3)),
+          Map.of(LANE, new LaneFeed(OREGON, 1, 2, 3)),
           4,
           Map.of(-5L, 6L));
-  private static final Plan PLAN =
-      new Plan(
+  private static final RoutePlan PLAN =
+      new RoutePlan(
           List.of(new Route(LANE, SYDNEY, LISBON, OREGON)),
           List.of(EGRESS, new Bottleneck(OREGON, SYDNEY, 7, 6, false)),
-          List.of(new Probe(-5, OREGON, SYDNEY, 4)));
+          List.of(new LinkProbe(-5, OREGON, SYDNEY, 4)));
   private static final LinkState STATE = new LinkState(SYDNEY, -5, SURVEY, List.of(OREGON), PLAN);
 
   static Stream<byte[]> samples() {
@@ -58,7 +58,7 @@ class PlanCodecFuzzTest {
     var survey = new Survey(Map.of(LISBON, FLOW), Map.of(), 4, SURVEY.probeMicros());
     var known =
         new LinkState(
-            SYDNEY, -5, survey, List.of(), new Plan(List.of(), List.of(EGRESS), List.of()));
+            SYDNEY, -5, survey, List.of(), new RoutePlan(List.of(), List.of(EGRESS), List.of()));
     var smaller = new PlanCodec(topology(LISBON, SYDNEY));
     assertEquals(new PlanCodec.OfRegion(known), smaller.read(new WireReader(bytes)));
   }
@@ -74,7 +74,7 @@ class PlanCodecFuzzTest {
       return;
     }
     if (!(message instanceof PlanCodec.OfRegion(var state))) return;
-    var planner = new Planner(THREE, state.plan() == null ? Plan.NONE : state.plan(), 0);
+    var planner = new Planner(THREE, state.plan() == null ? RoutePlan.NONE : state.plan(), 0);
     var advice = new PlanCodec.Advice(planner.plan(Map.of(SYDNEY, state.survey()), 1));
     assertEquals(
         advice.plan().routes(),

@@ -33,12 +33,12 @@ class PlannerTest {
         var sample = new LinkSample(50, from.equals(HOME) ? RATE : 0, 0, false, 0);
         if (!from.equals(region)) inflows.put(from, sample);
       }
-      var feed = new Feed(HOME, RATE, RATE, lagMillis[REGIONS.indexOf(region)]);
+      var feed = new LaneFeed(HOME, RATE, RATE, lagMillis[REGIONS.indexOf(region)]);
       var feeds = Map.of(topology.lanes(HOME).getFirst(), feed);
       surveys.put(region, new Survey(inflows, feeds, 0, Map.of()));
     }
-    var egress = new Plan.Bottleneck(HOME, null, 3 * RATE, 2 * RATE, false);
-    var planner = new Planner(topology, new Plan(List.of(), List.of(egress), List.of()), 0);
+    var egress = new RoutePlan.Bottleneck(HOME, null, 3 * RATE, 2 * RATE, false);
+    var planner = new Planner(topology, new RoutePlan(List.of(), List.of(egress), List.of()), 0);
 
     var plan = planner.plan(surveys, MILLISECONDS.toNanos(250));
 

@@ -22,7 +22,7 @@ class PacketFuzzTest implements Datagrams, Endpoint {
   private static final List<ReplicaId> IDS = Stream.of("a", "b", "c").map(ReplicaId::new).toList();
 
   static Stream<byte[]> samples() {
-    var segment = new Packet.Segment(Traffic.LIGHT, 0, new byte[] {0, 0, 0, 16, 1, 2});
+    var segment = new Packet.Segment(TrafficClass.LIGHT, 0, new byte[] {0, 0, 0, 16, 1, 2});
     return Stream.<Packet>of(
             new Packet.Watch(),
             new Packet.Reach(List.of(new Packet.Offer(new Region("c"), -4, IDS, 9_000_000, true))),
@@ -33,7 +33,7 @@ class PacketFuzzTest implements Datagrams, Endpoint {
                 0,
                 1,
                 0,
-                new Packet.Ack(Traffic.LIGHT, 1, BitSet.valueOf(new long[] {6}))),
+                new Packet.Ack(TrafficClass.LIGHT, 1, BitSet.valueOf(new long[] {6}))),
             new Packet.Routed(List.of(), 0, 1, 5, new Packet.Close()))
         .map(Packet::encode);
   }
@@ -68,7 +68,7 @@ class PacketFuzzTest implements Datagrams, Endpoint {
 
   @Override
   public void receive(Link link, WireReader message, long nowNanos) {
-    Message.decode(message);
+    PublishMessage.decode(message);
   }
 
   @Override

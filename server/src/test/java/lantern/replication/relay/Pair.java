@@ -33,10 +33,11 @@ import lantern.replication.health.Health;
 import lantern.replication.history.Lineage;
 import lantern.replication.history.Mandate;
 import lantern.replication.history.Mandates;
+import lantern.replication.relay.state.HomeLanes;
 import lantern.replication.wan.Wan;
 
 /** Two relays of one home with one lane, and no consensus. The reader's disk can misbehave. */
-final class Pair {
+public final class Pair {
   private static final Region HOME = new Region("lisbon");
   private static final LaneId LANE = new LaneId(HOME, 0);
   private static final ReplicaId WRITER = new ReplicaId("lisbon-1");
@@ -56,7 +57,7 @@ final class Pair {
   private final Queue<Runnable> inFlight = new ArrayDeque<>();
   private long nowNanos = -1_000_000_000L;
 
-  Pair() {
+  public Pair() {
     var topology = new Topology(new LinkedHashMap<>(Map.of(HOME, List.of(WRITER, READER))), 1);
     for (var id : List.of(WRITER, READER)) {
       var lane = new Lane(LANE, id.equals(WRITER) ? written : faulty(read), idleIndex());
@@ -81,7 +82,7 @@ final class Pair {
     }
   }
 
-  static Entry after(Entry previous, int bodyBytes) {
+  public static Entry after(Entry previous, int bodyBytes) {
     return after(previous, bodyBytes, 0);
   }
 
@@ -90,18 +91,18 @@ final class Pair {
     return previous.next(Entry.Kind.BATCH, stamp, 1, new byte[bodyBytes]);
   }
 
-  void publish(int entries, int bodyBytes) {
+  public void publish(int entries, int bodyBytes) {
     for (int i = 0; i < entries; i++) {
       written.append(after(written.last(), bodyBytes, expiredThrough));
       written.commit(written.last().position());
     }
   }
 
-  boolean isLevel() {
+  public boolean isLevel() {
     return read.last().logId().equals(written.last().logId());
   }
 
-  void run(int millis) {
+  public void run(int millis) {
     for (int step = 0; step < millis; step++) {
       nowNanos += 1_000_000;
       while (!inFlight.isEmpty()) inFlight.remove().run();
@@ -111,7 +112,7 @@ final class Pair {
   }
 
   /** Sends the writer a message on a link of its own. */
-  void inject(byte[] message) {
+  public void inject(byte[] message) {
     var link = dial(READER, WRITER, Service.RELAY);
     run(1);
     link.send(message, nowNanos);

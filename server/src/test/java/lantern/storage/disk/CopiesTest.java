@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CopiesTest {
   private static final ReplicaId SELF = new ReplicaId("lisbon-1");
   private static final Topology TOPOLOGY =
-      new Topology(new LinkedHashMap<>(Map.of(Machine.HOME, List.of(SELF))), 1);
+      new Topology(new LinkedHashMap<>(Map.of(StoreRig.HOME, List.of(SELF))), 1);
   private static final HardState JOINED = new HardState(3, 11, 5);
 
   @TempDir Path temporary;
@@ -247,8 +247,8 @@ class CopiesTest {
 
   @Test
   void aRevertedMachineAcknowledgesNothingMoreAsTheVoterThatItWas() {
-    var machine = new Machine(new SplittableRandom(1));
-    var log = machine.store.lane(Machine.FIRST);
+    var machine = new StoreRig(new SplittableRandom(1));
+    var log = machine.store.lane(StoreRig.FIRST);
     log.store(JOINED);
     machine.settle();
     machine.marker.hasClockLeapt = true;
@@ -271,15 +271,15 @@ class CopiesTest {
 
   private void acknowledgeAnEntry() throws IOException {
     try (Disk disk = Disks.open(folder, "", SELF, TOPOLOGY, () -> {})) {
-      disk.log(Machine.FIRST).store(JOINED);
-      Entries.add(disk.log(Machine.FIRST), 1, 10);
+      disk.log(StoreRig.FIRST).store(JOINED);
+      Entries.add(disk.log(StoreRig.FIRST), 1, 10);
     }
   }
 
   private HardState hardStateOnOpening() throws IOException {
     try (Disk disk = Disks.open(folder, "", SELF, TOPOLOGY, () -> {})) {
-      assertTrue(disk.log(Machine.FIRST).last().position() > 0, "it keeps its entries");
-      return disk.log(Machine.FIRST).hardState();
+      assertTrue(disk.log(StoreRig.FIRST).last().position() > 0, "it keeps its entries");
+      return disk.log(StoreRig.FIRST).hardState();
     }
   }
 

@@ -46,7 +46,7 @@ class DiskTest {
 
   @Test
   void everyThreadSeesEveryEntryBeforeAndAfterARestart() throws Exception {
-    List<LaneId> lanes = List.of(Machine.FIRST, Machine.REMOTE);
+    List<LaneId> lanes = List.of(StoreRig.FIRST, StoreRig.REMOTE);
     try (Disk disk = open()) {
       var scans =
           lanes.stream()
@@ -58,7 +58,7 @@ class DiskTest {
           Entries.add(disk.log(lane), 1, 40_000);
         }
       }
-      await(disk, () -> disk.log(Machine.FIRST).syncedThrough() == 600);
+      await(disk, () -> disk.log(StoreRig.FIRST).syncedThrough() == 600);
       for (var scan : scans) scan.get(1, TimeUnit.MINUTES);
     }
     try (Disk disk = open()) {
@@ -86,18 +86,18 @@ class DiskTest {
   @Test
   void aSegmentThatIsDeletedWhileItIsWrittenIsRepaired() throws Exception {
     try (Disk disk = open()) {
-      LaneLog log = disk.log(Machine.REMOTE);
+      LaneLog log = disk.log(StoreRig.REMOTE);
       List<Entry> entries = Entries.add(log, 60, 100);
       for (; log.recent(1).isPresent(); disk.flush()) LockSupport.parkNanos(1_000_000);
 
       Files.delete(folder.resolve("lanes/sydney.0.1.1.log"));
-      assertInstanceOf(LaneLog.Read.Pending.class, disk.reader(Machine.REMOTE).read(1, 0));
+      assertInstanceOf(LaneLog.Read.Pending.class, disk.reader(StoreRig.REMOTE).read(1, 0));
       while (log.damagedPosition().isPresent()) {
         log.repair(log.last().epoch(), entries);
         LockSupport.parkNanos(1_000_000);
       }
 
-      assertEquals(1, Entries.of(disk.reader(Machine.REMOTE).read(1, 0)).getFirst().position());
+      assertEquals(1, Entries.of(disk.reader(StoreRig.REMOTE).read(1, 0)).getFirst().position());
     }
   }
 
@@ -105,15 +105,15 @@ class DiskTest {
   void aRestartKeepsTheIncarnationAndARebootDoesNot() throws Exception {
     assumeTrue(Files.isDirectory(Disk.MEMORY), "needs memory-backed storage");
     try (Disk disk = open()) {
-      disk.log(Machine.FIRST).store(CONFIRMED);
-      await(disk, disk.log(Machine.FIRST)::isHardStateSynced);
+      disk.log(StoreRig.FIRST).store(CONFIRMED);
+      await(disk, disk.log(StoreRig.FIRST)::isHardStateSynced);
     }
     try (Disk disk = open()) {
-      assertEquals(CONFIRMED, disk.log(Machine.FIRST).hardState());
+      assertEquals(CONFIRMED, disk.log(StoreRig.FIRST).hardState());
     }
     reboot();
     try (Disk disk = open()) {
-      assertEquals(new HardState(3, 0, 0), disk.log(Machine.FIRST).hardState());
+      assertEquals(new HardState(3, 0, 0), disk.log(StoreRig.FIRST).hardState());
     }
   }
 

@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 
-/** Opens real folders with no odometer, which would take all tests' one epoch for one history. */
+/**
+ * Opens real folders with no rollback guard, which would take all tests' one epoch for one history.
+ */
 final class Disks {
   private Disks() {}
 

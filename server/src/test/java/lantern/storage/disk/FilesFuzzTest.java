@@ -53,13 +53,13 @@ class FilesFuzzTest {
 
   @FuzzTest(maxDuration = "1m")
   void anyEdits(byte[] edits) {
-    var machine = new Machine(new SplittableRandom(1));
+    var machine = new StoreRig(new SplittableRandom(1));
     machine.volume.restore(FOLDER);
     var in = ByteBuffer.wrap(edits == null ? new byte[0] : edits);
     while (in.remaining() >= EDIT_BYTES) edit(machine.volume, in);
     machine.start();
 
-    for (LaneId lane : Machine.LANES) {
+    for (LaneId lane : StoreRig.LANES) {
       DiskLog log = machine.store.lane(lane);
       assertEquals(0, log.hardState().incarnation());
       assertTrue(log.recent(log.committedThrough()).isPresent());
@@ -94,11 +94,11 @@ class FilesFuzzTest {
   }
 
   private static Map<String, byte[]> folder() {
-    var machine = new Machine(new SplittableRandom(2));
-    machine.store.lane(Machine.FIRST).store(new HardState(1, 2, 3));
+    var machine = new StoreRig(new SplittableRandom(2));
+    machine.store.lane(StoreRig.FIRST).store(new HardState(1, 2, 3));
     for (int i = 0; i < 40; i++) {
-      for (LaneId lane : Machine.LANES) Entries.add(machine.store.lane(lane), 1, 100);
-      TRUTH.add(machine.store.lane(Machine.FIRST).last());
+      for (LaneId lane : StoreRig.LANES) Entries.add(machine.store.lane(lane), 1, 100);
+      TRUTH.add(machine.store.lane(StoreRig.FIRST).last());
       machine.settle();
     }
     return machine.volume.copy();

@@ -35,7 +35,7 @@ final class LaneModel {
 
   private record State(HardState hardState, Entry last, long first, long committed) {}
 
-  private final Machine machine;
+  private final StoreRig machine;
   private final LaneId id;
   private final boolean isHome;
   private final RandomGenerator random;
@@ -48,10 +48,10 @@ final class LaneModel {
   private MemoryLog expected = new MemoryLog().keepRecent(Integer.MAX_VALUE);
   private boolean mayBeDamaged;
 
-  LaneModel(Machine machine, LaneId id, RandomGenerator random) {
+  LaneModel(StoreRig machine, LaneId id, RandomGenerator random) {
     this.machine = machine;
     this.id = id;
-    this.isHome = id.home().equals(Machine.HOME);
+    this.isHome = id.home().equals(StoreRig.HOME);
     this.random = random;
     remember();
   }

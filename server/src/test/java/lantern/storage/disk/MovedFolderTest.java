@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MovedFolderTest {
   private static final ReplicaId SELF = new ReplicaId("lisbon-1");
   private static final Topology TOPOLOGY =
-      new Topology(new LinkedHashMap<>(Map.of(Machine.HOME, List.of(SELF))), 1);
+      new Topology(new LinkedHashMap<>(Map.of(StoreRig.HOME, List.of(SELF))), 1);
 
   @Test
   void aFolderThatIsMovedAwayAndBackIsNoCopy(@TempDir Path temporary) throws IOException {
@@ -33,7 +33,7 @@ class MovedFolderTest {
         folder = Files.move(folder, temporary.resolve(name));
         markers.add(Marker.path(Disk.MEMORY, folder, SELF));
         try (Disk disk = Disks.open(folder, "", SELF, TOPOLOGY, () -> {})) {
-          var log = disk.log(Machine.FIRST);
+          var log = disk.log(StoreRig.FIRST);
           assertFalse(markers.size() > 1 && log.hardState().isSuspect(), "suspect at " + name);
           log.store(new HardState(3, 11, 5));
           Entries.add(log, 1, 10);
@@ -61,7 +61,7 @@ class MovedFolderTest {
       for (var file : earlier.entrySet()) Files.write(file.getKey(), file.getValue());
 
       try (Disk disk = Disks.open(folder, "", SELF, TOPOLOGY, () -> {})) {
-        assertTrue(disk.log(Machine.FIRST).hardState().isSuspect());
+        assertTrue(disk.log(StoreRig.FIRST).hardState().isSuspect());
       }
     } finally {
       Files.deleteIfExists(marker);
@@ -70,8 +70,8 @@ class MovedFolderTest {
 
   private static void acknowledgeAnEntry(Path folder) throws IOException {
     try (Disk disk = Disks.open(folder, "", SELF, TOPOLOGY, () -> {})) {
-      disk.log(Machine.FIRST).store(new HardState(3, 11, 5));
-      Entries.add(disk.log(Machine.FIRST), 1, 10);
+      disk.log(StoreRig.FIRST).store(new HardState(3, 11, 5));
+      Entries.add(disk.log(StoreRig.FIRST), 1, 10);
     }
   }
 }

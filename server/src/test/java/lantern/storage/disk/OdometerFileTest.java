@@ -15,8 +15,8 @@ import lantern.base.topic.Epoch;
 import org.junit.jupiter.api.Test;
 
 /** The last reading reaches the system disk though no other follows it, as when a home stops. */
-class OdometerFileTest {
-  private static final Odometer.History HISTORY = new Odometer.History(0, new Epoch(1));
+class RollbackGuardFileTest {
+  private static final RollbackGuard.History HISTORY = new RollbackGuard.History(0, new Epoch(1));
 
   private final AtomicInteger failuresLeft = new AtomicInteger();
   private final BlockingQueue<ByteBuffer> synced = new LinkedBlockingQueue<>();
@@ -24,8 +24,8 @@ class OdometerFileTest {
   @Test
   void afterWritesThatFailed() throws InterruptedException {
     failuresLeft.set(5);
-    try (var odometer = open(Duration.ofMillis(100))) {
-      odometer.set(HISTORY, new Odometer.Reading(1, 1, 1));
+    try (var rollbackGuard = open(Duration.ofMillis(100))) {
+      rollbackGuard.set(HISTORY, new RollbackGuard.Reading(1, 1, 1));
 
       awaitSync();
     }
@@ -33,8 +33,8 @@ class OdometerFileTest {
 
   @Test
   void ifItComesJustAfterASync() throws InterruptedException {
-    try (var odometer = open(Duration.ofMillis(300))) {
-      setOneOnEachSideOfASync(odometer);
+    try (var rollbackGuard = open(Duration.ofMillis(300))) {
+      setOneOnEachSideOfASync(rollbackGuard);
 
       awaitSync();
     }
@@ -42,26 +42,26 @@ class OdometerFileTest {
 
   @Test
   void ifTheProcessThenStops() throws InterruptedException {
-    try (var odometer = open(Duration.ofHours(1))) {
-      setOneOnEachSideOfASync(odometer);
+    try (var rollbackGuard = open(Duration.ofHours(1))) {
+      setOneOnEachSideOfASync(rollbackGuard);
     }
 
     awaitSync();
   }
 
-  private void setOneOnEachSideOfASync(Odometer odometer) throws InterruptedException {
-    odometer.set(HISTORY, new Odometer.Reading(1, 1, 1));
+  private void setOneOnEachSideOfASync(RollbackGuard rollbackGuard) throws InterruptedException {
+    rollbackGuard.set(HISTORY, new RollbackGuard.Reading(1, 1, 1));
     awaitSync();
-    odometer.set(HISTORY, new Odometer.Reading(2, 1, 2));
+    rollbackGuard.set(HISTORY, new RollbackGuard.Reading(2, 1, 2));
   }
 
   private void awaitSync() throws InterruptedException {
     assertNotNull(synced.poll(20, SECONDS), "the reading was never synced");
   }
 
-  private OdometerFile open(Duration syncEvery) {
+  private RollbackGuardFile open(Duration syncEvery) {
     var output =
-        new OdometerFile.Output() {
+        new RollbackGuardFile.Output() {
           @Override
           public void write(ByteBuffer readings, boolean sync) throws IOException {
             if (failuresLeft.getAndDecrement() > 0) throw new IOException("No space left");
@@ -71,6 +71,6 @@ class OdometerFileTest {
           @Override
           public void close() {}
         };
-    return new OdometerFile(output, new LinkedHashMap<>(), Map.of(), syncEvery);
+    return new RollbackGuardFile(output, new LinkedHashMap<>(), Map.of(), syncEvery);
   }
 }

@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import lantern.base.log.Lane;
 import lantern.base.topic.Cursor;
-import lantern.base.topic.Event;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,7 +73,7 @@ class SampleFolderTest {
       for (long seq = 0; seq < SampleFolder.RETAINED_EVENTS; ) {
         var page = assertInstanceOf(Topics.Page.Events.class, read(sample, topic, seq));
         assertFalse(page.events().isEmpty());
-        for (Event event : page.events()) {
+        for (TopicEvent event : page.events()) {
           assertEquals(++seq, event.seq());
           assertArrayEquals(SampleFolder.data(topic, seq), event.data());
         }

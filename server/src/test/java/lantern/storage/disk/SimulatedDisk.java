@@ -17,7 +17,7 @@ public final class SimulatedDisk {
 
   public final FaultyVolume volume;
   public final MemoryMarker marker = new MemoryMarker();
-  public final MemoryOdometer odometer = new MemoryOdometer();
+  public final MemoryRollbackGuard rollbackGuard = new MemoryRollbackGuard();
 
   private final RandomGenerator random;
   private DiskLimits limits;
@@ -31,7 +31,8 @@ public final class SimulatedDisk {
 
   public Disk open(Workers workers, ReplicaId self, Topology topology, Runnable wakeCore)
       throws IOException {
-    var host = new Disk.Host(volume, marker, odometer, workers, new DiskHealth(), limits, random);
+    var host =
+        new Disk.Host(volume, marker, rollbackGuard, workers, new DiskHealth(), limits, random);
     return new Disk(host, volume::closeFiles, "", self, topology, wakeCore);
   }
 

@@ -1,7 +1,7 @@
 package lantern.storage.disk;
 
-import static lantern.storage.disk.Machine.FIRST;
-import static lantern.storage.disk.Machine.REMOTE;
+import static lantern.storage.disk.StoreRig.FIRST;
+import static lantern.storage.disk.StoreRig.REMOTE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class SpliceTest {
   private record Folder(Map<String, byte[]> files, List<Entry> entries) {}
 
-  private final Machine machine = new Machine(new SplittableRandom(1));
+  private final StoreRig machine = new StoreRig(new SplittableRandom(1));
 
   @Test
   void aBackupOverAnotherHistoryOpensAsTheBackup() {
@@ -83,7 +83,7 @@ class SpliceTest {
 
   /** The same size gives the same history. */
   private static Folder folder(LaneId lane, int count, int bodyBytes) {
-    var other = new Machine(new SplittableRandom(2));
+    var other = new StoreRig(new SplittableRandom(2));
     var entries = new ArrayList<Entry>();
     for (int i = 0; i < count; i++) {
       entries.addAll(Entries.add(other.store.lane(lane), 1, bodyBytes));

@@ -64,7 +64,7 @@ class StoreModelTest {
   private static final class Run {
     final SplittableRandom random;
     final boolean writesFail;
-    final Machine machine;
+    final StoreRig machine;
     final FaultyVolume volume;
     final List<LaneModel> lanes;
     Map<String, byte[]> backup;
@@ -72,9 +72,9 @@ class StoreModelTest {
     Run(long seed, boolean writesFail) {
       this.random = new SplittableRandom(seed);
       this.writesFail = writesFail;
-      machine = new Machine(random);
+      machine = new StoreRig(random);
       volume = machine.volume;
-      lanes = Machine.LANES.stream().map(id -> new LaneModel(machine, id, random)).toList();
+      lanes = StoreRig.LANES.stream().map(id -> new LaneModel(machine, id, random)).toList();
       backup = volume.copy();
     }
 
@@ -88,7 +88,7 @@ class StoreModelTest {
         restart(faults[random.nextInt(faults.length)]);
       }
       machine.settle();
-      for (LaneId id : List.of(Machine.FIRST, Machine.SECOND)) {
+      for (LaneId id : List.of(StoreRig.FIRST, StoreRig.SECOND)) {
         DiskLog log = machine.store.lane(id);
         assertEquals(log.last().position(), log.syncedThrough());
         assertTrue(log.isHardStateSynced() && log.canAppend());
@@ -148,7 +148,7 @@ class StoreModelTest {
       }
       volume.onChange = () -> {};
       // These lanes join again without catching up, so what was lost would count at each start.
-      if (fault == Fault.DAMAGE && isAnyLaneSuspect()) machine.odometer.clear();
+      if (fault == Fault.DAMAGE && isAnyLaneSuspect()) machine.rollbackGuard.clear();
       for (LaneModel lane : lanes) {
         lane.restarted(fault);
         lane.check();
@@ -157,7 +157,7 @@ class StoreModelTest {
     }
 
     boolean isAnyLaneSuspect() {
-      return Machine.LANES.stream().anyMatch(id -> machine.store.lane(id).hardState().isSuspect());
+      return StoreRig.LANES.stream().anyMatch(id -> machine.store.lane(id).hardState().isSuspect());
     }
 
     void damage() {

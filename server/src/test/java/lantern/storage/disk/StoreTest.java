@@ -1,8 +1,8 @@
 package lantern.storage.disk;
 
-import static lantern.storage.disk.Machine.FIRST;
-import static lantern.storage.disk.Machine.REMOTE;
-import static lantern.storage.disk.Machine.SECOND;
+import static lantern.storage.disk.StoreRig.FIRST;
+import static lantern.storage.disk.StoreRig.REMOTE;
+import static lantern.storage.disk.StoreRig.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -26,13 +26,13 @@ class StoreTest {
   private static final HardState SUSPECT = new HardState(3, 0, HardState.SUSPECT);
   private static final long MIB = 1 << 20;
 
-  private final Machine machine = new Machine(new SplittableRandom(1));
+  private final StoreRig machine = new StoreRig(new SplittableRandom(1));
   private final FaultyVolume volume = machine.volume;
 
   @Test
   void theHomesLanesShareOneFsyncAndOthersNeedNone() {
     int before = volume.syncs;
-    for (LaneId lane : Machine.LANES) Entries.add(log(lane), 2, 100);
+    for (LaneId lane : StoreRig.LANES) Entries.add(log(lane), 2, 100);
     assertEquals(0, log(FIRST).syncedThrough());
     machine.store.drain();
     machine.store.drain();
@@ -43,12 +43,12 @@ class StoreTest {
 
   @Test
   void aKillKeepsTheCommittedPosition() {
-    for (LaneId lane : Machine.LANES) log(lane).append(Entries.after(Entry.NONE, 100));
+    for (LaneId lane : StoreRig.LANES) log(lane).append(Entries.after(Entry.NONE, 100));
     machine.store.syncWal();
-    for (LaneId lane : Machine.LANES) log(lane).commit(1);
+    for (LaneId lane : StoreRig.LANES) log(lane).commit(1);
     machine.store.write();
     machine.start();
-    for (LaneId lane : Machine.LANES) assertEquals(1, log(lane).committedThrough());
+    for (LaneId lane : StoreRig.LANES) assertEquals(1, log(lane).committedThrough());
   }
 
   @Test
@@ -162,7 +162,7 @@ class StoreTest {
   @Test
   void aPowerLossWhileSegmentsAreDeletedLeavesNoHole() {
     for (int seed = 0; seed < 40; seed++) {
-      var other = new Machine(new SplittableRandom(seed));
+      var other = new StoreRig(new SplittableRandom(seed));
       for (int i = 0; i < 6; i++) {
         Entries.add(other.store.lane(REMOTE), 10, 200);
         other.store.write();
@@ -241,14 +241,14 @@ class StoreTest {
   @Test
   void diskUseAndMemoryFollowTheWindow() {
     for (int i = 0; i < 100; i++) {
-      for (LaneId lane : Machine.LANES) {
+      for (LaneId lane : StoreRig.LANES) {
         fill(lane, 20);
         log(lane).trimBefore(log(lane).committedThrough() - 10);
       }
     }
     assertTrue(volume.usedBytes() < 60_000, "of 1.6 MB written: " + volume.usedBytes());
-    assertTrue(volume.openFiles().size() <= Machine.LANES.size() + WriteAheadLog.FILES.size());
-    assertTrue(log(REMOTE).evict(Long.MAX_VALUE) <= Machine.LIMITS.recentBytes());
+    assertTrue(volume.openFiles().size() <= StoreRig.LANES.size() + WriteAheadLog.FILES.size());
+    assertTrue(log(REMOTE).evict(Long.MAX_VALUE) <= StoreRig.LIMITS.recentBytes());
   }
 
   @Test

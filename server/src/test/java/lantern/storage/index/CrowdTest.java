@@ -40,20 +40,21 @@ final class CrowdTest {
   private static final int BUDGET_BYTES = 64 << 10;
 
   private final HeldThreads threads = new HeldThreads();
-  private Rig rig;
+  private IndexRig rig;
 
   /** Each topic gets an event a round. The rounds lie in several runs, under two dictionaries. */
   @BeforeEach
   void publish(@TempDir Path folder) {
-    rig = new Rig(folder, 1 << 20, threads);
+    rig = new IndexRig(folder, 1 << 20, threads);
     for (int round = 1; round <= ROUNDS; round++) {
       rig.clockMillis += 31_000;
       for (int half = 0; half < 2; half++) {
         int seq = round;
         var topics = IntStream.range(half * TOPICS / 2, (half + 1) * TOPICS / 2);
-        var drafts = topics.mapToObj(i -> new Rig.Draft(Rig.topic(i), null, data(i, seq)));
+        var drafts =
+            topics.mapToObj(i -> new IndexRig.Draft(IndexRig.topic(i), null, data(i, seq)));
         rig.commit(rig.number(drafts.toList()));
-        rig.indexes.tend();
+        rig.indexes.tick();
       }
     }
   }
@@ -100,10 +101,10 @@ final class CrowdTest {
     threads.pass(Duration.ofSeconds(2));
 
     rig.expiredThrough = rig.log.committedThrough();
-    rig.noOpAfter(Rig.RETENTION.minusSeconds(31 * ROUNDS));
+    rig.noOpAfter(IndexRig.RETENTION.minusSeconds(31 * ROUNDS));
     for (int i = 0; i < 4; i++) {
       rig.noOpAfter(Duration.ofSeconds(30));
-      rig.indexes.tend();
+      rig.indexes.tick();
     }
 
     var answers = gateway.drain();
@@ -115,7 +116,7 @@ final class CrowdTest {
   void aResetOrANewEpochOvertakesTheReadsThatWait() {
     var gateway = new Gateway(BUDGET_BYTES).fill();
     gateway.ask(1, 0, Asker.ANYONE);
-    rig.commit(List.of(new Numbered(Rig.topic(1), ROUNDS + 1, null, new byte[0])));
+    rig.commit(List.of(new Numbered(IndexRig.topic(1), ROUNDS + 1, null, new byte[0])));
     assertInstanceOf(Page.Requested.class, gateway.drain().getFirst().answer);
 
     gateway.fill().ask(2, 0, Asker.ANYONE);
@@ -211,7 +212,8 @@ final class CrowdTest {
   }
 
   private Read read(int topic, long afterSeq, Asker asker) {
-    return new Read(Rig.topic(topic), new Cursor(rig.epoch, afterSeq), 100, 32 << 10, false, asker);
+    return new Read(
+        IndexRig.topic(topic), new Cursor(rig.epoch, afterSeq), 100, 32 << 10, false, asker);
   }
 
   private void assertWhole(Got got) {

@@ -31,11 +31,11 @@ final class IdleHeadsTest {
   private static final int TWICE = 1_000;
 
   @TempDir Path folder;
-  private Rig rig;
+  private IndexRig rig;
 
   @BeforeEach
   void fill() {
-    rig = new Rig(folder.resolve("index"), IN_MEMORY);
+    rig = new IndexRig(folder.resolve("index"), IN_MEMORY);
     for (int first = 0; first < TOPICS; first += 5_000) publish(first, 5_000);
     publish(0, TWICE);
     rig.expireAll();
@@ -57,14 +57,14 @@ final class IdleHeadsTest {
 
   @Test
   void aReplicaWithNoMemoryForFiltersStillKnowsEveryNumber() {
-    rig.limits = new IndexLimits(1 << 20, IN_MEMORY, 0, Rig.TAP_BYTES, 1);
+    rig.limits = new IndexLimits(1 << 20, IN_MEMORY, 0, IndexRig.TAP_BYTES, 1);
     rig.restart();
     assertEveryNumber(rig);
   }
 
   @Test
   void anIdleTopicIsFetchedOffTheCallersThread() {
-    var idle = Rig.topic(TWICE);
+    var idle = IndexRig.topic(TWICE);
     var fetchedOn = new CompletableFuture<Thread>();
     assertFalse(rig.topics().fetch(idle, () -> fetchedOn.complete(Thread.currentThread())));
     assertEquals("heads-read", fetchedOn.orTimeout(1, TimeUnit.MINUTES).join().getName());
@@ -74,11 +74,11 @@ final class IdleHeadsTest {
 
   @Test
   void fetchesPastTheLimitAreRefusedAndTheRestAreAnswered() {
-    var idle = Rig.topic(TWICE);
+    var idle = IndexRig.topic(TWICE);
     var diskIsBusy = new CompletableFuture<Void>();
     long held =
         IntStream.range(TWICE + 1, TOPICS)
-            .mapToObj(Rig::topic)
+            .mapToObj(IndexRig::topic)
             .limit(100)
             .filter(topic -> !rig.topics().fetch(topic, diskIsBusy::join))
             .count();
@@ -99,7 +99,7 @@ final class IdleHeadsTest {
   /** A link to itself fails to open as a file does when the process has no descriptor left. */
   @Test
   void aFileThatCannotBeOpenedIsNotTriedInALoopAndLosesNothing() throws Exception {
-    var idle = Rig.topic(TWICE);
+    var idle = IndexRig.topic(TWICE);
     var files = rig.files(".idle");
     rig.volume.close();
     for (var file : files) {
@@ -119,12 +119,12 @@ final class IdleHeadsTest {
 
   @Test
   void anEmptyReplicaCopiesThemAllWithinItsMemory() {
-    try (var other = new Rig(folder.resolve("other"), 3 * IN_MEMORY)) {
+    try (var other = new IndexRig(folder.resolve("other"), 3 * IN_MEMORY)) {
       var export = rig.index().export();
       var heads = other.index().startImport();
       int added = 0;
       for (var piece = export.next(); piece.isPresent(); piece = export.next()) {
-        if (!heads.hasRoom()) other.indexes.tend();
+        if (!heads.hasRoom()) other.indexes.tick();
         assertTrue(heads.hasRoom() && heads.add(piece.get()));
         publish(2 * TOPICS + 5_000 * added++, 5_000);
       }
@@ -134,10 +134,10 @@ final class IdleHeadsTest {
       long wholeAt = rig.log.committedThrough();
       other.locked(() -> other.lane.install(heads, wholeAt, held.getFirst(), Entry.NONE));
       held.stream().skip(1).forEach(other::take);
-      other.indexes.tend();
+      other.indexes.tick();
       other.restart();
       assertEveryNumber(other);
-      assertEquals(1, other.index().lastSeq(Rig.topic(2 * TOPICS)));
+      assertEquals(1, other.index().lastSeq(IndexRig.topic(2 * TOPICS)));
     }
   }
 
@@ -149,7 +149,7 @@ final class IdleHeadsTest {
       Files.write(file, bytes);
     }
     assertThrows(UncheckedIOException.class, () -> assertEveryNumber(rig));
-    rig.indexes.tend();
+    rig.indexes.tick();
     rig.applyAll();
     assertLaneIsDropped();
   }
@@ -162,22 +162,22 @@ final class IdleHeadsTest {
   }
 
   private void assertLaneIsDropped() {
-    assertEquals(Optional.empty(), rig.topics().head(Rig.topic(TWICE)));
+    assertEquals(Optional.empty(), rig.topics().head(IndexRig.topic(TWICE)));
     assertEquals(0, rig.log.committedThrough());
   }
 
-  private static void assertEveryNumber(Rig replica) {
+  private static void assertEveryNumber(IndexRig replica) {
     for (int i = 0; i < TOPICS + 1_000; i++) {
-      assertEquals(i < TWICE ? 2 : i < TOPICS ? 1 : 0, replica.index().lastSeq(Rig.topic(i)));
+      assertEquals(i < TWICE ? 2 : i < TOPICS ? 1 : 0, replica.index().lastSeq(IndexRig.topic(i)));
     }
   }
 
   private void publish(int first, int count) {
-    List<Rig.Draft> drafts =
+    List<IndexRig.Draft> drafts =
         IntStream.range(first, first + count)
-            .mapToObj(i -> new Rig.Draft(Rig.topic(i), null, "1"))
+            .mapToObj(i -> new IndexRig.Draft(IndexRig.topic(i), null, "1"))
             .toList();
     rig.commit(rig.number(drafts));
-    rig.indexes.tend();
+    rig.indexes.tick();
   }
 }

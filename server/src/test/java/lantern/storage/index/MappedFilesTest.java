@@ -19,12 +19,14 @@ final class MappedFilesTest {
 
   @Test
   void aRunThatIsCutShortWhileItIsMappedIsRebuilt(@TempDir Path folder) throws IOException {
-    try (var rig = new Rig(folder)) {
-      var drafts = IntStream.range(0, TOPICS).mapToObj(i -> new Rig.Draft(Rig.topic(i), null, "1"));
+    try (var rig = new IndexRig(folder)) {
+      var drafts =
+          IntStream.range(0, TOPICS)
+              .mapToObj(i -> new IndexRig.Draft(IndexRig.topic(i), null, "1"));
       rig.commit(rig.number(drafts.toList()));
       rig.noOpAfter(Duration.ofSeconds(61));
-      rig.indexes.tend();
-      for (int i = 0; i < TOPICS; i++) rig.read(Rig.topic(i), 0);
+      rig.indexes.tick();
+      for (int i = 0; i < TOPICS; i++) rig.read(IndexRig.topic(i), 0);
 
       try (var run = FileChannel.open(rig.files(".run").getFirst(), WRITE)) {
         run.truncate(0);
@@ -33,10 +35,10 @@ final class MappedFilesTest {
       // Each thread that has it mapped meets the fault once, and then a plain read finds the
       // damage.
       for (int i = 0; i < 20; i++) {
-        assertInstanceOf(Page.Unavailable.class, rig.read(Rig.topic(i), 0));
+        assertInstanceOf(Page.Unavailable.class, rig.read(IndexRig.topic(i), 0));
       }
-      rig.indexes.tend();
-      assertEquals(1, ((Page.Events) rig.read(Rig.topic(0), 0)).events().size());
+      rig.indexes.tick();
+      assertEquals(1, ((Page.Events) rig.read(IndexRig.topic(0), 0)).events().size());
     }
   }
 }

@@ -35,7 +35,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class ModelTest {
   private static final int STEPS = 500;
-  private static final List<Topic> TOPICS = IntStream.range(0, 30).mapToObj(Rig::topic).toList();
+  private static final List<Topic> TOPICS =
+      IntStream.range(0, 30).mapToObj(IndexRig::topic).toList();
 
   private record Stored(Numbered event, Entry entry) {}
 
@@ -43,8 +44,8 @@ final class ModelTest {
   private final Map<Topic, List<Stored>> stored = new HashMap<>();
   private final Map<Topic, Cursor> watched = new HashMap<>();
   private Random random;
-  private Rig leader;
-  private Rig follower;
+  private IndexRig leader;
+  private IndexRig follower;
   private Topics.Tap tap;
   private int nextKey;
   private boolean isClearUnsynced;
@@ -58,8 +59,8 @@ final class ModelTest {
   void agreesWithAListOfEvents(int seed, @TempDir Path folder) throws IOException {
     random = new Random(seed);
     int topicsInMemory = seed % 2 == 0 ? 1000 : 36;
-    try (var first = new Rig(folder.resolve("leader"), topicsInMemory);
-        var second = new Rig(folder.resolve("follower"), topicsInMemory)) {
+    try (var first = new IndexRig(folder.resolve("leader"), topicsInMemory);
+        var second = new IndexRig(folder.resolve("follower"), topicsInMemory)) {
       leader = first;
       follower = second;
       openTap();
@@ -81,8 +82,8 @@ final class ModelTest {
     int dice = random.nextInt(100);
     if (dice < 45) lead();
     else if (dice < 65) feed(random.nextInt(12));
-    else if (dice < 73) leader.indexes.tend();
-    else if (dice < 81) follower.indexes.tend();
+    else if (dice < 73) leader.indexes.tick();
+    else if (dice < 81) follower.indexes.tick();
     else if (dice < 87) toggleWatch();
     else if (dice < 90) sync();
     else if (dice < 94) cutPower();
@@ -96,16 +97,16 @@ final class ModelTest {
     leader.clockMillis += random.nextInt(random.nextInt(4) == 0 ? 40_000 : 500);
     while (leader.expiredThrough < entries.size()
         && entries.get((int) leader.expiredThrough).clockMillis()
-            < leader.clockMillis - Rig.RETENTION.toMillis() / 2) {
+            < leader.clockMillis - IndexRig.RETENTION.toMillis() / 2) {
       leader.expiredThrough++;
     }
-    var drafts = new ArrayList<Rig.Draft>();
+    var drafts = new ArrayList<IndexRig.Draft>();
     for (int i = random.nextInt(random.nextInt(8) == 0 ? 600 : 6); i > 0; i--) {
       String key = random.nextBoolean() ? "key-" + nextKey++ : null;
       String data =
           "{\"card\":%d,\"column\":\"%s\"}"
               .formatted(random.nextInt(), "done ".repeat(random.nextInt(150)));
-      drafts.add(new Rig.Draft(anyTopic(), key, random.nextInt(400) == 0 ? "" : data));
+      drafts.add(new IndexRig.Draft(anyTopic(), key, random.nextInt(400) == 0 ? "" : data));
     }
     var events = leader.number(drafts);
     var entry = leader.commit(events);
@@ -130,7 +131,7 @@ final class ModelTest {
     var first = entries.get((int) leader.log.firstPosition() - 1);
     follower.locked(() -> follower.lane.install(heads, entries.size(), first, Entry.NONE));
     follower.applyAll();
-    follower.indexes.tend();
+    follower.indexes.tick();
     sync();
   }
 
@@ -157,7 +158,7 @@ final class ModelTest {
     isClearUnsynced = false;
   }
 
-  private void damageRun(Rig rig) throws IOException {
+  private void damageRun(IndexRig rig) throws IOException {
     var runs = rig.files(".run");
     if (!runs.isEmpty()) Damage.flipByte(runs.get(random.nextInt(runs.size())), random);
   }
@@ -191,7 +192,7 @@ final class ModelTest {
     }
   }
 
-  private void verify(Rig rig) {
+  private void verify(IndexRig rig) {
     var topic = anyTopic();
     var head = rig.topics().head(topic);
     long applied = rig.index().appliedThrough();
@@ -207,7 +208,7 @@ final class ModelTest {
     verifyRead(rig, storedAt(topic, seq), last, head.get());
   }
 
-  private static void verifyKey(Rig rig, Stored one, Entry last) {
+  private static void verifyKey(IndexRig rig, Stored one, Entry last) {
     var topic = one.event.topic();
     assertEquals(
         OptionalLong.empty(), rig.index().seqOfKey(KeyDigest.of(topic, "unused".getBytes(UTF_8))));
@@ -218,7 +219,7 @@ final class ModelTest {
     if (ageMillis > 310_000) assertEquals(OptionalLong.empty(), found);
   }
 
-  private void verifyRead(Rig rig, Stored first, Entry last, Cursor head) {
+  private void verifyRead(IndexRig rig, Stored first, Entry last, Cursor head) {
     var topic = first.event.topic();
     var after = new Cursor(head.epoch(), first.event.seq() - 1);
     var read =
@@ -226,7 +227,7 @@ final class ModelTest {
             topic, after, 1 + random.nextInt(200), random.nextInt(100_000), random.nextBoolean());
     var page = rig.ask(read).join();
     for (int tries = 0; page instanceof Page.Unavailable && tries < 10; tries++) {
-      rig.indexes.tend();
+      rig.indexes.tick();
       page = rig.ask(read).join();
     }
     if (eventsOf(topic).subList((int) after.seq(), (int) head.seq()).stream()

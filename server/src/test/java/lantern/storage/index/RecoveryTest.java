@@ -34,15 +34,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class RecoveryTest {
-  private static final Topic BOARD = Rig.topic("board");
-  private static final Topic OTHER = Rig.topic("other");
+  private static final Topic BOARD = IndexRig.topic("board");
+  private static final Topic OTHER = IndexRig.topic("other");
 
   @TempDir Path folder;
-  private Rig rig;
+  private IndexRig rig;
 
   @BeforeEach
   void startWithThreeEvents() {
-    rig = new Rig(folder.resolve("index"));
+    rig = new IndexRig(folder.resolve("index"));
     for (int i = 0; i < 3; i++) rig.publish(BOARD, "1");
   }
 
@@ -97,8 +97,8 @@ final class RecoveryTest {
     MemoryLog fork = rig.log.copy();
     for (int i = 0; i < 4; i++) rig.publish(BOARD, "2");
     rig.noOpAfter(Duration.ofMinutes(2));
-    rig.indexes.tend();
-    try (var other = new Rig(folder.resolve("other"))) {
+    rig.indexes.tick();
+    try (var other = new IndexRig(folder.resolve("other"))) {
       other.close();
       other.log = fork;
       other.start();
@@ -126,16 +126,16 @@ final class RecoveryTest {
   void aRunThatIsCutShortIsRebuilt() throws IOException {
     publishToTopics(2_000);
     rig.noOpAfter(Duration.ofMinutes(2));
-    rig.indexes.tend();
+    rig.indexes.tick();
     Files.write(rig.files(".run").getFirst(), new byte[0]);
     assertInstanceOf(Page.Unavailable.class, rig.read(BOARD, 0));
-    rig.indexes.tend();
+    rig.indexes.tick();
     assertEquals(3, assertInstanceOf(Page.Events.class, rig.read(BOARD, 0)).events().size());
   }
 
   @Test
   void aDiskThatTakesNoWritesHoldsBackTrimmingAndNothingElse() throws IOException {
-    rig.indexes.tend();
+    rig.indexes.tick();
     var laneFolder = rig.folder.resolve("home.0");
     Files.delete(laneFolder);
     rig.expireAll();
@@ -151,7 +151,7 @@ final class RecoveryTest {
   @Test
   @KnownBug("unwritable-index-keeps-events")
   void norShouldItKeepExpiredEvents() throws IOException {
-    rig.indexes.tend();
+    rig.indexes.tick();
     Files.delete(rig.folder.resolve("home.0"));
 
     rig.expireAll();
@@ -161,7 +161,7 @@ final class RecoveryTest {
 
   @Test
   void aDamagedEntryIsNeitherSkippedNorCalledExpired() {
-    rig.commit(rig.number(List.of(new Rig.Draft(BOARD, "key", "2"))));
+    rig.commit(rig.number(List.of(new IndexRig.Draft(BOARD, "key", "2"))));
     rig.publish(BOARD, "3");
     rig.damagedPosition = 4;
     assertEquals(3, assertInstanceOf(Page.Events.class, rig.read(BOARD, 0)).events().size());
@@ -178,7 +178,7 @@ final class RecoveryTest {
   void aCopyOfManyHeadsComesInPiecesWhileTheyChange() {
     publishToTopics(25_000);
     rig.expireAll();
-    try (var other = new Rig(folder.resolve("other"))) {
+    try (var other = new IndexRig(folder.resolve("other"))) {
       var export = rig.index().export();
       var heads = other.index().startImport();
       for (var piece = export.next(); piece.isPresent(); piece = export.next()) {
@@ -191,7 +191,7 @@ final class RecoveryTest {
       other.locked(
           () -> other.lane.install(heads, rig.log.committedThrough(), held.getFirst(), Entry.NONE));
       held.stream().skip(1).forEach(other::take);
-      other.indexes.tend();
+      other.indexes.tick();
       other.restart();
       assertEquals(rig.topics().head(BOARD), other.topics().head(BOARD));
       assertEquals(25_001, other.indexes.report().topics());
@@ -210,21 +210,23 @@ final class RecoveryTest {
     var drafts =
         IntStream.range(0, 500)
             .mapToObj(
-                i -> new Rig.Draft(Rig.topic(i), null, "{\"card\":%d,\"done\":true}".formatted(i)))
+                i ->
+                    new IndexRig.Draft(
+                        IndexRig.topic(i), null, "{\"card\":%d,\"done\":true}".formatted(i)))
             .toList();
     Batch batch;
     do {
       batch = Batch.ofCommitted(rig.commit(rig.number(drafts)));
-      rig.indexes.tend();
+      rig.indexes.tick();
     } while (batch.dictionaryPosition() == 0 || batch.carriesDictionary());
 
-    try (var other = new Rig(folder.resolve("other"))) {
+    try (var other = new IndexRig(folder.resolve("other"))) {
       var heads = other.index().startImport();
       heads.add(rig.index().export().next().orElseThrow());
       var first = rig.log.last();
       other.locked(() -> other.lane.install(heads, first.position(), first, Entry.NONE));
       other.applyAll();
-      other.indexes.tend();
+      other.indexes.tick();
       assertEquals(first.position() - 1, other.index().durableThrough());
     }
   }
@@ -250,11 +252,11 @@ final class RecoveryTest {
     loseUnexpiredStart();
     MemoryLog shorter = rig.log.copy();
     rig.noOpAfter(Duration.ofSeconds(1));
-    rig.indexes.tend();
+    rig.indexes.tick();
     for (int i = 0; i < 2; i++) {
       for (int batch = 0; batch < 3; batch++) publishToTopics(50_000);
       rig.noOpAfter(Duration.ofSeconds(20));
-      rig.indexes.tend();
+      rig.indexes.tick();
     }
     var rest = entriesFrom(shorter.committedThrough() + 1);
 
@@ -283,7 +285,7 @@ final class RecoveryTest {
     for (int i = 0; i < 2; i++) rig.noOpAfter(Duration.ofSeconds(5));
     rig.expiredThrough = lost.position() - 1;
     rig.noOpAfter(Duration.ofSeconds(1));
-    rig.indexes.tend();
+    rig.indexes.tick();
     rig.locked(() -> rig.log.trimBefore(lost.position() + 1));
   }
 
@@ -293,7 +295,8 @@ final class RecoveryTest {
   }
 
   private void publishToTopics(int count) {
-    var drafts = IntStream.range(0, count).mapToObj(i -> new Rig.Draft(Rig.topic(i), null, "1"));
+    var drafts =
+        IntStream.range(0, count).mapToObj(i -> new IndexRig.Draft(IndexRig.topic(i), null, "1"));
     rig.commit(rig.number(drafts.toList()));
   }
 
@@ -303,7 +306,7 @@ final class RecoveryTest {
       rig.noOpAfter(Duration.ofSeconds(1));
       rig.expiredThrough = rig.log.committedThrough();
       rig.noOpAfter(Duration.ofSeconds(5));
-      rig.indexes.tend();
+      rig.indexes.tick();
     }
   }
 

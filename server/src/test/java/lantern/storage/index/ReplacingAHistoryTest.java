@@ -21,21 +21,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A leader finds a file of heads damaged, while a topic that is in memory stands at 5. */
 final class ReplacingAHistoryTest {
-  private static final Topic BUSY = Rig.topic("busy");
+  private static final Topic BUSY = IndexRig.topic("busy");
   private static final int TOPICS = 1_000;
 
   @TempDir Path folder;
-  private Rig rig;
+  private IndexRig rig;
 
   @BeforeEach
   void damageTheIdleHeads() throws IOException {
-    rig = new Rig(folder, TOPICS);
-    var drafts = IntStream.range(0, TOPICS).mapToObj(i -> new Rig.Draft(Rig.topic(i), "k", "1"));
+    rig = new IndexRig(folder, TOPICS);
+    var drafts =
+        IntStream.range(0, TOPICS).mapToObj(i -> new IndexRig.Draft(IndexRig.topic(i), "k", "1"));
     rig.commit(rig.number(drafts.toList()));
-    rig.indexes.tend();
+    rig.indexes.tick();
     for (int i = 0; i < 5; i++) rig.publish(BUSY, "1");
     for (var file : rig.files(".idle")) Files.write(file, new byte[0]);
-    assertThrows(UncheckedIOException.class, () -> rig.index().lastSeq(Rig.topic(0)));
+    assertThrows(UncheckedIOException.class, () -> rig.index().lastSeq(IndexRig.topic(0)));
   }
 
   @AfterEach
@@ -46,18 +47,18 @@ final class ReplacingAHistoryTest {
   @Test
   void onlyTheCoreReplacesIt() {
     var damaged = history();
-    rig.indexes.tend();
+    rig.indexes.tick();
     assertSame(damaged, history());
 
     rig.applyAll();
     assertNotSame(damaged, history());
     assertEquals(Optional.of(6L), nextNumber());
-    assertEquals(1, rig.index().lastSeq(Rig.topic(0)));
+    assertEquals(1, rig.index().lastSeq(IndexRig.topic(0)));
   }
 
   @RepeatedTest(20)
   void noNumberIsGivenTwiceWhileTheBackgroundThreadLooksAtIt() {
-    var tending = CompletableFuture.runAsync(rig.indexes::tend);
+    var tending = CompletableFuture.runAsync(rig.indexes::tick);
     while (!tending.isDone()) assertEquals(6, nextNumber().orElse(6L));
     rig.applyAll();
     assertEquals(Optional.of(6L), nextNumber());

@@ -12,11 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ReplayGapTest {
-  private static final Topic BOARD = Rig.topic("board");
+  private static final Topic BOARD = IndexRig.topic("board");
 
   @Test
   void aTrimWhileRunsAreRebuiltExpiresAGatewaysReplay(@TempDir Path folder) {
-    try (var rig = new Rig(folder)) {
+    try (var rig = new IndexRig(folder)) {
       rig.publish(BOARD, "1");
       rig.clockMillis += 61_000;
       rig.expiredThrough = rig.publish(BOARD, "2").position();
@@ -24,10 +24,10 @@ final class ReplayGapTest {
       // So many runs wait for the disk that the first two have to be rebuilt from the log.
       for (int i = 0; i < 5; i++) {
         rig.clockMillis += 61_000;
-        rig.publish(Rig.topic("other"), "1");
+        rig.publish(IndexRig.topic("other"), "1");
       }
       rig.afterRead = () -> rig.log.trimBefore(kept);
-      rig.indexes.tend();
+      rig.indexes.tick();
 
       var answer = new CompletableFuture<Topics.Answer>();
       var underWay = new Topics.Read(BOARD, new Cursor(rig.epoch, 0), 10, 1000, true);

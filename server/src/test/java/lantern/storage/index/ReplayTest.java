@@ -27,13 +27,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ReplayTest {
-  private static final Topic BOARD = Rig.topic("board");
+  private static final Topic BOARD = IndexRig.topic("board");
 
-  private Rig rig;
+  private IndexRig rig;
 
   @BeforeEach
   void start(@TempDir Path folder) {
-    rig = new Rig(folder);
+    rig = new IndexRig(folder);
   }
 
   @AfterEach
@@ -92,14 +92,14 @@ final class ReplayTest {
 
   private void passTenSeconds() {
     rig.noOpAfter(Duration.ofSeconds(10));
-    rig.indexes.tend();
+    rig.indexes.tick();
   }
 
   @Test
   void cursorsThatCameInTimeDoNotExpireWhileTheyWait() throws InterruptedException {
     rig.publish(BOARD, "1");
     for (int i = 0; i < 2; i++) rig.noOpAfter(Duration.ofMinutes(4));
-    rig.indexes.tend();
+    rig.indexes.tick();
     var read = new Topics.Read(BOARD, new Cursor(rig.epoch, 0), 1, 1, false);
     var stalled = new Semaphore(0);
     var mayGoOn = new Semaphore(0);
@@ -113,13 +113,14 @@ final class ReplayTest {
             });
     stalled.acquire();
     var pages = IntStream.range(0, 200).mapToObj(_ -> rig.ask(read)).toList();
-    rig.publish(Rig.topic("recent"), "1");
-    rig.read(Rig.topic("recent"), 0); // Once this is answered, the older ones have been handed on.
+    rig.publish(IndexRig.topic("recent"), "1");
+    rig.read(
+        IndexRig.topic("recent"), 0); // Once this is answered, the older ones have been handed on.
 
     rig.expiredThrough = rig.log.committedThrough();
     for (int i = 0; i < 4; i++) {
       rig.noOpAfter(Duration.ofSeconds(30));
-      rig.indexes.tend();
+      rig.indexes.tick();
     }
     mayGoOn.release();
     for (var page : pages) assertInstanceOf(Page.Events.class, page.join());
@@ -136,7 +137,7 @@ final class ReplayTest {
     assertEquals(List.of("7", "8"), eventsAfter(6));
     assertInstanceOf(Page.Unavailable.class, rig.read(BOARD, 0));
 
-    rig.indexes.tend();
+    rig.indexes.tick();
 
     assertEquals(8, eventsAfter(0).size());
   }
@@ -172,7 +173,7 @@ final class ReplayTest {
   @Test
   void readsThatOverfillARoundAreAllAnswered() {
     String large = "\"" + "x".repeat(250_000) + "\"";
-    var topics = IntStream.range(0, 200).mapToObj(Rig::topic).toList();
+    var topics = IntStream.range(0, 200).mapToObj(IndexRig::topic).toList();
     for (var topic : topics) rig.publish(topic, large);
     var pages = new ArrayList<CompletableFuture<Page>>();
     var start = new Cursor(rig.epoch, 0);
@@ -191,7 +192,7 @@ final class ReplayTest {
     rig.publish(BOARD, edit(0));
     for (int i = 0; i < 4; i++) {
       rig.noOpAfter(Duration.ofMinutes(1));
-      rig.indexes.tend();
+      rig.indexes.tick();
     }
     rig.restart();
     assertEquals(List.of(edit(0)), eventsAfter(seq));
@@ -248,15 +249,15 @@ final class ReplayTest {
     long carrier = publishUntilADictionaryIsCarried().position();
     rig.expiredThrough = carrier;
     rig.noOpAfter(Duration.ofSeconds(6));
-    rig.indexes.tend();
+    rig.indexes.tick();
     rig.publish(BOARD, edit(0));
     rig.locked(() -> rig.log.trimBefore(carrier + 1));
   }
 
   private Entry publishUntilADictionaryIsCarried() {
-    var drafts = IntStream.range(0, 4_000).mapToObj(i -> new Rig.Draft(BOARD, null, edit(i)));
+    var drafts = IntStream.range(0, 4_000).mapToObj(i -> new IndexRig.Draft(BOARD, null, edit(i)));
     rig.commit(rig.number(drafts.toList()));
-    rig.indexes.tend();
+    rig.indexes.tick();
     var carrier = rig.publish(BOARD, edit(0));
     assertTrue(Batch.ofCommitted(carrier).carriesDictionary());
     return carrier;

@@ -17,14 +17,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ResetTest {
-  private static final Topic BOARD = Rig.topic("acme/board");
+  private static final Topic BOARD = IndexRig.topic("acme/board");
   private static final KeyDigest KEY = KeyDigest.of(BOARD, "reload".getBytes(UTF_8));
 
   @TempDir Path folder;
 
   @Test
   void aResetThatSkipsNumbersStandsInForEveryEarlierEvent() {
-    try (var rig = new Rig(folder)) {
+    try (var rig = new IndexRig(folder)) {
       resetTo100(rig);
       for (int run = 0; run < 2; run++, rig.restart()) {
         var requested = new Page.Requested(new Cursor(rig.epoch, 101));
@@ -38,7 +38,7 @@ final class ResetTest {
 
   @Test
   void aResetIsRememberedAfterItsEntryIsTrimmed() {
-    try (var rig = new Rig(folder)) {
+    try (var rig = new IndexRig(folder)) {
       resetTo100(rig);
       rig.commit(List.of());
       rig.expireAll();
@@ -50,7 +50,7 @@ final class ResetTest {
     }
   }
 
-  private static void resetTo100(Rig rig) {
+  private static void resetTo100(IndexRig rig) {
     rig.commit(
         List.of(
             new Numbered(BOARD, 1, null, "1".getBytes(UTF_8)),

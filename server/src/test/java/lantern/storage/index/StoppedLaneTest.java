@@ -22,14 +22,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A voter's lane that cannot go on is neither served nor given up by itself. */
 final class StoppedLaneTest {
-  private static final Topic BOARD = Rig.topic("board");
+  private static final Topic BOARD = IndexRig.topic("board");
 
   @TempDir Path folder;
-  private Rig rig;
+  private IndexRig rig;
 
   @BeforeEach
   void start() {
-    rig = new Rig(folder);
+    rig = new IndexRig(folder);
     rig.log.store(new HardState(1, 1, 1));
     rig.publish(BOARD, "1");
   }

@@ -17,15 +17,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What bounds, and what outdates, the work that is done off the core thread. */
 final class WorkersTest {
-  private static final Topic BOARD = Rig.topic("acme/board");
+  private static final Topic BOARD = IndexRig.topic("acme/board");
 
   @TempDir Path folder;
 
   @Test
   void aTapThatFallsBehindHoldsLittleAndStillLearnsTheHead() {
     String data = "0".repeat(200_000);
-    try (var leader = new Rig(folder.resolve("leader"));
-        var follower = new Rig(folder.resolve("follower"))) {
+    try (var leader = new IndexRig(folder.resolve("leader"));
+        var follower = new IndexRig(folder.resolve("follower"))) {
       follower.take(leader.commit(List.of()));
       var given = new ArrayDeque<List<Change>>();
       var tap = follower.topics().tap(given::add);
@@ -36,7 +36,8 @@ final class WorkersTest {
       }
       follower.applyAll();
 
-      assertTrue(given.stream().mapToLong(List::size).sum() <= Rig.TAP_BYTES / data.length() + 1);
+      assertTrue(
+          given.stream().mapToLong(List::size).sum() <= IndexRig.TAP_BYTES / data.length() + 1);
       Change last = null;
       for (List<Change> changes; (changes = given.poll()) != null; tap.taken(changes)) {
         last = changes.getLast();
@@ -50,7 +51,7 @@ final class WorkersTest {
 
   @Test
   void preparedWorkOutlivesANoOpButNotAnEventOrANewEpoch() {
-    try (var rig = new Rig(folder)) {
+    try (var rig = new IndexRig(folder)) {
       rig.publish(BOARD, "1");
       var first = rig.index().prepare(() -> rig.index().lastSeq(BOARD));
       rig.indexes.flush();

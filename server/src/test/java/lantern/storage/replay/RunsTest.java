@@ -56,7 +56,7 @@ class RunsTest {
       }
       assertTrue(awaitsRebuilding(runs));
 
-      runs.tend();
+      runs.tick();
 
       assertFalse(awaitsRebuilding(runs));
       assertEquals(List.of(), warnings.messages);

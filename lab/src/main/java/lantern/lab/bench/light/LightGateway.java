@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import lantern.base.topic.Cursor;
-import lantern.base.topic.Event;
 import lantern.base.topic.Topic;
+import lantern.base.topic.TopicEvent;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Change;
 import lantern.base.topic.Topics.Page;
@@ -178,7 +178,7 @@ final class LightGateway {
     tap.taken(changes);
   }
 
-  private void move(Topic topic, Cursor head, @Nullable Event event) {
+  private void move(Topic topic, Cursor head, @Nullable TopicEvent event) {
     var feed = feeds.get(topic);
     if (feed == null || feed.head == null || head.seq() <= feed.head.seq()) return;
     feed.head = head;
@@ -220,7 +220,7 @@ final class LightGateway {
     }
   }
 
-  private Cursor deliver(Follower follower, Cursor at, Event event, LongAdder count) {
+  private Cursor deliver(Follower follower, Cursor at, TopicEvent event, LongAdder count) {
     var stamp = Stamp.read(event.data(), 0, event.data().length);
     if (stamp == null || stamp.topic() != follower.feed.number || event.seq() != at.seq() + 1) {
       counts.violations.increment();

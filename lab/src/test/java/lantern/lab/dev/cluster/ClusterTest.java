@@ -1,6 +1,6 @@
 package lantern.lab.dev.cluster;
 
-import static lantern.lab.dev.cluster.Viewer.Start.FIRST_EVENT;
+import static lantern.lab.dev.cluster.SocketViewer.Start.FIRST_EVENT;
 
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -10,7 +10,7 @@ import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.lab.dev.DevCluster;
-import lantern.lab.dev.Plan;
+import lantern.lab.dev.DevLayout;
 import lantern.lab.dev.ReplicaProcess;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -37,12 +37,12 @@ class ClusterTest {
   private static Inspector inspector;
 
   private Traffic traffic;
-  private Viewer inSydney;
+  private SocketViewer inSydney;
 
   /** After a failure, the folder keeps the replicas' logs. */
   @BeforeAll
   static void plan(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-    cluster = new DevCluster(Plan.of(folder, List.of("lisbon", "mumbai", "sydney"), 3));
+    cluster = new DevCluster(DevLayout.of(folder, List.of("lisbon", "mumbai", "sydney"), 3));
     inspector = new Inspector(cluster, Optional.empty());
   }
 

@@ -1,6 +1,6 @@
 package lantern.lab.dev.cluster;
 
-import static lantern.lab.dev.cluster.Viewer.Start.FIRST_EVENT;
+import static lantern.lab.dev.cluster.SocketViewer.Start.FIRST_EVENT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.net.http.HttpClient;
@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import lantern.base.cluster.Region;
 import lantern.lab.dev.DevCluster;
-import lantern.lab.dev.Plan;
+import lantern.lab.dev.DevLayout;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -28,7 +28,7 @@ class GatewayClusterTest {
     keys.present();
     var token = Optional.of(keys.token());
     var http = HttpClient.newBuilder().sslContext(keys.clientContext());
-    var plan = Keys.secure(Plan.of(folder, List.of("lisbon"), 3).withGateways(1));
+    var plan = Keys.secure(DevLayout.of(folder, List.of("lisbon"), 3).withGateways(1));
     try (var cluster = new DevCluster(plan).start();
         var traffic = new Traffic(cluster, "board", http, () -> token)) {
       var inspector = new Inspector(cluster, token);

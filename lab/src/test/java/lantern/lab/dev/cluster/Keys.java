@@ -20,7 +20,7 @@ import lantern.base.access.Grant;
 import lantern.base.access.Mint;
 import lantern.base.config.Config;
 import lantern.base.config.Config.KeyFile;
-import lantern.lab.dev.Plan;
+import lantern.lab.dev.DevLayout;
 
 /** One generation of every key in a cluster: an authority, its certificates, and a token signer. */
 final class Keys {
@@ -46,7 +46,7 @@ final class Keys {
             .token(grant);
   }
 
-  static Plan secure(Plan plan) {
+  static DevLayout secure(DevLayout plan) {
     return plan.withSetting("auth", "{public_key_file: signers.pem}")
         .withSetting("client_tls", "{cert: client.pem, key: client.key}")
         .withSetting("peer_tls", "{ca: ca.pem, cert: peer.pem, key: peer.key}");

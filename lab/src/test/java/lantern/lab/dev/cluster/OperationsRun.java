@@ -1,6 +1,6 @@
 package lantern.lab.dev.cluster;
 
-import static lantern.lab.dev.cluster.Viewer.Start.NOW;
+import static lantern.lab.dev.cluster.SocketViewer.Start.NOW;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -15,8 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.lab.dev.DevCluster;
+import lantern.lab.dev.DevLayout;
 import lantern.lab.dev.Jvm;
-import lantern.lab.dev.Plan;
 import lantern.lab.dev.ReplicaProcess;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,8 @@ class OperationsRun {
     signing = oldKeys;
     // Short, so that new replicas and the new region join logs whose start has long expired.
     var plan =
-        Plan.of(folder, List.of("lisbon", "virginia", "sydney"), 3).withSetting("retention", "30s");
+        DevLayout.of(folder, List.of("lisbon", "virginia", "sydney"), 3)
+            .withSetting("retention", "30s");
     cluster = new DevCluster(Keys.secure(plan).withJvm(Jvm.FULL));
     var http = HttpClient.newBuilder().sslContext(oldKeys.clientContext(newKeys));
     traffic = new Traffic(cluster, "board", http, () -> Optional.of(signing.token()));

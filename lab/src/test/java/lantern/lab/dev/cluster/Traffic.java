@@ -34,7 +34,7 @@ final class Traffic implements AutoCloseable {
   private final DevCluster cluster;
   private final String board;
   private final List<Writer> writers = new ArrayList<>();
-  private final List<Viewer> viewers = new ArrayList<>();
+  private final List<SocketViewer> viewers = new ArrayList<>();
   private volatile List<ReplicaProcess> inService;
 
   /** Each run on one cluster needs a board of its own, since its history starts empty. */
@@ -54,9 +54,9 @@ final class Traffic implements AutoCloseable {
   }
 
   /** Reads all topics of these homes, on some replica of a region. */
-  Viewer watch(List<Region> homes, Region from, Viewer.Start start) {
+  SocketViewer watch(List<Region> homes, Region from, SocketViewer.Start start) {
     var topics = homes.stream().flatMap(home -> topics(home).stream()).toList();
-    viewers.add(new Viewer(this, from + " viewer " + viewers.size(), topics, from, start));
+    viewers.add(new SocketViewer(this, from + " viewer " + viewers.size(), topics, from, start));
     return viewers.getLast();
   }
 
@@ -97,7 +97,7 @@ final class Traffic implements AutoCloseable {
   }
 
   long delivered() {
-    return viewers.stream().mapToLong(Viewer::received).sum();
+    return viewers.stream().mapToLong(SocketViewer::received).sum();
   }
 
   /** Stops publishing, lets the viewers catch up, and fails on any broken promise. */
@@ -115,7 +115,7 @@ final class Traffic implements AutoCloseable {
   @Override
   public void close() {
     writers.forEach(Writer::abandon);
-    viewers.forEach(Viewer::leave);
+    viewers.forEach(SocketViewer::leave);
     http.shutdownNow();
   }
 

@@ -22,7 +22,7 @@ class WanTest {
   private static final Region LISBON = new Region("lisbon");
   private static final Region SYDNEY = new Region("sydney");
 
-  @AutoClose private final Wan wan = new Wan((_, _) -> 5);
+  @AutoClose private final DevWan wan = new DevWan((_, _) -> 5);
   @AutoClose private final ServerSocket server;
   private final InetSocketAddress entrance;
 

@@ -17,7 +17,7 @@ import javax.net.ssl.SSLException;
 
 /**
  * Netty's TLS handler does the handshake, reading and closing, and buffers each record until it is
- * whole. What a {@link Wire} writes is sealed by the same engine, but passes no pipeline.
+ * whole. What a {@link ClientWire} writes is sealed by the same engine, but passes no pipeline.
  */
 public final class Tls extends SslHandler {
   /** Sits between the handler and the socket. */

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import lantern.base.topic.Event;
+import lantern.base.topic.TopicEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,12 +19,12 @@ class SpillBufferTest {
   void readersShareAnEventAndMemoryLetsGoOfTheOldest(@TempDir Path folder) {
     try (var file = new SpillFile(folder.resolve("spill"), () -> true)) {
       var spillBuffer = new SpillBuffer(600_000, file, Runnable::run);
-      byte[] shared = new byte[Event.MAX_DATA_BYTES];
+      byte[] shared = new byte[TopicEvent.MAX_DATA_BYTES];
       List<SpillBuffer.Item> items =
           Stream.generate(() -> spillBuffer.hold(shared)).limit(100).toList();
-      spillBuffer.hold(new byte[Event.MAX_DATA_BYTES]);
+      spillBuffer.hold(new byte[TopicEvent.MAX_DATA_BYTES]);
       items.forEach(item -> assertSame(shared, item.array()));
-      spillBuffer.hold(new byte[Event.MAX_DATA_BYTES]);
+      spillBuffer.hold(new byte[TopicEvent.MAX_DATA_BYTES]);
       assertNull(items.getFirst().array());
       assertSame(items.getFirst(), spillBuffer.hold(shared));
     }
@@ -34,9 +34,9 @@ class SpillBufferTest {
   void aWriteThatFailedIsNotSharedWithLaterReaders(@TempDir Path folder) {
     try (var file = new SpillFile(folder.resolve("spill"), () -> false)) {
       var spillBuffer = new SpillBuffer(300_000, file, Runnable::run);
-      byte[] event = new byte[Event.MAX_DATA_BYTES];
+      byte[] event = new byte[TopicEvent.MAX_DATA_BYTES];
       var stalled = spillBuffer.hold(event);
-      var other = spillBuffer.hold(new byte[Event.MAX_DATA_BYTES]);
+      var other = spillBuffer.hold(new byte[TopicEvent.MAX_DATA_BYTES]);
       var read = new CompletableFuture<Optional<ByteBuffer>>();
       stalled.fetch(0, 1, read::complete);
       assertEquals(Optional.empty(), read.join());

@@ -1,6 +1,0 @@
-package lantern.base.topic;
-
-/** A committed event. {@code data} is JSON with no whitespace between tokens; never modify it. */
-public record Event(Topic topic, long seq, byte[] data) {
-  public static final int MAX_DATA_BYTES = 256 << 10;
-}

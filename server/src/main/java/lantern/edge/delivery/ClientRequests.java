@@ -1,0 +1,71 @@
+package lantern.edge.delivery;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
+
+/** What a client has asked for and its session has yet to take up, in order. */
+final class ClientRequests {
+  sealed interface Request {}
+
+  record Subscribe(Topic topic, Start start, long arrivedNanos) implements Request {}
+
+  record Unsubscribe(Topic topic) implements Request {}
+
+  record Say(Frame frame) implements Request {}
+
+  /** Absent while empty, as it is on nearly every connection. */
+  private @Nullable ArrayDeque<Request> queue;
+
+  private boolean awaitsHead;
+
+  void addLast(Request request) {
+    queue().addLast(request);
+  }
+
+  void addFirst(Request request) {
+    queue().addFirst(request);
+  }
+
+  @Nullable Request first() {
+    return queue == null ? null : queue.getFirst();
+  }
+
+  void removeFirst() {
+    queue().removeFirst();
+    if (queue().isEmpty()) queue = null;
+  }
+
+  void clear() {
+    queue = null;
+  }
+
+  int size() {
+    return queue == null ? 0 : queue.size();
+  }
+
+  /**
+   * Whether that topic's head is still being fetched. If so, {@code then} runs when it has been.
+   */
+  boolean awaitsHead(@Nullable String user, Topic topic, TopicFeeds feeds, Runnable then) {
+    if (awaitsHead) return true;
+    Runnable fetched =
+        () -> {
+          awaitsHead = false;
+          then.run();
+        };
+    awaitsHead = !feeds.fetch(user, topic, fetched);
+    return awaitsHead;
+  }
+
+  void forEachSubscribe(Consumer<Topic> action) {
+    if (queue == null) return;
+    for (var request : queue) if (request instanceof Subscribe it) action.accept(it.topic);
+  }
+
+  private ArrayDeque<Request> queue() {
+    if (queue == null) queue = new ArrayDeque<>(4);
+    return queue;
+  }
+}

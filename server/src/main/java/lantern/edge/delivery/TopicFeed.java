@@ -1,0 +1,121 @@
+package lantern.edge.delivery;
+
+import static java.util.Objects.requireNonNull;
+
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
+import org.jspecify.annotations.Nullable;
+
+/** A watched topic: its head, its subscriptions, and a tail of the frames that end at the head. */
+final class TopicFeed extends Bag.Member {
+  final Topic topic;
+  final HomeStanding home;
+  final Bag<Subscription> subscriptions = new Bag<>();
+
+  /** The head has moved, and the subscriptions have yet to hear of it. */
+  boolean moved;
+
+  /** Subscriptions that are short of the head. Without any, the tail is of no use. */
+  int behind;
+
+  /** See {@link Frame.Published#opening}. */
+  byte @Nullable [] opening;
+
+  /** See {@link Outlet#tryTakeFeed}. */
+  Runnable giveBack = () -> {};
+
+  private final Tails tails;
+  private Epoch epoch;
+  private long head;
+
+  /** While this is not 0, {@link Tails#ringOf} has the frames. */
+  private int tailLength;
+
+  TopicFeed(Topic topic, HomeStanding home, Cursor head, Tails tails) {
+    this.tails = tails;
+    this.topic = topic;
+    this.home = home;
+    this.epoch = head.epoch();
+    this.head = head.seq();
+  }
+
+  Epoch epoch() {
+    return epoch;
+  }
+
+  long head() {
+    return head;
+  }
+
+  /** Whether a reader at that position has nothing to learn from this feed. */
+  boolean isCoveredBy(Epoch readerEpoch, long seq) {
+    return seq >= head && readerEpoch.value() == epoch.value();
+  }
+
+  /** Moves the head past events that did not pass here. */
+  void jump(Epoch newEpoch, long newHead) {
+    forgetAll();
+    epoch = newEpoch;
+    head = newHead;
+  }
+
+  /** Takes the event that follows the head. */
+  void append(Frame.Published frame) {
+    if (tailLength == 0) tails.open(this);
+    else if (tailLength == tails.ringOf(this).length) grow();
+    tailLength++;
+    put(++head, frame);
+    tails.count(frame, 1);
+  }
+
+  /** The frame that follows that position, if the tail has it. */
+  Frame.@Nullable Published after(Epoch readerEpoch, long seq) {
+    boolean held = seq < head && seq >= head - tailLength && readerEpoch.value() == epoch.value();
+    return held ? get(seq + 1) : null;
+  }
+
+  /** One subscription is no longer behind. */
+  void caughtUp() {
+    if (--behind == 0) forgetAll();
+  }
+
+  /** Drops the frames that arrived at or before that moment. */
+  void forgetThrough(long nanos) {
+    while (tailLength > 0 && oldest().arrivedNanos - nanos <= 0) forgetOldest();
+  }
+
+  private void forgetAll() {
+    while (tailLength > 0) forgetOldest();
+  }
+
+  private Frame.Published oldest() {
+    return requireNonNull(get(head - tailLength + 1));
+  }
+
+  private void forgetOldest() {
+    tails.count(oldest(), -1);
+    put(head - --tailLength, null);
+    if (tailLength == 0) tails.close(this);
+  }
+
+  private void grow() {
+    var larger = new Frame.Published[tailLength * 2];
+    for (long seq = head - tailLength + 1; seq <= head; seq++) larger[slot(seq, larger)] = get(seq);
+    tails.setRing(this, larger);
+  }
+
+  private Frame.@Nullable Published get(long seq) {
+    var ring = tails.ringOf(this);
+    return ring[slot(seq, ring)];
+  }
+
+  private void put(long seq, Frame.@Nullable Published frame) {
+    var ring = tails.ringOf(this);
+    ring[slot(seq, ring)] = frame;
+  }
+
+  private static int slot(long seq, Frame.@Nullable Published[] ring) {
+    return (int) seq & (ring.length - 1);
+  }
+}

@@ -1,0 +1,57 @@
+package lantern.edge.port.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import lantern.edge.delivery.Start;
+import org.jspecify.annotations.Nullable;
+
+/** What a WebSocket client may send. */
+public sealed interface ClientFrame {
+  record Auth(String token) implements ClientFrame {}
+
+  record Subscribe(String topic, Start start) implements ClientFrame {}
+
+  record Unsubscribe(String topic) implements ClientFrame {}
+
+  record Heartbeat(int seconds) implements ClientFrame {}
+
+  static ClientFrame parse(byte[] text) throws Refusal {
+    var json = new JsonReader(text, text.length);
+    if (!json.enter('{')) throw Refusal.badRequest("each frame is one JSON object");
+    String type = null;
+    String topic = null;
+    String token = null;
+    String seconds = "";
+    Start start = new Start.Latest();
+    for (String name; (name = json.nextMember()) != null; ) {
+      switch (name) {
+        case "type" -> type = json.string("type");
+        case "topic" -> topic = json.string("topic");
+        case "token" -> token = json.string("token");
+        case "cursor" -> start = cursor(json);
+        case "seconds" -> seconds = new String(json.value(), UTF_8);
+        default -> json.skipValue();
+      }
+    }
+    json.expectEnd();
+    return switch (required(type, "type")) {
+      case "auth" -> new Auth(required(token, "token"));
+      case "subscribe" -> new Subscribe(required(topic, "topic"), start);
+      case "unsubscribe" -> new Unsubscribe(required(topic, "topic"));
+      case "heartbeat" -> new Heartbeat(Query.heartbeatSeconds(seconds));
+      default -> throw Refusal.badRequest("type must be auth, subscribe, unsubscribe or heartbeat");
+    };
+  }
+
+  private static Start cursor(JsonReader json) throws Refusal {
+    if (json.takeNull()) return new Start.Latest();
+    if (json.isAtString()) return Start.parse(json.string("cursor"));
+    json.skipValue();
+    return new Start.Malformed();
+  }
+
+  private static String required(@Nullable String value, String name) throws Refusal {
+    if (value == null) throw Refusal.badRequest("the frame needs a " + name);
+    return value;
+  }
+}

@@ -1,0 +1,108 @@
+package lantern.edge.port.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.delivery.Frame;
+import lantern.edge.port.wire.ClientWire;
+
+/**
+ * A frame's JSON text, in parts, so that an event's data goes to each socket straight from the
+ * array that the log gave. The number is an event's seq or a status's lag, whose openings are
+ * encoded once for all. Any other frame is all opening.
+ */
+public record FrameJson(byte[] opening, long number, byte[] data) {
+  private static final byte[] DATA_NAME = ",\"data\":".getBytes(UTF_8);
+  private static final byte[] NO_DATA = {};
+  private static final long NO_NUMBER = -1;
+  private static final FrameJson PING = withoutData(typed("ping"));
+  private static final FrameJson ROUND_TRIP = unsubscribed("");
+
+  private record StatusKind(Region home, Frame.State state) {}
+
+  private static final Map<StatusKind, byte[]> STATUS_OPENINGS = new ConcurrentHashMap<>();
+
+  public static FrameJson of(Frame frame) {
+    return switch (frame) {
+      case Frame.Published published ->
+          new FrameJson(published.opening(FrameJson::opening), published.seq(), published.data());
+      case Frame.Subscribed(Topic topic, Cursor at, long head) ->
+          withoutData(positioned("subscribed", topic, at).member("head", head));
+      case Frame.Reset(Topic topic, Cursor at, Frame.Reason reason) ->
+          withoutData(positioned("reset", topic, at).member("reason", reason));
+      case Frame.Unsubscribed(String topic) -> topic.isEmpty() ? ROUND_TRIP : unsubscribed(topic);
+      case Frame.Status(Region home, Frame.State state, OptionalLong lagMillis) ->
+          lagMillis.isPresent()
+              ? new FrameJson(statusOpening(home, state), lagMillis.getAsLong(), NO_DATA)
+              : withoutData(status(home, state).member("lag_ms", lagMillis));
+      case Frame.Failure(ErrorCode code, String message, var topic) -> {
+        var json = typed("error").member("error", code).member("message", message);
+        yield withoutData(topic == null ? json : json.member("topic", topic));
+      }
+      case Frame.Authed(OptionalLong millis) -> {
+        var json = typed("authed");
+        yield withoutData(millis.isEmpty() ? json : json.member("expires_in_ms", millis));
+      }
+      case Frame.Ping() -> PING;
+    };
+  }
+
+  public static FrameJson announcing(FrameJson next) {
+    return withoutData(typed("ping").member("next_bytes", next.length()));
+  }
+
+  public int length() {
+    int numberBytes = number == NO_NUMBER ? 0 : ClientWire.digits(number);
+    int dataBytes = data.length == 0 ? 0 : DATA_NAME.length + data.length;
+    return opening.length + numberBytes + dataBytes + 1;
+  }
+
+  public void writeTo(ClientWire wire) {
+    wire.put(opening);
+    if (number != NO_NUMBER) wire.putDecimal(number);
+    if (data.length > 0) {
+      wire.put(DATA_NAME);
+      wire.put(data);
+    }
+    wire.put('}');
+  }
+
+  private static FrameJson unsubscribed(String topic) {
+    return withoutData(typed("unsubscribed").member("topic", topic));
+  }
+
+  private static byte[] statusOpening(Region home, Frame.State state) {
+    return STATUS_OPENINGS.computeIfAbsent(
+        new StatusKind(home, state),
+        kind -> status(kind.home, kind.state).name("lag_ms").toBytes());
+  }
+
+  private static JsonWriter status(Region home, Frame.State state) {
+    return typed("status").member("home", home.name()).member("state", state);
+  }
+
+  private static byte[] opening(Topic topic) {
+    return typed("event").member("topic", topic.name()).name("seq").toBytes();
+  }
+
+  private static FrameJson withoutData(JsonWriter json) {
+    return new FrameJson(json.toBytes(), NO_NUMBER, NO_DATA);
+  }
+
+  private static JsonWriter positioned(String type, Topic topic, Cursor at) {
+    return typed(type)
+        .member("topic", topic.name())
+        .member("epoch", at.epoch().renamedFor(topic).toString())
+        .member("seq", at.seq());
+  }
+
+  private static JsonWriter typed(String type) {
+    return new JsonWriter().open('{').member("type", type);
+  }
+}

@@ -1,0 +1,153 @@
+package lantern.edge.port.publishing;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import lantern.base.admission.Outcome;
+import lantern.base.admission.Party;
+import lantern.base.meter.Refusals;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.ErrorCode;
+import lantern.edge.port.limits.Counters;
+import lantern.edge.port.protocol.HttpReply;
+import lantern.edge.port.protocol.JsonWriter;
+import lantern.edge.port.protocol.Refusal;
+
+/** Words the replies to publishes, and counts them. */
+public final class PublishReplies {
+  private static final int FAILED_DEPENDENCY = 424;
+
+  /** Of a usual event's result. */
+  private static final long RESULT_BYTES = 128;
+
+  private static final String PAST_CAPACITY = "the home is offered more than it can store";
+  private static final String OVERLOADED = JsonWriter.wireName(ErrorCode.OVERLOADED);
+  static final HttpReply TURNED_AWAY =
+      HttpReply.of(
+          new Refusal(ErrorCode.OVERLOADED, "not stored: " + PAST_CAPACITY + "; retry later"));
+
+  private final Counters results;
+  private final Refusals refusals;
+
+  /** Since the last report. Telling the process's meter of each would cost more than refusing. */
+  private final Map<Party, Integer> turnedAway = new HashMap<>();
+
+  PublishReplies(Counters results, Refusals refusals) {
+    this.results = results;
+    this.refusals = refusals;
+  }
+
+  public static Counters newResults() {
+    return new Counters(
+        Stream.of(
+            "stored",
+            "duplicate",
+            "overloaded",
+            "home_unreachable",
+            "not_ready",
+            "outcome_unknown"));
+  }
+
+  public void countRefused(Refusal refusal) {
+    results.add(JsonWriter.wireName(refusal.code()), 1);
+  }
+
+  /** For a request that the door refused unparsed. */
+  HttpReply turnedAway(Party party) {
+    turnedAway.merge(party, 1, Integer::sum);
+    return TURNED_AWAY;
+  }
+
+  /** Call it several times a second. */
+  public void report(long nowNanos) {
+    turnedAway.forEach(
+        (party, count) -> {
+          String project = party.isMixed() ? party.home().name() + "/*" : party.project();
+          results.add(OVERLOADED, count);
+          refusals.add(project, Refusals.CAPACITY, count, nowNanos);
+        });
+    turnedAway.clear();
+  }
+
+  HttpReply of(List<Topic> topics, boolean isArray, List<Outcome> outcomes) {
+    var json = new JsonWriter(RESULT_BYTES * outcomes.size());
+    if (isArray) json.open('[');
+    int status = 200;
+    int stored = 0;
+    for (int i = 0; i < outcomes.size(); i++) {
+      Outcome outcome = outcomes.get(i);
+      int own = write(json, topics.get(i), outcome);
+      if (own != 200) status = isArray ? FAILED_DEPENDENCY : own;
+      if (outcome instanceof Outcome.Stored done && !done.duplicate()) stored++;
+    }
+    results.add("stored", stored);
+    return HttpReply.json(status, isArray ? json.close(']') : json);
+  }
+
+  /** One concatenation, since this is done for every event. */
+  private static String stored(Topic topic, Cursor cursor, boolean duplicate) {
+    return "{\"topic\":\""
+        + JsonWriter.escape(topic.name())
+        + "\",\"seq\":"
+        + cursor.seq()
+        + ",\"cursor\":\""
+        + cursor.renamedFor(topic)
+        + "\",\"duplicate\":"
+        + duplicate
+        + "}";
+  }
+
+  /** Returns the status that this outcome has when it stands alone. */
+  private int write(JsonWriter json, Topic topic, Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Stored(Cursor cursor, boolean duplicate) -> {
+        json.rawElement(stored(topic, cursor, duplicate));
+        if (duplicate) results.add("duplicate", 1);
+        yield 200;
+      }
+      case Outcome.WrongSeq(long head) ->
+          failed(
+              about(topic, json).member("head", head),
+              ErrorCode.WRONG_SEQ,
+              "a seq given for this topic was not the next number, so nothing was stored on it");
+      case Outcome.Refused.OVERLOADED -> shed(json, topic, Refusals.CAPACITY, PAST_CAPACITY);
+      case Outcome.Refused.NO_DISK_SPACE -> shed(json, topic, "disk", "disks are full");
+      case Outcome.Refused.TOO_MANY_TOPICS ->
+          shed(json, topic, "topics_in_memory", "new topics come faster than disks take them");
+      case Outcome.Refused.TOO_MANY_KEYS ->
+          shed(json, topic, "keys", "this project has used its share of the memory for keys");
+      case Outcome.Refused.MAY_NOT_SKIP ->
+          failed(
+              about(topic, json),
+              ErrorCode.FORBIDDEN,
+              "not stored: a reset that skips numbers needs this topic in the token's reset grant");
+      case Outcome.Refused.HOME_UNREACHABLE ->
+          failed(
+              about(topic, json),
+              ErrorCode.HOME_UNREACHABLE,
+              "not stored: the home cannot be reached, or has no majority; retry later");
+      case Outcome.Unknown() ->
+          failed(
+              about(topic, json),
+              ErrorCode.OUTCOME_UNKNOWN,
+              "perhaps stored: retry with the same key or seq before this topic's next event");
+    };
+  }
+
+  private static JsonWriter about(Topic topic, JsonWriter json) {
+    return json.open('{').member("topic", topic.name());
+  }
+
+  private int shed(JsonWriter json, Topic topic, String limit, String why) {
+    refusals.add(topic.project(), limit, 1, System.nanoTime());
+    return failed(about(topic, json), ErrorCode.OVERLOADED, "not stored: " + why + "; retry later");
+  }
+
+  private int failed(JsonWriter json, ErrorCode code, String advice) {
+    HttpReply.error(json, code, advice).close('}');
+    results.add(JsonWriter.wireName(code), 1);
+    return code.httpStatus();
+  }
+}

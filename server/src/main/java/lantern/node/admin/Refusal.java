@@ -1,4 +1,0 @@
-package lantern.node.admin;
-
-/** The body of an error, in the same shape as on the client port. */
-record Refusal(String error, String message) {}

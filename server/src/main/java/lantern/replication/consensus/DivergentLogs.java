@@ -1,0 +1,277 @@
+package lantern.replication.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
+import lantern.base.peer.Link;
+import lantern.base.topic.Epoch;
+import lantern.replication.consensus.RaftMessage.Dispute;
+import lantern.replication.consensus.RaftMessage.History;
+import lantern.replication.history.Lineage;
+import lantern.replication.history.Lineage.Landmark;
+
+/**
+ * The neighbours whose log has parted from what has committed here, and whether this replica must
+ * give way to one. A term alone settles nothing between two histories, since a folder that ran
+ * apart from its region took its term from the wall clock.
+ */
+final class DivergentLogs {
+  private static final System.Logger LOG = System.getLogger(DivergentLogs.class.getName());
+  private static final long REVIEW_NANOS = MILLISECONDS.toNanos(500);
+  private static final long LISTEN_NANOS = MILLISECONDS.toNanos(1500);
+  private static final long NO_TERM = -1;
+
+  private record Heard(Link link, History history) {}
+
+  /** While this stays the same, what the neighbours were told is still enough to judge by. */
+  private record Version(long configurationChain, long term, Epoch epoch, boolean isSuspect) {}
+
+  private final Group group;
+  private final GroupContext host;
+
+  /** It outlasts the link, or a stray would go on as soon as it was cut off again. */
+  private final Map<ReplicaId, Heard> heard = new TreeMap<>();
+
+  private final Map<ReplicaId, Link> toldOn = new HashMap<>();
+  private final Set<ReplicaId> rivals = new TreeSet<>();
+  private Version version = new Version(0, 0, Epoch.NONE, false);
+
+  /** A term of another history, which its entries gave away though its lineage did not. */
+  private long rivalTerm = NO_TERM;
+
+  private boolean isStray;
+  private long reviewAtNanos;
+  private final long listenUntilNanos;
+  private boolean hasListened;
+
+  DivergentLogs(Group group, long nowNanos) {
+    this.group = group;
+    this.host = group.host;
+    this.reviewAtNanos = nowNanos;
+    this.listenUntilNanos = nowNanos + LISTEN_NANOS;
+  }
+
+  /** Notices a change in this replica's own history. */
+  void refresh(long configurationChain) {
+    var committed = committed();
+    boolean isSuspect = group.log.hardState().isSuspect();
+    var now = new Version(configurationChain, committed.term(), committed.epoch(), isSuspect);
+    if (now.equals(version)) return;
+    version = now;
+    if (committed.position() == 0) rivalTerm = NO_TERM;
+    toldOn.clear();
+    heard.keySet().forEach(this::judge);
+  }
+
+  /** Call it before any other message, so that none is ever taken on trust. */
+  void introduce(ReplicaId to, long nowNanos) {
+    var link = host.mesh.link(to);
+    if (link == null || link.equals(toldOn.put(to, link))) return;
+    link.send(own().encode(group.lane.id().number()), nowNanos);
+  }
+
+  /** A rival may have given out this replica's numbers too, so its leader hears of them. */
+  void tick(long nowNanos) {
+    hasListened |= nowNanos >= listenUntilNanos || heard.size() == host.neighbours.size();
+    if (nowNanos >= reviewAtNanos) {
+      reviewAtNanos = nowNanos + REVIEW_NANOS;
+      heard.keySet().forEach(this::judge);
+      for (var rival : rivals) {
+        toldOn.remove(rival);
+        group.send(rival, new Dispute(group.lane.committed().logId()), nowNanos);
+      }
+    }
+    for (var id : host.neighbours) introduce(id, nowNanos);
+  }
+
+  void hear(Link link, History history) {
+    heard.put(link.peer(), new Heard(link, history));
+    judge(link.peer());
+  }
+
+  /**
+   * Whether a neighbour's snapshot may replace the log. Nothing in it follows this replica's last
+   * commit, so it must at least account for that commit's epoch. It comes by another connection,
+   * and may overtake its sender's introduction.
+   */
+  boolean mayInstall(ReplicaId from, Entry first, Entry configurationEntry) {
+    var theirs = Configuration.decode(configurationEntry).lineage().with(first);
+    var own = committed();
+    if (own.position() == 0) return true;
+    if (!ownCommitted().partsFrom(theirs) && !theirs.hasOtherEpochAt(own)) return !hasNow(from);
+    noteRivalTerm(current(from).map(it -> it.lineage().end().term()).orElse(group.term()));
+    return false;
+  }
+
+  /** The log of this term's leader lacks an entry that has committed here. */
+  void noteRivalTerm(long term) {
+    rivalTerm = term;
+    heard.keySet().forEach(this::judge);
+  }
+
+  boolean isRivalTerm(long term) {
+    return term == rivalTerm;
+  }
+
+  boolean has(ReplicaId id) {
+    return !rivals.isEmpty() && rivals.contains(id) && current(id).isPresent();
+  }
+
+  /** As {@link #has}, but against the very latest commit. */
+  boolean hasNow(ReplicaId id) {
+    judge(id);
+    return has(id);
+  }
+
+  /** Whether a neighbour's log has had a recovery in which this replica had no part. */
+  boolean hasBranchedAway(ReplicaId id) {
+    return current(id).filter(it -> it.branchTerm() > group.term()).isPresent();
+  }
+
+  /** How many replicas in reach, this one included, hold the log of its latest recovery. */
+  int holders() {
+    long term = group.configuration().branchTerm();
+    var sharing =
+        host.neighbours.stream()
+            .filter(
+                id -> !has(id) && current(id).filter(it -> it.branchTerm() == term).isPresent());
+    return 1 + (term == 0 ? 0 : (int) sharing.count());
+  }
+
+  /** Whether a neighbour says that its log is a copy, empty or cut short. */
+  boolean isSuspect(ReplicaId id) {
+    return current(id).filter(History::isSuspect).isPresent();
+  }
+
+  /**
+   * A sound disk gives its history up only once a majority of its own voters have left it, and only
+   * for a later one. A copy needs just one of the two. Neither goes over to strangers.
+   *
+   * @param isLater the rival leads, or its log has the later term
+   * @param followers how many other voters commit its entries. Neighbours of the last release show
+   *     that they have left in no other way.
+   */
+  boolean givesWayTo(ReplicaId rival, boolean isLater, int followers) {
+    var own = group.configuration();
+    var theirVoters = current(rival).map(History::voters).orElse(own.ids());
+    if (!own.holdsForMajority(theirVoters::contains)) return false;
+    boolean haveMostLeft =
+        own.holdsForMajority(this::hasLeft)
+            || (followers >= own.majority() && theirVoters.equals(own.ids()));
+    return version.isSuspect ? isLater || haveMostLeft : isLater && haveMostLeft;
+  }
+
+  /**
+   * Whether this replica must not lead. Two histories with the same voters cannot both commit. With
+   * different voters they can, so one goes on only if it is plainly the region's.
+   */
+  boolean isStray() {
+    return isStray || !host.goneOnWithout.isEmpty();
+  }
+
+  /** Voters that are not most of the config file may be a stray's, so they first hear the rest. */
+  boolean allowsStanding() {
+    return !isStray()
+        && (hasListened || 2 * group.configuration().voters().size() > host.neighbours.size() + 1);
+  }
+
+  /** Whether clients are better off at a neighbour, since this history may be the wrong one. */
+  boolean isInDoubt() {
+    if (rivals.isEmpty()) return isStray();
+    long left = rivals.stream().filter(this::hasLeft).count();
+    return isStray() || left > host.neighbours.stream().filter(this::isOnThisSide).count();
+  }
+
+  /** What is wrong and what to do, if any rival is in the way. */
+  Optional<String> trouble() {
+    String cure = "move its data folder aside, and start it on an empty one";
+    if (!host.goneOnWithout.isEmpty()) {
+      return Optional.of(
+          "it runs apart from its region: %s work without it, and its config file lacks them. Stop this replica, give it their file, %s"
+              .formatted(host.goneOnWithout, cure));
+    }
+    var others = rivals.stream().filter(id -> isStray || has(id)).toList();
+    if (others.isEmpty()) return Optional.empty();
+    if (others.stream().filter(this::hasLeft).count() * 2 > host.neighbours.size() + 1) {
+      return Optional.of(
+          "its folder is a stray: it holds another history than %s. If theirs is the right one, stop this replica, %s"
+              .formatted(others, cure));
+    }
+    return Optional.of(
+        "its history differs from that of %s, and nothing proves which is right, so both are kept. Choose the one that clients have used. Stop every replica that holds the other, and for each, %s"
+            .formatted(others, cure));
+  }
+
+  private boolean hasLeft(ReplicaId id) {
+    return has(id) && !isSuspect(id);
+  }
+
+  private boolean isOnThisSide(ReplicaId id) {
+    return host.reaches(id) && !has(id);
+  }
+
+  /** Empty for a neighbour that is out of reach, or whose release does not say. */
+  private Optional<History> current(ReplicaId id) {
+    return Optional.ofNullable(heard.get(id))
+        .filter(it -> it.link.equals(host.mesh.link(id)))
+        .map(Heard::history);
+  }
+
+  private History own() {
+    var configuration = group.configuration();
+    boolean isSuspect = group.log.hardState().isSuspect();
+    return new History(ownLineage(), configuration.ids(), isSuspect, configuration.branchTerm());
+  }
+
+  Lineage ownLineage() {
+    return group.configuration().lineage().with(group.lane.committed());
+  }
+
+  private Lineage ownCommitted() {
+    return ownLineage().through(group.log.committedThrough());
+  }
+
+  private Landmark committed() {
+    return Landmark.of(group.lane.committed());
+  }
+
+  private void judge(ReplicaId id) {
+    if (!(heard.get(id) instanceof Heard(_, var theirs))) return;
+    boolean isRival =
+        isRivalTerm(theirs.lineage().end().term()) || ownCommitted().partsFrom(theirs.lineage());
+    if (!isRival) {
+      rivals.remove(id);
+    } else if (rivals.add(id)) {
+      LOG.log(
+          System.Logger.Level.WARNING, "lane {0}: {1} holds another history", group.lane.id(), id);
+    }
+    isStray = !rivals.isEmpty() && (mayBeOutvoted() || isCopyThatMostHaveLeft());
+  }
+
+  /** It gives way to them. They would also elect it, if they have yet to hear of any commit. */
+  private boolean isCopyThatMostHaveLeft() {
+    return version.isSuspect && group.configuration().holdsForMajority(this::hasLeft);
+  }
+
+  private boolean mayBeOutvoted() {
+    var voters = group.configuration().ids();
+    long loyal = voters.stream().filter(id -> !rivals.contains(id)).count();
+    return loyal * 2 <= host.neighbours.size() + 1
+        && heard.entrySet().stream()
+            .filter(it -> rivals.contains(it.getKey()))
+            .anyMatch(it -> mayOutvote(it.getValue().history, voters));
+  }
+
+  private static boolean mayOutvote(History rival, List<ReplicaId> voters) {
+    int lead = rival.voters().size() - voters.size();
+    return lead > 0 || (lead == 0 && !rival.isSuspect() && !rival.voters().equals(voters));
+  }
+}

@@ -1,0 +1,205 @@
+package lantern.replication.consensus;
+
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
+import lantern.base.log.LogId;
+import lantern.base.log.Room;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+import lantern.replication.history.Lineage;
+
+/** What the replicas of one lane say to each other. */
+sealed interface RaftMessage {
+  /**
+   * From the leader: entries, or none as a sign of life.
+   *
+   * @param asOfNanos on the leader's clock, when it wrote its newest committed entry. Empty until
+   *     one of its own has committed.
+   * @param catchUp what the follower lacks has left the leader's memory, so it must ask a neighbour
+   * @param others how many working voters the lane has besides this follower
+   * @param lastPosition where the leader's log ends
+   * @param mayStop stopping this follower would stop nothing that works now
+   */
+  record Append(
+      long term,
+      long previousPosition,
+      long previousChain,
+      List<Entry> entries,
+      long committedThrough,
+      OptionalLong asOfNanos,
+      boolean catchUp,
+      int others,
+      long lastPosition,
+      boolean mayStop)
+      implements RaftMessage {
+
+    /** The same, with its time on another clock. */
+    Append translated(LongUnaryOperator toOtherNanos) {
+      var asOf = asOfNanos.stream().map(toOtherNanos).findAny();
+      return new Append(
+          term,
+          previousPosition,
+          previousChain,
+          entries,
+          committedThrough,
+          asOf,
+          catchUp,
+          others,
+          lastPosition,
+          mayStop);
+    }
+
+    private void write(WireWriter out) {
+      out.number(term).number(previousPosition).int64(previousChain);
+      out.packed(entries, out::entry).number(committedThrough).flag(asOfNanos.isPresent());
+      asOfNanos.ifPresent(out::int64);
+      out.flag(catchUp).number(others).number(lastPosition).flag(mayStop);
+    }
+
+    private static Append read(WireReader in) {
+      return new Append(
+          in.count(),
+          in.count(),
+          in.int64(),
+          in.packed(in::entry),
+          in.count(),
+          in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
+          in.flag(),
+          in.below(Integer.MAX_VALUE),
+          in.count(),
+          in.hasMore() && in.flag());
+    }
+  }
+
+  /** From the leader to a forwarder: an append for it, and for these others. */
+  record Forward(List<ReplicaId> to, Append append) implements RaftMessage {}
+
+  /** From a forwarder: the leader's append, with its time on the forwarder's clock. */
+  record Forwarded(ReplicaId leader, Append append) implements RaftMessage {}
+
+  /**
+   * From a follower: its whole state, which replaces what it said before.
+   *
+   * @param inStep the latest append fitted its log. If not, it needs those from {@code
+   *     nextPosition}.
+   * @param syncedThrough it has this leader's entries on disk through here
+   * @param lanesSent how many it leads or passes on. Empty from a release that has no {@link
+   *     Forward} or {@link Forwarded}.
+   */
+  record Ack(
+      long term,
+      Incarnation incarnation,
+      boolean inStep,
+      long nextPosition,
+      long syncedThrough,
+      Room room,
+      boolean willingToLead,
+      OptionalInt lanesSent)
+      implements RaftMessage {}
+
+  /**
+   * From a candidate. A pre-vote asks what the vote would be, and changes nothing.
+   *
+   * @param turn among candidates with the same log, the lowest should win
+   */
+  record RequestVote(
+      long term, boolean preVote, long round, long lastTerm, long lastPosition, long turn)
+      implements RaftMessage {
+    boolean isAsNewAs(Entry last) {
+      return lastTerm > last.term() || (lastTerm == last.term() && lastPosition >= last.position());
+    }
+
+    boolean outranks(RequestVote other) {
+      if (lastTerm != other.lastTerm) return lastTerm > other.lastTerm;
+      return lastPosition != other.lastPosition
+          ? lastPosition > other.lastPosition
+          : turn < other.turn;
+    }
+  }
+
+  record RequestVoteReply(long term, long round, Incarnation incarnation, boolean granted)
+      implements RaftMessage {}
+
+  /** From a leader whose transfer target has its whole log: stand now. */
+  record TimeoutNow(long term) implements RaftMessage {}
+
+  /** To the leader: someone holds this as committed, and it may not be in the lane. */
+  record Dispute(LogId theirs) implements RaftMessage {}
+
+  /** From the leader, to a follower that does not catch up: what committed where its log ends. */
+  record Committed(long term, LogId logId) implements RaftMessage {}
+
+  /**
+   * To each neighbour, before any other message and whenever it changes: which history the sender
+   * holds.
+   *
+   * @param lineage that of its newest configuration, with its newest committed entry
+   * @param isSuspect its log is a copy, empty or cut short
+   * @param branchTerm that of its latest recovery or new epoch
+   */
+  record History(Lineage lineage, List<ReplicaId> voters, boolean isSuspect, long branchTerm)
+      implements RaftMessage {}
+
+  default byte[] encode(int lane) {
+    var out = new WireWriter().number(lane);
+    switch (this) {
+      case Append m -> m.write(out.number(0));
+      case Ack m -> {
+        m.incarnation.write(out.number(1).number(m.term));
+        out.flag(m.inStep).number(m.nextPosition).number(m.syncedThrough);
+        out.choice(m.room).flag(m.willingToLead);
+        m.lanesSent.ifPresent(out::number);
+      }
+      case RequestVote m -> {
+        out.number(2).number(m.term).flag(m.preVote).int64(m.round);
+        out.number(m.lastTerm).number(m.lastPosition).number(m.turn);
+      }
+      case RequestVoteReply m -> {
+        m.incarnation.write(out.number(3).number(m.term).int64(m.round));
+        out.flag(m.granted);
+      }
+      case TimeoutNow m -> out.number(4).number(m.term);
+      case Dispute(LogId logId) -> out.number(5).logId(logId);
+      case Committed m -> out.number(6).number(m.term).logId(m.logId);
+      case Forward m -> m.append.write(out.number(7).packed(m.to, id -> out.text(id.name())));
+      case Forwarded m -> m.append.write(out.number(8).text(m.leader.name()));
+      case History m -> {
+        m.lineage.write(out.number(9));
+        out.packed(m.voters, id -> out.text(id.name())).flag(m.isSuspect).number(m.branchTerm);
+      }
+    }
+    return out.toBytes();
+  }
+
+  /** Reads what follows the lane's number. */
+  static RaftMessage decode(WireReader in) {
+    return switch (in.kind(10)) {
+      case 0 -> Append.read(in);
+      case 1 ->
+          new Ack(
+              in.count(),
+              Incarnation.read(in),
+              in.flag(),
+              in.count(),
+              in.count(),
+              in.choice(Room.values()),
+              in.flag(),
+              in.hasMore() ? OptionalInt.of(in.below(Integer.MAX_VALUE)) : OptionalInt.empty());
+      case 2 ->
+          new RequestVote(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
+      case 3 -> new RequestVoteReply(in.count(), in.int64(), Incarnation.read(in), in.flag());
+      case 4 -> new TimeoutNow(in.count());
+      case 5 -> new Dispute(in.logId());
+      case 6 -> new Committed(in.count(), in.logId());
+      case 7 -> new Forward(in.packed(() -> new ReplicaId(in.text())), Append.read(in));
+      case 8 -> new Forwarded(new ReplicaId(in.text()), Append.read(in));
+      default ->
+          new History(
+              Lineage.read(in), in.packed(() -> new ReplicaId(in.text())), in.flag(), in.count());
+    };
+  }
+}

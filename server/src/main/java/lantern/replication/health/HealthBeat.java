@@ -1,0 +1,95 @@
+package lantern.replication.health;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Map;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+
+/**
+ * What a replica tells its neighbours of its health.
+ *
+ * @param isBusy its turns come late, so its silence proves less
+ * @param lostNanos to pauses, lately. The release that has no waits judges itself against this.
+ * @param duties how many lanes it leads or pulls
+ * @param sickAtNanos its wait for a processor when it fell sick; 0 while it is well
+ * @param diskStillNanos its disk has had work and ended none of it for no longer than this
+ */
+record HealthBeat(
+    boolean isBusy,
+    long lostNanos,
+    State state,
+    int duties,
+    long sickAtNanos,
+    Waits waits,
+    long diskStillNanos) {
+  static final HealthBeat UNHEARD =
+      new HealthBeat(false, 0, State.AWAY, 0, 0, Waits.NONE, Waits.UNKNOWN);
+
+  /** A release that has no waits notices none shorter, so it is taken to wait this long. */
+  private static final long UNNOTICED_NANOS = MILLISECONDS.toNanos(10);
+
+  // Each heartbeat is a packet to every neighbour, so only a large change is told at once.
+  private static final Waits.Tolerance LARGE =
+      new Waits.Tolerance(
+          60, MILLISECONDS.toNanos(3), MILLISECONDS.toNanos(50), MILLISECONDS.toNanos(60));
+  private static final Waits.Tolerance SMALL =
+      new Waits.Tolerance(
+          25, MICROSECONDS.toNanos(30), MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(30));
+  private static final long SMALL_NEWS_EVERY_NANOS = SECONDS.toNanos(1);
+
+  /** The order is part of the peer format. */
+  enum State {
+    WELL,
+    SICK,
+    /** Sick, and so far behind that its viewers would be better off elsewhere. */
+    BEHIND,
+    /** Starting or stopping. */
+    AWAY
+  }
+
+  static HealthBeat read(WireReader in) {
+    boolean isBusy = in.flag();
+    long lostNanos = Waits.readFigure(in);
+    if (!in.hasMore()) {
+      long waitNanos = Math.max(UNNOTICED_NANOS, lostNanos / 4);
+      return new HealthBeat(
+          isBusy,
+          lostNanos,
+          State.WELL,
+          0,
+          0,
+          new Waits(waitNanos, waitNanos, Map.of()),
+          Waits.UNKNOWN);
+    }
+    return new HealthBeat(
+        isBusy,
+        lostNanos,
+        in.choice(State.values()),
+        in.below(Integer.MAX_VALUE),
+        Waits.readFigure(in),
+        Waits.read(in),
+        in.hasMore() ? Waits.readFigure(in) : Waits.UNKNOWN);
+  }
+
+  byte[] encode() {
+    var out = new WireWriter().flag(isBusy).number(lostNanos).choice(state).number(duties);
+    waits.write(out.number(sickAtNanos));
+    return out.number(diskStillNanos).toBytes();
+  }
+
+  /**
+   * @param toldNanos how long ago the other was sent
+   */
+  boolean isNewsAfter(HealthBeat told, long toldNanos) {
+    return isBusy != told.isBusy
+        || lostNanos != told.lostNanos
+        || state != told.state
+        || duties != told.duties
+        || sickAtNanos != told.sickAtNanos
+        || diskStillNanos != told.diskStillNanos
+        || !waits.isNear(told.waits, toldNanos < SMALL_NEWS_EVERY_NANOS ? LARGE : SMALL);
+  }
+}

@@ -1,0 +1,125 @@
+package lantern.replication.relay.duty;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.Predicate;
+import lantern.base.meter.Streak;
+import lantern.replication.relay.message.LaneStatus.Claim;
+import lantern.replication.relay.message.LaneStatus.Fitness;
+import lantern.replication.relay.state.Peer;
+import lantern.replication.relay.state.Peers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether this replica is a lane's puller. The best ranked of those who hear each other is, with no
+ * vote, so a region without a majority is still fed. The next best stands by with its links open,
+ * and takes over at once if the puller dies. A puller that is alive hands over in steps: the
+ * standby says that it is ready, the puller stops at a fence, and only then does the standby begin.
+ */
+public final class Duty {
+  public enum Role {
+    FOLLOWER,
+    STANDBY,
+    READY,
+    PULLER,
+    /** Still the puller, until its sources have passed all that it asked for. */
+    RESIGNING
+  }
+
+  private static final long WARM_UP_NANOS = MILLISECONDS.toNanos(800);
+
+  /** A replica that is back takes its lanes one at a time, so that a cold one is not swamped. */
+  private static final long BETWEEN_LANES_NANOS = MILLISECONDS.toNanos(400);
+
+  /** A puller that is unfit only for a moment keeps its lane. */
+  private static final long RELIEVE_UNFIT_NANOS = MILLISECONDS.toNanos(150);
+
+  private static final long RELIEVE_LEAVER_NANOS = MILLISECONDS.toNanos(2000);
+  private static final long DEFER_TO_UNHEARD_NANOS = MILLISECONDS.toNanos(500);
+
+  /** For a neighbour to hear of a better rank, or to say that it took the lane before it had. */
+  private static final long MAKE_KNOWN_NANOS = MILLISECONDS.toNanos(250);
+
+  private final long relieveFitNanos;
+  private final Streak best = new Streak();
+  private final Streak warm = new Streak();
+  private final Streak bypassed = new Streak();
+  private Role role = Role.FOLLOWER;
+  private Peer.@Nullable Rank rank;
+  private long rankKnownAtNanos = Long.MIN_VALUE;
+
+  /**
+   * @param round how many lanes its first choice of puller takes before this one
+   */
+  Duty(int round) {
+    this.relieveFitNanos = WARM_UP_NANOS + round * BETWEEN_LANES_NANOS;
+  }
+
+  public Role role() {
+    return role;
+  }
+
+  public Claim claim() {
+    return switch (role) {
+      case FOLLOWER, STANDBY -> Claim.NONE;
+      case READY -> Claim.READY;
+      case PULLER, RESIGNING -> Claim.PULLER;
+    };
+  }
+
+  /**
+   * @param hasSource it could feed the region now
+   * @param isPulling another region still owes it something
+   * @param mayKeep whether a puller that this replica outranks may keep the lane all the same
+   */
+  void review(
+      Peer.Rank own,
+      Peers peers,
+      boolean hasSource,
+      boolean isPulling,
+      Predicate<Peer> mayKeep,
+      long nowNanos) {
+    if (rank != null && own.beats(rank)) rankKnownAtNanos = nowNanos + MAKE_KNOWN_NANOS;
+    rank = own;
+    boolean isNext = !peers.any(peer -> !peer.isPuller() && peer.rank().beats(own));
+    var puller = peers.puller();
+    boolean isBest = isNext && (puller == null || own.beats(puller.rank()));
+    boolean unheardPuller = (isBest || role == Role.PULLER) && peers.bridge() != null;
+    best.note(isBest, nowNanos);
+    warm.note(hasSource, nowNanos);
+    bypassed.note(unheardPuller && role == Role.PULLER, nowNanos);
+    role =
+        switch (role) {
+          case FOLLOWER, STANDBY, READY -> {
+            if (!isBest || unheardPuller) yield isNext ? Role.STANDBY : Role.FOLLOWER;
+            if (puller == null && mayBeUnderrated(peers, nowNanos)) yield Role.STANDBY;
+            if (puller == null) yield isPromisedToAnother(peers) ? Role.STANDBY : Role.PULLER;
+            yield !mayKeep.test(puller) && mayRelieve(puller, nowNanos) ? Role.READY : Role.STANDBY;
+          }
+          case PULLER -> isRelieved(own, peers, nowNanos) ? Role.RESIGNING : Role.PULLER;
+          case RESIGNING -> isPulling ? Role.RESIGNING : Role.FOLLOWER;
+        };
+  }
+
+  /** One that is ready takes the lane as soon as it is free, before it can hear of a better. */
+  private boolean isPromisedToAnother(Peers peers) {
+    return role != Role.READY && peers.any(peer -> peer.status().claim() == Claim.READY);
+  }
+
+  /** A neighbour that goes by this replica's former rank may be taking the free lane just now. */
+  private boolean mayBeUnderrated(Peers peers, long nowNanos) {
+    return role != Role.READY && nowNanos < rankKnownAtNanos && !peers.all().isEmpty();
+  }
+
+  private boolean mayRelieve(Peer puller, long nowNanos) {
+    var fitness = puller.status().fitness();
+    if (fitness == Fitness.LEAVING && best.hasLasted(RELIEVE_LEAVER_NANOS, nowNanos)) return true;
+    return warm.hasLasted(WARM_UP_NANOS, nowNanos)
+        && best.hasLasted(fitness == Fitness.FIT ? relieveFitNanos : RELIEVE_UNFIT_NANOS, nowNanos);
+  }
+
+  private boolean isRelieved(Peer.Rank own, Peers peers, long nowNanos) {
+    return bypassed.hasLasted(DEFER_TO_UNHEARD_NANOS, nowNanos)
+        || peers.any(peer -> peer.status().claim() != Claim.NONE && peer.rank().beats(own));
+  }
+}

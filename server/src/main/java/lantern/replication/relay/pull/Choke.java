@@ -1,0 +1,124 @@
+package lantern.replication.relay.pull;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import lantern.replication.relay.message.RelayTiming;
+import lantern.replication.relay.state.LocalLane;
+import lantern.replication.relay.state.RelayContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices a lane that falls behind on a flow with no room, where the plan knows of no full link.
+ * Then one of the flow's two machines is too thin, which no route between regions would mend. It is
+ * the sender if what its neighbour sends here does not queue, and otherwise this replica.
+ *
+ * <p>The plan takes many thin machines for a full link. But a full link delays all who share it, so
+ * a sender or a receiver whose flow is held back while a neighbour's is not is thin whatever the
+ * plan says.
+ */
+final class Choke {
+  /** Time for the plan to name a full link, and for rate control to find what there is. */
+  private static final long ROUND_NANOS = SECONDS.toNanos(3);
+
+  private static final long MIN_BACKLOG_MILLIS = 1000;
+
+  /** A backlog that shrinks by this much in a round is left to end by itself. */
+  private static final long SHRINKING_MILLIS = 300;
+
+  private static final long QUEUE_NANOS = MILLISECONDS.toNanos(20);
+
+  /** What has been seen of one parent since a moment. */
+  private static final class Round {
+    final RemoteSource parent;
+    final long sinceNanos;
+    final long backlogMillis;
+    final long growthMillis;
+    long lastBacklogMillis;
+    int looks;
+    int unexplained;
+    int neighbourClear;
+    int queuedAlone;
+    int heldAlone;
+
+    Round(RemoteSource parent, long backlogMillis, long growthMillis, long nowNanos) {
+      this.parent = parent;
+      this.backlogMillis = backlogMillis;
+      this.growthMillis = growthMillis;
+      this.lastBacklogMillis = backlogMillis;
+      this.sinceNanos = nowNanos;
+    }
+  }
+
+  private final RelayContext context;
+  private final LocalLane localLane;
+  private final RemoteSources sources;
+  private @Nullable Round round;
+
+  Choke(RelayContext context, LocalLane localLane, RemoteSources sources) {
+    this.context = context;
+    this.localLane = localLane;
+    this.sources = sources;
+  }
+
+  /** Call it whenever the lane is tended. */
+  void watch(@Nullable RemoteSource parent, long nowNanos) {
+    if (parent == null
+        || !parent.link().inbound().limited()
+        || !sources.isHeard(parent, nowNanos)) {
+      round = null;
+      return;
+    }
+    long backlogMillis = parent.clockMillis() - localLane.lane().committed().clockMillis();
+    if (round == null || !round.parent.equals(parent))
+      round = new Round(parent, backlogMillis, context.thinEnd().growthMillis(), nowNanos);
+    context.thinEnd().noteGrowth(backlogMillis - round.lastBacklogMillis);
+    round.lastBacklogMillis = backlogMillis;
+    round.looks++;
+    if (parent.link().lacksRoom()) {
+      if (context.routing().isKnownClear(parent.region())) round.unexplained++;
+      else if (isClearNextDoor(parent)) round.heldAlone++;
+    }
+    if (hasClearNeighbour(parent, nowNanos)) {
+      round.neighbourClear++;
+      if (parent.link().congestion().queueNanos() > QUEUE_NANOS) round.queuedAlone++;
+    }
+    if (nowNanos - round.sinceNanos < ROUND_NANOS) return;
+
+    boolean fallsBehind =
+        backlogMillis > Math.max(MIN_BACKLOG_MILLIS, round.backlogMillis - SHRINKING_MILLIS);
+    if (fallsBehind) blame(round, nowNanos);
+    round = null;
+  }
+
+  private void blame(Round round, long nowNanos) {
+    boolean isUnexplained = 4 * round.unexplained > 3 * round.looks;
+    if (2 * round.neighbourClear > round.looks) {
+      if (isUnexplained || 2 * round.queuedAlone > round.looks)
+        sources.avoid(round.parent, nowNanos);
+      return;
+    }
+    sources.sampleNeighbourOf(round.parent, ROUND_NANOS + RelayTiming.POLL_NANOS, nowNanos);
+    boolean isOwn = 4 * (round.unexplained + round.heldAlone) > 3 * round.looks;
+    // Lanes share a way in unevenly, so one may lose while they gain together.
+    boolean gains = context.thinEnd().growthMillis() - round.growthMillis <= -SHRINKING_MILLIS;
+    if (!sources.forgive(nowNanos) && isOwn && !gains)
+      context.thinEnd().found(round.sinceNanos, nowNanos);
+  }
+
+  private boolean isClearNextDoor(RemoteSource parent) {
+    return context.neighbourhood().heard().stream()
+        .anyMatch(it -> it.hearsClearly(parent.region()));
+  }
+
+  private boolean hasClearNeighbour(RemoteSource parent, long nowNanos) {
+    for (var other : sources.all()) {
+      if (!other.equals(parent)
+          && other.region().equals(parent.region())
+          && !sources.isAvoided(other)
+          && sources.isHeard(other, nowNanos)
+          && other.link().isClear()) return true;
+    }
+    return false;
+  }
+}

@@ -1,0 +1,228 @@
+package lantern.replication.relay.pull;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Entry;
+import lantern.base.log.LogId;
+import lantern.base.log.RegionRoom;
+import lantern.replication.relay.copy.Copier;
+import lantern.replication.relay.duty.Candidacy;
+import lantern.replication.relay.duty.Duty;
+import lantern.replication.relay.duty.Duty.Role;
+import lantern.replication.relay.duty.Takeover;
+import lantern.replication.relay.message.Bulletin;
+import lantern.replication.relay.message.LaneStatus.Claim;
+import lantern.replication.relay.message.RelayMessage.Held;
+import lantern.replication.relay.message.WanMessage.Downstream;
+import lantern.replication.relay.message.WanMessage.Piece;
+import lantern.replication.relay.state.Bulletins;
+import lantern.replication.relay.state.LocalLane;
+import lantern.replication.relay.state.Peer;
+import lantern.replication.relay.state.Peers;
+import lantern.replication.relay.state.PullWindow;
+import lantern.replication.relay.state.RelayContext;
+import lantern.replication.relay.state.RelayCounters;
+import lantern.replication.wan.WanLink;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How another home's lane gets to this replica: across a link if it is the puller, and otherwise
+ * from a neighbour. The pieces that have arrived belong to the lane, and outlive the duty.
+ */
+public final class Intake {
+  /** Why a replica does not ask another region for the lane. The first that applies is named. */
+  private enum Obstacle {
+    NO_DUTY,
+    /** Another side of a split region is the one to feed, or was until a moment ago. */
+    OUTRANKED,
+    /** A neighbour has the duty too, as when a split has healed, or may be taking it just now. */
+    RIVAL,
+    /** A neighbour has stored entries that this replica lacks. */
+    NEIGHBOUR_AHEAD,
+    /** A neighbour has received pieces that this replica lacks. */
+    NEIGHBOUR_HOLDS_PIECES,
+    /** The lane is empty here, and a silent member of its column may be back with all of it. */
+    COLUMN_MAY_RETURN,
+    /** Neighbours are falling silent, and this replica may be on the smaller side. */
+    MAYBE_SPLIT,
+    NONE
+  }
+
+  /** When a split heals, the side that was not fed has met the other's puller by this time. */
+  private static final long REUNION_NANOS = SECONDS.toNanos(3);
+
+  /** Longer than a restart, which costs far less than a whole window across a link. */
+  private static final long COLUMN_PATIENCE_NANOS = SECONDS.toNanos(30);
+
+  private final RelayContext context;
+  private final LocalLane localLane;
+  private final Copier copier;
+  private final Candidacy candidacy;
+  private final Duty duty;
+  private final Bulletins bulletins;
+  private final RelayCounters tally;
+  private final Reassembly reassembly;
+  private final Handoff handoff;
+  private final Takeover takeover;
+
+  /** Only while this replica has the duty, or stands by for it. */
+  private @Nullable Puller puller;
+
+  private long reunitedAtNanos;
+  private boolean isWithinReach;
+
+  public Intake(
+      RelayContext context,
+      LocalLane localLane,
+      Copier copier,
+      Candidacy candidacy,
+      Duty duty,
+      Bulletins bulletins,
+      RelayCounters tally,
+      long nowNanos) {
+    this.context = context;
+    this.localLane = localLane;
+    this.copier = copier;
+    this.candidacy = candidacy;
+    this.duty = duty;
+    this.bulletins = bulletins;
+    this.tally = tally;
+    this.reassembly = new Reassembly(localLane, tally, new PullWindow(context));
+    this.handoff = new Handoff(context, reassembly);
+    this.takeover = new Takeover(context.neighbourhood());
+    this.reunitedAtNanos = nowNanos;
+  }
+
+  public @Nullable Puller puller() {
+    return puller;
+  }
+
+  public Reassembly reassembly() {
+    return reassembly;
+  }
+
+  public void setWithinReach(boolean isWithinReach) {
+    this.isWithinReach = isWithinReach;
+  }
+
+  /** Whether another region still owes this replica anything. */
+  public boolean isPulling() {
+    return puller != null && puller.isPulling();
+  }
+
+  /** See {@link lantern.replication.relay.message.LaneStatus#piecesWith}. */
+  public @Nullable ReplicaId piecesWith() {
+    return handoff.piecesWith();
+  }
+
+  /** A piece is kept even if it comes after its sender was given up, or the duty has moved. */
+  public void receive(WanLink link, Downstream message, boolean late, long nowNanos) {
+    if (message instanceof Piece piece) {
+      context.routing().received(link, piece.length());
+      if (reassembly.add(piece)) handoff.forward(reassembly.asHeld(piece), nowNanos);
+    }
+    if (puller != null) puller.receive(link, message, late, nowNanos);
+  }
+
+  public void inherit(Held held, long nowNanos) {
+    if (reassembly.inherit(held)) handoff.forward(held, nowNanos);
+  }
+
+  /** Acts on what has arrived, and returns the latest time for the next turn. */
+  public long turn(long nowNanos) {
+    if (puller != null) return puller.turn(duty.claim() == Claim.PULLER, nowNanos);
+    if (!reassembly.followLane()) reassembly.clear();
+    return Long.MAX_VALUE;
+  }
+
+  /** A puller collects what its neighbours have, stored or not, before it asks across a link. */
+  public void tick(Peers peers, long nowNanos) {
+    copier.compareEpochs(peers, context.neighbourhood().isSettled());
+    boolean hasRival = peers.puller() != null || peers.bridge() != null;
+    boolean isInCharge = duty.claim() == Claim.PULLER && (isPulling() || !hasRival);
+    var neighbour = isInCharge ? copier.aheadInEpoch(peers) : copier.upstream(peers, nowNanos);
+    takeover.review(duty.claim() == Claim.PULLER, peers, nowNanos);
+    handoff.expect(isInCharge && takeover.isSure(), peers, nowNanos);
+    noteSides(peers, nowNanos);
+    if (duty.role() == Role.FOLLOWER) {
+      closePuller(nowNanos);
+    } else {
+      if (puller == null) {
+        puller = new Puller(context, localLane, reassembly, bulletins, tally, nowNanos);
+      }
+      puller.tick(obstacle(isInCharge, neighbour, nowNanos) == Obstacle.NONE, nowNanos);
+    }
+    reassembly
+        .window()
+        .fit(puller == null ? 0 : puller.bytesPerRoundTrip(), reassembly.heldBytes());
+    copier.follow(isPulling() ? null : neighbour, nowNanos);
+    handoff.give(duty.claim(), peers, nowNanos);
+  }
+
+  public void stop(long nowNanos) {
+    closePuller(nowNanos);
+    reassembly.window().repay();
+    copier.stop(nowNanos);
+  }
+
+  private void closePuller(long nowNanos) {
+    if (puller != null) puller.detach(nowNanos);
+    puller = null;
+  }
+
+  private Obstacle obstacle(boolean isInCharge, @Nullable Peer ahead, long nowNanos) {
+    var neighbourhood = context.neighbourhood();
+    if (duty.role() != Role.PULLER) return Obstacle.NO_DUTY;
+    if (bulletins.isOutranked(context.self(), nowNanos)
+        || (neighbourhood.side().isMajority() && nowNanos < reunitedAtNanos)) {
+      return Obstacle.OUTRANKED;
+    }
+    if (!isInCharge || !takeover.isSure()) return Obstacle.RIVAL;
+    if (ahead != null) return Obstacle.NEIGHBOUR_AHEAD;
+    if (!isPulling() && handoff.isAwaited(nowNanos)) return Obstacle.NEIGHBOUR_HOLDS_PIECES;
+    if (localLane.position() == 0 && mayColumnReturn(nowNanos)) return Obstacle.COLUMN_MAY_RETURN;
+    return neighbourhood.health().mayBeSplit() ? Obstacle.MAYBE_SPLIT : Obstacle.NONE;
+  }
+
+  /** A silent replica cannot say what it keeps. A wrong guess costs a wait, or a second copy. */
+  private boolean mayColumnReturn(long nowNanos) {
+    var topology = context.topology();
+    if (topology.columns(context.region()).size() == 1) return false;
+    return topology.neighbours(context.self()).stream()
+        .filter(id -> topology.presumedColumn(id).keeps(localLane.id().number()))
+        .anyMatch(
+            id -> context.neighbourhood().isBrieflySilent(id, COLUMN_PATIENCE_NANOS, nowNanos));
+  }
+
+  /** A puller publishes its side of the region, and so learns whether another side outranks it. */
+  private void noteSides(Peers peers, long nowNanos) {
+    if (duty.role() != Role.PULLER) {
+      reunitedAtNanos = nowNanos;
+      return;
+    }
+    bulletins.add(ownBulletin(peers, nowNanos));
+    if (bulletins.isOutranked(context.self(), nowNanos)) reunitedAtNanos = nowNanos + REUNION_NANOS;
+  }
+
+  /** What the region's gateways cannot take yet must not start to expire. */
+  private LogId shownMark() {
+    var shown = localLane.shownMark();
+    return isWithinReach ? shown : new LogId(shown.epoch(), 0, Entry.NONE.chain());
+  }
+
+  /** A puller is the fittest of the lane's keepers, so if it cannot store the lane, none can. */
+  private Bulletin ownBulletin(Peers peers, long nowNanos) {
+    var neighbourhood = context.neighbourhood();
+    var disputer = peers.best(peer -> peer.status().disputed());
+    var own = localLane.isDisputed() ? localLane.mark() : shownMark();
+    return new Bulletin(
+        context.region(),
+        context.self(),
+        neighbourhood.side(),
+        disputer == null ? own : disputer.status().mark(),
+        disputer != null || localLane.isDisputed(),
+        new RegionRoom(neighbourhood.areMostDisksShort(), candidacy.cannotStore(nowNanos)),
+        nowNanos);
+  }
+}

@@ -1,0 +1,165 @@
+package lantern.replication.relay.pull;
+
+import lantern.base.log.LogId;
+import lantern.base.topic.Epoch;
+import lantern.replication.relay.message.Offsets;
+import lantern.replication.relay.message.RelayTiming;
+import lantern.replication.relay.message.WanMessage.Order;
+import lantern.replication.relay.message.WanMessage.Piece;
+import lantern.replication.relay.message.WanMessage.Progress;
+import lantern.replication.relay.message.WanMessage.Shedding;
+import lantern.replication.relay.message.WanMessage.Stop;
+import lantern.replication.relay.message.WanMessage.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A puller's end of a subscription. The parent owes all from its cursor to the fence, and only the
+ * parent sets the fence, so the next subscription can start there without a second copy.
+ */
+final class ParentSubscription {
+  private final int id;
+  private final Epoch askedIn;
+  private long next;
+  private long fence = Offsets.END;
+  private Verdict verdict = Verdict.PARKED;
+  private Stop stop = Stop.NO;
+  private Shedding shedding = Shedding.NOBODY;
+  private long passedBytes;
+  private long beatNanos;
+  private long movedAtNanos;
+
+  private @Nullable Order sent;
+  private long orderAtNanos;
+
+  /**
+   * @param askedIn the epoch that the puller's copy ends in
+   */
+  ParentSubscription(int id, Epoch askedIn, long from, long nowNanos) {
+    this.id = id;
+    this.askedIn = askedIn;
+    this.next = from;
+    this.movedAtNanos = nowNanos;
+    this.orderAtNanos = nowNanos;
+  }
+
+  int id() {
+    return id;
+  }
+
+  Verdict verdict() {
+    return verdict;
+  }
+
+  /** Whether the parent has shown that its log passes through this epoch, as the puller's does. */
+  boolean wasAcceptedIn(Epoch epoch) {
+    return verdict == Verdict.ACCEPTED && askedIn.equals(epoch);
+  }
+
+  Shedding shedding() {
+    return shedding;
+  }
+
+  long next() {
+    return next;
+  }
+
+  /** Zero until the parent has answered. */
+  long beatNanos() {
+    return beatNanos;
+  }
+
+  /** The last position of which the parent has passed anything, or zero. */
+  long lastPosition() {
+    return passedBytes > 0 ? Offsets.position(next - 1) : 0;
+  }
+
+  long stalledNanos(long nowNanos) {
+    return nowNanos - movedAtNanos;
+  }
+
+  boolean isStopping() {
+    return stop != Stop.NO || fence != Offsets.END;
+  }
+
+  boolean isDone() {
+    return next >= fence;
+  }
+
+  void stop(Stop when) {
+    if (when.compareTo(stop) > 0) stop = when;
+  }
+
+  /** Pieces come in order, so each also tells that those before it have been passed. */
+  void receive(Piece piece, Reassembly reassembly, long nowNanos) {
+    movedAtNanos = nowNanos;
+    if (piece.tag() != Piece.tagOf(id) || verdict == Verdict.NEEDS_SNAPSHOT) return;
+    verdict = Verdict.ACCEPTED;
+    advance(piece.until(), reassembly, nowNanos);
+  }
+
+  void receive(Progress progress, Reassembly reassembly, long nowNanos) {
+    verdict = progress.verdict();
+    shedding = progress.shedding();
+    passedBytes = progress.passedBytes();
+    beatNanos = progress.beatNanos();
+    advance(progress.next(), reassembly, nowNanos);
+    endAt(progress.fence(), reassembly);
+  }
+
+  void writeOff(Reassembly reassembly) {
+    endAt(next, reassembly);
+  }
+
+  /**
+   * The order to send now, if any. One that changes something goes twice in quick succession.
+   *
+   * @param roomBytes how much more the puller could hold
+   */
+  @Nullable Order order(
+      LogId mark, long roomBytes, long skipRate, boolean mayBeShed, long nowNanos) {
+    if (roomBytes <= 0) movedAtNanos = nowNanos;
+    var order =
+        new Order(id, mark, next, stop, Math.max(0, passedBytes + roomBytes), skipRate, mayBeShed);
+    boolean isNews =
+        sent == null
+            || sent.stop() != stop
+            || (sent.skipRate() == 0) != (skipRate == 0)
+            || sent.mayBeShed() != mayBeShed;
+    boolean needsCredit =
+        sent != null && roomBytes > 0 && order.creditBytes() - sent.creditBytes() > roomBytes / 8;
+    if (!isNews && !needsCredit && nowNanos < orderAtNanos) return null;
+    boolean isAnswered = beatNanos > 0 && stop == Stop.NO && skipRate == 0;
+    long waitNanos =
+        isNews
+            ? RelayTiming.FAST_NANOS
+            : isAnswered ? RelayTiming.LEASE_NANOS : RelayTiming.SLOW_NANOS;
+    orderAtNanos = nowNanos + waitNanos;
+    sent = order;
+    return order;
+  }
+
+  /** Brings the next order forward. */
+  void repeatOrder(long atNanos) {
+    orderAtNanos = Math.min(orderAtNanos, atNanos);
+  }
+
+  long orderAtNanos() {
+    return orderAtNanos;
+  }
+
+  private void advance(long offset, Reassembly reassembly, long nowNanos) {
+    long reached = Math.min(offset, fence);
+    if (reached <= next) return;
+    reassembly.release(next, reached);
+    reassembly.reached(reached);
+    next = reached;
+    movedAtNanos = nowNanos;
+  }
+
+  private void endAt(long offset, Reassembly reassembly) {
+    long end = Math.max(offset, next);
+    if (end >= fence) return;
+    reassembly.release(end, fence);
+    fence = end;
+  }
+}

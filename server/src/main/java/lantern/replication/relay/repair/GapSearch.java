@@ -1,0 +1,93 @@
+package lantern.replication.relay.repair;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.log.Lane;
+import lantern.replication.relay.state.RelayContext;
+
+/**
+ * Decides when a home of one stops looking for the entries of files that it has lost: once every
+ * replica of the other regions has said that it lacks them, or has been silent for {@code
+ * max_hold}.
+ */
+final class GapSearch {
+  private static final System.Logger LOG = System.getLogger(GapSearch.class.getName());
+  private static final long WARN_NANOS = SECONDS.toNanos(10);
+
+  private final RelayContext context;
+  private final Lane lane;
+  private final Set<ReplicaId> called = new HashSet<>();
+  private final Set<ReplicaId> lacking = new HashSet<>();
+
+  /** The first entry that is missing, or 0. */
+  private long position;
+
+  /** The first later entry that some replica has. */
+  private long offeredFrom = Long.MAX_VALUE;
+
+  private long sinceNanos;
+  private boolean hasWarned;
+
+  GapSearch(RelayContext context, Lane lane) {
+    this.context = context;
+    this.lane = lane;
+  }
+
+  void noteCall(ReplicaId donor) {
+    called.add(donor);
+  }
+
+  /**
+   * @param trimmedThrough how far that replica has trimmed its log, or 0 if that is not the reason
+   */
+  void noteLack(ReplicaId donor, long trimmedThrough) {
+    boolean isOfEarlierPosition = trimmedThrough > 0 && trimmedThrough < position;
+    if (position == 0 || isOfEarlierPosition) return;
+    lacking.add(donor);
+    if (trimmedThrough > 0) offeredFrom = Math.min(offeredFrom, trimmedThrough + 1);
+  }
+
+  /**
+   * @param isBetweenDonors no answer can be on its way
+   */
+  void tick(boolean isBetweenDonors, long nowNanos) {
+    long missing = lane.log().afterGap() == 0 ? 0 : lane.log().damagedPosition().orElse(0);
+    if (missing != position) startOver(missing, nowNanos);
+    if (position == 0 || !isBetweenDonors) return;
+    var awaited = awaited();
+    boolean isOver = nowNanos - sinceNanos > context.home().maxHold().toNanos();
+    if (awaited.isEmpty() || (isOver && called.containsAll(awaited))) {
+      lane.giveUpGapBefore(offeredFrom);
+    } else if (!hasWarned && nowNanos - sinceNanos > WARN_NANOS) {
+      hasWarned = true;
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "Lane {0} has lost files, and waits up to max_hold for {1}, which may have their events."
+              + " Start or reconnect them. To give the events up, restart with a short max_hold",
+          lane.id(),
+          awaited);
+    }
+  }
+
+  private void startOver(long missing, long nowNanos) {
+    position = missing;
+    called.clear();
+    lacking.clear();
+    offeredFrom = Long.MAX_VALUE;
+    sinceNanos = nowNanos;
+    hasWarned = false;
+  }
+
+  private List<ReplicaId> awaited() {
+    var topology = context.topology();
+    return topology.regions().stream()
+        .filter(region -> !region.equals(context.region()))
+        .flatMap(region -> topology.replicas(region).stream())
+        .filter(id -> !lacking.contains(id))
+        .toList();
+  }
+}

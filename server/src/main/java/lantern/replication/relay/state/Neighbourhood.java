@@ -1,0 +1,196 @@
+package lantern.replication.relay.state;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.log.RegionRoom;
+import lantern.base.log.Room;
+import lantern.base.peer.Link;
+import lantern.replication.health.Health;
+import lantern.replication.relay.message.LaneStatus;
+import lantern.replication.relay.message.RelayCodec;
+import lantern.replication.relay.message.RelayMessage;
+import lantern.replication.relay.message.RelayMessage.Status;
+import lantern.replication.relay.message.RelayTiming;
+import lantern.replication.relay.message.Side;
+
+/** Who in this region is being heard, and the statuses that they trade. */
+public final class Neighbourhood {
+  private static final long STATUS_EVERY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long LONG_PAUSE_NANOS = MILLISECONDS.toNanos(700);
+  private static final long WAIT_FOR_ALL_NANOS = MILLISECONDS.toNanos(600);
+  private static final long WAIT_FOR_MAJORITY_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** Among so many, statuses are sent half as often. A change is still told at once. */
+  private static final int MANY = 16;
+
+  private final ReplicaId self;
+  private final List<ReplicaId> ids;
+  private final Map<LaneId, LaneId> laneIds = new HashMap<>();
+  private final HomeLanes home;
+  private final Health health;
+  private final Supplier<Room> room;
+  private final Map<ReplicaId, Neighbour> heard = new LinkedHashMap<>();
+  private final StatusReceipts rollCall = new StatusReceipts();
+
+  /** When each neighbour was last heard, or else when this process started. */
+  private final Map<ReplicaId, Long> heardAtNanos = new HashMap<>();
+
+  /** Those that were heard until a moment ago, with when they were given up. */
+  private final Map<ReplicaId, Long> lostAtNanos = new LinkedHashMap<>();
+
+  private Side side;
+  private boolean settled;
+  private long awakeSinceNanos;
+
+  /** Until then, those who seem to be heard may have hung up during a pause. */
+  private long caughtUpAtNanos = Long.MIN_VALUE;
+
+  private long statusAtNanos;
+  private long tickedVersion;
+
+  public Neighbourhood(
+      ReplicaId self,
+      Topology topology,
+      HomeLanes home,
+      Health health,
+      Supplier<Room> room,
+      long nowNanos) {
+    this.self = self;
+    this.ids = topology.neighbours(self);
+    topology.lanes().forEach(lane -> laneIds.put(lane, lane));
+    this.home = home;
+    this.health = health;
+    this.room = room;
+    this.side = new Side(ids.isEmpty(), 1, self);
+    this.awakeSinceNanos = nowNanos;
+    this.statusAtNanos = nowNanos;
+    ids.forEach(id -> heardAtNanos.put(id, nowNanos));
+  }
+
+  public Collection<Neighbour> heard() {
+    return heard.values();
+  }
+
+  public List<ReplicaId> silent() {
+    return ids.stream().filter(id -> !heard.containsKey(id)).toList();
+  }
+
+  /** Other regions are told, and need not wait to see whether these have only paused. */
+  public List<ReplicaId> justLost() {
+    return List.copyOf(lostAtNanos.keySet());
+  }
+
+  /** Whether the last {@link #tick}, at this time, gave one up. */
+  public boolean hasLostAt(long nowNanos) {
+    return lostAtNanos.containsValue(nowNanos);
+  }
+
+  public Side side() {
+    return side;
+  }
+
+  /** False just after a start or a pause, when not hearing a neighbour proves nothing. */
+  public boolean isSettled() {
+    return settled;
+  }
+
+  public Room ownRoom() {
+    return room.get();
+  }
+
+  /** Whether a neighbour is silent, but has not been for this long, and so may soon be back. */
+  public boolean isBrieflySilent(ReplicaId id, long withinNanos, long nowNanos) {
+    return heardAtNanos.get(id) instanceof Long atNanos
+        && !heard.containsKey(id)
+        && nowNanos - atNanos < withinNanos;
+  }
+
+  public boolean areMostDisksShort() {
+    var rooms = new ArrayList<>(List.of(room.get()));
+    heard.values().forEach(neighbour -> rooms.add(neighbour.room()));
+    return RegionRoom.areMostShort(rooms, ids.size() + 1);
+  }
+
+  public Health health() {
+    return health;
+  }
+
+  public StatusReceipts rollCall() {
+    return rollCall;
+  }
+
+  /** Someone's health has changed since the last {@link #tick}. */
+  public boolean hasNews() {
+    return health.version() != tickedVersion;
+  }
+
+  public void receive(Link link, Status status, long nowNanos) {
+    if (!link.equals(health.copies().link(link.peer()))) return;
+    heardAtNanos.put(link.peer(), nowNanos);
+    lostAtNanos.remove(link.peer());
+    if (heard.put(link.peer(), new Neighbour(link, status, laneIds)) == null) announce(nowNanos);
+  }
+
+  public void receive(Link link, RelayMessage.Clear clear) {
+    if (heard.get(link.peer()) instanceof Neighbour neighbour) neighbour.receive(clear);
+  }
+
+  /** After a long pause the neighbours have closed their links, and need time to come back. */
+  public void wake(long pausedNanos, long nowNanos) {
+    awakeSinceNanos = nowNanos;
+    if (pausedNanos <= LONG_PAUSE_NANOS) return;
+    settled = false;
+    caughtUpAtNanos = nowNanos + RelayTiming.SLOW_NANOS;
+  }
+
+  public void tick(long nowNanos) {
+    tickedVersion = health.version();
+    long awakeNanos = nowNanos - awakeSinceNanos;
+    lostAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > RelayTiming.LEASE_NANOS);
+    for (var each = heard.values().iterator(); each.hasNext(); ) {
+      var neighbour = each.next();
+      if (!neighbour.link().isClosed() && health.isHeard(neighbour.id(), nowNanos)) continue;
+      each.remove();
+      // After a pause of its own, a closed link says nothing of the neighbour.
+      if (settled) lostAtNanos.put(neighbour.id(), nowNanos);
+    }
+    var least = self;
+    for (var id : heard.keySet()) if (id.compareTo(least) < 0) least = id;
+    boolean isMajority = home.areMostVoters(id -> id.equals(self) || heard.containsKey(id));
+    side = new Side(isMajority, heard.size() + 1, least);
+    settled |=
+        (heard.size() == ids.size() && nowNanos >= caughtUpAtNanos)
+            || awakeNanos > (side.isMajority() ? WAIT_FOR_ALL_NANOS : WAIT_FOR_MAJORITY_NANOS);
+  }
+
+  /** Brings the next status forward. */
+  public void announce(long nowNanos) {
+    statusAtNanos = nowNanos;
+  }
+
+  public void sendStatusIfDue(
+      Supplier<List<LaneStatus>> lanes, Supplier<List<Region>> clearFrom, long nowNanos) {
+    if (nowNanos < statusAtNanos || ids.isEmpty()) return;
+    statusAtNanos = nowNanos + (ids.size() < MANY ? 1 : 2) * STATUS_EVERY_NANOS;
+    tell(new Status(side.isMajority(), room.get(), lanes.get()), nowNanos);
+    var clear = clearFrom.get();
+    if (!clear.isEmpty()) tell(new RelayMessage.Clear(clear), nowNanos);
+    rollCall.send(nowNanos);
+  }
+
+  private void tell(RelayMessage message, long nowNanos) {
+    byte[] bytes = RelayCodec.write(message);
+    for (var id : ids) health.copies().send(id, bytes, nowNanos);
+  }
+}

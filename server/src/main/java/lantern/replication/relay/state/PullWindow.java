@@ -1,0 +1,95 @@
+package lantern.replication.relay.state;
+
+import lantern.base.cluster.Topology;
+
+/**
+ * How far one lane's parent may be ahead of its log. That bounds what is in flight as well as what
+ * is held out of order or for a slow disk, so a lane carries at most one window in a round trip. A
+ * lane that is too busy for its share therefore borrows from a reserve.
+ */
+public final class PullWindow {
+  /** What all of a replica's lanes may borrow together. */
+  public static final class Reserve {
+    private static final long MAX_BYTES = 64 << 20;
+
+    private static final long MIN_LANE_BYTES = 64 << 10;
+
+    private final long sizeBytes;
+    private final long laneBytes;
+    private long lentBytes;
+
+    public Reserve(long heapBytes, Topology topology) {
+      this.sizeBytes = Math.min(MAX_BYTES, heapBytes / 8);
+      this.laneBytes = Math.max(MIN_LANE_BYTES, heapBytes / 4 / foreignLanes(topology));
+    }
+
+    /** Behind a hung disk every lane's window fills, so together they get a quarter of the heap. */
+    public long fitInHeap(long windowBytes) {
+      return Math.min(windowBytes, laneBytes);
+    }
+  }
+
+  /** The shares of a replica's pullers together, if each has its usual lanes. */
+  private static final long BUDGET_BYTES = 64 << 20;
+
+  private static final long MIN_SHARE_BYTES = 2 << 20;
+  private static final long MAX_SHARE_BYTES = 8 << 20;
+
+  /** One in flight, one behind a hole that is being repaired, and one to catch up with. */
+  private static final int ROUND_TRIPS = 3;
+
+  /** Credit that has been given is still used, so a loan goes back by this part at a time. */
+  private static final int REPAID_PART = 64;
+
+  private final Reserve reserve;
+  private final long fullShareBytes;
+  private final long shareBytes;
+  private long loanBytes;
+
+  public PullWindow(RelayContext context) {
+    var topology = context.topology();
+    long share = BUDGET_BYTES * topology.replicas(context.region()).size() / foreignLanes(topology);
+    this.reserve = context.reserve();
+    this.fullShareBytes = Math.clamp(share, MIN_SHARE_BYTES, MAX_SHARE_BYTES);
+    this.shareBytes = reserve.fitInHeap(fullShareBytes);
+  }
+
+  public long bytes() {
+    return shareBytes + loanBytes;
+  }
+
+  /**
+   * Credit counts only what has arrived, so the holes that are then filled come on top of it. So do
+   * entries that are larger than a small heap's share.
+   */
+  public long mostHeldBytes() {
+    return 3 * fullShareBytes + 2 * loanBytes;
+  }
+
+  /** The last puller may have borrowed all that it could. */
+  public long mostInheritedBytes() {
+    return 3 * fullShareBytes + 2 * reserve.sizeBytes;
+  }
+
+  /** Call it whenever the lane is tended. */
+  public void fit(long bytesPerRoundTrip, long heldBytes) {
+    long inUseBytes = Math.min(loanBytes, heldBytes - shareBytes);
+    long keptBytes = Math.max(inUseBytes, loanBytes - Math.ceilDiv(loanBytes, REPAID_PART));
+    long freeBytes = reserve.sizeBytes - reserve.lentBytes;
+    borrow(
+        Math.clamp(ROUND_TRIPS * bytesPerRoundTrip - shareBytes, keptBytes, loanBytes + freeBytes));
+  }
+
+  public void repay() {
+    borrow(0);
+  }
+
+  private static long foreignLanes(Topology topology) {
+    return Math.max(1, topology.regions().size() - 1L) * topology.lanesPerHome();
+  }
+
+  private void borrow(long bytes) {
+    reserve.lentBytes += bytes - loanBytes;
+    loanBytes = bytes;
+  }
+}

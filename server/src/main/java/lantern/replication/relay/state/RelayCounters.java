@@ -1,0 +1,46 @@
+package lantern.replication.relay.state;
+
+import lantern.base.log.Entry;
+
+/** Counts what comes in of one home's lanes. */
+public final class RelayCounters {
+  private long eventsReceived;
+  private long eventsAdmitted;
+  private long bytesReceived;
+  private long bytesRepeated;
+  private long routeChanges;
+
+  public void received(Entry entry) {
+    eventsReceived += entry.eventCount();
+    bytesReceived += entry.sizeBytes();
+  }
+
+  public void admitted(Entry entry) {
+    eventsAdmitted += entry.eventCount();
+  }
+
+  public void receivedPiece(int bytes, int repeatedBytes) {
+    bytesReceived += bytes;
+    bytesRepeated += repeatedBytes;
+  }
+
+  /** The start of an entry has arrived for a second time. */
+  public void receivedAgain(int events) {
+    eventsReceived += Math.max(0, events);
+  }
+
+  /** An entry whose pieces have been counted is new to the region. */
+  public void assembled(Entry entry) {
+    eventsReceived += entry.eventCount();
+    admitted(entry);
+  }
+
+  public void routeChanged() {
+    routeChanges++;
+  }
+
+  public RelayReport.Totals totals() {
+    return new RelayReport.Totals(
+        eventsReceived, eventsAdmitted, bytesReceived, bytesRepeated, routeChanges);
+  }
+}

@@ -1,0 +1,110 @@
+package lantern.slices.consume;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import lantern.base.batch.PartUnpacker;
+import lantern.base.peer.Link;
+import lantern.base.peer.WireReader;
+import lantern.base.topic.Topics.Page;
+import lantern.base.topic.Topics.Read;
+import lantern.slices.message.FrameBatcher;
+import lantern.slices.message.SliceMessage;
+import lantern.slices.message.SliceReply;
+import lantern.slices.message.SliceRequest;
+
+/**
+ * The pages that a gateway wants from its replica. Each is asked for until some replica answers.
+ *
+ * <p>Pages flow only as fast as the client port sends them, so a long replay keeps a long queue of
+ * them. The first pages of a project that waits for few are urgent, and pass that queue.
+ */
+final class PageRequests {
+  private static final int QUIET_PROJECT_READS = 32;
+  private static final int MAX_URGENT_BYTES = 4 << 20;
+
+  private record Wanted(Read read, boolean isUrgent, Consumer<Page> answer) {}
+
+  private final ArrayDeque<Wanted> unsent = new ArrayDeque<>();
+  private final Map<Long, Wanted> sent = new LinkedHashMap<>();
+  private final Map<String, Integer> readsByProject = new HashMap<>();
+  private long urgentBytes;
+  private long lastId;
+
+  /**
+   * A replica can only guess at what a page unpacks to. Events that were cut off here would have to
+   * be sent again, so a page may run over, up to this.
+   */
+  static int mostBytes(Read read) {
+    return Math.max(read.maxBytes(), Math.min(3 * read.maxBytes(), SliceMessage.PAGE_MAX_BYTES));
+  }
+
+  void add(Read read, Consumer<Page> answer) {
+    boolean isQuiet =
+        readsByProject.merge(read.topic().project(), 1, Integer::sum) <= QUIET_PROJECT_READS;
+    boolean isUrgent = isQuiet && !read.underWay() && urgentBytes < MAX_URGENT_BYTES;
+    if (isUrgent) urgentBytes += read.maxBytes();
+    unsent.add(new Wanted(read, isUrgent, answer));
+  }
+
+  void send(Link link, FrameBatcher<SliceRequest> batcher, long nowNanos) {
+    for (Wanted wanted; (wanted = unsent.poll()) != null; ) {
+      sent.put(++lastId, wanted);
+      var read = wanted.read;
+      if (read.arrivedNanos().isPresent()) {
+        read = read.arrivedAt(link.toPeerNanos(read.arrivedNanos().getAsLong()));
+      }
+      batcher.add(new SliceRequest.Read(lastId, read, wanted.isUrgent), nowNanos);
+    }
+  }
+
+  boolean isUrgent(SliceReply.Paged reply) {
+    return sent.get(reply.readId()) instanceof Wanted wanted && wanted.isUrgent;
+  }
+
+  /** Returns how many bytes it has unpacked. A page that is malformed leaves its read waiting. */
+  long take(SliceReply.Paged reply, PartUnpacker unpacker) {
+    var wanted = sent.get(reply.readId());
+    if (wanted == null) return 0;
+    var read = wanted.read;
+    var page =
+        switch (reply.page()) {
+          case Page.Packed packed ->
+              unpacker.unpack(packed, read.withLimits(read.maxEvents(), mostBytes(read)));
+          case Page plain -> plain;
+        };
+    if (page instanceof Page.Events(var events, _)
+        && !events.isEmpty()
+        && events.getFirst().seq() != read.after().seq() + 1) {
+      throw new WireReader.Malformed("a page does not start at its cursor");
+    }
+    sent.remove(reply.readId());
+    answer(wanted, page);
+    return page.heapBytes();
+  }
+
+  /** Another replica is the active one. */
+  void startOver() {
+    unsent.addAll(sent.values());
+    sent.clear();
+  }
+
+  /** There is no replica to ask. */
+  void giveUp() {
+    startOver();
+    while (!unsent.isEmpty()) answer(unsent.removeFirst(), new Page.Unavailable());
+  }
+
+  int size() {
+    return unsent.size() + sent.size();
+  }
+
+  private void answer(Wanted wanted, Page page) {
+    String project = wanted.read.topic().project();
+    readsByProject.computeIfPresent(project, (_, reads) -> reads == 1 ? null : reads - 1);
+    if (wanted.isUrgent) urgentBytes -= wanted.read.maxBytes();
+    wanted.answer.accept(page);
+  }
+}

@@ -1,0 +1,50 @@
+package lantern.slices.consume;
+
+import java.util.ArrayList;
+import java.util.List;
+import lantern.base.cluster.Column;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.slices.message.SliceConsumer;
+
+/** The lanes that a consumer takes from one replica at a time: some or all of a column's. */
+record Share(SliceConsumer consumer, Column column, List<LaneId> lanes, List<Region> homes) {
+  Share(SliceConsumer consumer, Column column, List<LaneId> lanes) {
+    this(consumer, column, lanes, lanes.stream().map(LaneId::home).distinct().toList());
+  }
+
+  /**
+   * Splits a consumer's lanes. Those of other homes go by the narrowest columns, each of which some
+   * keeper has whole even while the replicas differ on how many there are. The region's own are on
+   * every replica, and must not be lost with a column.
+   */
+  static List<Share> all(SliceConsumer consumer, Region region, List<LaneId> lanes) {
+    if (consumer.columns() == 1) return List.of(new Share(consumer, Column.ALL, lanes));
+    var shares = new ArrayList<Share>();
+    for (var column : Column.all(Column.MAX_COUNT)) {
+      var kept =
+          lanes.stream().filter(it -> !it.home().equals(region) && column.keeps(it.number()));
+      shares.add(new Share(consumer, column, kept.toList()));
+    }
+    var own = lanes.stream().filter(it -> it.home().equals(region));
+    shares.add(new Share(consumer, Column.ALL, own.toList()));
+    return shares.stream().filter(share -> !share.lanes.isEmpty()).toList();
+  }
+
+  /** Whether it has the lanes of the region's own home, which every replica keeps. */
+  boolean hasOwnHome() {
+    return column.equals(Column.ALL);
+  }
+
+  boolean isKeptBy(Column other) {
+    return column.equals(Column.ALL) || other.keeps(column.number());
+  }
+
+  /**
+   * The column that keeps them, or {@link Column#ALL}. In a region of two, each keeps two shares.
+   */
+  Column keptBy() {
+    if (column.equals(Column.ALL)) return column;
+    return new Column(column.number() % consumer.columns(), consumer.columns());
+  }
+}

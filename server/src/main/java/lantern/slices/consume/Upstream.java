@@ -1,0 +1,331 @@
+package lantern.slices.consume;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import lantern.base.admission.Draft;
+import lantern.base.admission.Outcome;
+import lantern.base.batch.PartUnpacker;
+import lantern.base.cluster.Column;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.cluster.ReplicaId;
+import lantern.base.cluster.Topology;
+import lantern.base.peer.Endpoint;
+import lantern.base.peer.Link;
+import lantern.base.peer.Network;
+import lantern.base.peer.TaskQueue;
+import lantern.base.peer.WireReader;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Freshness;
+import lantern.base.topic.Topic;
+import lantern.base.topic.Topics;
+import lantern.slices.message.Census;
+import lantern.slices.message.SliceConsumer;
+import lantern.slices.message.SliceReply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lanes that a process does not keep, each column's through one replica at a time. A gateway
+ * takes all lanes so, and a replica those of the other columns.
+ *
+ * <p>{@link Topics}, {@link Freshness} and the methods that say so are safe on any thread. The rest
+ * is for the thread that owns the links.
+ */
+public final class Upstream implements Endpoint, Topics, Freshness {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(500);
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long BATCH_NANOS = MILLISECONDS.toNanos(1);
+
+  /** Pages that wait longer outlive a collection, and then cost more to keep than to send. */
+  private static final int BACKLOG_MAX_BYTES = 8 << 20;
+
+  /**
+   * What the process gives it.
+   *
+   * @param maxTopics past this many, clients of another are told to retry
+   * @param windowBytes how much may be on its way from one replica or wait to be unpacked: of
+   *     slices, and of pages
+   * @param wake asks, from any thread, for a turn soon
+   */
+  public record Parts(
+      Topology topology,
+      Network network,
+      long maxTopics,
+      int windowBytes,
+      Runnable wake,
+      RandomGenerator random) {}
+
+  private final Topology topology;
+  private final SliceConsumer consumer;
+  private final TaskQueue inbox;
+  private final Mirror mirror;
+  private final List<ColumnSource> sources = new ArrayList<>();
+  private final Map<LaneId, ColumnSource> byLane = new HashMap<>();
+  private final PartUnpacker unpacker = new PartUnpacker();
+  private final Forwarder forwarder = new Forwarder();
+  private final Map<String, Long> moves = new TreeMap<>();
+  private final AtomicLong backlogBytes = new AtomicLong();
+
+  /** The replica that takes a gateway's publishes, which is one of those in use. */
+  private @Nullable Contact publisher;
+
+  private long tickAtNanos;
+  private long sweepAtNanos;
+  private volatile boolean hasEverySource;
+
+  private Upstream(
+      Parts parts,
+      SliceConsumer consumer,
+      List<Share> shares,
+      List<ReplicaId> replicas,
+      Supplier<Census> census,
+      long nowNanos) {
+    this.topology = parts.topology;
+    this.consumer = consumer;
+    this.inbox = new TaskQueue(parts.wake, BATCH_NANOS);
+    this.mirror = new Mirror(parts.maxTopics, this::isReachable, inbox::nudge);
+    this.tickAtNanos = nowNanos;
+    this.sweepAtNanos = nowNanos;
+    for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
+    var vetting = new Vetting(consumer, replicas.size());
+    for (var share : shares) {
+      var candidates =
+          new Candidates(replicas, id -> share.isKeptBy(topology.presumedColumn(id)), parts.random);
+      var failover =
+          new Failover(share, candidates, vetting, parts.network, parts.random, nowNanos);
+      sources.add(new ColumnSource(share, failover, mirror, census, parts.windowBytes));
+      share.lanes().forEach(lane -> byLane.put(lane, sources.getLast()));
+    }
+  }
+
+  public static Upstream ofGateway(
+      Parts parts, Region region, Supplier<Census> census, long nowNanos) {
+    var topology = parts.topology;
+    var consumer = new SliceConsumer(false, topology.columns(region).size());
+    return new Upstream(
+        parts,
+        consumer,
+        Share.all(consumer, region, topology.lanes()),
+        topology.replicas(region),
+        census,
+        nowNanos);
+  }
+
+  /** Takes the other homes' lanes that this column does not keep. */
+  public static Upstream ofReplica(Parts parts, ReplicaId self, Column own, long nowNanos) {
+    var topology = parts.topology;
+    var region = topology.regionOf(self);
+    var lanes =
+        topology.lanes().stream()
+            .filter(lane -> !lane.home().equals(region) && !own.keeps(lane.number()))
+            .toList();
+    var consumer = new SliceConsumer(true, own.count());
+    return new Upstream(
+        parts,
+        consumer,
+        Share.all(consumer, region, lanes),
+        topology.neighbours(self),
+        () -> Census.NONE,
+        nowNanos);
+  }
+
+  /** It reaches some replica, or did so a moment ago. Safe on any thread. */
+  public boolean isReady() {
+    for (var source : sources) if (source.isReachable()) return true;
+    return false;
+  }
+
+  /** It reaches a replica for each column. Safe on any thread. */
+  public boolean hasEverySource() {
+    return hasEverySource;
+  }
+
+  /** Safe on any thread. */
+  public boolean takes(Topic topic) {
+    return byLane.containsKey(topic.lane(topology));
+  }
+
+  /** A gateway that reaches no replica is cut off. One that has lost only a column lags. */
+  @Override
+  public Standing of(Region home) {
+    var first = sources.stream().filter(source -> source.share.homes().contains(home)).findFirst();
+    var asOfNanos = first.map(source -> source.filter.asOfNanos(home)).orElse(OptionalLong.empty());
+    return worstOf(new Standing(asOfNanos, !isReady()), home);
+  }
+
+  /** The worse of that standing and those of the home's lanes that are taken. Any thread. */
+  Standing worstOf(Standing standing, Region home) {
+    var worst = standing;
+    for (var source : sources) {
+      if (!source.share.homes().contains(home)) continue;
+      var next = source.standing(home);
+      worst =
+          new Standing(
+              LanePosition.earlier(worst.asOfNanos(), next.asOfNanos()),
+              worst.cutOff() || next.cutOff());
+    }
+    return worst;
+  }
+
+  @Override
+  public boolean fetch(Topic topic, Runnable then) {
+    return fetchFor(null, topic, then);
+  }
+
+  @Override
+  public boolean fetchFor(@Nullable String user, Topic topic, Runnable then) {
+    return !sourceOf(topic).isReachable() || mirror.fetch(user, topic, then);
+  }
+
+  @Override
+  public Optional<Cursor> head(Topic topic) {
+    return mirror.head(topic);
+  }
+
+  @Override
+  public void read(Read read, Consumer<Page> answer) {
+    inbox.add(nowNanos -> sourceOf(read.topic()).reads.read(read, answer, nowNanos));
+  }
+
+  @Override
+  public void backlog(long moreBytes) {
+    backlogBytes.addAndGet(moreBytes);
+  }
+
+  @Override
+  public Tap tap(Consumer<List<Change>> sink) {
+    return mirror.tap(sink);
+  }
+
+  /** Safe on any thread, like the {@code Publisher} that it stands behind. */
+  public void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {
+    inbox.add(_ -> forwarder.add(drafts, askedAtNanos, answer));
+  }
+
+  /** Tells the replicas how the gateway stands, without waiting until that is due. Any thread. */
+  public void sendCensus() {
+    inbox.add(
+        nowNanos -> {
+          for (var source : sources) {
+            if (source.failover.active() instanceof Contact active) source.remind(active, nowNanos);
+          }
+        });
+  }
+
+  @Override
+  public void receive(Link link, WireReader in, long nowNanos) {
+    for (var source : sources) {
+      if (!(source.failover.on(link) instanceof Contact from)) continue;
+      in.forEachMessage(message -> take(source, from, SliceReply.readFrom(message, from.parts)));
+      return;
+    }
+  }
+
+  @Override
+  public long turn(long nowNanos) {
+    long waitNanos = inbox.drain(nowNanos);
+    boolean isTick = nowNanos - tickAtNanos >= 0;
+    unpack(isTick, nowNanos);
+    if (isTick) tick(nowNanos);
+    for (var item : mirror.takeAdded()) {
+      sourceOf(item.topic).filter.add(item, item.topic.lane(topology));
+    }
+    for (var source : sources) source.ask(nowNanos);
+    if (publisher != null && publisher.link.isUp()) forwarder.send(publisher, nowNanos);
+    if (!isReady()) forwarder.refuseHeld();
+    for (var source : sources) {
+      source.flush(nowNanos);
+      if (source.hasBacklog()) waitNanos = Math.min(waitNanos, BATCH_NANOS);
+    }
+    return nowNanos + Math.min(waitNanos, tickAtNanos - nowNanos);
+  }
+
+  public UpstreamReport report(long nowNanos) {
+    return new UpstreamReport(
+        sources.stream().map(source -> source.report(nowNanos)).toList(),
+        mirror.size(),
+        sources.stream().mapToLong(ColumnSource::readsWaiting).sum(),
+        new TreeMap<>(moves));
+  }
+
+  private ColumnSource sourceOf(Topic topic) {
+    return requireNonNull(
+        byLane.get(topic.lane(topology)), "only lanes that are taken are asked for");
+  }
+
+  /** The only source is not lost alone: the whole process then says that it is cut off. */
+  private boolean isReachable(Topic topic) {
+    return consumer.columns() == 1 || sourceOf(topic).isReachable();
+  }
+
+  private void take(ColumnSource source, Contact from, SliceReply reply) {
+    switch (reply) {
+      case SliceReply.Streamed streamed -> source.receive(from, streamed);
+      case SliceReply.Paged page -> source.receive(from, page);
+      case SliceReply.Status status -> source.receive(from, status);
+      case SliceReply.Outcomes outcomes -> forwarder.take(from, outcomes);
+    }
+  }
+
+  private void unpack(boolean isTick, long nowNanos) {
+    // A replica's own lanes may keep its port busy for ever, so the others get a turn each tick.
+    boolean isBusy = mirror.isBusy() && !(consumer.isReplica() && isTick);
+    boolean hasRoom = mirror.hasRoom();
+    for (var source : sources) source.takeStream(hasRoom, isBusy, unpacker, nowNanos);
+    mirror.flush();
+    boolean takesPages = backlogBytes.get() < BACKLOG_MAX_BYTES;
+    for (var source : sources) source.takePages(takesPages, unpacker);
+  }
+
+  private void tick(long nowNanos) {
+    boolean hasSlept = nowNanos - tickAtNanos > PAUSE_NANOS;
+    tickAtNanos = nowNanos + TICK_NANOS;
+    // After a pause of its own every link seems silent, until the sockets have been read.
+    if (hasSlept) {
+      sources.forEach(source -> source.notePause(nowNanos));
+      return;
+    }
+    for (var source : sources) {
+      source.review(nowNanos).ifPresent(reason -> moves.merge(reason.label, 1L, Long::sum));
+    }
+    mirror.noteRoom(
+        sources.stream().mapToLong(ColumnSource::roomForTopics).min().orElse(Long.MAX_VALUE));
+    hasEverySource = sources.stream().allMatch(source -> source.isSettled(nowNanos));
+    if (!consumer.isReplica()) choosePublisher(nowNanos);
+    forwarder.expire(publisher, nowNanos);
+    if (nowNanos - sweepAtNanos < 0) return;
+    sweepAtNanos = nowNanos + SWEEP_NANOS;
+    mirror.sweep(topic -> sourceOf(topic).tryDrop(topic));
+    sources.forEach(source -> source.filter.retry());
+  }
+
+  /** It stays with the one that it has, unless another is better. */
+  private void choosePublisher(long nowNanos) {
+    var inUse = new ArrayList<Contact>();
+    for (var source : sources) if (source.failover.active() instanceof Contact it) inUse.add(it);
+    if (inUse.isEmpty()) return;
+    publisher =
+        Collections.max(
+            inUse,
+            Comparator.comparing((Contact one) -> one.isAnswering(nowNanos))
+                .thenComparing(Contact::takesClients)
+                .thenComparing(Contact::isReady)
+                .thenComparingLong(Contact::reach)
+                .thenComparing(one -> one.equals(publisher)));
+  }
+}

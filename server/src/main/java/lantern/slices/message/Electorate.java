@@ -1,0 +1,16 @@
+package lantern.slices.message;
+
+import lantern.base.cluster.Voters;
+import lantern.base.topic.Epoch;
+
+/**
+ * On whose behalf a replica speaks for its own region.
+ *
+ * @param listed the replicas in its config file
+ * @param voters those that vote in its log
+ * @param epoch that of the home's first lane
+ */
+public record Electorate(int listed, Voters voters, Epoch epoch) {
+  /** An older release does not say. */
+  public static final Electorate UNKNOWN = new Electorate(0, Voters.NONE, Epoch.NONE);
+}

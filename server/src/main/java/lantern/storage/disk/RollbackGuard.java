@@ -1,0 +1,74 @@
+package lantern.storage.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import lantern.base.log.Entry;
+import lantern.base.topic.Epoch;
+
+/**
+ * How far this replica has held each history of its home's lanes, kept on the machine's system
+ * disk. Unlike the {@link Marker} it outlives a reboot, so it shows that the data volume went back
+ * to a snapshot meanwhile. It may lag or be lost, so it never proves a log current.
+ */
+interface RollbackGuard extends Closeable {
+  /** For a machine with nowhere to keep one. */
+  RollbackGuard ABSENT =
+      new RollbackGuard() {
+        @Override
+        public Reading reading(History history) {
+          return Reading.NONE;
+        }
+
+        @Override
+        public void set(History history, Reading reading) {}
+      };
+
+  /** Its epoch is random, so no other folder's log is mistaken for it, wherever either lies. */
+  record History(int lane, Epoch epoch) {}
+
+  /**
+   * Where a log stood once it was synced.
+   *
+   * @param distance its folder's {@link WriteAheadLog#distance}
+   */
+  record Reading(long position, long term, long distance) {
+    static final Reading NONE = new Reading(0, 0, 0);
+
+    /** A sound log may drop entries, but neither its term nor its distance ever falls. */
+    boolean isBehind(Reading other) {
+      return position < other.position && (term < other.term || distance < other.distance);
+    }
+
+    Reading orFurther(Reading other) {
+      return other.position > position ? other : this;
+    }
+  }
+
+  Reading reading(History history);
+
+  /** It neither waits nor fails. */
+  void set(History history, Reading reading);
+
+  /**
+   * Moves the reading of each epoch that a log has left just past its end, so that a volume from
+   * its last moment is short too. One that had gone further is no ancestor, and keeps its reading.
+   *
+   * @param configurations the log's, oldest first. Each epoch starts with one.
+   */
+  default void endEpochs(int lane, Iterable<Entry> configurations, Reading now) {
+    Epoch before = Epoch.NONE;
+    for (Entry entry : configurations) {
+      if (entry.position() > now.position) return;
+      if (!before.equals(Epoch.NONE) && !before.equals(entry.epoch())) {
+        var ended = new History(lane, before);
+        if (reading(ended).position < entry.position()) {
+          set(ended, new Reading(entry.position(), now.term, now.distance));
+        }
+      }
+      before = entry.epoch();
+    }
+  }
+
+  @Override
+  default void close() throws IOException {}
+}

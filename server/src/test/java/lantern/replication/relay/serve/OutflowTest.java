@@ -1,0 +1,70 @@
+package lantern.replication.relay.serve;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.lang.reflect.Proxy;
+import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Region;
+import lantern.base.log.Entry;
+import lantern.base.log.Lane;
+import lantern.base.log.LaneIndex;
+import lantern.base.log.MemoryLog;
+import lantern.replication.relay.Pair;
+import lantern.replication.relay.message.Offsets;
+import lantern.replication.relay.message.WanMessage.Order;
+import lantern.replication.relay.message.WanMessage.Stop;
+import lantern.replication.relay.state.DiskThrottle;
+import lantern.replication.relay.state.LocalLane;
+import org.junit.jupiter.api.Test;
+
+/** The loop check, which must hold however stale the routes that the pullers go by. */
+class OutflowTest {
+  private static final LaneId LANE = new LaneId(new Region("lisbon"), 0);
+  private static final Entry FIRST = Pair.after(Entry.NONE, 10);
+
+  private final LocalLane virginia = holdingTheFirstEntry("virginia");
+  private final LocalLane sydney = holdingTheFirstEntry("sydney");
+
+  @Test
+  void ofTwoRegionsThatAskEachOtherOnlyOneThatIsFedAccepts() {
+    var toSydney = subscribe(sydney, virginia);
+    var toVirginia = subscribe(virginia, sydney);
+    assertFalse(accepts(toSydney) || accepts(toVirginia));
+
+    virginia.lane().adopt(Pair.after(FIRST, 10));
+
+    assertTrue(accepts(toSydney));
+    assertFalse(accepts(toVirginia));
+  }
+
+  @Test
+  void theHomeAcceptsBeforeItHasTheNextEntry() {
+    assertTrue(accepts(subscribe(sydney, holdingTheFirstEntry("lisbon"))));
+  }
+
+  private static Outflow subscribe(LocalLane child, LocalLane parent) {
+    var order =
+        new Order(1, child.mark(), Offsets.startOf(child.position() + 1), Stop.NO, 999, 0, false);
+    var outflow = new Outflow(order, parent, new DiskThrottle(0), 0);
+    outflow.obey(order, 0, 0);
+    return outflow;
+  }
+
+  private static boolean accepts(Outflow outflow) {
+    outflow.due(0);
+    return outflow.isAccepted();
+  }
+
+  private static LocalLane holdingTheFirstEntry(String region) {
+    var atPositionZero =
+        (LaneIndex)
+            Proxy.newProxyInstance(
+                LaneIndex.class.getClassLoader(),
+                new Class<?>[] {LaneIndex.class},
+                (_, _, _) -> 0L);
+    var lane = new Lane(LANE, new MemoryLog(), atPositionZero);
+    lane.adopt(FIRST);
+    return new LocalLane(lane, new Region(region), 0);
+  }
+}

@@ -1,0 +1,68 @@
+package lantern.sim.publish;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import lantern.KnownBug;
+import lantern.base.admission.AdmissionController;
+import lantern.base.admission.Draft;
+import lantern.base.admission.InFlight;
+import lantern.base.admission.Outcome;
+import lantern.sim.Settings;
+import lantern.sim.SharedCap;
+import lantern.sim.World;
+import org.junit.jupiter.api.Test;
+
+/** The first seconds of an overload, which {@link lantern.sim.Overload} does not time. */
+class SuddenFloodTest {
+  private static final int HOST_BYTES_PER_SECOND = 1_000_000;
+
+  private long slowestRefusalNanos;
+
+  /** Until it is known to be overloaded, each door takes the home to store 10 MB/s. */
+  @Test
+  @KnownBug("known-overload")
+  void aHomeThatStoresLittleRefusesWithinASecond() {
+    try (var world = World.running(Settings.of(3).withLanes(2), 1)) {
+      for (var machine : world.machines) {
+        var others = new ArrayList<>(world.machines);
+        others.remove(machine);
+        SharedCap.cap(world, List.of(machine), others, HOST_BYTES_PER_SECOND);
+        var door =
+            new AdmissionController(
+                (drafts, _, answer) -> world.author.publish(machine, drafts, answer),
+                new InFlight(32 << 20),
+                machine.region,
+                world.time::nowNanos);
+        flood(world, door, 800);
+      }
+
+      world.runFor(ofSeconds(9));
+
+      long millis = NANOSECONDS.toMillis(slowestRefusalNanos);
+      assertTrue(millis < 1000, "a refusal took " + millis + " ms");
+    }
+  }
+
+  private void flood(World world, AdmissionController door, int left) {
+    long atNanos = world.time.nowNanos();
+    byte[] data = new byte[8000];
+    world.random.nextBytes(data);
+    door.turn(atNanos);
+    if (left > 0) {
+      door.publish(
+          List.of(new Draft(world.any(world.topics), data, null, OptionalLong.empty())),
+          atNanos,
+          outcomes -> {
+            if (!outcomes.contains(Outcome.Refused.OVERLOADED)) return;
+            slowestRefusalNanos = Math.max(slowestRefusalNanos, world.time.nowNanos() - atNanos);
+          });
+    }
+    world.time.after(MILLISECONDS.toNanos(5), () -> flood(world, door, left - 1));
+  }
+}

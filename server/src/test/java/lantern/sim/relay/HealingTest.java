@@ -1,0 +1,132 @@
+package lantern.sim.relay;
+
+import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.OREGON;
+import static lantern.sim.Feeds.SYDNEY;
+import static lantern.sim.Feeds.VIRGINIA;
+import static lantern.sim.routing.RoutingTest.assertBelow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Collections;
+import java.util.List;
+import lantern.sim.Delays;
+import lantern.sim.Feeds;
+import lantern.sim.Machine;
+import lantern.sim.Settings;
+import lantern.sim.SharedCap;
+import org.junit.jupiter.api.Test;
+
+/**
+ * How soon Sydney is live again after it was cut off, and what that costs a region that is live.
+ * The aim for new events is the backlog over the spare rate, plus 1 s.
+ */
+class HealingTest {
+  private static final int FEED = 2_000_000;
+
+  private Feeds feeds;
+  private Delays delays;
+
+  /** The region that is cut off. */
+  private int far;
+
+  private long healedAtNanos;
+
+  @Test
+  void withRoomToSpareNewEventsWaitLittleLongerThanTheBacklogTakes() {
+    start(LISBON, SYDNEY);
+    cap(5);
+    heal(5);
+
+    assertBelow(5000 / 4 + 1000, worstP99(far, 5));
+  }
+
+  @Test
+  void aLinkWithNoCapClearsFiveSecondsInUnderTwo() {
+    start(LISBON, SYDNEY);
+    heal(5);
+
+    assertBelow(2000, worstP99(far, 5));
+  }
+
+  @Test
+  void aLongCutIsClearedAtTheLinksRate() {
+    start(LISBON, SYDNEY);
+    cap(10);
+    heal(30);
+
+    // Headers take a tenth of the link, which leaves eight feeds to spare.
+    assertBelow(30_000 / 8 + 1000, worstP99(far, 5));
+  }
+
+  @Test
+  void aLinkWithHalfAsMuchAgainIsUsedInFull() {
+    start(LISBON, SYDNEY);
+    cap(1.5);
+    heal(5);
+
+    assertBelow(2 * 10_000 + 5000, millisUntilLive());
+  }
+
+  @Test
+  void aNearRegionStaysLiveBehindTheSameEgress() {
+    start(LISBON, VIRGINIA, SYDNEY);
+    shareEgress(1);
+  }
+
+  @Test
+  void aFarRegionStaysLiveBehindTheSameEgress() {
+    start(LISBON, OREGON, SYDNEY);
+    far = 1;
+    shareEgress(2);
+  }
+
+  /** The egress has room for one feed more than the two regions need. */
+  private void shareEgress(int live) {
+    feeds.cut(1, 2);
+    cap(3);
+    heal(5);
+    long tookMillis = millisUntilLive();
+
+    assertBelow(2 * 5000 + 5000, tookMillis);
+    assertBelow(750, worstP99(live, 3));
+  }
+
+  private void start(int... places) {
+    var sizes = Collections.nCopies(places.length, 3).toArray(Integer[]::new);
+    feeds = new Feeds(Settings.of(sizes).withLanes(8), places);
+    delays = new Delays(feeds.world, feeds.home);
+    far = places.length - 1;
+    feeds.loadUnevenly(FEED);
+  }
+
+  /** Caps all that the home sends at so many times its feed. */
+  private void cap(double room) {
+    var home = feeds.world.in(LISBON);
+    var away = feeds.world.machines.stream().filter(it -> !home.contains(it)).toList();
+    SharedCap.cap(feeds.world, home, away, (long) (room * FEED));
+  }
+
+  private void heal(int afterSeconds) {
+    var heal = feeds.run(1).cut(LISBON, far);
+    feeds.run(afterSeconds);
+    healedAtNanos = feeds.world.time.nowNanos();
+    heal.run();
+  }
+
+  private long millisUntilLive() {
+    List<Machine> region = feeds.world.in(far);
+    return feeds
+        .world
+        .runUntil("live", () -> region.stream().allMatch(it -> feeds.lagMillis(it) < 1000))
+        .toMillis();
+  }
+
+  /** Runs on, and times the events from the healing until then. */
+  private long worstP99(int region, int moreSeconds) {
+    long untilNanos =
+        Math.max(healedAtNanos + 5_000_000_000L, feeds.run(moreSeconds).world.time.nowNanos());
+    feeds.run(4);
+    assertEquals(0, feeds.world.relayJudge.secondCopies());
+    return delays.worstP99Millis(feeds.world.in(region), healedAtNanos, untilNanos);
+  }
+}

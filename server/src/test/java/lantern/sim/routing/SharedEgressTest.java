@@ -1,0 +1,47 @@
+package lantern.sim.routing;
+
+import static lantern.sim.Feeds.LISBON;
+import static lantern.sim.Feeds.OREGON;
+import static lantern.sim.Feeds.SYDNEY;
+import static lantern.sim.Feeds.VIRGINIA;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.stream.Stream;
+import lantern.KnownBug;
+import lantern.sim.Feeds;
+import lantern.sim.Settings;
+import lantern.sim.SharedCap;
+import org.junit.jupiter.api.Test;
+
+/** One region catches up while every region's way out is capped, with room to spare. */
+class SharedEgressTest {
+  private static final int FEED = 600_000;
+
+  @Test
+  void theOtherRegionsStayLive() {
+    assertOthersStayLive(5L * FEED / 2);
+  }
+
+  @Test
+  @KnownBug("known-catch-up-holds-back")
+  void alsoWithLessToSpare() {
+    assertOthersStayLive(2L * FEED);
+  }
+
+  private static void assertOthersStayLive(long egressRate) {
+    var feeds = new Feeds(Settings.of(3, 2, 2, 2).withLanes(4), LISBON, VIRGINIA, OREGON, SYDNEY);
+    try (var world = feeds.world) {
+      feeds.loadUnevenly(FEED);
+      for (int region = 0; region < 4; region++)
+        SharedCap.capEgress(world, world.in(region), egressRate);
+      feeds.run(10);
+      var heal = world.isolate(world.in(3));
+      feeds.run(10);
+      heal.run();
+
+      var others = Stream.concat(world.in(1).stream(), world.in(2).stream()).toList();
+      long lagMillis = feeds.worstLagMillis(others, 15);
+      assertTrue(lagMillis < 1250, lagMillis + " ms behind");
+    }
+  }
+}

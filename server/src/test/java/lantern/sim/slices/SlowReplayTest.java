@@ -1,0 +1,90 @@
+package lantern.sim.slices;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import lantern.base.admission.Outcome;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Topics;
+import lantern.base.topic.Topics.Page;
+import lantern.sim.Machine;
+import lantern.sim.Settings;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replay that came in time reads one event every 10 s, while its events expire. */
+class SlowReplayTest {
+  @AutoClose private World world;
+  private Cursor last;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itFinishesOnANeighbour(boolean thatHasJustRestarted) {
+    begin(new World(settings(), 1));
+    var first = world.machines.getFirst();
+    var second = world.machines.getLast();
+    replay(first, 0, 4);
+    if (thatHasJustRestarted) second.kill().start();
+    replay(first, 4, 6);
+
+    first.kill();
+
+    replay(second, 6, 12);
+  }
+
+  @Test
+  void theHoldEndsEverywhereSoonAfterIt() {
+    begin(new World(settings(), 1));
+    replay(world.machines.getFirst(), 0, 2);
+
+    world.runFor(ofSeconds(80));
+
+    for (var machine : world.machines) assertInstanceOf(Page.Expired.class, read(machine, 2));
+  }
+
+  @Test
+  void anotherProgramsFilesDoNotEndItWhileThereIsRoom() {
+    var small = new World(settings(), 1);
+    for (var machine : small.machines) {
+      machine.disk.staySmall(64L << 20, 256 << 10);
+      machine.disk.volume.replace("other", new byte[40 << 20]);
+    }
+    begin(small);
+
+    replay(world.machines.getFirst(), 0, 12);
+  }
+
+  private static Settings settings() {
+    return Settings.of(3).withLanes(1).withRetention(ofSeconds(20), ofMinutes(30));
+  }
+
+  private void begin(World fresh) {
+    world = fresh.settle();
+    var topic = world.topics.getFirst();
+    for (int i = 0; i < 12; i++)
+      last = ((Outcome.Stored) world.publish(world.machines.getFirst(), topic)).cursor();
+    world.runUntil("they expire", () -> world.judge.hasExpired(topic, last.seq()));
+  }
+
+  private void replay(Machine machine, int from, int until) {
+    for (int count = from; count < until; count++) {
+      assertInstanceOf(Page.Events.class, read(machine, count), "after " + count);
+      world.runFor(ofSeconds(10));
+    }
+  }
+
+  private Page read(Machine machine, int count) {
+    var after = new Cursor(last.epoch(), last.seq() - 12 + count);
+    var pages = new ArrayList<Page>();
+    var read = new Topics.Read(world.topics.getFirst(), after, 1, 1, true);
+    machine.process.topics.read(read, pages::add);
+    assertTrue(world.time.run(ofSeconds(10).toNanos(), () -> !pages.isEmpty()));
+    return pages.getFirst();
+  }
+}

@@ -1,0 +1,23 @@
+package lantern.storage.disk;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** A rollback guard that never lags. */
+public final class MemoryRollbackGuard implements RollbackGuard {
+  private final Map<History, Reading> readings = new HashMap<>();
+
+  @Override
+  public Reading reading(History history) {
+    return readings.getOrDefault(history, Reading.NONE);
+  }
+
+  @Override
+  public void set(History history, Reading reading) {
+    readings.put(history, reading);
+  }
+
+  public void clear() {
+    readings.clear();
+  }
+}
