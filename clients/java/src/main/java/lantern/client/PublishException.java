@@ -22,7 +22,7 @@ public final class PublishException extends RuntimeException {
     return code;
   }
 
-  /** With {@code wrong_seq}: the topic's last number. */
+  /** With {@code wrong_seq}, or {@code forbidden} by the topic's owner: the topic's last number. */
   public OptionalLong head() {
     return head < 0 ? OptionalLong.empty() : OptionalLong.of(head);
   }

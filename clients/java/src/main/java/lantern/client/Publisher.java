@@ -81,7 +81,7 @@ public final class Publisher implements AutoCloseable {
    * @throws IllegalArgumentException if the data is not one JSON value
    */
   public CompletableFuture<Receipt> publish(Event event) {
-    return enqueue(event.topic(), event.json(), event.key(), event.seq());
+    return enqueue(event.topic(), event.json(), event.key(), event.seq(), event.writer());
   }
 
   /** Tells a topic's viewers to reload. The reset takes the topic's next number. */
@@ -91,7 +91,13 @@ public final class Publisher implements AutoCloseable {
 
   /** As {@link #reset(String)}, with an event's options. Any {@code seq} above the last will do. */
   public CompletableFuture<Receipt> reset(String topic, @Nullable String key, @Nullable Long seq) {
-    return enqueue(topic, null, key, seq);
+    return reset(topic, key, seq, null);
+  }
+
+  /** The same, but this writer takes the topic from its owner. {@code "*"} leaves it with none. */
+  public CompletableFuture<Receipt> reset(
+      String topic, @Nullable String key, @Nullable Long seq, @Nullable String writer) {
+    return enqueue(topic, null, key, seq, writer);
   }
 
   /** The regions that a topic may start with. It blocks, and tries each replica once. */
@@ -100,11 +106,15 @@ public final class Publisher implements AutoCloseable {
   }
 
   private CompletableFuture<Receipt> enqueue(
-      String topic, @Nullable String json, @Nullable String key, @Nullable Long seq) {
+      String topic,
+      @Nullable String json,
+      @Nullable String key,
+      @Nullable Long seq,
+      @Nullable String writer) {
     if (key == null) key = drawKey();
     var pending =
         new Pending(
-            Wire.encode(topic, json, key, seq),
+            Wire.encode(topic, json, key, seq, writer),
             seq,
             json == null,
             Moment.now().plus(timeoutMillis));

@@ -39,13 +39,19 @@ final class Wire {
   private Wire() {}
 
   /** The event followed by a comma, ready to be copied into an array. With no data, a reset. */
-  static byte[] encode(String topic, @Nullable String json, String key, @Nullable Long seq) {
+  static byte[] encode(
+      String topic,
+      @Nullable String json,
+      String key,
+      @Nullable Long seq,
+      @Nullable String writer) {
     if (json != null) requireOneValue(json);
     var text =
         "{\"topic\":\""
             + escape(topic)
             + "\",\"key\":\""
             + escape(key)
+            + (writer == null ? "" : "\",\"writer\":\"" + escape(writer))
             + (seq == null ? "\"" : "\",\"seq\":" + seq)
             + (json == null ? ",\"reset\":" : ",\"data\":")
             + (json == null ? "true" : json)
