@@ -1,4 +1,5 @@
 import { backoffMs, reconnectMs, STABLE_MS } from './backoff.ts';
+import { Checksums } from './checksum.ts';
 import { type Moment, now, steadyMs } from './clock.ts';
 import type { Connection } from './connection.ts';
 import { LanternError, notify } from './error.ts';
@@ -26,6 +27,11 @@ export interface FollowOptions<T = unknown>
   load(latest: Position, signal: AbortSignal): Loaded | Promise<Loaded>;
   /** Each event after the snapshot. If it throws or rejects, the board is loaded again. */
   onEvent(event: LanternEvent<T>): unknown;
+  /**
+   * Gives what the page shows. If the snapshot has a `checksum`, this is compared with it, and after
+   * each event with `data.checksum`. When they differ, the board is loaded again.
+   */
+  checksumOf?(): unknown;
   /** Events were missed for good, and `load` is about to be called again. */
   onReset?(reset: Reset): void;
   /** How far the outbox has fallen behind the database: 0 once it is on time, `null` if unknown. */
@@ -71,6 +77,7 @@ export class Follower {
   readonly #options: FollowOptions;
   readonly #host: FollowerHost;
   readonly #loader: Loader;
+  readonly #checksums: Checksums;
   #subscription: Subscription | undefined;
   #heartbeats: Heartbeats | undefined;
   #landmark: Landmark | undefined;
@@ -97,6 +104,7 @@ export class Follower {
     this.#topic = topic;
     this.#options = options;
     this.#host = host;
+    this.#checksums = new Checksums(options.checksumOf?.bind(options));
     this.#loader = new Loader(
       (latest, signal) => options.load(latest, signal),
       () => this.#startOver(),
@@ -159,7 +167,11 @@ export class Follower {
     try {
       const snapshot = await this.#loader.load(latest);
       this.#wantsPreview = false;
-      if (step === this.#step) this.#readAfter(snapshot, latest, askedAt);
+      if (step !== this.#step) return;
+      if (!this.#checksums.acceptsSnapshot(snapshot.checksum)) {
+        throw new Error('the board does not match its checksum. Read both in one statement');
+      }
+      this.#readAfter(snapshot, latest, askedAt);
     } catch (cause) {
       if (step !== this.#step) return;
       this.#startOver();
@@ -286,10 +298,19 @@ export class Follower {
       if (step === this.#step) this.#startOver();
       throw error;
     };
+    const verify = () => {
+      // A handler that awaits may finish after later events have come. The last one speaks for all.
+      if (step !== this.#step || this.cursor !== event.cursor) return;
+      if (this.#checksums.acceptsEvent(event.data)) return;
+      this.#startOver();
+      const message = `${this.#topic}: the board does not match the checksum of event ${event.seq}`;
+      this.#host.report(new LanternError('bad_checksum', message));
+    };
     this.cursor = event.cursor;
     try {
       const result = this.#options.onEvent(event);
-      if (result instanceof Promise) result.catch(lost);
+      if (result instanceof Promise) result.then(verify).catch(lost);
+      else verify();
     } catch (error) {
       lost(error);
     }

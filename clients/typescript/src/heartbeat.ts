@@ -7,6 +7,8 @@ import { awaitSuccessor } from './successor.ts';
 export interface Generation {
   /** Where their heartbeats go. */
   readonly topic: string;
+  /** The topic of the board that was read. The outbox of 0.5.0 leaves it out. */
+  readonly board?: string;
   /** Changes when the database may have lost history. Its own events are numbered above this. */
   readonly number: number;
   /** Changes when the database restarts, or the heartbeats pause; `null` if no relay reads these tables. */

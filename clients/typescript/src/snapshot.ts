@@ -9,6 +9,10 @@ export interface Snapshot {
   readonly cursor?: string;
   /** From the outbox's `lantern_generation`, which gives `null` until a relay has run. */
   readonly generation?: string | null;
+  /** The topic that its `seq` counts. A `generation` already names it. */
+  readonly ofTopic?: string;
+  /** The board's checksum, for a follower with `checksumOf`; `null` if there is no board yet. */
+  readonly checksum?: string | null;
 }
 
 // biome-ignore lint/suspicious/noConfusingVoidType: a function with no `return` is a valid loader.
@@ -19,6 +23,7 @@ export interface Checked {
   readonly seq: number;
   readonly cursor?: string;
   readonly generation?: Generation;
+  readonly checksum?: string | null;
 }
 
 const FIRST_TIMEOUT_MS = 10_000;
@@ -80,6 +85,7 @@ export class Loader {
       // A loader that has named a number before has now read an error's body for a snapshot.
       if (loaded == null && !this.#returnsSeq) return { seq: latest.seq };
       this.#returnsSeq = true;
+      checkTopic(loaded, latest.topic);
       return check(loaded);
     } finally {
       clearTimeout(timer);
@@ -95,13 +101,24 @@ export class Loader {
 
 /** Throws unless this is a snapshot or its number. */
 export function check(loaded: Loaded): Checked {
-  const { seq, cursor, generation } = (
+  const { seq, cursor, generation, checksum } = (
     typeof loaded === 'number' ? { seq: loaded } : { ...loaded }
   ) as Snapshot;
   if (!Number.isSafeInteger(seq) || seq < 0) {
     throw new TypeError(`its seq must be a whole number, not ${JSON.stringify(seq)}`);
   }
   return generation === undefined
-    ? { seq, cursor }
-    : { seq, generation: parseGeneration(generation) };
+    ? { seq, cursor, checksum }
+    : { seq, checksum, generation: parseGeneration(generation) };
+}
+
+/** Throws if the snapshot says that it is of another topic, whose edits would never reach the page. */
+export function checkTopic(loaded: Loaded, followed: string): void {
+  const { ofTopic, generation } = { ...(loaded as Snapshot) };
+  const topic = (generation && parseGeneration(generation).board) || ofTopic || followed;
+  if (topic !== followed) {
+    throw new Error(
+      `it is a snapshot of ${topic}. If the board has moved there, follow that topic`,
+    );
+  }
 }
