@@ -6,7 +6,7 @@ export class LanternError extends Error {
     /** One of the server's error codes, or one of the client's own. */
     readonly code: string,
     message: string,
-    /** With `wrong_seq`: the topic's last number. */
+    /** With `wrong_seq`, or `forbidden` by the topic's owner: the topic's last number. */
     readonly head?: number,
     /** With `outcome_unknown`: the last obstacle. */
     override readonly cause?: LanternError,

@@ -25,6 +25,11 @@ export interface PublishOptions {
   key?: string;
   /** Store the event only as this number, or fail with `wrong_seq`. */
   seq?: number;
+  /**
+   * Owns the topic from now on, so that others' events are `forbidden`. A reset takes the topic from
+   * its owner, and one by `'*'` leaves it with none.
+   */
+  writer?: string;
 }
 
 /** Keys last 5 minutes, and the last attempt needs time to arrive. */
@@ -96,12 +101,14 @@ export class Publisher {
     return this.#outlet instanceof Turns ? this.#outlet.inCaller(answer, topic) : answer;
   }
 
-  #enqueue(topic: string, member: string, { key, seq }: PublishOptions = {}): Promise<Receipt> {
+  #enqueue(topic: string, member: string, options: PublishOptions = {}): Promise<Receipt> {
+    const { key, seq, writer } = options;
     if (typeof topic !== 'string') throw new TypeError('the topic must be a string');
     if (seq !== undefined && !Number.isSafeInteger(seq)) throw new TypeError(`${seq} is not a seq`);
     const name = JSON.stringify(key ?? drawKey());
     const number = seq === undefined ? '' : `"seq":${seq},`;
-    const text = `{"topic":${JSON.stringify(topic)},"key":${name},${number}${member}},`;
+    const owner = writer === undefined ? '' : `"writer":${JSON.stringify(writer)},`;
+    const text = `{"topic":${JSON.stringify(topic)},"key":${name},${number}${owner}${member}},`;
     // The length alone may show that it is too large, which spares encoding it.
     const encoded = text.length > BATCH_MAX_BYTES ? undefined : encode(text);
     if (!encoded || encoded.bytes > BATCH_MAX_BYTES) {
