@@ -72,6 +72,8 @@ export class Connection {
   readonly #page = new AbortController();
   /** The addresses whose failure the application has been told of, in this outage. */
   readonly #explained = new Set<string>();
+  /** Each home's word of how far it had come. Shown again, it tells a home that was rolled back. */
+  readonly #seals = new Map<string, string>();
   #state: ConnectionState = 'connecting';
   #socket: Socket | undefined;
   #isOpen = false;
@@ -178,6 +180,8 @@ export class Connection {
       if (socket !== this.#socket) return;
       this.#isOpen = true;
       this.#sendToken(this.#token);
+      const seal = [...this.#seals.values()].join();
+      this.send({ type: 'heartbeat', seconds: this.#heartbeatS, seal });
       this.#listener.opened();
       if (token === undefined) this.#connected();
     });
@@ -239,6 +243,7 @@ export class Connection {
       else this.#connected();
     }
     if (frame.type === 'unsubscribed' && frame.topic === NO_TOPIC) this.lease.answered();
+    else if (frame.type === 'seal') this.#seals.set(frame.home, frame.seal);
     else this.#listener.frame(frame, text);
   }
 

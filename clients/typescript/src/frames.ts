@@ -1,7 +1,7 @@
 /** What a client may send. */
 export type Request =
   | { type: 'auth'; token: string }
-  | { type: 'heartbeat'; seconds: number }
+  | { type: 'heartbeat'; seconds: number; seal?: string }
   | { type: 'subscribe'; topic: string; cursor?: string }
   | { type: 'unsubscribe'; topic: string };
 
@@ -20,6 +20,7 @@ export type Frame =
   | { type: 'unsubscribed'; topic: string }
   | { type: 'status'; home: string; state: HomeState; lag_ms: number | null }
   | { type: 'authed'; expires_in_ms?: number }
+  | { type: 'seal'; home: string; seal: string }
   | { type: 'ping'; next_bytes?: number };
 
 export type ResetReason = 'expired' | 'unknown_cursor' | 'requested';

@@ -57,6 +57,8 @@ export class FakeSocket {
   roundTrips = 0;
   /** Whether each is answered ahead of the next frame. If not, the test calls `answer`. */
   keepsUp = true;
+  /** What the client showed as it opened, which `requests` leaves out too. */
+  seal: string | undefined;
   #unanswered = 0;
 
   constructor(readonly url: string) {}
@@ -67,7 +69,8 @@ export class FakeSocket {
 
   send(text: string) {
     const request = JSON.parse(text);
-    if (request.type !== 'unsubscribe' || request.topic !== '') this.#sent.push(request);
+    if (request.seal !== undefined) this.seal = request.seal;
+    else if (request.type !== 'unsubscribe' || request.topic !== '') this.#sent.push(request);
     else {
       this.roundTrips++;
       this.#unanswered++;

@@ -24,7 +24,7 @@ export class Dispatcher {
   }
 
   add(topic: string, event: Pending): void {
-    const home = this.#home(topic.slice(0, topic.indexOf('/') + 1));
+    const home = this.#home(topic.slice(0, Math.max(0, topic.indexOf('/'))));
     home.backlog.add(topic, event);
     this.#schedule(home);
   }

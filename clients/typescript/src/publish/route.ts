@@ -1,6 +1,7 @@
 import type { Addresses } from '../addresses.ts';
 import { BATCH_MAX_BYTES, type Failure, type Reply } from './backlog.ts';
 import { RetryBudget } from './budget.ts';
+import type { HeldSeal } from './seal.ts';
 
 /** A replica answers within 5 s; the rest is for the way there and back. */
 const TIMEOUT_MS = 8_000;
@@ -20,7 +21,10 @@ export class Route {
   windowBytes = BATCH_MAX_BYTES;
   #pause: { refusal: Failure; untilMs: number } | undefined;
 
-  constructor(readonly addresses: Addresses) {}
+  constructor(
+    readonly addresses: Addresses,
+    readonly seal: HeldSeal,
+  ) {}
 
   /** An overloaded home's `Retry-After` holds for later events too, or giving up would defeat it. */
   pause(refusal: Failure, forMs: number, nowMs: number): void {

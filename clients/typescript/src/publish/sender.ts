@@ -13,6 +13,7 @@ import {
 import { requestBody } from './body.ts';
 import { leavesDoubt } from './doubt.ts';
 import { Route } from './route.ts';
+import { HeldSeal } from './seal.ts';
 import { ArrivalWindows, ASKS_THE_TIME, landsWithinMs } from './window.ts';
 
 /** Far more than a cluster has. Misspelt topics could name any number. */
@@ -58,7 +59,7 @@ export class Sender {
   /** Each home has its own, so that one that is down drives no other off a good replica. */
   routeTo(home: string): Route {
     if (this.#routes.size > MAX_HOMES) this.#routes.clear();
-    const route = this.#routes.get(home) ?? new Route(this.#addresses.copy());
+    const route = this.#routes.get(home) ?? new Route(this.#addresses.copy(), new HeldSeal(home));
     this.#routes.set(home, route);
     return route;
   }
@@ -152,16 +153,18 @@ export class Sender {
   ): Promise<Reply> {
     const bytes = body.length;
     const startMs = steadyMs();
+    const seal = route.seal.toShow(startMs);
     const request = new AbortController();
     const timer = setTimeout(() => request.abort('it took too long'), timeoutMs);
     try {
       const response = await fetch(url, {
         method: 'POST',
-        headers,
+        headers: seal ? { ...headers, 'lantern-seal': seal } : headers,
         body,
         signal: request.signal,
       });
       route.answered(bytes, steadyMs() - startMs);
+      if (seal) route.seal.answered(seal, response.headers.get('lantern-seal'), steadyMs());
       const retryAfterMs = waitMsOf(response.headers.get('retry-after') ?? '');
       return { results: read(response.status, await response.text(), count), retryAfterMs };
     } catch (error) {

@@ -27,12 +27,15 @@ final class Route {
   /** Guarded by the publisher's lock. */
   final RetryBudget budget = new RetryBudget();
 
+  final HeldSeal seal;
+
   private final int replicas;
   private @Nullable Pause pause;
   private int replica;
   private int windowBytes = Backlog.BATCH_MAX_BYTES;
 
-  Route(int replicas) {
+  Route(String home, int replicas) {
+    this.seal = new HeldSeal(home);
     this.replicas = replicas;
     this.replica = ThreadLocalRandom.current().nextInt(replicas);
   }

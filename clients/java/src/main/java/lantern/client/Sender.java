@@ -51,7 +51,7 @@ final class Sender {
   /** Each home has its own, so that one that is down drives no other off a good replica. */
   synchronized Route routeTo(String home) {
     if (routes.size() > MAX_HOMES) routes.clear();
-    return routes.computeIfAbsent(home, name -> new Route(replicas.size()));
+    return routes.computeIfAbsent(home, name -> new Route(name, replicas.size()));
   }
 
   Reply send(Route route, List<Pending> events) throws InterruptedException {
@@ -127,6 +127,7 @@ final class Sender {
             .reduce(timeoutMillis, Math::min);
     if (windowMillis <= 0) return new Reply.Whole("timeout", "its turn did not come in time");
     request.header("Lantern-Window", windows.header(replica, now.steadyMillis(), windowMillis));
+    route.seal.toShow(now.steadyMillis()).ifPresent(seal -> request.header(HeldSeal.HEADER, seal));
     long landsByMillis = now.steadyMillis() + ArrivalWindows.landsWithinMillis(windowMillis);
     var reply = exchange(route, request.build(), body, events.size(), timeoutMillis);
     for (int i = 0; i < events.size(); i++) {
@@ -149,6 +150,7 @@ final class Sender {
     try {
       var response = exchange.get(timeoutMillis, TimeUnit.MILLISECONDS);
       route.answered(body.bytes(), Moment.now().steadyMillis() - startMillis);
+      noteSeal(route.seal, response);
       return Wire.reply(response.statusCode(), response.body(), count, retryAfterMillis(response));
     } catch (ExecutionException | TimeoutException e) {
       exchange.cancel(true);
@@ -162,6 +164,12 @@ final class Sender {
           unsent ? "unreachable" : Failure.OUTCOME_UNKNOWN,
           request.uri() + " did not answer: " + cause);
     }
+  }
+
+  private static void noteSeal(HeldSeal seal, HttpResponse<?> response) {
+    var shown = response.request().headers().firstValue(HeldSeal.HEADER);
+    var given = response.headers().firstValue(HeldSeal.HEADER);
+    shown.ifPresent(it -> seal.answered(it, given, Moment.now().steadyMillis()));
   }
 
   List<String> homes() throws IOException, InterruptedException {

@@ -147,7 +147,7 @@ class BacklogTest {
 
   @Test
   void aSlowLinkGetsSmallerRequestsAndThenMoreTime() {
-    var route = new Route(1);
+    var route = new Route("a", 1);
     for (int i = 0; i < 300; i++) add("a/x", 1_000);
     route.timedOut(300_000);
     assertEquals(37, backlog.take(at(0), route.windowBytes()).events().size());

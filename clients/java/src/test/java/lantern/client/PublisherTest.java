@@ -14,7 +14,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +71,22 @@ class PublisherTest {
           "[{\"topic\":\"a/\\\"é🙂\",\"key\":\"k\",\"seq\":7,\"data\":[9007199254740993, 1.10]}]",
           answer(request, 200, STORED));
       assertEquals(RECEIPT, receipt.join());
+    }
+  }
+
+  @Test
+  void asksForItsHomesSealAndShowsItLater() throws Exception {
+    try (var publisher = builder.build()) {
+      var shown = new ArrayList<String>();
+      while (shown.size() < 2) {
+        var receipt = publisher.publish("a/x", "null");
+        var request = requests.take();
+        shown.addAll(request.getRequestHeaders().getOrDefault("Lantern-Seal", List.of()));
+        request.getResponseHeaders().add("Lantern-Seal", "a:first");
+        answer(request, 200, STORED);
+        receipt.join();
+      }
+      assertEquals(List.of("a", "a:first"), shown);
     }
   }
 
