@@ -1,0 +1,110 @@
+package lantern.base.seal;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Epoch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one process knows of one home's seals. It keeps a single rule, for its clients and for
+ * itself: a seal is replaced only once it has been cleared. So evidence of a rollback is never
+ * overwritten.
+ */
+public final class HomeSeals {
+  /** About four minutes of seals. A crowd that returns within that time asks the home nothing. */
+  public static final int REMEMBERED_ENTRIES = 2048;
+
+  /** A home seals a new entry of each lane every second, and this pace misses none of them. */
+  private static final long ASK_EVERY_NANOS = MILLISECONDS.toNanos(800);
+
+  private static final int MAX_WAITING = 1024;
+
+  /** A place in one peer's questions. */
+  private record Slot(Object peer, int index) {}
+
+  private final Region home;
+
+  /** The entries of the seals that this process has held. Each of those cleared the one before. */
+  private final NewestSet<SealedEntry> held = new NewestSet<>(REMEMBERED_ENTRIES);
+
+  /** Other seals, whole, since the entries of a forged one say nothing. */
+  private final NewestSet<Long> cleared = new NewestSet<>(MAX_WAITING);
+
+  /** One for each holder, so that a user who floods it with forgeries keeps no witness out. */
+  private final SequencedMap<Object, Seal> waiting = new LinkedHashMap<>();
+
+  private @Nullable Seal newest;
+  private boolean isWanted;
+  private long askAtNanos = Long.MIN_VALUE;
+
+  HomeSeals(Region home) {
+    this.home = home;
+  }
+
+  /**
+   * The seal to give in place of the one shown. Empty if there is none yet, or the one shown has
+   * yet to be cleared. It is then passed on towards the home, and should be shown again.
+   *
+   * @param holder whose turn it takes, or null if callers are not told apart
+   */
+  public synchronized Optional<Seal> exchange(@Nullable Seal shown, @Nullable Object holder) {
+    isWanted = true;
+    if (shown == null || isCleared(shown)) return Optional.ofNullable(newest);
+    if (waiting.size() < MAX_WAITING) waiting.putIfAbsent(holder == null ? shown : holder, shown);
+    return Optional.empty();
+  }
+
+  /** Treats a peer as so many clients. */
+  synchronized Optional<SealAnswer> answer(SealQuestion question, Object peer) {
+    var digests = new ArrayList<Long>();
+    for (int i = 0; i < question.seals().size(); i++) {
+      var seal = question.seals().get(i);
+      if (exchange(seal, new Slot(peer, i)).isPresent()) digests.add(seal.digest());
+    }
+    return exchange(null, peer).map(seal -> new SealAnswer(seal, digests));
+  }
+
+  /** Never, in a process whose clients take no seals. */
+  public synchronized boolean isQuestionDue(long nowNanos) {
+    return isWanted && nowNanos >= askAtNanos;
+  }
+
+  /** Its own seal comes first. */
+  public synchronized SealQuestion ask(long nowNanos) {
+    askAtNanos = nowNanos + ASK_EVERY_NANOS;
+    var seals = new LinkedHashSet<Seal>();
+    if (newest != null) seals.add(newest);
+    while (seals.size() < SealQuestion.MAX_SEALS && !waiting.isEmpty()) {
+      var next = waiting.pollFirstEntry().getValue();
+      if (!isCleared(next)) seals.add(next);
+    }
+    return new SealQuestion(home, List.copyOf(seals));
+  }
+
+  public synchronized void take(SealAnswer answer) {
+    if (newest != null && !answer.cleared().contains(newest.digest())) return;
+    if (newest != null && !epochsOf(newest).equals(epochsOf(answer.newest()))) {
+      // A snapshot may bring the former epochs back, and their seals must then be judged again.
+      held.clear();
+      cleared.clear();
+    }
+    newest = answer.newest();
+    newest.entries().forEach(held::add);
+    for (long digest : answer.cleared()) cleared.add(digest);
+  }
+
+  private boolean isCleared(Seal seal) {
+    return seal.entries().stream().allMatch(held::contains) || cleared.contains(seal.digest());
+  }
+
+  private static List<Epoch> epochsOf(Seal seal) {
+    return seal.entries().stream().map(SealedEntry::epoch).toList();
+  }
+}

@@ -1,0 +1,111 @@
+package lantern.base.seal;
+
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import lantern.base.cluster.Region;
+import lantern.base.peer.WireReader;
+import lantern.base.peer.WireWriter;
+import lantern.base.topic.Sha256;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One committed entry of each of a home's lanes, and a signature. Anyone can read a seal, and only
+ * {@link SealKey} can tell whether its home made it.
+ */
+public final class Seal {
+  /** Far more than eight lanes take. */
+  private static final int MAX_BYTES = 600;
+
+  private static final int FORMAT = 1;
+
+  private final Region home;
+  private final byte[] bytes;
+  private final List<SealedEntry> entries;
+  private final byte[] signature;
+
+  /** Made when it is first asked for. Threads that race make the same. */
+  private @Nullable String text;
+
+  private Seal(Region home, byte[] bytes) {
+    var in = new WireReader(bytes);
+    if (bytes.length > MAX_BYTES || in.number() != FORMAT) {
+      throw new WireReader.Malformed("a seal is of an unknown form");
+    }
+    this.home = home;
+    this.bytes = bytes;
+    this.entries = List.copyOf(in.packed(() -> SealedEntry.read(in)));
+    this.signature = in.bytes();
+  }
+
+  public static Seal of(Region home, List<SealedEntry> entries, byte[] signature) {
+    return new Seal(home, write(entries).bytes(signature).toBytes());
+  }
+
+  /** Takes what follows the home's name and the colon. Empty if that is no seal. */
+  static Optional<Seal> parse(Region home, String base64) {
+    try {
+      return Optional.of(new Seal(home, Base64.getUrlDecoder().decode(base64)));
+    } catch (IllegalArgumentException | WireReader.Malformed _) {
+      return Optional.empty();
+    }
+  }
+
+  static Seal read(Region home, WireReader in) {
+    return new Seal(home, in.bytes());
+  }
+
+  void write(WireWriter out) {
+    out.bytes(bytes);
+  }
+
+  static WireWriter write(List<SealedEntry> entries) {
+    var out = new WireWriter().number(FORMAT);
+    return out.packed(entries, entry -> entry.write(out));
+  }
+
+  public Region home() {
+    return home;
+  }
+
+  /** By lane number. */
+  public List<SealedEntry> entries() {
+    return entries;
+  }
+
+  /** Never modify it. */
+  public byte[] signature() {
+    return signature;
+  }
+
+  /** Stands for the seal in answers. Nobody can make another seal that has the same. */
+  public long digest() {
+    return Sha256.of(bytes).getLong();
+  }
+
+  /** As clients hold it: the home's name, a colon, and base64url. */
+  public String text() {
+    String made = text;
+    if (made == null) {
+      made = home + ":" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+      text = made;
+    }
+    return made;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Seal that && home.equals(that.home) && Arrays.equals(bytes, that.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return home + " " + entries;
+  }
+}

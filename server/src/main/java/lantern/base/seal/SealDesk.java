@@ -1,0 +1,90 @@
+package lantern.base.seal;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import lantern.base.cluster.Region;
+import org.jspecify.annotations.Nullable;
+
+/** Where one process's clients and peers exchange their seals, for every home. */
+public final class SealDesk {
+  /** What a client brings for one home. With no seal, it asks for its first. */
+  public record Shown(Region home, @Nullable Seal seal) {}
+
+  /** What a replica of the home makes of a seal. */
+  public enum Verdict {
+    SOUND,
+    /** Forged, or signed before the home was rebuilt. */
+    UNSIGNED,
+    ROLLBACK
+  }
+
+  /**
+   * Since the process started.
+   *
+   * @param judged by verdict
+   */
+  public record SealCounts(long shown, Map<String, Long> judged) {}
+
+  private final Map<Region, HomeSeals> homes = new HashMap<>();
+  private final LongAdder shown = new LongAdder();
+  private final Map<Verdict, LongAdder> judged = new EnumMap<>(Verdict.class);
+
+  public SealDesk(List<Region> regions) {
+    regions.forEach(home -> homes.put(home, new HomeSeals(home)));
+    for (var verdict : Verdict.values()) judged.put(verdict, new LongAdder());
+  }
+
+  /** The home must exist. */
+  public HomeSeals of(Region home) {
+    return requireNonNull(homes.get(home));
+  }
+
+  /**
+   * Reads a client's list of seals and homes' names, separated by commas. Each home's first item
+   * counts. A client cannot mend a seal that is garbled, so that is taken for none.
+   */
+  public List<Shown> read(String list) {
+    var byHome = new LinkedHashMap<Region, Shown>();
+    for (String item : list.split(",", -1)) {
+      String[] parts = item.strip().split(":", 2);
+      var home = new Region(parts[0]);
+      if (!homes.containsKey(home) || byHome.containsKey(home)) continue;
+      var seal = parts.length == 1 ? null : Seal.parse(home, parts[1]).orElse(null);
+      if (seal != null) shown.increment();
+      byHome.put(home, new Shown(home, seal));
+    }
+    return List.copyOf(byHome.values());
+  }
+
+  /** See {@link HomeSeals#exchange}. */
+  public Optional<Seal> exchange(Shown shown, @Nullable String user) {
+    return of(shown.home).exchange(shown.seal, user);
+  }
+
+  /** A peer with a newer config file may know of more homes. */
+  public Optional<SealAnswer> answer(SealQuestion question, Object peer) {
+    return Optional.ofNullable(homes.get(question.home())).flatMap(it -> it.answer(question, peer));
+  }
+
+  public void take(SealAnswer answer) {
+    if (homes.get(answer.newest().home()) instanceof HomeSeals home) home.take(answer);
+  }
+
+  public void count(Verdict verdict) {
+    requireNonNull(judged.get(verdict)).increment();
+  }
+
+  public SealCounts counts() {
+    var byName = new HashMap<String, Long>();
+    judged.forEach((verdict, n) -> byName.put(verdict.name().toLowerCase(Locale.ROOT), n.sum()));
+    return new SealCounts(shown.sum(), byName);
+  }
+}
