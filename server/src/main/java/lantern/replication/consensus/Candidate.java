@@ -82,7 +82,8 @@ final class Candidate implements Role {
   /** Even a non-voter stands, since it may hold the newest log. It then hands over. */
   static boolean mayStand(Group group) {
     var configuration = group.configuration();
-    return group.rivals.allowsStanding()
+    return (group.log.last().position() > 0 || group.host.formation.mayStart(group))
+        && group.rivals.allowsStanding()
         && !group.lane.awaitsItsEnd()
         && configuration.holdsForMajority(group.host::reaches);
   }
@@ -177,7 +178,11 @@ final class Candidate implements Role {
 
   private void recover(long nowNanos) {
     var epoch = recoveredEpoch();
-    var configuration = recovered(group.configuration()).branching(last, group.term(), epoch);
+    var before =
+        last.position() > 0
+            ? group.configuration()
+            : Configuration.seed(group.configuration().ids(), group.host.formation.rootOfNewLane());
+    var configuration = recovered(before).branching(last, group.term(), epoch);
     Leader.recover(group, configuration, epoch, nowNanos);
   }
 

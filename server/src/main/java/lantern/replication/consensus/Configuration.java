@@ -48,9 +48,13 @@ record Configuration(
 
   /** What an empty log starts from. Nobody counts, so only a recovery can elect. */
   static Configuration seed(Collection<ReplicaId> ids) {
+    return seed(ids, Lineage.NONE);
+  }
+
+  static Configuration seed(Collection<ReplicaId> ids, Lineage root) {
     var voters = new TreeMap<ReplicaId, Voter>();
     ids.forEach(id -> voters.put(id, Voter.VACANT));
-    return new Configuration(voters, List.of(), Lineage.NONE, List.of(), 0);
+    return new Configuration(voters, List.of(), root, List.of(), 0);
   }
 
   /** The voters run to the end, or to an empty name that the rest follows. */

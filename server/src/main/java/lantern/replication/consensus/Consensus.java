@@ -71,6 +71,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         new GroupContext(self, topology, health, retention, witnesses, room, random, wallMillis);
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
+    groups.forEach(host.formation::add);
     this.mandates = new Electorates(topology, groups, witnesses.lanes());
     this.maxHold = policy.maxHold();
     this.startedAtNanos = nowNanos;
@@ -107,6 +108,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       if (groups.stream().anyMatch(group -> group.mayNeedRecovery(nowNanos))) {
         host.witnesses.ask(nowNanos);
       }
+      host.formation.tick(nowNanos);
       for (var group : groups) {
         group.rivals.tick(nowNanos);
         long applied = group.lane.index().appliedThrough();
@@ -172,14 +174,12 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     return groups.get(lane.number()).rivals.mayInstall(from, first, configuration);
   }
 
-  /** An empty log does not know who votes, so then only all the replicas will do. */
+  /** An empty log does not know who votes, and its config file may be any machine's. */
   @Override
   public boolean areMostVoters(Predicate<ReplicaId> replicas) {
     if (!host.goneOnWithout.isEmpty()) return false;
     var group = groups.getFirst();
-    return group.log.last().position() == 0
-        ? group.configuration().ids().stream().allMatch(replicas)
-        : group.configuration().holdsForMajority(replicas);
+    return group.log.last().position() > 0 && group.configuration().holdsForMajority(replicas);
   }
 
   @Override
@@ -311,6 +311,15 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     return inLedLanes(membership -> membership.remove(id, nowNanos));
   }
 
+  /** Lets the region form if all its replicas are empty. Gives the reason if that is refused. */
+  public Optional<String> form(List<ReplicaId> replicas, boolean acceptsLoss, long nowNanos) {
+    return host.formation.order(replicas, acceptsLoss, nowNanos + ORDER_NANOS);
+  }
+
+  public void formWithNoOrder() {
+    host.formation.waiveOrder();
+  }
+
   /** Lets a recovery go ahead without these replicas. Gives the reason if that is refused. */
   public Optional<String> vouch(List<ReplicaId> gone, boolean acceptsLoss, long nowNanos) {
     for (var id : gone) {
@@ -389,6 +398,8 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     }
     var away = group.everyone().stream().filter(id -> !host.reaches(id)).toList();
     var configuration = group.configuration();
+    var unformed = host.formation.trouble(away);
+    if (unformed.isPresent()) return unformed.get();
     if (away.isEmpty()) return "electing a leader";
     if (group.log.last().position() == 0) {
       return "this disk is empty, and a region forms only with all its replicas up; start " + away;

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -49,14 +50,16 @@ final class DivergentLogs {
 
   private boolean isStray;
   private long reviewAtNanos;
-  private final long listenUntilNanos;
-  private boolean hasListened;
+
+  /** Set at the first tick, since neighbours cannot call a process that is still starting. */
+  private OptionalLong listenUntilNanos = OptionalLong.empty();
+
+  private boolean hasWaited;
 
   DivergentLogs(Group group, long nowNanos) {
     this.group = group;
     this.host = group.host;
     this.reviewAtNanos = nowNanos;
-    this.listenUntilNanos = nowNanos + LISTEN_NANOS;
   }
 
   /** Notices a change in this replica's own history. */
@@ -80,7 +83,8 @@ final class DivergentLogs {
 
   /** A rival may have given out this replica's numbers too, so its leader hears of them. */
   void tick(long nowNanos) {
-    hasListened |= nowNanos >= listenUntilNanos || heard.size() == host.neighbours.size();
+    if (listenUntilNanos.isEmpty()) listenUntilNanos = OptionalLong.of(nowNanos + LISTEN_NANOS);
+    hasWaited |= nowNanos >= listenUntilNanos.getAsLong();
     if (nowNanos >= reviewAtNanos) {
       reviewAtNanos = nowNanos + REVIEW_NANOS;
       heard.keySet().forEach(this::judge);
@@ -105,7 +109,7 @@ final class DivergentLogs {
   boolean mayInstall(ReplicaId from, Entry first, Entry configurationEntry) {
     var theirs = Configuration.decode(configurationEntry).lineage().with(first);
     var own = committed();
-    if (own.position() == 0) return true;
+    if (own.position() == 0) return !ownCommitted().partsFrom(theirs);
     if (!ownCommitted().partsFrom(theirs) && !theirs.hasOtherEpochAt(own)) return !hasNow(from);
     noteRivalTerm(current(from).map(it -> it.lineage().end().term()).orElse(group.term()));
     return false;
@@ -133,7 +137,38 @@ final class DivergentLogs {
 
   /** Whether a neighbour's log has had a recovery in which this replica had no part. */
   boolean hasBranchedAway(ReplicaId id) {
-    return current(id).filter(it -> it.branchTerm() > group.term()).isPresent();
+    return current(id).filter(it -> it.branchTerm() > group.term()).isPresent()
+        || isOfAnotherFormation(id);
+  }
+
+  /**
+   * Whether this lane is empty, and a neighbour's comes from another formation than this replica's
+   * other lanes do. A log that most voters hold is the region's, whatever its root.
+   */
+  boolean isOfAnotherFormation(ReplicaId id) {
+    if (group.log.last().position() > 0) return false;
+    var theirs = rootOf(id);
+    var own = host.formation.roots();
+    return theirs.filter(root -> !own.isEmpty() && !own.contains(root)).isPresent()
+        && !group.configuration().holdsForMajority(voter -> rootOf(voter).equals(theirs));
+  }
+
+  /** Whether a neighbour is in reach, and has said what it holds. */
+  boolean hasHeard(ReplicaId id) {
+    return current(id).isPresent();
+  }
+
+  /** Whether a neighbour in reach has entries of this lane. */
+  boolean hasAnyLog() {
+    return host.neighbours.stream().anyMatch(id -> rootOf(id).isPresent());
+  }
+
+  /** Empty for a neighbour that is out of reach, or has no entry. */
+  private Optional<Lineage> rootOf(ReplicaId id) {
+    return current(id)
+        .map(History::lineage)
+        .filter(it -> !it.equals(Lineage.NONE))
+        .map(Lineage::root);
   }
 
   /** How many replicas in reach, this one included, hold the log of its latest recovery. */
@@ -177,10 +212,21 @@ final class DivergentLogs {
     return isStray || !host.goneOnWithout.isEmpty();
   }
 
-  /** Voters that are not most of the config file may be a stray's, so they first hear the rest. */
+  /**
+   * Voters that are not most of the config file may be a stray's, so they first hear the rest. A
+   * sole voter that has rebooted may be an image from before its region grew, config file and all,
+   * so it first gives that region's {@link RollCall} the time to reach it.
+   */
   boolean allowsStanding() {
-    return !isStray()
-        && (hasListened || 2 * group.configuration().voters().size() > host.neighbours.size() + 1);
+    int voters = group.configuration().voters().size();
+    boolean mayBeOldImage = voters == 1 && group.log.last().position() > 0 && !group.isConfirmed();
+    boolean hasHeardEnough =
+        heard.size() == host.neighbours.size() || 2 * voters > host.neighbours.size() + 1;
+    return !isStray() && (hasWaited || (hasHeardEnough && !mayBeOldImage));
+  }
+
+  boolean hasWaitedForRollCall() {
+    return hasWaited;
   }
 
   /** Whether clients are better off at a neighbour, since this history may be the wrong one. */
@@ -198,7 +244,10 @@ final class DivergentLogs {
           "it runs apart from its region: %s work without it, and its config file lacks them. Stop this replica, give it their file, %s"
               .formatted(host.goneOnWithout, cure));
     }
-    var others = rivals.stream().filter(id -> isStray || has(id)).toList();
+    var others =
+        host.neighbours.stream()
+            .filter(id -> (isStray && rivals.contains(id)) || has(id) || isOfAnotherFormation(id))
+            .toList();
     if (others.isEmpty()) return Optional.empty();
     if (others.stream().filter(this::hasLeft).count() * 2 > host.neighbours.size() + 1) {
       return Optional.of(
@@ -235,8 +284,9 @@ final class DivergentLogs {
     return group.configuration().lineage().with(group.lane.committed());
   }
 
+  /** Every replica voted for the first entry while it was empty, so that one counts too. */
   private Lineage ownCommitted() {
-    return ownLineage().through(group.log.committedThrough());
+    return ownLineage().through(Math.max(1, group.log.committedThrough()));
   }
 
   private Landmark committed() {

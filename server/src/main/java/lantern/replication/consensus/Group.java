@@ -135,7 +135,7 @@ final class Group {
 
   /** Whether a candidate's log may take the place of this one. */
   boolean accepts(ReplicaId candidate, RequestVote request) {
-    if (lane.awaitsItsEnd()) return false;
+    if (lane.awaitsItsEnd() || rivals.isOfAnotherFormation(candidate)) return false;
     boolean isAsNew = request.isAsNewAs(log.last());
     return rivals.hasNow(candidate) ? rivals.givesWayTo(candidate, isAsNew, 0) : isAsNew;
   }

@@ -22,6 +22,7 @@ final class GroupContext {
   final Witnesses witnesses;
   final Supplier<Room> room;
   final RandomGenerator random;
+  final Formation formation = new Formation(this);
 
   /** Only to raise the term of a recovery, and to date an epoch. It may be wrong by any amount. */
   final LongSupplier wallMillis;

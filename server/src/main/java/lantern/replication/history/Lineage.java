@@ -11,12 +11,13 @@ import lantern.base.topic.Epoch;
 /**
  * Some of a history's entries, oldest first, by which it can be told from another however much of
  * either is trimmed. Histories part only at a recovery or a new epoch, so the configuration keeps
- * the entries on both sides of each.
+ * the entries on both sides of each. A landmark at position 0, the root, names the formation that
+ * the history comes from. Lanes that 0.5.0 or an earlier release formed have none.
  */
 public record Lineage(List<Landmark> landmarks) {
   public static final Lineage NONE = new Lineage(List.of());
 
-  /** Older ones are forgotten. */
+  /** Older ones are forgotten, except for the root. */
   private static final int KEPT = 32;
 
   public record Landmark(long position, long term, Epoch epoch) {
@@ -30,9 +31,20 @@ public record Lineage(List<Landmark> landmarks) {
     }
   }
 
+  /** A lane's lineage before its first entry. */
+  public static Lineage rootedAt(long formation) {
+    return new Lineage(List.of(new Landmark(0, 0, new Epoch(formation))));
+  }
+
+  /** The same for all the lanes that one order formed. */
+  public Lineage root() {
+    return through(0);
+  }
+
   /** After a recovery or a new epoch, whose first entry follows this one. */
   public Lineage branching(Entry last, long term, Epoch epoch) {
-    return with(last).with(new Landmark(last.position() + 1, term, epoch)).newest(KEPT);
+    var kept = with(last).with(new Landmark(last.position() + 1, term, epoch)).newest(KEPT);
+    return new Lineage(root().mergedWith(kept.landmarks));
   }
 
   public Lineage newest(int count) {

@@ -145,6 +145,9 @@ class ElectionTest {
             () -> Room.PLENTY,
             new SplittableRandom(1),
             () -> 0);
-    return new Group(host, lane, 0);
+    var group = new Group(host, lane, 0);
+    host.formation.add(group);
+    host.formation.waiveOrder();
+    return group;
   }
 }

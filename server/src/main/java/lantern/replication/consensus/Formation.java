@@ -1,0 +1,150 @@
+package lantern.replication.consensus;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import lantern.base.cluster.ReplicaId;
+import lantern.replication.history.Lineage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when an empty lane may start a history. Empty folders look the same in a new region, in
+ * one that has lost every disk, and on a machine with the wrong config file, so only an operator
+ * can start the first lane. Its leader draws the {@linkplain Lineage#root root}. Every other lane
+ * starts beside one that works, and takes that root, so no region is made of two formations.
+ */
+final class Formation {
+  private static final System.Logger LOG = System.getLogger(Formation.class.getName());
+  private static final String COMMAND = "`lantern form --config FILE`";
+
+  private record Order(boolean acceptsLoss, long untilNanos) {}
+
+  private final GroupContext host;
+  private final List<Group> groups = new ArrayList<>();
+  private boolean needsNoOrder = true;
+  private @Nullable Order order;
+  private boolean isOrderCleared;
+  private boolean hasAskedForOrder;
+
+  Formation(GroupContext host) {
+    this.host = host;
+  }
+
+  /** Takes the home lanes, in their order. */
+  void add(Group group) {
+    groups.add(group);
+  }
+
+  /** From now on the region forms whenever all its replicas are up and empty. */
+  void waiveOrder() {
+    needsNoOrder = true;
+  }
+
+  /**
+   * Gives the reason if the order is refused. It does nothing where a replica has a log.
+   *
+   * @param replicas the region's, by the operator's config file
+   */
+  Optional<String> order(List<ReplicaId> replicas, boolean acceptsLoss, long untilNanos) {
+    var home = first().lane.id().home();
+    var listed = host.topology.replicas(home);
+    if (!Set.copyOf(replicas).equals(Set.copyOf(listed))) {
+      return Optional.of(
+          "%s was started with another config file, which lists %s in %s"
+              .formatted(host.self, listed, home));
+    }
+    if (!host.goneOnWithout.isEmpty()) {
+      return first().rivals.trouble().map(why -> host.self + ": " + why);
+    }
+    order = new Order(acceptsLoss, untilNanos);
+    if (acceptsLoss || !areAllEmpty() || !isHeldElsewhere()) return Optional.empty();
+    return Optional.of(
+        "%s has formed before, and another region still holds its events. Start its replicas on their own folders. If those are lost, add --accept-loss: its topics then start again, and every viewer reloads"
+            .formatted(home));
+  }
+
+  void tick(long nowNanos) {
+    if (order != null && (nowNanos >= order.untilNanos || isAnyLogInReach())) order = null;
+    // A machine that runs apart first gives its region's roll call the time to reach it.
+    boolean isUnformed = first().rivals.hasWaitedForRollCall() && areAllEmpty();
+    isOrderCleared =
+        isUnformed
+            && order != null
+            && (order.acceptsLoss || (host.witnesses.ask(nowNanos) && !isHeldElsewhere()));
+    if (isUnformed && !hasAskedForOrder && !isOrdered() && host.goneOnWithout.isEmpty()) {
+      hasAskedForOrder = true;
+      LOG.log(System.Logger.Level.WARNING, askForOrder());
+    }
+  }
+
+  /** Whether a lane that is empty here may stand for election, and so write a first entry. */
+  boolean mayStart(Group group) {
+    if (working().isPresent()) return true;
+    return group.equals(first()) && (needsNoOrder || isOrderCleared) && !isAnyLogInReach();
+  }
+
+  /** What a new lane's lineage starts with. */
+  Lineage rootOfNewLane() {
+    return working().map(Formation::rootOf).orElseGet(() -> Lineage.rootedAt(host.drawName()));
+  }
+
+  /** Those of the lanes that have entries here. */
+  Set<Lineage> roots() {
+    return groups.stream().filter(Formation::hasLog).map(Formation::rootOf).collect(toSet());
+  }
+
+  /** What to do, if the region is waiting for an order or may be. */
+  Optional<String> trouble(List<ReplicaId> away) {
+    if (isOrdered() || isAnyLogInReach()) return Optional.empty();
+    if (away.isEmpty()) return Optional.of(askForOrder());
+    return Optional.of(
+        "this disk is empty, and no replica in reach has a log; start %s. If the region is new, then run %s"
+            .formatted(away, COMMAND));
+  }
+
+  private String askForOrder() {
+    return "%s has not formed: each replica that the config file lists there has an empty folder. If the region is new, run %s"
+        .formatted(first().lane.id().home(), COMMAND);
+  }
+
+  /** An order that was refused for want of {@code acceptsLoss} does not count. */
+  private boolean isOrdered() {
+    return needsNoOrder || (order != null && (order.acceptsLoss || !isHeldElsewhere()));
+  }
+
+  private Optional<Group> working() {
+    return groups.stream()
+        .filter(it -> it.log.committedThrough() > 0 && it.lane.asOfNanos().isPresent())
+        .findFirst();
+  }
+
+  private boolean areAllEmpty() {
+    return !isAnyLogInReach() && host.neighbours.stream().allMatch(first().rivals::hasHeard);
+  }
+
+  private boolean isAnyLogInReach() {
+    for (var group : groups) if (hasLog(group) || group.rivals.hasAnyLog()) return true;
+    return false;
+  }
+
+  private boolean isHeldElsewhere() {
+    return groups.stream()
+        .flatMap(group -> host.witnesses.logIds(group.lane.id().number()).stream())
+        .anyMatch(logId -> logId.position() > 0);
+  }
+
+  private Group first() {
+    return groups.getFirst();
+  }
+
+  private static boolean hasLog(Group group) {
+    return group.log.last().position() > 0;
+  }
+
+  private static Lineage rootOf(Group group) {
+    return group.configuration().lineage().root();
+  }
+}
