@@ -58,7 +58,7 @@ const PAGE = `${HOOKS}
 
   let runs = 0;
   /** Returns what went wrong, if anything did. */
-  window.play = async ({ steps, form, subs, remounts }) => {
+  window.play = async ({ steps, form, subs, remounts, paired }) => {
     const run = { sent: [], errors: [] };
     const id = ++runs;
     const subOf = (name) => ({ ids: name + id, others: 'login|' + name + id })[subs];
@@ -67,7 +67,8 @@ const PAGE = `${HOOKS}
     async function change(step) {
       Object.assign(state, step);
       const text = state.token && jwt(state.token);
-      const token = text && form === 'function' ? async () => text : text;
+      const given = text && paired ? { user: state.token.slice(0, 3) + id, jwt: text } : text;
+      const token = given && form === 'function' ? async () => given : given;
       show({ user: state.user && state.user + id, token, run, mount: state.mount });
       await turn();
       if (form === 'function') await run.lantern?.renewToken().catch(() => {});
@@ -84,7 +85,7 @@ const PAGE = `${HOOKS}
       cameToAnn ||= state.user === 'ann' && state.token === 'bob';
     }
     // With no sub, nothing tells that from a refresh of hers, so he needs another.
-    if (subs === 'none' && cameToAnn) await change({ token: 'bob2' });
+    if (subs === 'none' && cameToAnn && !paired) await change({ token: 'bob2' });
     if (!(await until(() => run.sent.includes('bob used ' + state.token)))) return 'Bob is locked out';
     show(undefined);
     return run.sent.find((line) => line.startsWith('bob used ann'));
@@ -110,6 +111,20 @@ for (const form of ['text', 'function']) {
       }
     });
   }
+}
+
+for (const form of ['text', 'function']) {
+  test(`a token with its user needs no sub, in any order and however late, as ${form}`, async (t) => {
+    const { page } = await render(t, { addresses: () => ['http://replica.invalid'] }, PAGE, {});
+    await page.waitForFunction('window.show');
+    for (const steps of [...orders(), ...orders({ token: 'ann2' })]) {
+      for (const remounts of [false, true]) {
+        const scene = { steps, form, subs: 'none', remounts, paired: true };
+        const wrong = await page.evaluate(`play(${JSON.stringify(scene)})`);
+        deepEqual({ ...scene, wrong }, { ...scene, wrong: undefined });
+      }
+    }
+  });
 }
 
 test("Bob's token may come first, though React skipped a clean-up of Ann's", async (t) => {

@@ -6,9 +6,13 @@ import { followInGroup } from './groups.ts';
 import { Lantern, type LanternOptions } from './lantern.ts';
 import { check, type Snapshot } from './snapshot.ts';
 import type { LanternEvent, Position, Reset, TopicState } from './subscription.ts';
-import { TokenOwners } from './token-owners.ts';
+import { type GivenToken, UserTokens } from './user-tokens.ts';
 
-export interface ClientOptions extends LanternOptions {
+export type { UserToken } from './user-tokens.ts';
+
+export interface ClientOptions extends Omit<LanternOptions, 'token'> {
+  /** `{user, jwt}` as your backend issued them, or a function that fetches that. A bare JWT works too. */
+  token?: GivenToken | (() => GivenToken | Promise<GivenToken>);
   /** The id of whoever is signed in, or `null` for nobody. A `token` needs it. */
   user?: string | number | null;
 }
@@ -40,10 +44,9 @@ const OPENING = { status: 'connecting', lagMs: 0, resets: 0 } as const;
 const SERVED: TopicState[] = ['live', 'lagging', 'cut_off'];
 const NEEDS_USER =
   "useLantern needs `user` with a token: the signed-in user's id, or null for nobody";
-const LAST_USERS_TOKEN = "`user` has changed, but this token is still the last user's";
 
 /** Kept for the page, since signing out often unmounts the component. */
-const owners = new TokenOwners();
+const tokens = new UserTokens((message) => console.warn(message));
 
 /** A client for one `user`. It is undefined until it is that user's, and while nobody is signed in. */
 export function useLantern(options: ClientOptions): Lantern | undefined {
@@ -52,25 +55,21 @@ export function useLantern(options: ClientOptions): Lantern | undefined {
     throw new TypeError(NEEDS_USER);
   }
   const isSignedOut = 'user' in options && user == null;
-  const text = typeof token === 'string' && token;
+  const bare = typeof token === 'string' ? token : undefined;
+  const pair = typeof token === 'object' ? token : undefined;
   const latest = useLatest(options);
   // No client may ever ask for this text. This kind of effect runs even in a hidden `Activity`.
-  useInsertionEffect(() => {
-    const mayUse = owners.guardFor(user, latest);
-    if (text) mayUse(text);
-  }, [user, text, latest]);
-  useInsertionEffect(() => () => owners.unmounted(latest), [latest]);
+  useInsertionEffect(() => tokens.rendered(user, latest, bare), [user, bare, latest]);
+  useInsertionEffect(() => () => tokens.unmounted(latest), [latest]);
   // React 18 skips that clean-up if the component is removed while it is suspended.
-  useEffect(() => () => owners.unmounted(latest), [latest]);
+  useEffect(() => () => tokens.unmounted(latest), [latest]);
   const identity = [JSON.stringify(addresses), user, isSignedOut, Boolean(token)];
   const lantern = useOwned<Lantern | undefined>(identity, undefined, (show) => {
     if (isSignedOut) return;
-    const mayUse = owners.guardFor(user, latest);
+    const jwtOf = tokens.readerFor(user, latest);
     const ownToken = async () => {
       const source = latest.current.token ?? '';
-      const fresh = typeof source === 'function' ? await source() : source;
-      if (fresh && !mayUse(fresh)) throw new Error(LAST_USERS_TOKEN);
-      return fresh;
+      return jwtOf(typeof source === 'function' ? await source() : source);
     };
     const client = new Lantern({
       ...latest.current,
@@ -85,7 +84,7 @@ export function useLantern(options: ClientOptions): Lantern | undefined {
   // biome-ignore lint/correctness/useExhaustiveDependencies: only new text needs sending at once.
   useEffect(() => {
     lantern?.renewToken().catch(latest.current.onError ?? console.warn);
-  }, [text]);
+  }, [bare, pair?.jwt, pair?.user]);
   return lantern;
 }
 
