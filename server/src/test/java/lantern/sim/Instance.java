@@ -10,6 +10,7 @@ import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
+import lantern.base.config.HeapPlan;
 import lantern.base.log.Lane;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
@@ -18,6 +19,7 @@ import lantern.base.topic.Topics;
 import lantern.node.replica.Controls.Change;
 import lantern.node.replica.Replica;
 import lantern.node.replica.ReplicaReport;
+import lantern.node.server.Heap;
 import lantern.slices.consume.FirstSearch;
 import lantern.slices.consume.RoutedTopics;
 import lantern.slices.consume.Upstream;
@@ -85,7 +87,7 @@ public final class Instance extends Program {
             (peer, service) -> world.wires.dial(this, peer, service),
             socket,
             disk::room,
-            world.heapBytes,
+            Heap.forCore(HeapPlan.ofReplica(world.heapBytes, 2)),
             world.random.split(),
             () -> world.time.nowNanos() / 1_000_000 - machine.wallBehindMillis,
             nowNanos());

@@ -70,6 +70,7 @@ public abstract class Program {
         (peer, service) -> world.wires.dial(this, peer, service),
         1000,
         world.any(world.windowBytes),
+        72 << 20,
         this::wake,
         world.random.split());
   }
@@ -97,7 +98,7 @@ public abstract class Program {
   /** Started with its first client, since most replicas of a run never have one. */
   Delivery delivery() {
     if (delivery == null) {
-      delivery = new Delivery(topics(), this::standing, 2000, this::wake, nowNanos());
+      delivery = new Delivery(topics(), this::standing, 2000, 14_000, this::wake, nowNanos());
     }
     return delivery;
   }

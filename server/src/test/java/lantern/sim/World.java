@@ -44,7 +44,7 @@ public final class World implements AutoCloseable {
   public final List<Topic> topics = new ArrayList<>();
 
   /** For the processes that start from now on. */
-  public long heapBytes = 1 << 30;
+  public long heapBytes = 6L << 30;
 
   public IndexLimits indexLimits = new IndexLimits(1 << 20, 1 << 20, 1 << 20, 1 << 20, 1);
 

@@ -66,19 +66,24 @@ public final class Delivery {
 
   /**
    * @param tailsBytes recent events kept for sessions that await a turn; the rest are read again
+   * @param replayBytes pages that have been read and not yet sent
    * @param wake asks, from any thread, for a call to {@link #work} soon. It must not make the call
    *     itself.
    */
   public Delivery(
-      Topics topics, Freshness freshness, long tailsBytes, Runnable wake, long nowNanos) {
+      Topics topics,
+      Freshness freshness,
+      long tailsBytes,
+      long replayBytes,
+      Runnable wake,
+      long nowNanos) {
     this.topics = topics;
     this.lines = new Lines(counts, wake);
     this.inbox = new Inbox(wake);
     this.tails = new Tails(tailsBytes);
     this.feeds = new TopicFeeds(topics, freshness, inbox, tails);
-    // Pages overlap and share their events, so they take less memory than they count for.
-    this.narrowReplays = new Replays(topics, inbox, 3 * tailsBytes);
-    this.broadReplays = new Replays(topics, inbox, tailsBytes);
+    this.narrowReplays = new Replays(topics, inbox, replayBytes * 3 / 4);
+    this.broadReplays = new Replays(topics, inbox, replayBytes / 4);
     this.nowNanos = nowNanos;
     this.nextTickNanos = nowNanos;
   }

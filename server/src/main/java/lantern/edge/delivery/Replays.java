@@ -26,8 +26,9 @@ final class Replays {
 
   private long parkedBytes;
 
-  Replays(Topics topics, Inbox inbox, long heldMaxBytes) {
-    this.heldMaxBytes = heldMaxBytes;
+  Replays(Topics topics, Inbox inbox, long maxBytes) {
+    // Parked pages may take half as much again, and light projects a quarter.
+    this.heldMaxBytes = maxBytes * 4 / 7;
     this.topics = topics;
     this.inbox = inbox;
   }

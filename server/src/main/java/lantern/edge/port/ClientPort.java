@@ -33,6 +33,7 @@ import lantern.base.admission.InFlight;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
+import lantern.base.config.HeapPlan;
 import lantern.base.meter.Meters;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
@@ -98,7 +99,7 @@ public final class ClientPort implements AutoCloseable {
     this.limits = limits;
     this.admission = new ClientAdmission(limits, parts.ready(), parts.meters());
     this.screen = new Screen(admission, parts.access(), parts.topology().regions());
-    this.spill = new SpillFile(parts.spillFile(), parts.diskHasRoom());
+    this.spill = new SpillFile(parts.spillFile(), limits.spillQueueBytes(), parts.diskHasRoom());
     int count = limits.shards() + Math.ceilDiv(limits.shards(), 2);
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     var pressure =
@@ -128,11 +129,12 @@ public final class ClientPort implements AutoCloseable {
     this.listener = transport.newListener();
   }
 
-  public static ClientPort start(InetSocketAddress address, Parts parts) throws IOException {
+  public static ClientPort start(InetSocketAddress address, Parts parts, HeapPlan plan)
+      throws IOException {
     return start(
         address,
         parts,
-        PortLimits.ofThisMachine(parts.topology(), parts.tls().isPresent()),
+        PortLimits.ofThisMachine(plan, parts.topology(), parts.tls().isPresent()),
         Transport.best());
   }
 

@@ -97,7 +97,12 @@ final class Shard {
     this.histories = new Histories(parts.topics(), parts.freshness(), names, admission, loop);
     this.delivery =
         new Delivery(
-            parts.topics(), parts.freshness(), limits.tailsBytes(), this::wake, System.nanoTime());
+            parts.topics(),
+            parts.freshness(),
+            limits.tailsBytes(),
+            limits.replayBytes(),
+            this::wake,
+            System.nanoTime());
     long tickNanos = Delivery.TICK.toNanos();
     loop.scheduleAtFixedRate(fatal(this::tick), tickNanos, tickNanos, NANOSECONDS);
   }

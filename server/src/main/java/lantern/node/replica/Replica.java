@@ -35,6 +35,7 @@ import lantern.replication.health.Health;
 import lantern.replication.health.Stall;
 import lantern.replication.publish.Publishing;
 import lantern.replication.relay.Relay;
+import lantern.replication.relay.state.PullWindow;
 import lantern.replication.wan.CallBacks;
 import lantern.replication.wan.Wan;
 
@@ -89,7 +90,7 @@ public final class Replica {
       Network network,
       Datagrams datagrams,
       Supplier<Room> room,
-      long heapBytes,
+      CoreBudgets budgets,
       RandomGenerator random,
       LongSupplier wallMillis,
       long nowNanos) {
@@ -122,10 +123,24 @@ public final class Replica {
             nowNanos);
     rollCall = consensus.newRollCall(network);
     publishing =
-        new Publishing(self, topology, homeLanes, consensus, wan, health, room, random, nowNanos);
+        new Publishing(
+            self,
+            topology,
+            homeLanes,
+            consensus,
+            wan,
+            health,
+            room,
+            budgets.publishBytes(),
+            random,
+            nowNanos);
+    long keptLanes = foreign.stream().filter(lane -> column.keeps(lane.id().number())).count();
+    var reserve =
+        new PullWindow.Reserve(
+            budgets.reserveBytes(), budgets.windowBytes() / Math.max(1, keptLanes));
     relay =
         new Relay(
-            self, topology, byId, consensus, callBacks, wan, health, room, heapBytes, random,
+            self, topology, byId, consensus, callBacks, wan, health, room, reserve, random,
             nowNanos);
     foreignLanes = new ForeignLanes(column, foreign, keepers, relay, nowNanos);
     health.consensus().deliverTo(consensus);

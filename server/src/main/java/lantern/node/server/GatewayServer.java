@@ -14,6 +14,7 @@ import lantern.base.access.Security;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.base.config.HeapPlan;
 import lantern.base.config.Notation;
 import lantern.base.meter.Meters;
 import lantern.edge.port.ClientPort;
@@ -62,7 +63,8 @@ public final class GatewayServer {
                 InstantSource.system(),
                 Path.of(System.getProperty("java.io.tmpdir"), "lantern-" + UUID.randomUUID()),
                 () -> true,
-                meters));
+                meters),
+            HeapPlan.ofThisGateway());
     admin =
         new GatewayAdmin(
             new GatewayAdmin.Parts(
@@ -115,6 +117,7 @@ public final class GatewayServer {
         new ReplicaId(name),
         security.peerTls(),
         AddressBook.none(),
+        HeapPlan.ofThisGateway(),
         parts -> Upstream.ofGateway(parts, region, census, System.nanoTime()));
   }
 

@@ -7,6 +7,8 @@ import lantern.base.access.PeerTls;
 import lantern.base.admission.InFlight;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.base.config.HeapPlan;
+import lantern.base.config.HeapPlan.Budget;
 import lantern.node.net.AddressBook;
 import lantern.node.net.PeerNetwork;
 import lantern.slices.message.Electorate;
@@ -21,17 +23,18 @@ import lantern.storage.index.Indexes;
  */
 final class GatewayThreads {
   /** A topic takes 36 to 72 bytes of a watch table. */
-  private static final int HEAP_BYTES_PER_TOPIC = 256;
+  private static final int TOPIC_BYTES = 72;
 
-  /** A read that waits for its turn takes some 200 bytes, so they get a twentieth of the heap. */
-  private static final int HEAP_BYTES_PER_CHORE = 4096;
+  /** A read that waits for its turn takes some 200 bytes. */
+  private static final int CHORE_BYTES = 200;
 
   /** Of one gateway's pages, those that have been read and wait for its link. */
   private static final int MAX_PAGE_BYTES = 8 << 20;
 
-  private static final int MIN_PAGE_BYTES = 256 << 10;
+  private static final int MIN_PAGE_BYTES = 64 << 10;
 
-  private volatile long pageBudgetBytes = pageBudgetBytes(Runtime.getRuntime().maxMemory(), 1);
+  private final HeapPlan plan = HeapPlan.ofThisReplica();
+  private volatile long pageBudgetBytes = pageBudgetBytes(plan, 1);
 
   private final List<LinkThread<SliceService>> threads = new ArrayList<>();
   private boolean hasConsumersOfAll;
@@ -50,8 +53,8 @@ final class GatewayThreads {
             config.topology(),
             indexes::applied,
             () -> indexes.packedReader(() -> pageBudgetBytes),
-            new WatchLimit(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC),
-            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CHORE / count,
+            new WatchLimit(plan.bytes(Budget.WATCHED_TOPICS) / TOPIC_BYTES),
+            plan.bytes(Budget.SERVED_READS) / 4 / CHORE_BYTES / count,
             replica,
             publishBytes.bound(replica)::publish,
             replica::canPublish,
@@ -107,13 +110,16 @@ final class GatewayThreads {
   /** Each thread asks as it reports, so this is also when the budget for pages is shared anew. */
   private List<SliceService.Attached> countConsumers() {
     var consumers = consumers();
-    pageBudgetBytes = pageBudgetBytes(Runtime.getRuntime().maxMemory(), consumers.size());
+    pageBudgetBytes = pageBudgetBytes(plan, consumers.size());
     return consumers;
   }
 
-  /** All consumers together get an eighth of the heap. */
-  static long pageBudgetBytes(long heapBytes, int consumers) {
-    return Math.clamp(heapBytes / 8 / Math.max(1, consumers), MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+  /** All consumers together get what their waiting reads leave of the budget. */
+  static long pageBudgetBytes(HeapPlan plan, int consumers) {
+    return Math.clamp(
+        plan.bytes(Budget.SERVED_READS) * 3 / 4 / Math.max(1, consumers),
+        MIN_PAGE_BYTES,
+        MAX_PAGE_BYTES);
   }
 
   private synchronized void noteConsumersOfAll(boolean isAny, RunningReplica replica) {

@@ -2,6 +2,9 @@ package lantern.node.server;
 
 import java.lang.ref.Reference;
 import java.util.ArrayList;
+import lantern.base.config.HeapPlan;
+import lantern.base.config.HeapPlan.Budget;
+import lantern.node.replica.CoreBudgets;
 
 /**
  * Grows the heap to its working size while a replica of a large cluster starts. A small heap is
@@ -10,7 +13,7 @@ import java.util.ArrayList;
  * <p>{@code -Xms} cannot be the default: the JVM refuses to start under a smaller {@code -Xmx}, and
  * takes that much even in a small container. See journal/jvm-settings.md.
  */
-final class Heap {
+public final class Heap {
   private static final long WORKING_BYTES = 1L << 30;
 
   /** A heap that may never pass this is on a small machine, which has better uses for memory. */
@@ -24,8 +27,16 @@ final class Heap {
 
   private Heap() {}
 
+  /** The core is pure, and the plan reads the machine, so the core is given plain numbers. */
+  public static CoreBudgets forCore(HeapPlan plan) {
+    return new CoreBudgets(
+        plan.bytes(Budget.PUBLISHES),
+        plan.bytes(Budget.PULL_WINDOWS),
+        plan.bytes(Budget.PULL_RESERVE));
+  }
+
   static void growInBackground(int replicasInCluster) {
-    long bytes = bytesToTouch(replicasInCluster, Runtime.getRuntime().maxMemory());
+    long bytes = bytesToTouch(replicasInCluster, HeapPlan.ofThisReplica().heapBytes());
     if (bytes > 0) Thread.ofPlatform().name("heap").daemon().start(() -> touch(bytes));
   }
 

@@ -11,6 +11,8 @@ import java.util.function.LongFunction;
 import lantern.base.access.PeerTls;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.base.config.HeapPlan;
+import lantern.base.config.HeapPlan.Budget;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
@@ -21,7 +23,8 @@ import lantern.slices.consume.Upstream;
 
 /** Runs one end of the links between gateways and replicas, on a thread and network of its own. */
 final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
-  private static final int HEAP_BYTES_PER_TOPIC = 1536;
+  /** With its name, and its places in the mirror and the filter. */
+  private static final int TOPIC_BYTES = 384;
 
   /** Over half a second of the slices for 15,000 viewers at the full load. */
   private static final int WINDOW_BYTES = 2 << 20;
@@ -52,8 +55,9 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
       ReplicaId self,
       Optional<PeerTls> tls,
       AddressBook book,
+      HeapPlan plan,
       Function<Upstream.Parts, Upstream> newCore) {
-    long maxTopics = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOPIC;
+    long maxTopics = plan.bytes(Budget.MIRRORED_TOPICS) / TOPIC_BYTES;
     return new LinkThread<>(
         "upstream",
         config,
@@ -67,6 +71,7 @@ final class LinkThread<E extends Endpoint> implements PeerNetwork.Inbox {
                     network,
                     maxTopics,
                     WINDOW_BYTES,
+                    plan.bytes(Budget.MIRRORED_PAGES),
                     wake,
                     new SplittableRandom())));
   }

@@ -6,6 +6,7 @@ import lantern.base.access.PeerTls;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.base.config.HeapPlan;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.node.net.AddressBook;
@@ -35,6 +36,7 @@ final class OtherColumns {
             self,
             tls,
             book,
+            HeapPlan.ofThisReplica(),
             parts -> Upstream.ofReplica(parts, self, own, System.nanoTime()));
     return Optional.of(new OtherColumns(links));
   }

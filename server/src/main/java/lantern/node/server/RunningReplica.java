@@ -29,6 +29,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.cluster.Voters;
 import lantern.base.config.Config;
+import lantern.base.config.HeapPlan;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
@@ -101,7 +102,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             network,
             network,
             disk::room,
-            Runtime.getRuntime().maxMemory(),
+            Heap.forCore(HeapPlan.ofThisReplica()),
             random,
             System::currentTimeMillis,
             System.nanoTime());

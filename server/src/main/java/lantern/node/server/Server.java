@@ -17,6 +17,7 @@ import lantern.base.access.Origins;
 import lantern.base.access.Security;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.base.config.HeapPlan;
 import lantern.base.log.Room;
 import lantern.base.meter.Meters;
 import lantern.base.topic.Freshness;
@@ -95,7 +96,8 @@ public final class Server {
                 InstantSource.system(),
                 data.resolve("spill"),
                 () -> disk.room() != Room.FULL,
-                meters));
+                meters),
+            HeapPlan.ofThisReplica());
     replica.watchViewers(gateway::mostServedAsOfNanos);
     gateway.dismissSubscribersAt(replica::dismissalsPerSecond);
     gateways =

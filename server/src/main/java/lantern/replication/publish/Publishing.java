@@ -57,8 +57,6 @@ public final class Publishing implements Endpoint {
   /** Ticks stop while the process does, so after a pause the next commit has this many to come. */
   private static final int HOME_LOST_TICKS = 4;
 
-  private static final long IN_HAND_MAX_BYTES = 64 << 20;
-
   private record Due(Link link, Reply reply) {}
 
   private final Region region;
@@ -72,7 +70,7 @@ public final class Publishing implements Endpoint {
   private final Sequencers sequencers;
 
   private final Set<Proposal> inHand = new LinkedHashSet<>();
-  private final Shares<String> inHandBytes = new Shares<>(IN_HAND_MAX_BYTES);
+  private final Shares<String> inHandBytes;
   private final Map<Link, Hop> hops = new LinkedHashMap<>();
   private final List<Due> replies = new ArrayList<>();
   private List<Proposal> held = new ArrayList<>();
@@ -96,12 +94,14 @@ public final class Publishing implements Endpoint {
       Wan wan,
       Health health,
       Supplier<Room> room,
+      long inHandMaxBytes,
       RandomGenerator random,
       long nowNanos) {
     this.region = topology.regionOf(self);
     this.topology = topology;
     this.homeLanes = homeLanes;
     this.room = room;
+    this.inHandBytes = new Shares<>(inHandMaxBytes);
     this.health = health;
     this.partners = new Partners(self, topology, leaders.mandates(), wan, this, random, nowNanos);
     this.paths = partners.paths;
@@ -114,7 +114,7 @@ public final class Publishing implements Endpoint {
             (drafts, askedAtNanos, answer) ->
                 accept(
                     drafts, askedAtNanos + WRITE_WITHIN_NANOS, Scope.ANY_WAY, answer, clockNanos),
-            new InFlight(IN_HAND_MAX_BYTES / 2),
+            new InFlight(inHandMaxBytes / 2),
             region,
             () -> clockNanos);
     this.tickAtNanos = nowNanos;

@@ -91,7 +91,7 @@ public final class Relay implements Endpoint, Wan.Listener {
       Wan wan,
       Health health,
       Supplier<Room> room,
-      long heapBytes,
+      PullWindow.Reserve reserve,
       RandomGenerator random,
       long nowNanos) {
     var region = topology.regionOf(self);
@@ -109,7 +109,7 @@ public final class Relay implements Endpoint, Wan.Listener {
             new LinkScheduler(),
             new DiskThrottle(nowNanos),
             new ThinEnd(),
-            new PullWindow.Reserve(heapBytes, topology),
+            reserve,
             new Encoder<>(RelayCodec::write));
     this.tickAtNanos = nowNanos;
     this.spreadAtNanos = nowNanos;

@@ -44,6 +44,9 @@ final class ColumnSource {
   private final Supplier<Census> census;
   private final int windowBytes;
 
+  /** The most to keep of pages for crowds, and again of dictionaries. */
+  private final long keptBytes;
+
   /** From the active replica. */
   private ReceiveWindow inflow;
 
@@ -57,14 +60,20 @@ final class ColumnSource {
   private volatile boolean isReachable;
 
   ColumnSource(
-      Share share, Failover failover, Mirror mirror, Supplier<Census> census, int windowBytes) {
+      Share share,
+      Failover failover,
+      Mirror mirror,
+      Supplier<Census> census,
+      int windowBytes,
+      long keptBytes) {
     this.share = share;
     this.failover = failover;
     this.filter = new Filter(share, mirror);
-    this.reads = new SharedReads(mirror, pages);
+    this.reads = new SharedReads(mirror, pages, keptBytes);
     this.census = census;
     this.windowBytes = windowBytes;
-    this.inflow = new ReceiveWindow(windowBytes);
+    this.keptBytes = keptBytes;
+    this.inflow = new ReceiveWindow(windowBytes, keptBytes);
   }
 
   /** It hears a replica, or did so a moment ago. Safe on any thread. */
@@ -121,7 +130,7 @@ final class ColumnSource {
 
   /** What was taken before the fault is sound, so the stream goes on from there on a new link. */
   private void hangUp(WireReader.Malformed fault) {
-    inflow = new ReceiveWindow(windowBytes);
+    inflow = new ReceiveWindow(windowBytes, keptBytes);
     if (!(failover.active() instanceof Contact from)) return;
     LOG.log(System.Logger.Level.WARNING, "left " + from.link.peer() + ": " + fault.getMessage());
     from.link.close();
@@ -221,7 +230,7 @@ final class ColumnSource {
   private void moved(@Nullable Contact from, Failover.Move move, long nowNanos) {
     filter.resume(move.to().batcher, nowNanos);
     pages.startOver();
-    inflow = new ReceiveWindow(windowBytes);
+    inflow = new ReceiveWindow(windowBytes, keptBytes);
     heldBackAtNanos = movedAtNanos = nowNanos;
     homes = move.to().status().homes();
     move.to().remindAtNanos = nowNanos;

@@ -19,9 +19,6 @@ final class ReceiveWindow {
   /** What handling a message costs, in bytes of unpacking. */
   private static final int MESSAGE_BYTES = 64;
 
-  /** Four times what a link's slots hold. Credit does not count them, since older peers do not. */
-  private static final int MAX_DICTIONARY_BYTES = 8 << 20;
-
   private final HeldDictionaries dictionaries = new HeldDictionaries();
   private final ArrayDeque<SliceReply.Streamed> stream = new ArrayDeque<>();
   private final ArrayDeque<SliceReply.Paged> pages = new ArrayDeque<>();
@@ -31,6 +28,7 @@ final class ReceiveWindow {
 
   private final ArrayDeque<SliceReply.Paged> urgentPages = new ArrayDeque<>();
   private final int windowBytes;
+  private final long maxDictionaryBytes;
 
   /** Of the slices in the stream. */
   private long waitingBytes;
@@ -41,8 +39,10 @@ final class ReceiveWindow {
 
   /**
    * @param windowBytes of slices, and again of pages. The last entry or page may run over.
+   * @param maxDictionaryBytes of pages' dictionaries, which credit does not count
    */
-  ReceiveWindow(int windowBytes) {
+  ReceiveWindow(int windowBytes, long maxDictionaryBytes) {
+    this.maxDictionaryBytes = maxDictionaryBytes;
     this.windowBytes = windowBytes;
     this.sliceBytes = windowBytes;
     this.pageBytes = windowBytes;
@@ -57,7 +57,7 @@ final class ReceiveWindow {
     var kept = page;
     if (dictionaries.hold(page.page()) > 0
         && !isUrgent
-        && dictionaries.bytes() > MAX_DICTIONARY_BYTES) {
+        && dictionaries.bytes() > maxDictionaryBytes) {
       dictionaries.release(page.page());
       kept = new SliceReply.Paged(page.readId(), new Page.Unavailable());
       pageBytes += page.creditBytes() - kept.creditBytes();

@@ -32,7 +32,6 @@ final class SharedReads {
   private static final int CROWD = 8;
   private static final int SHARED_PAGE_BYTES = 128 << 10;
   private static final int MAX_STRETCHES_PER_TOPIC = 64;
-  private static final int MAX_KEPT_BYTES = 8 << 20;
 
   /** The read says when its cursor arrived. */
   private record Reader(Read read, Consumer<Page> answer) {}
@@ -93,6 +92,7 @@ final class SharedReads {
 
   private final Mirror mirror;
   private final PageRequests requests;
+  private final long maxKeptBytes;
   private final Map<Topic, TopicReads> topics = new HashMap<>();
 
   /** The oldest first. */
@@ -101,7 +101,8 @@ final class SharedReads {
   private long keptBytes;
   private long nowNanos;
 
-  SharedReads(Mirror mirror, PageRequests requests) {
+  SharedReads(Mirror mirror, PageRequests requests, long maxKeptBytes) {
+    this.maxKeptBytes = maxKeptBytes;
     this.mirror = mirror;
     this.requests = requests;
   }
@@ -118,7 +119,7 @@ final class SharedReads {
   void dropOldPages(long nowNanos) {
     this.nowNanos = nowNanos;
     while (!kept.isEmpty()
-        && (keptBytes > MAX_KEPT_BYTES || nowNanos - kept.getFirst().sinceNanos > KEEP_NANOS)) {
+        && (keptBytes > maxKeptBytes || nowNanos - kept.getFirst().sinceNanos > KEEP_NANOS)) {
       var oldest = kept.removeFirst();
       if (oldest.page != null) keptBytes -= oldest.page.heapBytes();
       oldest.page = null;

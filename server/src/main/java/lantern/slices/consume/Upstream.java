@@ -52,7 +52,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private static final long BATCH_NANOS = MILLISECONDS.toNanos(1);
 
   /** Pages that wait longer outlive a collection, and then cost more to keep than to send. */
-  private static final int BACKLOG_MAX_BYTES = 8 << 20;
+  private static final int PART_MAX_BYTES = 8 << 20;
 
   /**
    * What the process gives it.
@@ -60,6 +60,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
    * @param maxTopics past this many, clients of another are told to retry
    * @param windowBytes how much may be on its way from one replica or wait to be unpacked: of
    *     slices, and of pages
+   * @param pagesBytes of pages that wait for the port or are kept for crowds, and of dictionaries
    * @param wake asks, from any thread, for a turn soon
    */
   public record Parts(
@@ -67,6 +68,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
       Network network,
       long maxTopics,
       int windowBytes,
+      long pagesBytes,
       Runnable wake,
       RandomGenerator random) {}
 
@@ -80,6 +82,9 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private final Forwarder forwarder = new Forwarder();
   private final Map<String, Long> moves = new TreeMap<>();
   private final AtomicLong backlogBytes = new AtomicLong();
+
+  /** The most for the backlog, and for each source's kept pages and its dictionaries. */
+  private final long partBytes;
 
   /** The replica that takes a gateway's publishes, which is one of those in use. */
   private @Nullable Contact publisher;
@@ -99,6 +104,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     this.consumer = consumer;
     this.inbox = new TaskQueue(parts.wake, BATCH_NANOS);
     this.mirror = new Mirror(parts.maxTopics, this::isReachable, inbox::nudge);
+    this.partBytes = Math.min(PART_MAX_BYTES, parts.pagesBytes / (1 + 2L * shares.size()));
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
     for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
@@ -108,7 +114,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
           new Candidates(replicas, id -> share.isKeptBy(topology.presumedColumn(id)), parts.random);
       var failover =
           new Failover(share, candidates, vetting, parts.network, parts.random, nowNanos);
-      sources.add(new ColumnSource(share, failover, mirror, census, parts.windowBytes));
+      sources.add(new ColumnSource(share, failover, mirror, census, parts.windowBytes, partBytes));
       share.lanes().forEach(lane -> byLane.put(lane, sources.getLast()));
     }
   }
@@ -288,7 +294,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     boolean hasRoom = mirror.hasRoom();
     for (var source : sources) source.takeStream(hasRoom, isBusy, unpacker, nowNanos);
     mirror.flush();
-    boolean takesPages = backlogBytes.get() < BACKLOG_MAX_BYTES;
+    boolean takesPages = backlogBytes.get() < partBytes;
     for (var source : sources) source.takePages(takesPages, unpacker);
   }
 

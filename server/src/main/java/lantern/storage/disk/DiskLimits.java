@@ -1,5 +1,8 @@
 package lantern.storage.disk;
 
+import lantern.base.config.HeapPlan;
+import lantern.base.config.HeapPlan.Budget;
+
 /**
  * The sizes that shape a store. Tests shrink them, to meet every boundary often.
  *
@@ -22,12 +25,16 @@ record DiskLimits(
   private static final int MIB = 1 << 20;
 
   static DiskLimits forHeap(long heapBytes) {
+    return of(HeapPlan.ofReplica(heapBytes, Runtime.getRuntime().availableProcessors()));
+  }
+
+  static DiskLimits of(HeapPlan plan) {
     return new DiskLimits(
         8 * MIB,
         4L * MIB,
-        Math.clamp(heapBytes / 16, 8L * MIB, 64L * MIB),
-        Math.min(heapBytes / 16, 256L * MIB),
-        Math.min(heapBytes / 32, 32L * MIB),
+        plan.bytes(Budget.DISK_BACKLOG) / 2,
+        plan.bytes(Budget.RECENT_ENTRIES) / 2,
+        plan.bytes(Budget.LOADED_ENTRIES),
         16 * MIB);
   }
 }

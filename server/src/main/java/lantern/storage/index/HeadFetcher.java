@@ -15,7 +15,7 @@ import lantern.storage.disk.SerialExecutor;
  */
 final class HeadFetcher {
   /** One that waits may keep a connection that has closed, which takes over 2 KiB. */
-  static final int MAX_WAITING = (int) Math.min(250_000, Runtime.getRuntime().maxMemory() / 8192);
+  static final int WAITER_BYTES = 2048;
 
   /** After a read has failed for want of a file descriptor, say, and not because of damage. */
   private static final Duration REST = Duration.ofSeconds(1);
@@ -23,12 +23,14 @@ final class HeadFetcher {
   private record Wanted(History history, TopicDigest topic) {}
 
   private final List<SerialExecutor> readers;
+  private final long maxWaiting;
   private final Map<Wanted, List<Runnable>> waiters = new HashMap<>();
   private volatile int waiting;
   private volatile boolean isResting;
 
-  HeadFetcher(List<SerialExecutor> readers) {
+  HeadFetcher(List<SerialExecutor> readers, long budgetBytes) {
     this.readers = readers;
+    this.maxWaiting = budgetBytes / WAITER_BYTES;
   }
 
   /** Whether the topic cannot be answered for now: it needs a read, and none would be started. */
@@ -53,7 +55,7 @@ final class HeadFetcher {
   }
 
   private boolean isRefusing() {
-    return isResting || waiting >= MAX_WAITING;
+    return isResting || waiting >= maxWaiting;
   }
 
   private void read(Wanted wanted, SerialExecutor reader) {

@@ -3,6 +3,9 @@ package lantern.storage.index;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import lantern.base.batch.Packer;
+import lantern.base.config.HeapPlan;
+import lantern.base.config.HeapPlan.Budget;
+import lantern.storage.replay.Replayer;
 
 /**
  * How much of the machine the indexes may use.
@@ -12,6 +15,7 @@ import lantern.base.batch.Packer;
  * @param tapBytes uncompressed, that a tap has been given and has not yet taken
  * @param runsBytes of all lanes' runs that are not yet on disk. While the disk keeps up, they take
  *     a fifth of it
+ * @param headReadsBytes of requests that wait for an idle topic's head
  * @param threads that apply entries, and again that number and compress events
  * @param dictionaryReachBytes see {@link Packer#DICTIONARY_REACH_BYTES}
  */
@@ -21,6 +25,8 @@ public record IndexLimits(
     long filterBytes,
     long tapBytes,
     long runsBytes,
+    long headReadsBytes,
+    Replayer.Limits replay,
     int threads,
     int dictionaryReachBytes) {
   private static final int MAX_THREADS = 8;
@@ -32,20 +38,29 @@ public record IndexLimits(
         filterBytes,
         tapBytes,
         Long.MAX_VALUE,
+        32 << 20,
+        new Replayer.Limits(256 << 20, 16 << 20, 16 << 20),
         threads,
         Packer.DICTIONARY_REACH_BYTES);
   }
 
   public IndexLimits withDictionaryReach(int bytes) {
-    return new IndexLimits(keys, topicsInMemory, filterBytes, tapBytes, runsBytes, threads, bytes);
-  }
-
-  public static IndexLimits ofThisMachine() {
-    return forHeap(Runtime.getRuntime().maxMemory());
+    return new IndexLimits(
+        keys,
+        topicsInMemory,
+        filterBytes,
+        tapBytes,
+        runsBytes,
+        headReadsBytes,
+        replay,
+        threads,
+        bytes);
   }
 
   /** By default the heap is 40% of the memory, and keys and heads get an eighth each. */
-  public static IndexLimits forHeap(long heapBytes) {
+  public static IndexLimits ofThisMachine() {
+    var plan = HeapPlan.ofThisReplica();
+    long heapBytes = plan.heapBytes();
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long tableBytes = Math.clamp((memoryBytes - heapBytes) / 4, heapBytes / 32, heapBytes * 5 / 16);
@@ -53,9 +68,11 @@ public record IndexLimits(
     return new IndexLimits(
         entries,
         entries,
-        heapBytes / 8,
-        Math.min(heapBytes / 64, 16 << 20),
-        heapBytes / 3,
+        plan.bytes(Budget.FILTERS),
+        plan.bytes(Budget.TAPS) / plan.shards(),
+        plan.bytes(Budget.RUNS),
+        plan.bytes(Budget.HEAD_READS),
+        Replayer.Limits.of(plan),
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS),
         Packer.DICTIONARY_REACH_BYTES);
   }

@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import lantern.base.batch.AppliedLane;
 import lantern.base.batch.Unpacker;
+import lantern.base.cluster.Column;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
@@ -57,6 +58,7 @@ public final class Indexes implements AutoCloseable {
       Workers workers,
       Function<LaneId, LaneReader> logs,
       Region ownRegion,
+      Column column,
       Topology topology,
       Duration retention,
       IndexLimits limits,
@@ -75,8 +77,9 @@ public final class Indexes implements AutoCloseable {
             workers,
             topology,
             topic -> AllTopics.view(lanes.get(topic.lane(topology)), topic),
-            limits.threads());
-    var fetcher = new HeadFetcher(readers);
+            limits.threads(),
+            limits.replay());
+    var fetcher = new HeadFetcher(readers, limits.headReadsBytes());
     this.topics = new AllTopics(topology, lanes, replayer, fetcher, this::newTap);
     var shared =
         new Indexer.Shared(
@@ -87,6 +90,10 @@ public final class Indexes implements AutoCloseable {
             this::keys,
             this::topicsInMemory,
             replayer::isBacklogged);
+    long keptLanes =
+        topology.lanes().stream()
+            .filter(lane -> lane.home().equals(ownRegion) || column.keeps(lane.number()))
+            .count();
     var filterBytesLeft = new AtomicLong(limits.filterBytes());
     for (var lane : topology.lanes()) {
       var files = folder.folder(lane.home() + "." + lane.number());
@@ -102,7 +109,7 @@ public final class Indexes implements AutoCloseable {
               isHome,
               isOnlyCopy,
               retention,
-              limits.runsBytes() / topology.lanes().size(),
+              limits.runsBytes() / keptLanes,
               workers::nanoTime);
       var reader = readers.get(lanes.size() % READ_THREADS);
       var transfers = new Transfers(reader, wakeCore, this::topicsInMemory);
@@ -137,6 +144,7 @@ public final class Indexes implements AutoCloseable {
             disk.workers(),
             disk::reader,
             ownRegion,
+            disk.column(),
             topology,
             retention,
             limits,

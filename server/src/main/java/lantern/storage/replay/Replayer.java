@@ -19,6 +19,8 @@ import lantern.base.batch.HeldDictionaries;
 import lantern.base.batch.TopicDigest;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Topology;
+import lantern.base.config.HeapPlan;
+import lantern.base.config.HeapPlan.Budget;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
 import lantern.base.topic.Topics.Answer;
@@ -37,15 +39,27 @@ import org.jspecify.annotations.Nullable;
  * cursors then go to threads of their own, so a wait for the disk delays only those who need it.
  */
 public final class Replayer implements AutoCloseable {
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  /**
+   * @param waitingBytes of reads that wait for their turn
+   * @param unsentBytes of pages that the replica's own clients hold, past which their crowd waits.
+   *     The port's budget has those pages
+   * @param cacheBytes of decoded events
+   */
+  public record Limits(long waitingBytes, long unsentBytes, long cacheBytes) {
+    public static Limits of(HeapPlan plan) {
+      return new Limits(
+          plan.bytes(Budget.WAITING_READS),
+          Math.min(MAX_UNSENT_BYTES, plan.bytes(Budget.REPLAY_PAGES) / 4),
+          plan.bytes(Budget.REPLAY_CACHE));
+    }
+  }
 
-  /** One that waits takes about 400 bytes. */
-  private static final long MAX_WAITING_READS = Math.min(2_000_000, HEAP_BYTES / 2048);
+  private static final long WAITING_READ_BYTES = 400;
 
   /** Further ones join the crowd. */
   private static final int MAX_LONE_READS = 128;
 
-  private static final long OWN_BUDGET_BYTES = Math.min(16 << 20, HEAP_BYTES / 16);
+  private static final long MAX_UNSENT_BYTES = 16 << 20;
   private static final long CACHE_BYTES_PER_THREAD = 8 << 20;
 
   /** An answer with no event takes memory too. */
@@ -66,7 +80,8 @@ public final class Replayer implements AutoCloseable {
   private final Workers workers;
   private final Topology topology;
   private final Function<Topic, Optional<View>> views;
-  private final Account own = new Account(false, () -> OWN_BUDGET_BYTES);
+  private final Account own;
+  private final long maxWaitingReads;
   private final AtomicLong waiting = new AtomicLong();
 
   /** One for each sweeper, so that a lane's newest files are mapped only once. */
@@ -85,11 +100,18 @@ public final class Replayer implements AutoCloseable {
    * @param sweepers how many threads a crowd may keep busy
    */
   public Replayer(
-      Workers workers, Topology topology, Function<Topic, Optional<View>> views, int sweepers) {
+      Workers workers,
+      Topology topology,
+      Function<Topic, Optional<View>> views,
+      int sweepers,
+      Limits limits) {
+    this.own = new Account(false, limits::unsentBytes);
+    this.maxWaitingReads = limits.waitingBytes / WAITING_READ_BYTES;
     this.workers = workers;
     this.topology = topology;
     this.views = views;
-    this.cache = new EventCache(Math.min((sweepers + 1) * CACHE_BYTES_PER_THREAD, HEAP_BYTES / 16));
+    this.cache =
+        new EventCache(Math.min((sweepers + 1) * CACHE_BYTES_PER_THREAD, limits.cacheBytes));
     this.loneOld = new Lone("replay-old", ANY_AGE, old::add, old::add);
     this.loneRecent = new Lone("replay", RECENT, loneOld::add, this::addToRecent);
     for (int i = 0; i < sweepers; i++) {
@@ -171,9 +193,7 @@ public final class Replayer implements AutoCloseable {
   private void read(Account account, Read read, Optional<View> view, Consumer<Answer> callback) {
     var atOnce = WaitingRead.answerWithoutEvents(read, view);
     int rank =
-        atOnce.isPresent()
-            ? Account.REFUSED
-            : account.admit(read, MAX_WAITING_READS - waiting.get());
+        atOnce.isPresent() ? Account.REFUSED : account.admit(read, maxWaitingReads - waiting.get());
     if (rank == Account.REFUSED) {
       callback.accept(atOnce.orElseGet(Page.Unavailable::new));
       return;

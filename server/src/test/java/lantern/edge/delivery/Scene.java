@@ -32,7 +32,9 @@ final class Scene {
   }
 
   Scene(long tailsBytes) {
-    delivery = new Delivery(topics, _ -> standing(), tailsBytes, () -> woken = true, nowNanos);
+    delivery =
+        new Delivery(
+            topics, _ -> standing(), tailsBytes, 7 * tailsBytes, () -> woken = true, nowNanos);
   }
 
   static Topic topic(String name) {

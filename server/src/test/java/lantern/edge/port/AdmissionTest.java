@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import lantern.base.access.Grant;
+import lantern.base.config.HeapPlan;
 import lantern.base.topic.Topic;
 import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.wire.Transport;
@@ -29,9 +30,9 @@ class AdmissionTest {
 
   @Test
   void aThousandFilesAreKeptForLogsAndPeers() {
-    assertEquals(19_000, PortLimits.of(2, 3L << 30, 20_000, false).sockets());
-    assertEquals(8192, PortLimits.of(2, 64 << 20, 20_000, false).sockets());
-    assertEquals(2048, PortLimits.of(2, 64 << 20, 20_000, true).sockets());
+    assertEquals(19_000, PortLimits.of(HeapPlan.ofGateway(3L << 30, 2), 20_000, false).sockets());
+    assertEquals(4415, PortLimits.of(HeapPlan.ofGateway(64 << 20, 2), 20_000, false).sockets());
+    assertEquals(2048, PortLimits.of(HeapPlan.ofGateway(64 << 20, 2), 20_000, true).sockets());
   }
 
   @Test
@@ -310,7 +311,9 @@ class AdmissionTest {
   @Test
   void anAddressInUseIsAPlainError() throws IOException {
     try (var port = new Port()) {
-      assertThrows(IOException.class, () -> ClientPort.start(port.gateway.address(), port.parts));
+      assertThrows(
+          IOException.class,
+          () -> ClientPort.start(port.gateway.address(), port.parts, HeapPlan.ofThisGateway()));
     }
   }
 
@@ -331,6 +334,7 @@ class AdmissionTest {
         1 << 20,
         1 << 20,
         Port.ROOMY.tailsBytes(),
+        Port.ROOMY.replayBytes(),
         1 << 20,
         Port.ROOMY.clientBytes());
   }
@@ -346,6 +350,7 @@ class AdmissionTest {
         1 << 20,
         1 << 20,
         Port.ROOMY.tailsBytes(),
+        Port.ROOMY.replayBytes(),
         1 << 20,
         Port.ROOMY.clientBytes());
   }

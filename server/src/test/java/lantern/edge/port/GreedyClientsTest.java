@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import lantern.base.access.Grant;
+import lantern.base.config.HeapPlan;
 import lantern.base.topic.Topic;
 import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.wire.Transport;
@@ -35,6 +36,7 @@ class GreedyClientsTest {
             1 << 20,
             1 << 20,
             Port.ROOMY.tailsBytes(),
+            Port.ROOMY.replayBytes(),
             1 << 20,
             Port.ROOMY.clientBytes());
     var port = new Port(limits, Transport.best());
@@ -117,7 +119,9 @@ class GreedyClientsTest {
 
   @Test
   void aBurstWithinItsShareIsStoredWholeAndInOrder() throws Exception {
-    try (var port = new Port(PortLimits.of(2, 512 << 20, 20_000, false), Transport.best())) {
+    try (var port =
+        new Port(
+            PortLimits.of(HeapPlan.ofGateway(512 << 20, 2), 20_000, false), Transport.best())) {
       var answers = new LinkedBlockingQueue<Runnable>();
       port.publisher =
           (drafts, _, answer) -> {

@@ -18,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import lantern.base.access.Grant;
 import lantern.base.admission.Outcome;
+import lantern.base.config.HeapPlan;
 import lantern.base.meter.Meters;
 import lantern.edge.port.limits.ClientAdmission;
 import lantern.edge.port.limits.PortLimits;
@@ -41,6 +42,7 @@ class KeptBytesTest {
             plenty,
             plenty,
             inputBytes,
+            plenty,
             plenty,
             plenty,
             plenty,
@@ -102,7 +104,7 @@ class KeptBytesTest {
     int plenty = 4 << 20;
     var limits =
         new PortLimits(
-            1, 1000, 9000, plenty, plenty, plenty, plenty, plenty, plenty, plenty, 99_000);
+            1, 1000, 9000, plenty, plenty, plenty, plenty, plenty, plenty, plenty, plenty, 99_000);
     try (var port = new Port(limits, Transport.best())) {
       port.grants.put("wide", listing("lisbon/wide", 300));
       port.grants.put("quiet", listing("lisbon/quiet", 3));
@@ -129,7 +131,7 @@ class KeptBytesTest {
 
   @Test
   void socketsWithNoTokenMayFillOnlyWhatViewersHaveLeftOfTheHeap() {
-    var limits = PortLimits.of(2, 128 << 20, 20_000, false);
+    var limits = PortLimits.of(HeapPlan.ofGateway(128 << 20, 2), 20_000, false);
     var admission = new ClientAdmission(limits, () -> true, new Meters());
     for (int i = 0; i < limits.sockets(); i++) admission.sockets.accepted();
     assertFalse(admission.sockets.areTooMany());
@@ -142,7 +144,7 @@ class KeptBytesTest {
   @Test
   void manyCoresDoNotMultiplyWhatHalfSentRequestsMayTakeOfASmallHeap() {
     for (long heapBytes = 64 << 20; heapBytes <= 4L << 30; heapBytes += 32 << 20) {
-      var limits = PortLimits.of(32, heapBytes, 20_000, false);
+      var limits = PortLimits.of(HeapPlan.ofGateway(heapBytes, 32), 20_000, false);
       int threads = limits.shards() + Math.ceilDiv(limits.shards(), 2);
 
       assertTrue(threads * limits.inputBytes() <= heapBytes / 4, "a heap of " + heapBytes);

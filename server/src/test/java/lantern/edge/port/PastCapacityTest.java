@@ -204,6 +204,7 @@ class PastCapacityTest {
             1 << 20,
             1 << 20,
             1 << 20,
+            7 << 20,
             1 << 20,
             Port.ROOMY.clientBytes());
     var port = new Port(limits, Transport.best());

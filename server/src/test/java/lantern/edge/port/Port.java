@@ -37,6 +37,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.config.Config.KeyFile;
+import lantern.base.config.HeapPlan;
 import lantern.base.meter.Meters;
 import lantern.base.topic.Freshness.Standing;
 import lantern.base.topic.Topic;
@@ -47,7 +48,7 @@ import lantern.edge.port.wire.Transport;
 /** A gateway on loopback, in front of topics in memory. */
 public final class Port implements AutoCloseable {
   static final Topic BOARD = Topic.parse("lisbon/board").orElseThrow();
-  static final PortLimits ROOMY = PortLimits.of(2, 256 << 20, 20_000, false);
+  static final PortLimits ROOMY = PortLimits.of(HeapPlan.ofGateway(256 << 20, 2), 20_000, false);
   static final String FAULTY_TOKEN = "faulty";
   public static final Topology TOPOLOGY = topology();
 

@@ -21,7 +21,7 @@ class ShardTest {
     var onlyOneReading = List.of(0L).iterator();
     var pressure = new Pressure(1, onlyOneReading::next, System.nanoTime());
     try (var port = new Port();
-        var spill = new SpillFile(port.folder.resolve("other"), () -> true)) {
+        var spill = new SpillFile(port.folder.resolve("other"), 16 << 20, () -> true)) {
       var results = new Counters(Stream.of());
       var admission = port.gateway.admission;
       var _ = new Shard(loop, port.parts, false, Port.ROOMY, admission, results, spill, pressure);

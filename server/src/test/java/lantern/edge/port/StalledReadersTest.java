@@ -45,6 +45,7 @@ class StalledReadersTest {
           50_000,
           SPILL_BYTES,
           Port.ROOMY.tailsBytes(),
+          Port.ROOMY.replayBytes(),
           1 << 20,
           Port.ROOMY.clientBytes());
 
@@ -114,6 +115,7 @@ class StalledReadersTest {
             1 << 20,
             700_000,
             Port.ROOMY.tailsBytes(),
+            Port.ROOMY.replayBytes(),
             1 << 20,
             Port.ROOMY.clientBytes());
     try (var port = new Port(limits, Transport.best())) {

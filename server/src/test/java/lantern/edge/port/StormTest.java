@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import lantern.KnownBug;
 import lantern.base.access.Grant;
+import lantern.base.config.HeapPlan;
 import lantern.edge.port.limits.PortLimits;
 import lantern.edge.port.wire.Transport;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
     matches = "fail",
     disabledReason = "each shows a known bug, and takes all of a machine's time or ports")
 class StormTest {
-  private static final PortLimits ONE_CORE = PortLimits.of(1, 1L << 30, 20_000, true);
+  private static final PortLimits ONE_CORE =
+      PortLimits.of(HeapPlan.ofGateway(1L << 30, 1), 20_000, true);
 
   @Test
   @KnownBug("flood-delays-viewers")

@@ -3,12 +3,16 @@ package lantern.node.server;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import lantern.base.config.HeapPlan;
 import org.junit.jupiter.api.Test;
 
 class GatewayThreadsTest {
   @Test
-  void fortyGatewaysPagesTakeAnEighthOfASmallHeapAndAreNotHeldBackOnALargeOne() {
-    assertTrue(40 * GatewayThreads.pageBudgetBytes(256 << 20, 40) <= 32 << 20);
-    assertEquals(8 << 20, GatewayThreads.pageBudgetBytes(3L << 30, 40));
+  void fortyGatewaysPagesFitTheirBudgetAndAFewAreNotHeldBackOnALargeHeap() {
+    var small = HeapPlan.ofReplica(256 << 20, 2);
+    assertTrue(
+        40 * GatewayThreads.pageBudgetBytes(small, 40)
+            <= small.bytes(HeapPlan.Budget.SERVED_READS));
+    assertEquals(8 << 20, GatewayThreads.pageBudgetBytes(HeapPlan.ofReplica(3L << 30, 2), 4));
   }
 }

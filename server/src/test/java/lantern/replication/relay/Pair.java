@@ -34,6 +34,7 @@ import lantern.replication.history.Lineage;
 import lantern.replication.history.Mandate;
 import lantern.replication.history.Mandates;
 import lantern.replication.relay.state.HomeLanes;
+import lantern.replication.relay.state.PullWindow;
 import lantern.replication.wan.Wan;
 
 /** Two relays of one home with one lane, and no consensus. The reader's disk can misbehave. */
@@ -75,7 +76,7 @@ public final class Pair {
               new Wan(id, topology, null, new SplittableRandom(1), nowNanos),
               health,
               () -> Room.PLENTY,
-              512 << 20,
+              new PullWindow.Reserve(64 << 20, 8 << 20),
               new SplittableRandom(1),
               nowNanos));
       health.copies().deliverTo(relays.get(id));

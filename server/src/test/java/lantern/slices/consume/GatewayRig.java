@@ -76,6 +76,7 @@ public final class GatewayRig {
                 (id, _) -> dial(replicas.get(ids.indexOf(id))),
                 100_000,
                 2 << 20,
+                72 << 20,
                 () -> {},
                 new SplittableRandom(1)),
             HOME,

@@ -44,7 +44,7 @@ class LinkBuffersTest {
 
   @Test
   void smallPagesThatEachBringADictionaryAreAskedForAgain() {
-    var window = new ReceiveWindow(2 << 20);
+    var window = new ReceiveWindow(2 << 20, 8 << 20);
     for (int round = 0; round < 2; round++) {
       for (int id = 0; id < PAGES; id++) window.add(page(id, new byte[DICTIONARY_BYTES]), false);
 
@@ -54,7 +54,7 @@ class LinkBuffersTest {
 
   @Test
   void pagesThatShareOneAreAllKept() {
-    var window = new ReceiveWindow(2 << 20);
+    var window = new ReceiveWindow(2 << 20, 8 << 20);
     byte[] dictionary = new byte[DICTIONARY_BYTES];
     for (int id = 0; id < PAGES; id++) window.add(page(id, dictionary), false);
 

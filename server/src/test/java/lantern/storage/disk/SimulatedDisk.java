@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.config.HeapPlan;
 
 /** A machine's data folder and its marker, on which the simulator opens a real {@link Disk}. */
 public final class SimulatedDisk {
@@ -38,7 +39,7 @@ public final class SimulatedDisk {
 
   /** From its next opening, its files grow as large as a real replica's. */
   public void useRealSizes() {
-    limits = DiskLimits.forHeap(1L << 30);
+    limits = DiskLimits.of(HeapPlan.ofReplica(3L << 30, 2));
   }
 
   /**

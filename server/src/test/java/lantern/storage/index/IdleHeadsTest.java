@@ -85,7 +85,8 @@ final class IdleHeadsTest {
     assertTrue(held > 0, "every thread that reads heads is now held up");
     var answers = new Semaphore(0);
     int waiting = 0;
-    while (waiting <= HeadFetcher.MAX_WAITING && !rig.topics().fetch(idle, answers::release)) {
+    while (waiting <= rig.limits.headReadsBytes() / HeadFetcher.WAITER_BYTES
+        && !rig.topics().fetch(idle, answers::release)) {
       waiting++;
     }
     var whileFull = rig.topics().head(idle);

@@ -22,6 +22,8 @@ class IndexHeapTest {
               1 << 20,
               IndexRig.TAP_BYTES,
               300_000,
+              rig.limits.headReadsBytes(),
+              rig.limits.replay(),
               1,
               Packer.DICTIONARY_REACH_BYTES);
       rig.restart();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import lantern.base.cluster.Column;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
@@ -99,7 +100,15 @@ final class IndexRig implements AutoCloseable {
       volume = new FileVolume(folder, _ -> {});
       indexes =
           new Indexes(
-              volume, workers, _ -> new Reader(), HOME, TOPOLOGY, RETENTION, limits, () -> {});
+              volume,
+              workers,
+              _ -> new Reader(),
+              HOME,
+              Column.ALL,
+              TOPOLOGY,
+              RETENTION,
+              limits,
+              () -> {});
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -15,8 +15,11 @@ public final class ClientHeap {
 
   public static final int SUBSCRIPTION_BYTES = 144;
 
-  /** So that with nothing else kept, there is room for as many as the limit on sockets allows. */
-  private static final int BYTES_LEFT_PER_UNCOUNTED_SOCKET = 3584;
+  /** The limit on sockets is what fits at this size, with nothing else kept. */
+  static final int BYTES_LEFT_PER_UNCOUNTED_SOCKET = 3584;
+
+  /** This part of the budget is always left for them, on top of it. */
+  private static final int UNCOUNTED_PART = 16;
 
   private final Allowance bytes;
   private final long maxBytes;
@@ -24,6 +27,11 @@ public final class ClientHeap {
   ClientHeap(long maxBytes) {
     this.bytes = new Allowance(maxBytes);
     this.maxBytes = maxBytes;
+  }
+
+  /** The budget that takes at most {@code bytes}, with the sockets that are not counted. */
+  static long countedPartOf(long bytes) {
+    return bytes / (UNCOUNTED_PART + 1) * UNCOUNTED_PART;
   }
 
   /** Of a topic that a thread follows, whose subscriptions there all share it. */
@@ -49,7 +57,7 @@ public final class ClientHeap {
    * publishers are still answered.
    */
   long roomForUncountedSockets() {
-    return (maxBytes - bytes.used() + maxBytes / 16) / BYTES_LEFT_PER_UNCOUNTED_SOCKET;
+    return (maxBytes - bytes.used() + maxBytes / UNCOUNTED_PART) / BYTES_LEFT_PER_UNCOUNTED_SOCKET;
   }
 
   Usage usage() {

@@ -3,7 +3,8 @@ package lantern.edge.port.limits;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import lantern.base.cluster.Topology;
-import lantern.edge.port.protocol.PublishBody;
+import lantern.base.config.HeapPlan;
+import lantern.base.config.HeapPlan.Budget;
 
 /**
  * How much of the machine the client port may use.
@@ -14,9 +15,11 @@ import lantern.edge.port.protocol.PublishBody;
  * @param historyBytes of pages that are being read or sent
  * @param inputBytes for each shard, of requests that are half read or not yet taken up, and of
  *     unread replies to publishes
- * @param unsentBytes for each shard, of writes to full sockets. Past this, writes are small.
+ * @param unsentBytes for each shard, of writes to full sockets, outside the heap. Past this, writes
+ *     are small.
  * @param spillBytes for each shard, of large frames that are half sent. The rest go to disk.
  * @param tailsBytes for each shard, of recent events that await their subscribers' turns
+ * @param replayBytes for each shard, of pages that have been read and not yet sent
  * @param grantBytes of the patterns that WebSockets keep from large tokens
  * @param clientBytes of what clients keep for as long as they stay: see {@link ClientHeap}
  */
@@ -30,26 +33,18 @@ public record PortLimits(
     long unsentBytes,
     long spillBytes,
     long tailsBytes,
+    long replayBytes,
     long grantBytes,
     long clientBytes) {
   private static final int FILES_RESERVED = 1000;
   private static final int FILES_PER_PEER = 4;
-  private static final int HEAP_BYTES_AT_REST = 8 << 20;
-  private static final int HEAP_BYTES_PER_SOCKET = 8 * 1024;
 
   /** A TLS session's buffers are outside the heap, whose size stands for the machine's here. */
   private static final int HEAP_BYTES_PER_TLS_SOCKET = 32 * 1024;
 
   private static final int HEAP_BYTES_PER_SUBSCRIPTION = 2 * 1024;
 
-  /** A shard has room for two of the largest requests however small the heap is. */
-  private static final int HEAP_BYTES_PER_SHARD = 64 << 20;
-
-  /** A second of a busy replica's publishes. More would only wait, and lengthen collections. */
-  private static final long MAX_PUBLISH_BYTES = 32 << 20;
-
-  public static PortLimits ofThisMachine(Topology topology, boolean tls) {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+  public static PortLimits ofThisMachine(HeapPlan plan, Topology topology, boolean tls) {
     long replicas =
         topology.regions().stream().mapToLong(region -> topology.replicas(region).size()).sum();
     long files =
@@ -57,24 +52,35 @@ public record PortLimits(
             ? unix.getMaxFileDescriptorCount()
             : Long.MAX_VALUE;
     files = Math.max(files / 2, files - FILES_PER_PEER * (replicas - 1));
-    return of(Runtime.getRuntime().availableProcessors(), heapBytes, files, tls);
+    return of(plan, files, tls);
   }
 
-  public static PortLimits of(int cores, long heapBytes, long files, boolean tls) {
-    int shards = Math.clamp(heapBytes / HEAP_BYTES_PER_SHARD, 1, Math.min(cores, 8));
+  /** Sockets, subscriptions and patterns are all within {@code clientBytes}. */
+  public static PortLimits of(HeapPlan plan, long files, boolean tls) {
+    int shards = plan.shards();
+    long heapBytes = plan.heapBytes();
     long filesForClients = files - Math.min(FILES_RESERVED, files * 3 / 4);
+    long clientBytes = ClientHeap.countedPartOf(plan.clientBytes());
+    long sockets = clientBytes / ClientHeap.BYTES_LEFT_PER_UNCOUNTED_SOCKET;
     return new PortLimits(
         shards,
         Math.min(
-            filesForClients, heapBytes / (tls ? HEAP_BYTES_PER_TLS_SOCKET : HEAP_BYTES_PER_SOCKET)),
+            filesForClients,
+            tls ? Math.min(sockets, heapBytes / HEAP_BYTES_PER_TLS_SOCKET) : sockets),
         heapBytes / HEAP_BYTES_PER_SUBSCRIPTION,
-        Math.clamp(heapBytes / 16, PublishBody.MAX_BYTES, MAX_PUBLISH_BYTES),
-        Math.min(heapBytes / 16, 128L << 20),
-        Math.clamp(heapBytes / 12 / shards, 2L * PublishBody.MAX_BYTES, 256L << 20),
+        plan.bytes(Budget.PUBLISHES) / 2,
+        plan.bytes(Budget.HISTORY_PAGES),
+        plan.bytes(Budget.INPUT) / plan.portThreads(),
         heapBytes / 8 / shards,
-        Math.min(heapBytes / 32, 32L << 20) / shards,
-        Math.min(heapBytes / 16, 64L << 20) / shards,
-        heapBytes / 4,
-        (heapBytes - HEAP_BYTES_AT_REST) / 2);
+        plan.bytes(Budget.HALF_SENT_FRAMES) * 2 / 3 / shards,
+        plan.bytes(Budget.TAILS) / shards,
+        plan.bytes(Budget.REPLAY_PAGES) / shards,
+        clientBytes / 2,
+        clientBytes);
+  }
+
+  /** Of large frames on their way to the spill file: the last third of their budget. */
+  public long spillQueueBytes() {
+    return spillBytes * shards / 2;
   }
 }

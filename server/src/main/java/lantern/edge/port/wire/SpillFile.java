@@ -46,12 +46,6 @@ public final class SpillFile implements Closeable {
   private static final int TAG_BYTES = 16;
   private static final int SEALED_BLOCK_BYTES = BLOCK_BYTES + TAG_BYTES;
 
-  /** Past this the disk is behind, and callers should wait for it while it makes progress. */
-  static final int BEHIND_BYTES = 4 << 20;
-
-  /** Past this an array is not kept. */
-  private static final int UNWRITTEN_MAX_BYTES = 16 << 20;
-
   /** A disk that finishes no write in this time is not waited for. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
 
@@ -62,7 +56,8 @@ public final class SpillFile implements Closeable {
   private final BooleanSupplier diskHasRoom;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("spill").daemon().factory());
-  private final Semaphore roomForUnwritten = new Semaphore(UNWRITTEN_MAX_BYTES);
+  private final Semaphore roomForUnwritten;
+  private final int unwrittenMaxBytes;
   private final SecureRandom random = new SecureRandom();
   private final BitSet usedBlocks = new BitSet();
   private @Nullable FileChannel channel;
@@ -72,7 +67,13 @@ public final class SpillFile implements Closeable {
   private volatile long progressNanos;
 
   /** The file is made when it is first needed. */
-  public SpillFile(Path path, BooleanSupplier diskHasRoom) {
+  /**
+   * @param unwrittenMaxBytes past this an array is not kept. Past a quarter of it the disk is
+   *     behind, and callers should wait for it while it makes progress
+   */
+  public SpillFile(Path path, long unwrittenMaxBytes, BooleanSupplier diskHasRoom) {
+    this.unwrittenMaxBytes = Math.toIntExact(unwrittenMaxBytes);
+    this.roomForUnwritten = new Semaphore(this.unwrittenMaxBytes);
     this.path = path;
     this.diskHasRoom = diskHasRoom;
   }
@@ -183,7 +184,8 @@ public final class SpillFile implements Closeable {
 
   /** Whether it is worth waiting before the next write. A disk that hangs is not waited for. */
   boolean isBehind() {
-    return unwrittenBytes() > BEHIND_BYTES && System.nanoTime() - progressNanos < PATIENCE_NANOS;
+    return unwrittenBytes() > unwrittenMaxBytes / 4
+        && System.nanoTime() - progressNanos < PATIENCE_NANOS;
   }
 
   /** Runs an action, on any thread, when it is worth asking {@link #isBehind} again. */
@@ -202,7 +204,7 @@ public final class SpillFile implements Closeable {
   }
 
   private int unwrittenBytes() {
-    return UNWRITTEN_MAX_BYTES - roomForUnwritten.availablePermits();
+    return unwrittenMaxBytes - roomForUnwritten.availablePermits();
   }
 
   private FileChannel file() throws IOException {

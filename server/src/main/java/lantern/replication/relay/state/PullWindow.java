@@ -10,20 +10,18 @@ import lantern.base.cluster.Topology;
 public final class PullWindow {
   /** What all of a replica's lanes may borrow together. */
   public static final class Reserve {
-    private static final long MAX_BYTES = 64 << 20;
-
     private static final long MIN_LANE_BYTES = 64 << 10;
 
     private final long sizeBytes;
     private final long laneBytes;
     private long lentBytes;
 
-    public Reserve(long heapBytes, Topology topology) {
-      this.sizeBytes = Math.min(MAX_BYTES, heapBytes / 8);
-      this.laneBytes = Math.max(MIN_LANE_BYTES, heapBytes / 4 / foreignLanes(topology));
+    public Reserve(long sizeBytes, long laneBytes) {
+      this.sizeBytes = sizeBytes;
+      this.laneBytes = Math.max(MIN_LANE_BYTES, laneBytes);
     }
 
-    /** Behind a hung disk every lane's window fills, so together they get a quarter of the heap. */
+    /** Behind a hung disk every lane's window fills, so each is held to its part of a budget. */
     public long fitInHeap(long windowBytes) {
       return Math.min(windowBytes, laneBytes);
     }

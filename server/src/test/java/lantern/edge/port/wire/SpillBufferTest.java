@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SpillBufferTest {
   @Test
   void readersShareAnEventAndMemoryLetsGoOfTheOldest(@TempDir Path folder) {
-    try (var file = new SpillFile(folder.resolve("spill"), () -> true)) {
+    try (var file = new SpillFile(folder.resolve("spill"), 16 << 20, () -> true)) {
       var spillBuffer = new SpillBuffer(600_000, file, Runnable::run);
       byte[] shared = new byte[TopicEvent.MAX_DATA_BYTES];
       List<SpillBuffer.Item> items =
@@ -32,7 +32,7 @@ class SpillBufferTest {
 
   @Test
   void aWriteThatFailedIsNotSharedWithLaterReaders(@TempDir Path folder) {
-    try (var file = new SpillFile(folder.resolve("spill"), () -> false)) {
+    try (var file = new SpillFile(folder.resolve("spill"), 16 << 20, () -> false)) {
       var spillBuffer = new SpillBuffer(300_000, file, Runnable::run);
       byte[] event = new byte[TopicEvent.MAX_DATA_BYTES];
       var stalled = spillBuffer.hold(event);
