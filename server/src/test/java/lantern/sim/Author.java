@@ -22,7 +22,7 @@ public final class Author {
   /** About how many fields each event has. With many, lanes come to use dictionaries. */
   public int fields;
 
-  /** Whether some of its publishes are resets. */
+  /** Whether some of its publishes are resets, and some topics have owners. */
   boolean resets;
 
   Author(World world) {
@@ -88,11 +88,16 @@ public final class Author {
   /** Publishes a mix of requests through random replicas, until {@link #stop}. */
   public void start(long meanGapNanos) {
     writing = true;
+    if (resets) Owners.contend(world);
     write(meanGapNanos);
   }
 
   public void stop() {
     writing = false;
+  }
+
+  boolean isWriting() {
+    return writing;
   }
 
   private void write(long meanGapNanos) {

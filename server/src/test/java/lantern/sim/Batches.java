@@ -16,6 +16,7 @@ import lantern.base.log.Entry;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
+import lantern.base.topic.Writer;
 
 /** Every entry that a world has written, and the events in it. */
 final class Batches implements AutoCloseable {
@@ -24,6 +25,7 @@ final class Batches implements AutoCloseable {
   private record Written(Entry entry, List<TopicEvent> events) {}
 
   private final Map<TopicDigest, Topic> topics = new HashMap<>();
+  private final Map<TopicDigest, Topic> byOwnerRecord = new HashMap<>();
   private final Map<Long, Written> byChain = new HashMap<>();
   private final Map<Long, Dictionary> dictionaries = new HashMap<>();
   private final Unpacker unpacker = new Unpacker();
@@ -45,6 +47,7 @@ final class Batches implements AutoCloseable {
   /** Batches hold only digests. */
   void learn(Topic topic) {
     topics.put(TopicDigest.of(topic), topic);
+    byOwnerRecord.put(TopicDigest.of(topic.ownerRecord()), topic);
   }
 
   /** Whether it is new. */
@@ -68,6 +71,16 @@ final class Batches implements AutoCloseable {
     return byChain.get(entry.chain()).events;
   }
 
+  /** The owners that an entry records. */
+  Map<Topic, Writer> ownersIn(Entry entry) {
+    var owners = new HashMap<Topic, Writer>();
+    for (var group : Batch.parse(entry).map(Batch::groups).orElse(List.of())) {
+      var topic = byOwnerRecord.get(group.topic());
+      if (topic != null) owners.put(topic, new Writer((int) group.firstSeq()));
+    }
+    return owners;
+  }
+
   @Override
   public void close() {
     dictionaries.values().forEach(Dictionary::close);
@@ -81,7 +94,7 @@ final class Batches implements AutoCloseable {
     var events = new ArrayList<TopicEvent>();
     for (var group : batch.groups()) {
       var topic = topics.get(group.topic());
-      if (topic == null) continue; // A reset's second group.
+      if (topic == null) continue; // A reset's second group, or an owner.
       if (batch.isReset(group)) {
         var key = batch.bytesOf(group).position(group.offset() + 1);
         String name = RESET + new KeyDigest(key.getLong(), key.getInt());

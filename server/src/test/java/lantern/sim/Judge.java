@@ -23,6 +23,7 @@ import lantern.base.peer.WireReader;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
+import lantern.base.topic.Writer;
 import lantern.sim.Truth.Stored;
 
 /** Keeps the one true history of each lane, and holds every step against the promises. */
@@ -30,7 +31,7 @@ public final class Judge implements Watcher, AutoCloseable {
   /** Simulated clocks drift, so their measure of a long time may be off by this much. */
   private static final long SLACK_NANOS = MILLISECONDS.toNanos(20);
 
-  private record Attempt(String key, long askedAtNanos) {}
+  private record Attempt(String key, Writer writer, long askedAtNanos) {}
 
   private final World world;
   private final Batches batches = new Batches();
@@ -43,6 +44,7 @@ public final class Judge implements Watcher, AutoCloseable {
   private final Set<String> stored = new HashSet<>();
   private final Set<String> refused = new HashSet<>();
   private final Shortages shortages;
+  private final Owners owners = new Owners();
 
   /** The chains of the entries that were written while their home might end its holds. */
   private final Set<Long> writtenInShortage = new HashSet<>();
@@ -164,7 +166,9 @@ public final class Judge implements Watcher, AutoCloseable {
       while (Batches.isReset(data) && events.size() + 1 < event.seq()) events.add(next);
       require(event.seq() == events.size() + 1, "a topic's numbers have no gap and no repeat");
       events.add(next);
+      Owners.stored(truth.owners, event.topic(), attempts.get(data).writer, Batches.isReset(data));
     }
+    batches.ownersIn(entry).forEach((topic, owner) -> owners.recorded(truth.owners, topic, owner));
   }
 
   private void checkIsNew(Truth truth, String data) {
@@ -211,8 +215,9 @@ public final class Judge implements Watcher, AutoCloseable {
 
   void asked(Draft draft) {
     batches.learn(draft.topic());
+    owners.asked(draft);
     String key = draft.key() == null ? null : draft.topic() + " " + new String(draft.key(), UTF_8);
-    attempts.put(Batches.name(draft), new Attempt(key, world.time.nowNanos()));
+    attempts.put(Batches.name(draft), new Attempt(key, draft.writer(), world.time.nowNanos()));
   }
 
   /** A replica is putting this entry in its log. The first to do so is its leader. */
@@ -256,6 +261,11 @@ public final class Judge implements Watcher, AutoCloseable {
                 || head == 0,
             "wrong_seq gives a committed head");
         refuse(data);
+      }
+      case Outcome.Owned _ -> {
+        owners.refused(draft);
+        refuse(data);
+        world.count("publishes refused by an owner");
       }
       case Outcome.Refused _ -> {
         refuse(data);

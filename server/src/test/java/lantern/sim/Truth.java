@@ -7,6 +7,7 @@ import java.util.Map;
 import lantern.base.cluster.Region;
 import lantern.base.log.Entry;
 import lantern.base.topic.Topic;
+import lantern.base.topic.Writer;
 
 /** The one true history of a lane in one epoch, from position 1. */
 public final class Truth {
@@ -19,6 +20,8 @@ public final class Truth {
 
   /** When each key's publish was acknowledged, within its 5 s, or else when it was sent. */
   final Map<String, Long> keyCountsFromNanos = new HashMap<>();
+
+  final Map<Topic, Writer> owners = new HashMap<>();
 
   int voters;
 

@@ -8,7 +8,8 @@ import lantern.base.topic.Topic;
  * What a token's holder may do, and until when. A pattern is a topic, {@code *}, or a prefix such
  * as {@code a/b/*}.
  *
- * @param reset topics on which a reset may skip numbers, if {@code publish} covers them too
+ * @param reset topics on which a reset may skip numbers and a publish may name a writer, if {@code
+ *     publish} covers them too
  * @param expiresAtEpochMillis {@link Long#MAX_VALUE} for never
  */
 public record Grant(

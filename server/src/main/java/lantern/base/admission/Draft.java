@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
+import lantern.base.topic.Writer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param seq store the event only as this number
  * @param maySkip it is a reset, and {@code seq} may be any number above the topic's last. Only the
  *     lane's leader knows that number, so the token's grant travels there with the draft
+ * @param writer a topic that has an owner takes only that writer's drafts
  */
 public record Draft(
-    Topic topic, byte[] data, byte @Nullable [] key, OptionalLong seq, boolean maySkip) {
+    Topic topic,
+    byte[] data,
+    byte @Nullable [] key,
+    OptionalLong seq,
+    boolean maySkip,
+    Writer writer) {
   public static final int MAX_KEY_BYTES = 128;
   public static final int MAX_PER_REQUEST = 1000;
   public static final int MAX_REQUEST_BYTES = 4 << 20;
@@ -30,7 +37,7 @@ public record Draft(
   private static final int OVERHEAD_BYTES = 256;
 
   public Draft(Topic topic, byte[] data, byte @Nullable [] key, OptionalLong seq) {
-    this(topic, data, key, seq, false);
+    this(topic, data, key, seq, false, Writer.NONE);
   }
 
   /** Tells the topic's viewers to reload. */
@@ -40,7 +47,17 @@ public record Draft(
 
   /** The same, but allowed to skip numbers if it is a reset. */
   public Draft allowedToSkip() {
-    return new Draft(topic, data, key, seq, isReset());
+    return new Draft(topic, data, key, seq, isReset(), writer);
+  }
+
+  public Draft by(Writer writer) {
+    return new Draft(topic, data, key, seq, maySkip, writer);
+  }
+
+  /** Processes of 0.5.0 would drop that name on the way. */
+  public static boolean anyNamesAWriter(List<Draft> drafts) {
+    for (var draft : drafts) if (!draft.writer.isNone()) return true;
+    return false;
   }
 
   /** Whether a client port could have made these of one request. */

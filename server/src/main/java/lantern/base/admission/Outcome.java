@@ -10,6 +10,9 @@ public sealed interface Outcome {
   /** It, or another draft of its topic in the same request, named a number that is not next. */
   record WrongSeq(long head) implements Outcome {}
 
+  /** It, or another draft of its topic in the same request, is not from the topic's owner. */
+  record Owned(long head) implements Outcome {}
+
   /** Not stored, and never will be. */
   enum Refused implements Outcome {
     OVERLOADED,
@@ -19,7 +22,10 @@ public sealed interface Outcome {
     TOO_MANY_KEYS,
 
     /** It, or another draft of its topic, is a reset that would skip numbers without the grant. */
-    MAY_NOT_SKIP
+    MAY_NOT_SKIP,
+
+    /** Its request names a writer, and the cluster may still have processes that know of none. */
+    NOT_UPGRADED
   }
 
   /** Perhaps stored. */

@@ -6,6 +6,7 @@ import lantern.base.peer.WireWriter;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
+import lantern.base.topic.Writer;
 
 /** Drafts and outcomes as they cross a link, from a replica or from a gateway. */
 public final class PublishCodec {
@@ -17,6 +18,7 @@ public final class PublishCodec {
     out.flag(draft.seq().isPresent());
     draft.seq().ifPresent(out::number);
     if (draft.isReset()) out.flag(draft.maySkip());
+    if (!draft.writer().isNone()) out.int32(draft.writer().digest());
   }
 
   public static Draft readDraft(WireReader in) {
@@ -28,7 +30,8 @@ public final class PublishCodec {
             in.flag() ? in.bytes() : null,
             in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty());
     // A peer that sends no flag has not checked the token's reset grant.
-    return draft.isReset() && in.hasMore() && in.flag() ? draft.allowedToSkip() : draft;
+    if (draft.isReset() && in.hasMore() && in.flag()) draft = draft.allowedToSkip();
+    return in.hasMore() ? draft.by(new Writer(in.int32())) : draft;
   }
 
   public static void write(Outcome outcome, WireWriter out) {
@@ -38,15 +41,17 @@ public final class PublishCodec {
       case Outcome.WrongSeq(long head) -> out.number(1).number(head);
       case Outcome.Refused refused -> out.number(2).choice(refused);
       case Outcome.Unknown _ -> out.number(3);
+      case Outcome.Owned(long head) -> out.number(4).number(head);
     }
   }
 
   public static Outcome readOutcome(WireReader in) {
-    return switch (in.kind(4)) {
+    return switch (in.kind(5)) {
       case 0 -> new Outcome.Stored(new Cursor(new Epoch(in.int64()), in.count()), in.flag());
       case 1 -> new Outcome.WrongSeq(in.count());
       case 2 -> in.choice(Outcome.Refused.values());
-      default -> new Outcome.Unknown();
+      case 3 -> new Outcome.Unknown();
+      default -> new Outcome.Owned(in.count());
     };
   }
 }

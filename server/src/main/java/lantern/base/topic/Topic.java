@@ -41,6 +41,18 @@ public final class Topic {
     this.digestLow = digest.getLong();
   }
 
+  private Topic(Topic owned) {
+    this.name = owned.name;
+    this.home = owned.home;
+    this.digestHigh = ~owned.digestHigh;
+    this.digestLow = owned.digestLow;
+  }
+
+  /** Stands in tables for this topic's owner. It is in the same lane, and no name leads to it. */
+  public Topic ownerRecord() {
+    return new Topic(this);
+  }
+
   /** Empty if the name breaks {@link #RULE}. The home need not exist. */
   public static Optional<Topic> parse(String name) {
     if (name.length() > MAX_BYTES || name.indexOf('/') < 0) return Optional.empty();

@@ -58,6 +58,12 @@ final class PublishCommand implements Callable<Integer> {
   @Option(names = "--reset", description = "Send no data, and tell the topic's viewers to reload.")
   private boolean reset;
 
+  @Option(
+      names = "--writer",
+      paramLabel = "NAME",
+      description = "Own the topic as this writer. With --reset, take it over; '*' then frees it.")
+  private @Nullable String writer;
+
   @Mixin private ClientOptions client = new ClientOptions();
 
   private final PrintStream out = new PrintStream(System.out, true, UTF_8);
@@ -70,9 +76,9 @@ final class PublishCommand implements Callable<Integer> {
     }
     try (var publisher = client.publisher().timeout(RETRY_FOR).build()) {
       boolean stored;
-      if (reset) stored = store(() -> publisher.reset(topic, key, seq));
+      if (reset) stored = store(() -> publisher.reset(topic, key, seq, writer));
       else if (json instanceof String data)
-        stored = store(() -> publisher.publish(new Event(topic, data, key, seq)));
+        stored = store(() -> publisher.publish(new Event(topic, data, key, seq, writer)));
       else stored = storeInput(publisher);
       return stored ? 0 : 1;
     }
@@ -82,8 +88,8 @@ final class PublishCommand implements Callable<Integer> {
   private boolean storeInput(Publisher publisher) throws IOException {
     var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8.newDecoder()));
     for (String line; (line = lines.readLine()) != null; ) {
-      String data = line;
-      if (!data.isBlank() && !store(() -> publisher.publish(topic, data))) return false;
+      var event = new Event(topic, line, null, null, writer);
+      if (!line.isBlank() && !store(() -> publisher.publish(event))) return false;
     }
     return true;
   }

@@ -52,6 +52,9 @@ final class Numbering {
   private static final class Series {
     final List<Numbered> events = new ArrayList<>(1);
 
+    /** Null until it has been read. */
+    @Nullable Ownership ownership;
+
     /** Its drafts in the proposal being numbered. */
     @Nullable Slot first;
 
@@ -87,12 +90,13 @@ final class Numbering {
         var slot = new Slot(draft);
         slots.add(slot);
         topics.add(draft.topic());
+        topics.add(draft.topic().ownerRecord());
         if (slot.key != null) keys.add(slot.key);
       }
     }
     index.prefetch(topics, keys);
 
-    var numbering = new Numbering(index, epoch, limits, topics.size(), keys.size());
+    var numbering = new Numbering(index, epoch, limits, slots.size(), keys.size());
     var outcomes = new ArrayList<List<Outcome>>(proposals.size());
     int start = 0;
     for (var proposal : proposals) {
@@ -100,7 +104,11 @@ final class Numbering {
       start += proposal.size();
     }
     var events = new ArrayList<Numbered>(slots.size());
-    for (var series : numbering.byTopic.values()) series.events.forEach(events::add);
+    numbering.byTopic.forEach(
+        (topic, series) -> {
+          series.events.forEach(events::add);
+          if (series.ownership != null) series.ownership.change(topic).ifPresent(events::add);
+        });
     return new Batch(
         events.size(), events.isEmpty() ? new byte[0] : index.encode(events), outcomes);
   }
@@ -114,7 +122,7 @@ final class Numbering {
     }
     for (var series : touched) {
       try {
-        number(requireNonNull(series.first), series.events);
+        number(requireNonNull(series.first), series);
       } catch (UncheckedIOException unreadable) {
         // The disk could not give the topic's head, so its drafts stay refused.
       }
@@ -126,24 +134,31 @@ final class Numbering {
   }
 
   /** A request's new events for one topic are stored in order, all or none. */
-  private void number(Slot first, List<Numbered> events) {
+  private void number(Slot first, Series series) {
+    var events = series.events;
     var topic = first.draft.topic();
     int earlierEvents = events.size();
     long head = events.isEmpty() ? index.lastSeq(topic) : events.getLast().seq();
+    var before = series.ownership;
+    if (before == null) before = Ownership.ofStored(index.lastSeq(topic.ownerRecord()));
+    var ownership = before;
     long seq = head;
     int newBytes = 0;
     int newKeys = 0;
     Outcome failure = limits.throttle.refusal(topic).orElse(null);
-    if (head == 0 && !limits.topics.admits(topic)) failure = Refused.TOO_MANY_TOPICS;
+    boolean isClaim = before.stored() == 0 && !first.draft.writer().isNone();
+    if ((head == 0 || isClaim) && !limits.topics.admits(topic)) failure = Refused.TOO_MANY_TOPICS;
     for (var slot = first; slot != null; slot = slot.next) {
       var draft = slot.draft;
       var original = original(slot.key);
       if (original.isEmpty()) {
         boolean skips = draft.isReset() && draft.seq().orElse(0) > seq + 1;
         seq = skips ? draft.seq().getAsLong() : seq + 1;
+        if (failure == null && !ownership.admits(draft)) failure = new Outcome.Owned(head);
         if (failure == null && skips && !draft.maySkip()) failure = Refused.MAY_NOT_SKIP;
         if (failure == null && draft.seq().orElse(seq) != seq) failure = new Outcome.WrongSeq(head);
         events.add(new Numbered(topic, seq, slot.key, draft.data()));
+        ownership = ownership.after(draft);
         newBytes += draft.sizeBytes();
         if (slot.key != null && keysInBatch.put(slot.key, seq) == null) newKeys++;
       }
@@ -152,6 +167,10 @@ final class Numbering {
     }
     if (failure == null && newKeys > 0 && !limits.keys.admits(topic))
       failure = Refused.TOO_MANY_KEYS;
+    if (failure instanceof Outcome.WrongSeq) ownership = before.afterWrongSeq(first.draft);
+    else if (failure != null) ownership = before;
+    if (isClaim && !ownership.equals(before)) limits.topics.charge(topic, Ownership.HEADS);
+    series.ownership = ownership;
     if (failure == null) {
       limits.throttle.charge(topic, newBytes);
       limits.keys.charge(topic, newKeys);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import lantern.base.admission.Draft;
 import lantern.base.topic.TopicEvent;
+import lantern.base.topic.Writer;
 import lantern.edge.delivery.ErrorCode;
 
 /** The events of one publish request. An array of one is answered as an array, so that is kept. */
@@ -48,6 +49,7 @@ public record PublishBody(List<Draft> drafts, boolean isArray) {
     byte[] key = null;
     var seq = OptionalLong.empty();
     boolean reset = false;
+    var writer = Writer.NONE;
     for (String name; (name = json.nextMember()) != null; ) {
       boolean repeated = false;
       switch (name) {
@@ -61,7 +63,7 @@ public record PublishBody(List<Draft> drafts, boolean isArray) {
         }
         case "key" -> {
           repeated = key != null;
-          if (!json.takeNull()) key = key(json.string("key"));
+          if (!json.takeNull()) key = label("key", json.string("key"));
         }
         case "seq" -> {
           repeated = seq.isPresent();
@@ -71,10 +73,16 @@ public record PublishBody(List<Draft> drafts, boolean isArray) {
           repeated = reset;
           if (!json.takeNull()) reset = json.bool("reset");
         }
+        case "writer" -> {
+          repeated = !writer.isNone();
+          if (!json.takeNull()) writer = Writer.of(label("writer", json.string("writer")));
+        }
         // A misspelt key or seq would make a retry store the event twice.
         default ->
             throw Refusal.badRequest(
-                "unknown field " + quoted(name) + "; an event has topic, data, key, seq and reset");
+                "unknown field "
+                    + quoted(name)
+                    + "; an event has topic, data, key, seq, writer and reset");
       }
       if (repeated) throw Refusal.badRequest("an event has " + name + " twice");
     }
@@ -82,26 +90,29 @@ public record PublishBody(List<Draft> drafts, boolean isArray) {
       if (data != null) throw Refusal.badRequest("a reset has no data");
       if (seq.orElse(0) > Draft.MAX_RESET_SEQ)
         throw Refusal.badRequest("a reset's seq is at most 2^48");
-      return Draft.reset(names.resolve(topic), key, seq);
+      return Draft.reset(names.resolve(topic), key, seq).by(writer);
     }
     if (topic == null || data == null) throw Refusal.badRequest("an event needs topic and data");
     if (data.length > TopicEvent.MAX_DATA_BYTES) {
       throw new Refusal(ErrorCode.TOO_LARGE, "data is at most 256 KiB; publish a link to more");
     }
-    return new Draft(names.resolve(topic), data, key, seq);
+    if (writer.equals(Writer.ANYONE)) {
+      throw Refusal.badRequest("the writer * frees a topic, which only a reset can do");
+    }
+    return new Draft(names.resolve(topic), data, key, seq, false, writer);
   }
 
   private static String quoted(String name) {
     return '"' + (name.length() > 64 ? name.substring(0, 64) + "..." : name) + '"';
   }
 
-  /** Half a surrogate pair has no UTF-8, and two keys that differed only there would be one. */
-  private static byte[] key(String key) throws Refusal {
-    if (key.isEmpty())
-      throw Refusal.badRequest("key is empty; for none, leave it out or send null");
-    byte[] utf8 = key.getBytes(UTF_8);
-    if (utf8.length > MAX_KEY_BYTES || !new String(utf8, UTF_8).equals(key)) {
-      throw Refusal.badRequest("key is at most 128 bytes of UTF-8");
+  /** Half a surrogate pair has no UTF-8, and two labels that differed only there would be one. */
+  private static byte[] label(String field, String text) throws Refusal {
+    if (text.isEmpty())
+      throw Refusal.badRequest(field + " is empty; for none, leave it out or send null");
+    byte[] utf8 = text.getBytes(UTF_8);
+    if (utf8.length > MAX_KEY_BYTES || !new String(utf8, UTF_8).equals(text)) {
+      throw Refusal.badRequest(field + " is at most 128 bytes of UTF-8");
     }
     return utf8;
   }

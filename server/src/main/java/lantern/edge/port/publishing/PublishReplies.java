@@ -112,6 +112,18 @@ public final class PublishReplies {
               about(topic, json).member("head", head),
               ErrorCode.WRONG_SEQ,
               "a seq given for this topic was not the next number, so nothing was stored on it");
+      case Outcome.Owned(long head) ->
+          failed(
+              about(topic, json).member("head", head),
+              ErrorCode.FORBIDDEN,
+              "not stored: this topic has an owner, and takes only that writer's events. If it is"
+                  + " an outbox's board, change its database instead");
+      case Outcome.Refused.NOT_UPGRADED ->
+          failed(
+              about(topic, json),
+              ErrorCode.NOT_READY,
+              "not stored: a writer can be named only once the cluster's upgrade is finished."
+                  + " Upgrade every replica and gateway, and run `lantern upgrade finish`");
       case Outcome.Refused.OVERLOADED -> shed(json, topic, Refusals.CAPACITY, PAST_CAPACITY);
       case Outcome.Refused.NO_DISK_SPACE -> shed(json, topic, "disk", "disks are full");
       case Outcome.Refused.TOO_MANY_TOPICS ->

@@ -198,6 +198,10 @@ public final class Publishes {
           String advice = "the token's publish patterns do not cover " + draft.topic();
           throw new Refusal(ErrorCode.FORBIDDEN, advice);
         }
+        if (!draft.writer().isNone() && !grant.maySkipNumbers(draft.topic())) {
+          String advice = "to name a writer, the token's reset grant must cover " + draft.topic();
+          throw new Refusal(ErrorCode.FORBIDDEN, advice);
+        }
         boolean maySkip = draft.isReset() && grant.maySkipNumbers(draft.topic());
         drafts.add(maySkip ? draft.allowedToSkip() : draft);
         named.add(draft.topic());

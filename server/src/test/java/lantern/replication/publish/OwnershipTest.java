@@ -1,0 +1,40 @@
+package lantern.replication.publish;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.OptionalLong;
+import lantern.base.admission.Draft;
+import lantern.base.topic.Topic;
+import lantern.base.topic.Writer;
+import org.junit.jupiter.api.Test;
+
+class OwnershipTest {
+  private final Topic topic = Topic.parse("lisbon/a").orElseThrow();
+
+  private Draft resetBy(Writer writer) {
+    return Draft.reset(topic, null, OptionalLong.empty()).by(writer);
+  }
+
+  /** Logs hold these, so they may never change. */
+  @Test
+  void theStoredFormIsFixed() {
+    var change = Ownership.ofStored(0).after(resetBy(Writer.named("abc"))).change(topic);
+    assertEquals(0x1_ba78_16bfL, change.orElseThrow().seq());
+    assertEquals(~topic.digestHigh(), change.orElseThrow().topic().digestHigh());
+    assertEquals(topic.digestLow(), change.orElseThrow().topic().digestLow());
+  }
+
+  @Test
+  void aTopicKeepsItsLastOwnerWhenItsNumbersRunOut() {
+    var last = new Writer(-1);
+    var before = Ownership.ofStored(((1L << 30) - 2) << 32);
+    assertTrue(before.admits(resetBy(last)));
+    long stored = before.after(resetBy(last)).change(topic).orElseThrow().seq();
+
+    assertEquals((1L << 62) - 1, stored);
+    assertTrue(Ownership.ofStored(stored).admits(resetBy(last)));
+    assertFalse(Ownership.ofStored(stored).admits(resetBy(Writer.named("another"))));
+  }
+}
