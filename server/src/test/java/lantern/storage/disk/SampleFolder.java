@@ -1,6 +1,10 @@
 package lantern.storage.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +14,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import lantern.base.cluster.LaneId;
@@ -20,9 +26,11 @@ import lantern.base.log.Entry;
 import lantern.base.log.HardState;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneIndex.Numbered;
+import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.Topic;
+import lantern.base.topic.Topics;
 import lantern.storage.index.IndexLimits;
 import lantern.storage.index.Indexes;
 
@@ -82,6 +90,34 @@ public final class SampleFolder implements AutoCloseable {
 
   static KeyDigest key(Topic topic, long seq) {
     return KeyDigest.of(topic, ("edit-" + seq).getBytes(UTF_8));
+  }
+
+  /** Opening changes a folder, so tests open a copy. */
+  static Path copy(String name, Path into) throws IOException {
+    Path sample = Path.of("src/test/samples", name);
+    Path copy = into.resolve("data");
+    try (var files = Files.walk(sample)) {
+      for (Path file : files.toList()) Files.copy(file, copy.resolve(sample.relativize(file)));
+    }
+    return copy;
+  }
+
+  Topics.Page read(Topic topic, Cursor after) {
+    var page = new CompletableFuture<Topics.Page>();
+    indexes.topics().read(new Topics.Read(topic, after, 1_000, 1 << 20, false), page::complete);
+    return page.orTimeout(1, TimeUnit.MINUTES).join();
+  }
+
+  void assertHasEvents(Topic topic, Cursor through) {
+    for (long seq = 0; seq < through.seq(); ) {
+      var page =
+          assertInstanceOf(Topics.Page.Events.class, read(topic, new Cursor(through.epoch(), seq)));
+      assertFalse(page.events().isEmpty());
+      for (var event : page.events()) {
+        assertEquals(++seq, event.seq());
+        assertArrayEquals(data(topic, seq), event.data());
+      }
+    }
   }
 
   Lane laneOf(Topic topic) {
