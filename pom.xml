@@ -15,7 +15,7 @@
 
   <properties>
     <!-- Lantern's version. npm needs a copy in package.json, which scripts/check-release compares. -->
-    <revision>0.5.0-dev</revision>
+    <revision>0.6.0-dev</revision>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
