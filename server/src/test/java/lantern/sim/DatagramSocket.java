@@ -81,7 +81,7 @@ final class DatagramSocket implements Datagrams {
     long leftAtNanos = world.time.nowNanos();
     world.relayJudge.left(process.machine, remote);
     if (path.cuts > 0 || peer == null || !hasKeys(peer, path)) return;
-    if (datagram.length > path.carriedBytes) return;
+    if (datagram.length > path.carriedBytes || !peer.admits(process)) return;
     int bytes = datagram.length + PACKET_OVERHEAD_BYTES;
     if (path.egress == null) cross(path, peer, datagram, leftAtNanos);
     else if (path.egress.admits(bytes)) {

@@ -1,6 +1,7 @@
 package lantern.sim;
 
 import java.util.function.LongSupplier;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 
@@ -10,6 +11,9 @@ public abstract class Host {
   public final ReplicaId id;
   public final Region region;
   public final World world;
+
+  /** What it runs from its next start. */
+  public Levels.Release release = Levels.Release.THIS;
 
   /** It has no power, so what is sent to it meets silence. */
   boolean off;
@@ -31,6 +35,7 @@ public abstract class Host {
     this.number = number;
     this.id = id;
     this.region = region;
+
     this.driftPerMillion = world.random.nextLong(-200, 200);
     resetClock();
   }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.config.HeapPlan;
@@ -64,6 +65,10 @@ public final class Instance extends Program {
     machine.logs.clear();
     try {
       this.disk = machine.disk.open(workers, machine.id, topology, this::noteDisk);
+      if (release.newest().isBelow(disk.floor().floor())) {
+        disk.close();
+        throw new IOException("it has a newer format");
+      }
       var retention = world.settings.retention().retention();
       this.indexes =
           Indexes.open(disk, machine.region, topology, retention, world.indexLimits, this::wake);
@@ -84,6 +89,7 @@ public final class Instance extends Program {
             disk.column(),
             world.settings.retention(),
             lanes,
+            new Levels(release, disk.floor()),
             (peer, service) -> world.wires.dial(this, peer, service),
             socket,
             disk::room,
@@ -98,6 +104,11 @@ public final class Instance extends Program {
     }
     noteDisk();
     workers.isOpen = true;
+  }
+
+  @Override
+  boolean admits(Program peer) {
+    return replica.levels().admits(peer.host.id, peer.release.newest(), nowNanos());
   }
 
   public Lane lane(LaneId id) {

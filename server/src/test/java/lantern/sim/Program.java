@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
@@ -26,6 +27,7 @@ public abstract class Program {
   public final Host host;
   final World world;
   public final Set<Wires.End> ends = new LinkedHashSet<>();
+  final Levels.Release release;
   boolean ended;
 
   /** When it was last frozen, or its clock last jumped. */
@@ -42,6 +44,7 @@ public abstract class Program {
   Program(Host host) {
     this.host = host;
     this.world = host.world;
+    this.release = host.release;
   }
 
   public abstract Topics topics();
@@ -60,6 +63,11 @@ public abstract class Program {
 
   /** Gives its cores a turn, and returns the latest time for the next. */
   abstract long work(long nowNanos);
+
+  /** Whether its peer port lets that one be heard. */
+  boolean admits(Program peer) {
+    return true;
+  }
 
   /** Lets the judges look. */
   abstract void turned();

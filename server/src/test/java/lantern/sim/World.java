@@ -87,6 +87,7 @@ public final class World implements AutoCloseable {
     this.relayJudge = new RelayJudge(this);
     watchers.add(judge);
     watchers.add(relayJudge);
+    watchers.add(new LevelJudge());
   }
 
   /** A world in which every replica is ready. */

@@ -27,7 +27,6 @@ import lantern.node.admin.ClusterView.Problem;
 import lantern.node.admin.ClusterView.RegionView;
 import lantern.node.admin.GatewayView.Standing;
 import lantern.node.admin.ReplicaState.Lane;
-import lantern.node.net.NetworkReport;
 
 /** Says what is wrong and what to do. A region's replicas that say the same share one line. */
 final class Diagnosis {
@@ -240,13 +239,7 @@ final class Diagnosis {
   private void checkRefusedPeers(ReplicaState state) {
     if (!(state.peers() instanceof ReplicaState.Peers peers)) return;
     peers.otherClusters().forEach(stranger -> note(state, stranger.advice()));
-    peers
-        .otherFormats()
-        .forEach(
-            (region, format) ->
-                note(
-                    state,
-                    "refuses a replica of " + region + ": " + NetworkReport.otherFormat(format)));
+    peers.otherReleases().forEach(advice -> note(state, advice));
   }
 
   private void checkUdp(ReplicaState state) {

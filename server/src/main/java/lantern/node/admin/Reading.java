@@ -154,15 +154,14 @@ record Reading(
   }
 
   private ReplicaState.Peers peers() {
-    var formats = new TreeMap<String, Long>();
-    network.otherFormats().forEach((id, format) -> formats.put(regionOf(id), format));
+
     var causes = new TreeMap<String, String>();
     new TreeMap<>(network.onTcp())
         .forEach((id, cause) -> causes.put(regionOf(id), cause.name().toLowerCase(Locale.ROOT)));
     return new ReplicaState.Peers(
         List.copyOf(causes.keySet()),
         causes,
-        formats,
+        network.otherReleases(),
         network.strangers(),
         names(network.unresolved()),
         replica.relay().heardRegions().stream().map(Region::name).toList());

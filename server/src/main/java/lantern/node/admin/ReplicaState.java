@@ -1,5 +1,6 @@
 package lantern.node.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -147,7 +148,7 @@ public record ReplicaState(
   /**
    * @param udpBlockedTo the regions that it reaches by TCP alone
    * @param tcpCauses for each of those, {@code blocked}, {@code small_packets} or {@code policed}
-   * @param otherFormats the regions with replicas that it refuses for their peer format, and which
+   * @param otherReleases whom it refuses for their release, why, and what to do
    * @param otherClusters the processes that it refuses for their cluster's name
    * @param unresolved the replicas whose peer names DNS does not answer for
    * @param heardRegions those that it hears straight; null from a release that is too old to say
@@ -155,7 +156,7 @@ public record ReplicaState(
   public record Peers(
       List<String> udpBlockedTo,
       Map<String, String> tcpCauses,
-      Map<String, Long> otherFormats,
+      List<String> otherReleases,
       List<NetworkReport.Stranger> otherClusters,
       List<String> unresolved,
       @Nullable List<String> heardRegions) {
@@ -164,6 +165,13 @@ public record ReplicaState(
       tcpCauses = Objects.requireNonNullElse(tcpCauses, Map.of());
       otherClusters = Objects.requireNonNullElse(otherClusters, List.of());
       unresolved = Objects.requireNonNullElse(unresolved, List.of());
+      otherReleases = Objects.requireNonNullElse(otherReleases, List.of());
+    }
+
+    /** The console and {@code lantern status} of 0.5.0 fail without this field. */
+    @JsonProperty
+    Map<String, Long> otherFormats() {
+      return Map.of();
     }
   }
 

@@ -1,7 +1,6 @@
 package lantern.node.net;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -12,10 +11,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,10 +29,7 @@ final class Acceptor {
     void opened(Connection connection, Greeting greeting);
   }
 
-  private record Refusal(long format, long atNanos) {}
-
   private static final int UNGREETED_MAX = 256;
-  private static final long REPORT_REFUSAL_NANOS = SECONDS.toNanos(30);
 
   private final EventLoop loop;
   private final Topology topology;
@@ -45,7 +38,7 @@ final class Acceptor {
   private final Callers callers;
   private final Sink sink;
   private final Queue<Acceptor> forGateways = new ArrayDeque<>();
-  private final Map<ReplicaId, Refusal> refusals = new ConcurrentHashMap<>();
+
   private int ungreeted;
 
   Acceptor(
@@ -65,16 +58,6 @@ final class Acceptor {
 
   void passGatewaysTo(Acceptor other) {
     forGateways.add(other);
-  }
-
-  /** The replicas that have lately called in another peer format, and which. */
-  Map<ReplicaId, Long> otherFormats() {
-    refusals
-        .values()
-        .removeIf(refusal -> System.nanoTime() - refusal.atNanos > REPORT_REFUSAL_NANOS);
-    var formats = new HashMap<ReplicaId, Long>();
-    refusals.forEach((id, refusal) -> formats.put(id, refusal.format));
-    return formats;
   }
 
   void listen(InetSocketAddress address) throws IOException {
@@ -146,7 +129,7 @@ final class Acceptor {
     Consumer<ByteBuffer> firstFrame =
         frame -> {
           var greeting = Greeting.decode(Receiver.copyOf(frame));
-          checkFormat(channel, greeting);
+
           String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
           if (!channels.isOfCluster(greeting, host) || greeting.purpose() == Greeting.CALL_BACK) {
             // It hangs up once it has read this. A close from here could overtake the answer.
@@ -172,20 +155,13 @@ final class Acceptor {
   private Connection answer(
       Channel channel, Greeting greeting, Function<Connection, Consumer<ByteBuffer>> framesOf) {
     var connection = channels.newConnection(greeting.from());
+    var releases = channels.releases;
     channels.attach(channel, connection, framesOf.apply(connection));
     connection.connected(channel);
-    connection.send(
-        greeting.answer(self, channels.cluster, channels.process).encode(), new byte[0]);
+    var answer = greeting.answer(releases.own(), self, channels.cluster, channels.process);
+    connection.send(releases.explained(answer, greeting).encode(), new byte[0]);
     connection.flush();
     return connection;
-  }
-
-  private void checkFormat(Channel channel, Greeting greeting) {
-    if (greeting.format() != Greeting.PEER_FORMAT) {
-      if (topology.has(greeting.from()) && channels.isCertified(channel, greeting.from()))
-        refusals.put(greeting.from(), new Refusal(greeting.format(), System.nanoTime()));
-      throw new WireReader.Malformed(NetworkReport.otherFormat(greeting.format()));
-    }
   }
 
   private void admit(Channel channel, Greeting greeting, boolean isGateway) {
@@ -211,7 +187,6 @@ final class Acceptor {
     if (!isGateway && !isCertified(channel, greeting)) {
       throw new WireReader.Malformed("its certificate does not name " + greeting.from());
     }
-    refusals.remove(greeting.from());
   }
 
   private boolean isCertified(Channel channel, Greeting greeting) {

@@ -33,7 +33,9 @@ final class Channels {
   final Optional<PeerTls> tls;
   final String cluster;
   final long process = new SecureRandom().nextLong() | 1;
-  final Strangers strangers = new Strangers();
+  final RecentRefusals<NetworkReport.Stranger> strangers =
+      new RecentRefusals<>(NetworkReport.Stranger::advice);
+  final Releases releases = new Releases();
   private final List<Connection> unflushed = new ArrayList<>();
   private long complainAtNanos = System.nanoTime();
 
@@ -55,9 +57,16 @@ final class Channels {
     return tls.isEmpty() || tls.get().names(tlsSession(channel), id);
   }
 
-  /** Whether the greeting is from this cluster. If not, operators are told. */
+  /**
+   * Whether the greeting is from this cluster, and of a release that fits. If not, operators are
+   * told.
+   */
   boolean isOfCluster(Greeting greeting, String address) {
-    if (greeting.cluster().equals(cluster) && greeting.purpose() != Greeting.NAMESAKE) return true;
+    boolean isNamesake = greeting.purpose() == Greeting.NAMESAKE;
+    // The oldest peer formats give no name.
+    boolean isAncient = greeting.levels().equals(Greeting.Range.NONE);
+    if (isAncient || (greeting.cluster().equals(cluster) && !isNamesake))
+      return releases.fits(greeting, address);
     strangers.refused(
         new NetworkReport.Stranger(greeting.from() + " at " + address, greeting.cluster()));
     return false;

@@ -104,7 +104,7 @@ final class Dialler {
             : Greeting.Sender.UNKNOWN;
     var greeting =
         new Greeting(
-            Greeting.PEER_FORMAT, self, connection.peer(), channels.cluster, purpose, sender);
+            channels.releases.own(), self, connection.peer(), channels.cluster, purpose, sender);
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
     client.option(
         ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(Pipes.ANSWER_NANOS));
@@ -137,17 +137,17 @@ final class Dialler {
   private Consumer<ByteBuffer> afterAnswer(
       InetSocketAddress address, Connection connection, Consumer<ByteBuffer> frames) {
     return new Consumer<>() {
-      private boolean isAnswered;
+      private @Nullable Consumer<ByteBuffer> answered;
 
       @Override
       public void accept(ByteBuffer frame) {
-        if (isAnswered) {
-          frames.accept(frame);
+        if (answered != null) {
+          answered.accept(frame);
           return;
         }
-        isAnswered = true;
         String where = address.getHostString() + ":" + address.getPort();
         var answer = Greeting.decode(Receiver.copyOf(frame));
+        answered = channels.releases.guard(answer, connection, frames);
         boolean isOfCluster = channels.isOfCluster(answer, where);
         if (isOfCluster) reached.put(connection.peer(), answer.sender().process());
         else if (channels.cluster.isEmpty()) addresses.lookUpAll();

@@ -16,7 +16,21 @@ import lantern.base.peer.WireWriter;
  *     place of a {@link Service}
  */
 record Greeting(
-    long format, ReplicaId from, ReplicaId to, String cluster, long purpose, Sender sender) {
+    Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose, Sender sender) {
+  /**
+   * The feature levels that a process can work at. The floor is sent as the peer format, so that
+   * even a release that knows of no levels refuses a caller that it is too old for.
+   *
+   * @param newest 0 for 0.4.0 and earlier
+   */
+  record Range(long floor, long newest) {
+    static final Range NONE = new Range(0, 0);
+
+    boolean overlaps(Range other) {
+      return floor <= other.newest && other.floor <= newest;
+    }
+  }
+
   /**
    * See {@link Callers}.
    *
@@ -26,14 +40,14 @@ record Greeting(
    * @param others digests of where that file puts some other replicas
    */
   record Sender(long process, String address, String called, List<Integer> others) {
-    /** An older release does not say. */
+
     static final Sender UNKNOWN = new Sender(0, "", "", List.of());
   }
 
   static final int MAX_BYTES = 1024;
 
-  /** Covers every message between processes. Adding a message or a field does not change it. */
-  static final int PEER_FORMAT = 3;
+  /** The peer format is this, plus the floor. Formats 1 and 2 came before feature levels. */
+  private static final int FORMATS_BEFORE_LEVELS = 2;
 
   /** The caller only wants to know who answers. */
   static final long CALL_BACK = 127;
@@ -76,38 +90,39 @@ record Greeting(
   }
 
   Greeting withPurpose(long other) {
-    return new Greeting(format, from, to, cluster, other, sender);
+    return new Greeting(levels, from, to, cluster, other, sender);
   }
 
-  Greeting answer(ReplicaId self, String ownCluster, long process) {
+  Greeting answer(Range own, ReplicaId self, String ownCluster, long process) {
     return new Greeting(
-        PEER_FORMAT, self, from, ownCluster, purpose, new Sender(process, "", "", List.of()));
+        own, self, from, ownCluster, purpose, new Sender(process, "", "", List.of()));
   }
 
   byte[] encode() {
-    var out = new WireWriter().text(PRODUCT).number(format).text(from.name()).text(to.name());
+    var out = new WireWriter().text(PRODUCT).number(FORMATS_BEFORE_LEVELS + levels.floor);
+    out.text(from.name()).text(to.name());
     out.text(cluster)
         .number(purpose)
         .int64(sender.process)
         .text(sender.address)
         .text(sender.called);
-    return out.packed(sender.others, out::int32).toBytes();
+    return out.packed(sender.others, out::int32).number(levels.newest).toBytes();
   }
 
   static Greeting decode(byte[] frame) {
     var in = new WireReader(frame);
     if (!in.text().equals(PRODUCT)) throw new WireReader.Malformed("it is not a Lantern replica");
-    long format = in.number();
+    long floor = in.count() - FORMATS_BEFORE_LEVELS;
     var from = new ReplicaId(name(in));
     var to = new ReplicaId(name(in));
-    return format == PEER_FORMAT
-        ? new Greeting(format, from, to, name(in), in.count(), sender(in))
-        : new Greeting(format, from, to, "", DATAGRAMS, Sender.UNKNOWN);
-  }
-
-  private static Sender sender(WireReader in) {
-    if (!in.hasMore()) return Sender.UNKNOWN;
-    return new Sender(in.int64(), name(in), name(in), in.packed(in::int32));
+    if (floor < 1) return new Greeting(Range.NONE, from, to, "", DATAGRAMS, Sender.UNKNOWN);
+    String cluster = name(in);
+    long purpose = in.count();
+    // The greeting of 0.4.0 ends here, and that of 0.5.0 after the sender.
+    if (!in.hasMore()) return new Greeting(Range.NONE, from, to, cluster, purpose, Sender.UNKNOWN);
+    var sender = new Sender(in.int64(), name(in), name(in), in.packed(in::int32));
+    var levels = new Range(floor, in.hasMore() ? in.count() : floor);
+    return new Greeting(levels, from, to, cluster, purpose, sender);
   }
 
   /** A name ends up in logs and on operators' terminals. */

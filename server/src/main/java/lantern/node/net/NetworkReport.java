@@ -8,13 +8,13 @@ import lantern.base.cluster.ReplicaId;
  * What operators should know of the peer port.
  *
  * @param onTcp the replicas to which datagrams go over TCP, and why
- * @param otherFormats the replicas that were lately refused for their peer format, and that format
+ * @param otherReleases who was lately refused for its release, why, and what to do
  * @param strangers the processes that were lately refused for their cluster's name
  * @param unresolved the replicas whose peer names DNS does not answer for
  */
 public record NetworkReport(
     Map<ReplicaId, TcpCause> onTcp,
-    Map<ReplicaId, Long> otherFormats,
+    List<String> otherReleases,
     List<Stranger> strangers,
     List<ReplicaId> unresolved) {
   /**
@@ -29,11 +29,5 @@ public record NetworkReport(
       return "refuses %s, which is of another cluster (%s); check `cluster` and the peer addresses in both config files"
           .formatted(peer, cluster.isEmpty() ? "unnamed" : '"' + cluster + '"');
     }
-  }
-
-  /** Why a replica on that format is refused, and what to do. */
-  public static String otherFormat(long format) {
-    return "it speaks another peer format (%d), and counts as cut off until the upgrade is finished"
-        .formatted(format);
   }
 }

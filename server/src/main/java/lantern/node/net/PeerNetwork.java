@@ -8,8 +8,10 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import lantern.base.access.PeerTls;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 import lantern.base.peer.Datagrams;
@@ -62,6 +64,12 @@ public final class PeerNetwork implements Network, Datagrams {
   public void passGatewaysTo(List<PeerNetwork> networks) {
     forGateways = List.copyOf(networks);
     networks.forEach(network -> acceptor.passGatewaysTo(network.acceptor));
+  }
+
+  /** Has the replica's levels decide whom this and the gateways' networks admit. */
+  public void judgeReleasesBy(Levels levels) {
+    channels.releases.judgeBy(levels);
+    forGateways.forEach(network -> network.judgeReleasesBy(levels));
   }
 
   /** Call it off the loop. */
@@ -126,18 +134,27 @@ public final class PeerNetwork implements Network, Datagrams {
 
   /** Safe on any thread. */
   public NetworkReport report() {
-    var strangers =
-        Stream.concat(Stream.of(this), forGateways.stream())
-            .flatMap(network -> network.channels.strangers.recent().stream())
-            .distinct()
-            .toList();
     return new NetworkReport(
-        datagrams.onTcp(), acceptor.otherFormats(), strangers, addresses.failing());
+        datagrams.onTcp(),
+        refused(it -> it.releases.refusals),
+        refused(it -> it.strangers),
+        addresses.failing());
+  }
+
+  private <T> List<T> refused(Function<Channels, RecentRefusals<T>> kind) {
+    return Stream.concat(Stream.of(this), forGateways.stream())
+        .flatMap(network -> kind.apply(network.channels).recent().stream())
+        .distinct()
+        .toList();
   }
 
   private final class Accepted implements Acceptor.Sink {
     @Override
     public Consumer<ByteBuffer> framesOf(Connection connection, Greeting greeting) {
+      return channels.releases.guard(greeting, connection, unguarded(connection, greeting));
+    }
+
+    private Consumer<ByteBuffer> unguarded(Connection connection, Greeting greeting) {
       if (greeting.isForDatagrams()) return frame -> datagrams.receive(connection, frame);
       var link = new Link(connection);
       var service = greeting.service().orElseThrow();

@@ -15,6 +15,7 @@ import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -64,6 +65,7 @@ public final class Replica {
   private final Region region;
   private final Supplier<Room> room;
   private final List<Lane> lanes;
+  private final Levels levels;
   private final Health health;
   private final Wan wan;
   private final CallBacks callBacks;
@@ -75,6 +77,7 @@ public final class Replica {
   private final Column column;
   private final Keepers keepers;
   private final ForeignLanes foreignLanes;
+  private final Upgrade upgrade;
   private Phase phase = new Phase.Starting();
   private boolean wasOvertaken;
 
@@ -87,6 +90,7 @@ public final class Replica {
       Column column,
       Retention.Policy retention,
       List<Lane> lanes,
+      Levels levels,
       Network network,
       Datagrams datagrams,
       Supplier<Room> room,
@@ -98,6 +102,7 @@ public final class Replica {
     this.region = topology.regionOf(self);
     this.room = room;
     this.lanes = lanes;
+    this.levels = levels;
     var byId = new LinkedHashMap<LaneId, Lane>();
     lanes.forEach(lane -> byId.put(lane.id(), lane));
     var homeLanes = topology.lanes(region).stream().map(byId::get).toList();
@@ -117,6 +122,7 @@ public final class Replica {
             retention,
             health,
             witnesses,
+            levels,
             room,
             random,
             wallMillis,
@@ -143,6 +149,8 @@ public final class Replica {
             self, topology, byId, consensus, callBacks, wan, health, room, reserve, random,
             nowNanos);
     foreignLanes = new ForeignLanes(column, foreign, keepers, relay, nowNanos);
+    var notices = health.control().openChannel();
+    upgrade = new Upgrade(self, topology, levels, consensus::foundedAt, notices, wan, nowNanos);
     health.consensus().deliverTo(consensus);
     health.publishes().deliverTo(publishing);
     health.copies().deliverTo(relay);
@@ -170,6 +178,15 @@ public final class Replica {
     publishing.publish(drafts, askedAtNanos, answer, nowNanos);
   }
 
+  public Levels levels() {
+    return levels;
+  }
+
+  /** Lets the feature level rise with no trial, for the next few seconds. */
+  public void finishUpgrade(long nowNanos) {
+    upgrade.finish(nowNanos);
+  }
+
   public Voters voters() {
     return new Voters(consensus.voters().size(), consensus.voterChanges());
   }
@@ -195,6 +212,7 @@ public final class Replica {
       phase = new Phase.Serving();
       health.setServing(true);
     }
+    upgrade.turn(nowNanos);
     consensus.advance(phase instanceof Phase.Serving, nowNanos);
     boolean moreToApply = false;
     for (var lane : lanes) moreToApply |= lane.apply();
@@ -337,6 +355,7 @@ public final class Replica {
   public void drain(long nowNanos) {
     phase = new Phase.Draining(nowNanos);
     health.setServing(false);
+    upgrade.drain();
     publishing.drain();
     relay.drain(nowNanos);
   }
@@ -361,6 +380,7 @@ public final class Replica {
         publishing.detouredHomes(nowNanos),
         relay.report(),
         foreignLanes.report(),
+        upgrade.report(nowNanos),
         applied);
   }
 }

@@ -28,6 +28,7 @@ public record ReplicaReport(
     List<Region> detouredHomes,
     RelayReport relay,
     ColumnReport column,
+    UpgradeReport upgrade,
     Map<Region, Long> eventsApplied) {
 
   /** Why a rolling restart should not yet go on from this replica to the next. */

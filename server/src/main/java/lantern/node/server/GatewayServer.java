@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import lantern.base.access.Origins;
 import lantern.base.access.Security;
 import lantern.base.cluster.Region;
@@ -20,6 +21,7 @@ import lantern.base.meter.Meters;
 import lantern.edge.port.ClientPort;
 import lantern.node.admin.GatewayAdmin;
 import lantern.node.net.AddressBook;
+import lantern.node.net.NetworkReport;
 import lantern.slices.consume.FirstSearch;
 import lantern.slices.consume.Upstream;
 import lantern.slices.message.Census;
@@ -130,9 +132,10 @@ public final class GatewayServer {
     if (!links.core.isReady()) {
       var network = links.network.report();
       String suspects = network.unresolved().isEmpty() ? "" : "DNS, ";
-      return network.strangers().stream()
+      var strangers = network.strangers().stream().map(NetworkReport.Stranger::advice);
+      return Stream.concat(strangers, network.otherReleases().stream())
           .findFirst()
-          .map(stranger -> "it " + stranger.advice())
+          .map(advice -> "it " + advice)
           .or(
               () ->
                   Optional.of(

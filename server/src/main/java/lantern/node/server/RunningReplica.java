@@ -24,6 +24,7 @@ import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.admission.PublishService;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -91,6 +92,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
         topology.lanes().stream().map(id -> new Lane(id, disk.log(id), indexes.of(id))).toList();
     var retention =
         new Retention.Policy(config.retention().plus(Delivery.JUDGES_WITHIN), config.maxHold());
+    var levels = new Levels(Levels.Release.THIS, disk.floor());
     RandomGenerator random = new SecureRandom();
     this.replica =
         new Replica(
@@ -99,6 +101,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
             disk.column(),
             retention,
             lanes,
+            levels,
             network,
             network,
             disk::room,
@@ -110,6 +113,7 @@ final class RunningReplica implements PublishService, Freshness, Controls {
 
   void start(InetSocketAddress peerAddress, List<PeerNetwork> forGateways) throws IOException {
     network.passGatewaysTo(forGateways);
+    network.judgeReleasesBy(replica.levels());
     network.listen(peerAddress);
     core.start(this::turn);
   }

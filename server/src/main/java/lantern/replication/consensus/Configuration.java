@@ -29,14 +29,15 @@ import lantern.replication.history.Lineage;
  * @param lineage kept here for the same reason
  * @param removed former voters. One is added again only with most of these voters, so no half of
  *     them can miss that.
- * @param changes how often a voter has been added or removed. The last release forgets it.
+ * @param changes how often a voter has been added or removed.
  */
 record Configuration(
     SortedMap<ReplicaId, Voter> voters,
     List<Absence> absences,
     Lineage lineage,
     List<ReplicaId> removed,
-    long changes) {
+    long changes,
+    LoggedLevel level) {
   /**
    * @param trusted the incarnation may take the join token before the configuration commits,
    *     because no earlier incarnation needs ruling out: every replica took part in the election,
@@ -54,7 +55,7 @@ record Configuration(
   static Configuration seed(Collection<ReplicaId> ids, Lineage root) {
     var voters = new TreeMap<ReplicaId, Voter>();
     ids.forEach(id -> voters.put(id, Voter.VACANT));
-    return new Configuration(voters, List.of(), root, List.of(), 0);
+    return new Configuration(voters, List.of(), root, List.of(), 0, LoggedLevel.OF_EMPTY_LOG);
   }
 
   /** The voters run to the end, or to an empty name that the rest follows. */
@@ -68,11 +69,13 @@ record Configuration(
         var lineage = in.hasMore() ? Lineage.read(in) : Lineage.NONE;
         List<ReplicaId> removed =
             in.hasMore() ? in.packed(() -> new ReplicaId(in.text())) : List.of();
-        return new Configuration(voters, absences, lineage, removed, in.hasMore() ? in.count() : 0);
+        long changes = in.hasMore() ? in.count() : 0;
+        var level = in.hasMore() ? LoggedLevel.read(in) : LoggedLevel.BASE;
+        return new Configuration(voters, absences, lineage, removed, changes, level);
       }
       voters.put(new ReplicaId(name), new Voter(in.int64(), in.int64(), in.flag()));
     }
-    return new Configuration(voters, List.of(), Lineage.NONE, List.of(), 0);
+    return new Configuration(voters, List.of(), Lineage.NONE, List.of(), 0, LoggedLevel.BASE);
   }
 
   /** The one in force at a lane's newest committed entry. It has no voters if there is none. */
@@ -92,7 +95,8 @@ record Configuration(
                 .int64(voter.joinToken)
                 .flag(voter.trusted));
     lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
-    if (changes > 0) out.packed(removed, id -> out.text(id.name())).number(changes);
+    out.packed(removed, id -> out.text(id.name())).number(changes);
+    level.write(out);
     return out.toBytes();
   }
 
@@ -139,7 +143,8 @@ record Configuration(
     var changed = new TreeMap<>(voters);
     changed.put(id, voter);
     var former = removed.stream().filter(it -> !it.equals(id)).toList();
-    return new Configuration(changed, absences, lineage, former, has(id) ? changes : changes + 1);
+    return new Configuration(
+        changed, absences, lineage, former, has(id) ? changes : changes + 1, level);
   }
 
   /**
@@ -149,16 +154,20 @@ record Configuration(
     var changed = new TreeMap<>(voters);
     changed.remove(id);
     var former = Stream.concat(removed.stream().filter(isListed), Stream.of(id)).toList();
-    return new Configuration(changed, absences, lineage, former, changes + 1);
+    return new Configuration(changed, absences, lineage, former, changes + 1, level);
   }
 
   Configuration with(List<Absence> absences) {
-    return new Configuration(voters, absences, lineage, removed, changes);
+    return new Configuration(voters, absences, lineage, removed, changes, level);
+  }
+
+  Configuration with(LoggedLevel level) {
+    return new Configuration(voters, absences, lineage, removed, changes, level);
   }
 
   /** For the first entry of a recovery or of a new epoch, which follows {@code last}. */
   Configuration branching(Entry last, long term, Epoch epoch) {
     return new Configuration(
-        voters, absences, lineage.branching(last, term, epoch), removed, changes);
+        voters, absences, lineage.branching(last, term, epoch), removed, changes, level);
   }
 }

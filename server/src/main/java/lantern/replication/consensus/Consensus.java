@@ -11,7 +11,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -61,6 +63,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       Retention.Policy policy,
       Health health,
       Witnesses witnesses,
+      Levels levels,
       Supplier<Room> room,
       RandomGenerator random,
       LongSupplier wallMillis,
@@ -68,7 +71,8 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     this.home = topology.regionOf(self);
     var retention = new Retention(policy, topology, home, homeLanes, nowNanos);
     var host =
-        new GroupContext(self, topology, health, retention, witnesses, room, random, wallMillis);
+        new GroupContext(
+            self, topology, health, retention, witnesses, levels, room, random, wallMillis);
     this.host = host;
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
     groups.forEach(host.formation::add);
@@ -274,6 +278,13 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   /** How often its lanes have gained or lost a voter, in all. */
   public long voterChanges() {
     return groups.stream().mapToLong(group -> group.configuration().changes()).sum();
+  }
+
+  /** A level that all the leaders of this home have known, as far as its log shows. */
+  public FeatureLevel foundedAt() {
+    var group = groups.getFirst();
+    boolean isEmpty = group.log.last().position() == 0;
+    return isEmpty ? FeatureLevel.BASE : group.configuration().level().founded();
   }
 
   /** Give it a turn after each of this one's. */

@@ -234,6 +234,7 @@ final class Group {
     if (entry.chain() == configurationEntry.chain()) return;
     configurationEntry = entry;
     configuration = entry.position() == 0 ? seed() : Configuration.decode(entry);
+    host.levels.enter(configuration.level().inForce());
     voter = configuration.voter(host.self).orElse(Configuration.Voter.VACANT);
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Room;
@@ -20,6 +21,7 @@ final class GroupContext {
   final Health health;
   final Retention retention;
   final Witnesses witnesses;
+  final Levels levels;
   final Supplier<Room> room;
   final RandomGenerator random;
   final Formation formation = new Formation(this);
@@ -50,6 +52,7 @@ final class GroupContext {
       Health health,
       Retention retention,
       Witnesses witnesses,
+      Levels levels,
       Supplier<Room> room,
       RandomGenerator random,
       LongSupplier wallMillis) {
@@ -60,6 +63,7 @@ final class GroupContext {
     this.health = health;
     this.retention = retention;
     this.witnesses = witnesses;
+    this.levels = levels;
     this.room = room;
     this.random = random;
     this.wallMillis = wallMillis;

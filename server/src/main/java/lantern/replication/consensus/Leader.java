@@ -138,6 +138,7 @@ final class Leader implements Role, Appender {
       membership
           .nextConfiguration(nowNanos)
           .or(() -> withNewAbsences(nowNanos))
+          .or(this::withNewLevel)
           .ifPresent(configuration -> reconfigure(configuration, written.epoch(), nowNanos));
     }
   }
@@ -158,6 +159,13 @@ final class Leader implements Role, Appender {
     return absences.equals(configuration.absences())
         ? Optional.empty()
         : Optional.of(configuration.with(absences));
+  }
+
+  /** Batches are written after {@link #advance}, so a level is in the log before its formats. */
+  private Optional<Configuration> withNewLevel() {
+    var configuration = group.configuration();
+    boolean hasRisen = configuration.level().inForce().isBelow(host.levels.inForce());
+    return hasRisen ? Optional.of(configuration) : Optional.empty();
   }
 
   private long clockMillis(long nowNanos) {
@@ -274,7 +282,8 @@ final class Leader implements Role, Appender {
   }
 
   private void reconfigure(Configuration configuration, Epoch epoch, long nowNanos) {
-    append(Entry.Kind.CONFIGURATION, epoch, 0, configuration.encode(), nowNanos);
+    byte[] body = configuration.with(configuration.level().updated(host.levels)).encode();
+    append(Entry.Kind.CONFIGURATION, epoch, 0, body, nowNanos);
   }
 
   private Entry append(Entry.Kind kind, Epoch epoch, int eventCount, byte[] body, long nowNanos) {

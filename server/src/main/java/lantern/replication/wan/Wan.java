@@ -24,7 +24,8 @@ public final class Wan {
     RELAY,
     PUBLISH,
     PLAN,
-    CALL_BACK
+    CALL_BACK,
+    UPGRADE
   }
 
   public interface Listener {

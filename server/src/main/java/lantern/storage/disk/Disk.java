@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.Column;
 import lantern.base.cluster.LaneId;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Entry;
@@ -68,6 +69,7 @@ public final class Disk implements AutoCloseable {
   private final Closeable files;
   private final Origin origin;
   private final Column column;
+  private final FloorFile floor;
   private final Store store;
   private final long openedNanos;
   private long checkpointNanos;
@@ -87,7 +89,8 @@ public final class Disk implements AutoCloseable {
     this.host = host;
     this.files = files;
     Volume volume = host.folder.folder("lanes");
-    int format = Identity.of(cluster, self, topology).claim(volume);
+    var identity = Identity.of(cluster, self, topology);
+    int format = identity.claim(volume);
     openedNanos = checkpointNanos = host.workers.nanoTime();
     origin = new Origin(volume, format, openedNanos);
     column = ColumnFile.claim(volume, self, topology);
@@ -96,6 +99,7 @@ public final class Disk implements AutoCloseable {
     var maintainer = worker("disk-maintainer", Duration.ofMillis(500));
     var loader = worker("disk-loader", Duration.ofMinutes(1));
     workers = List.of(wal, writer, maintainer, loader);
+    floor = new FloorFile(volume, identity, format, maintainer::wake);
     // A copy starts a new epoch, in which the other regions fetch the lane from here.
     boolean mendsLostStart =
         topology.neighbours(self).isEmpty() && topology.regions().size() > 1 && !origin.isCopy();
@@ -171,6 +175,11 @@ public final class Disk implements AutoCloseable {
     return column;
   }
 
+  /** What keeps older releases out of this folder. */
+  public Levels.Folder floor() {
+    return floor;
+  }
+
   public Workers workers() {
     return host.workers;
   }
@@ -218,7 +227,9 @@ public final class Disk implements AutoCloseable {
       store.checkpointSoon();
     }
     if (nowNanos - openedNanos >= KEEP_UNLISTED.toNanos()) store.retireUnlisted();
-    return store.maintain() && renewOrigin();
+    boolean hasFloor =
+        !floor.isDue() || host.health.attempt("store the feature level", floor::store);
+    return store.maintain() && renewOrigin() && hasFloor;
   }
 
   private boolean renewOrigin() {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 
@@ -18,7 +19,9 @@ import lantern.base.cluster.Topology;
  */
 record Identity(
     int format, String cluster, String region, String replica, int lanes, List<String> peers) {
-  static final int FORMAT = 2;
+  /** The newest that this release reads. */
+  static final int FORMAT = formatOf(FeatureLevel.NEWEST);
+
   static final List<String> FILES = List.of("identity-a", "identity-b");
 
   static Identity of(String cluster, ReplicaId self, Topology topology) {
@@ -29,12 +32,26 @@ record Identity(
             .map(ReplicaId::name)
             .toList();
     String region = topology.regionOf(self).name();
-    return new Identity(FORMAT, cluster, region, self.name(), topology.lanesPerHome(), peers);
+    int format = formatOf(FeatureLevel.BASE);
+    return new Identity(format, cluster, region, self.name(), topology.lanesPerHome(), peers);
+  }
+
+  /** Format 1 is from before feature levels, and becomes the first level's as it is opened. */
+  static int formatOf(FeatureLevel floor) {
+    return floor.number() + 1;
+  }
+
+  static FeatureLevel floorOf(int format) {
+    return FeatureLevel.nearest(format - 1);
+  }
+
+  Identity inFormat(int other) {
+    return new Identity(other, cluster, region, replica, lanes, peers);
   }
 
   /**
    * Refuses a folder that is another's, and otherwise brings both copies up to date. Returns the
-   * format that it was in.
+   * format that it was in, which never falls.
    */
   int claim(Volume volume) throws IOException {
     Optional<Identity> a = read(volume, FILES.getFirst());
@@ -48,20 +65,27 @@ record Identity(
       throw refusal("it holds logs, but its identity files are missing or damaged");
     }
     int found = stored.orElse(this).format;
-    if (holdsLogs && a.equals(b) && a.equals(Optional.of(this))) return found;
+    // A crash may have left only one copy raised, and either is enough to stop an older release.
+    if (b.isPresent() && b.get().format > format) found = Math.max(found, b.get().format);
+    var current = inFormat(Math.max(format, found));
+    if (holdsLogs && a.equals(b) && a.equals(Optional.of(current))) return found;
     try {
-      // The copy that was read goes last, so that a whole one exists at every moment.
-      for (String file : a.isPresent() ? FILES.reversed() : FILES) {
-        volume.write(file, 0, encode());
-        volume.sync(file);
-        volume.release(file);
-        volume.syncNames();
-      }
+      current.store(volume);
     } catch (IOException failure) {
       if (!holdsLogs) throw failure;
       DiskHealth.LOG.log(System.Logger.Level.WARNING, "Cannot update the identity: {0}", failure);
     }
     return found;
+  }
+
+  /** A copy that can be read goes last, so that a whole one exists at every moment. */
+  void store(Volume volume) throws IOException {
+    for (String file : read(volume, FILES.getFirst()).isPresent() ? FILES.reversed() : FILES) {
+      volume.write(file, 0, encode());
+      volume.sync(file);
+      volume.release(file);
+      volume.syncNames();
+    }
   }
 
   private void checkSameAs(Identity stored) throws IOException {

@@ -77,7 +77,7 @@ class DiagnosisTest {
   }
 
   private static Peers peers(List<String> unresolved, List<String> heardRegions) {
-    return new Peers(List.of(), Map.of(), Map.of(), List.of(), unresolved, heardRegions);
+    return new Peers(List.of(), Map.of(), List.of(), List.of(), unresolved, heardRegions);
   }
 
   private void assertProblems(String... expected) {

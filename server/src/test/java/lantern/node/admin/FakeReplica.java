@@ -1,7 +1,10 @@
 package lantern.node.admin;
 
+import static lantern.base.cluster.FeatureLevel.NEWEST;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +29,7 @@ import lantern.node.net.NetworkReport;
 import lantern.node.replica.ColumnReport;
 import lantern.node.replica.Controls;
 import lantern.node.replica.ReplicaReport;
+import lantern.node.replica.UpgradeReport;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
 import lantern.replication.plan.RoutePlan;
@@ -71,7 +75,7 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 () -> clients,
                 () -> new DiskReport(1, 2, new Histogram().snapshot(), 0, false, 0, 0),
                 () -> new IndexReport(1, 2, 3, 4, 5),
-                () -> new NetworkReport(Map.of(), Map.of(), List.of(), List.of()),
+                () -> new NetworkReport(Map.of(), List.of(), List.of(), List.of()),
                 List::of,
                 List::of,
                 () -> CompletableFuture.completedFuture(UpstreamReport.NONE),
@@ -100,9 +104,19 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
             List.of(),
             List.of(SYDNEY),
             List.of(new RoutePlan.Bottleneck(SYDNEY, null, 500, 600, true)));
+    var upgrade = new UpgradeReport(NEWEST, NEWEST, NEWEST, null, Duration.ZERO);
     return CompletableFuture.completedFuture(
         new ReplicaReport(
-            ID, notReady, sickness, Room.PLENTY, groups, List.of(), relay, column, Map.of()));
+            ID,
+            notReady,
+            sickness,
+            Room.PLENTY,
+            groups,
+            List.of(),
+            relay,
+            column,
+            upgrade,
+            Map.of()));
   }
 
   @Override

@@ -187,13 +187,13 @@ class StatusScreenTest {
   }
 
   @Test
-  void saysWhereUdpIsBlockedAndWhoIsOnAnotherFormatOrCluster() {
+  void saysWhereUdpIsBlockedAndWhoIsOnAnotherReleaseOrCluster() {
     var lisbon = new States("lisbon", 1);
     lisbon.peers =
         new ReplicaState.Peers(
             List.of("mumbai", "paris", "sydney", "tokyo"),
             Map.of("mumbai", "blocked", "paris", "policed", "tokyo", "small_packets"),
-            Map.of("oregon", 1L),
+            List.of("refuses oregon-1 at 10.0.0.9, which is too old"),
             List.of(new NetworkReport.Stranger("lisbon-1 at 10.0.0.7", "staging")),
             List.of(),
             List.of());
@@ -204,7 +204,7 @@ class StatusScreenTest {
     assertTrue(
         screen.matches("(?s).*reaches paris by TCP[^!]*holds UDP to a lower rate.*"), screen);
     assertTrue(screen.matches("(?s).*reaches tokyo by TCP[^!]*raise its MTU.*"), screen);
-    assertTrue(screen.contains("of oregon: it speaks another peer format (1)"), screen);
+    assertTrue(screen.contains("lisbon-1: refuses oregon-1 at 10.0.0.9, which is too old"), screen);
     assertTrue(
         screen.contains("refuses lisbon-1 at 10.0.0.7, which is of another cluster (\"staging\")"),
         screen);

@@ -31,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import lantern.base.config.Config;
 import lantern.base.peer.Service;
-import lantern.base.peer.WireWriter;
 import lantern.node.net.NetworkReport.Stranger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,9 +112,10 @@ class PeerNetworkTest {
     try (var a = new Loopback(config, A, _ -> {});
         var b = new Loopback(config, B, atB::add)) {
       assertHangsUp(
-          new Greeting(Greeting.PEER_FORMAT, A, B, "", 99, Greeting.Sender.UNKNOWN).encode());
+          new Greeting(new Greeting.Range(1, 2), A, B, "", 99, Greeting.Sender.UNKNOWN).encode());
       knockUntilHeard(a);
-      assertEquals(new NetworkReport(Map.of(), Map.of(), List.of(), List.of()), b.network.report());
+      assertEquals(
+          new NetworkReport(Map.of(), List.of(), List.of(), List.of()), b.network.report());
     }
   }
 
@@ -167,19 +167,6 @@ class PeerNetworkTest {
       out.writeInt(greeting.length);
       out.write(greeting);
       assertEquals(-1, caller.getInputStream().read());
-    }
-  }
-
-  @Test
-  void aReplicaOnAnotherFormatIsRefusedAndReportedUntilItIsUpgraded() throws Exception {
-    try (var b = new Loopback(config, B, atB::add)) {
-      assertHangsUp(
-          new WireWriter().text("lantern").number(1).text("a").text("b").number(2).toBytes());
-      assertEquals(Map.of(A, 1L), b.network.report().otherFormats());
-      try (var a = new Loopback(config, A, _ -> {})) {
-        knockUntilHeard(a);
-        assertEquals(Map.of(), b.network.report().otherFormats());
-      }
     }
   }
 }

@@ -16,7 +16,7 @@ class SessionsFuzzTest {
   static Stream<byte[]> samples() {
     var greeting =
         new Greeting(
-            Greeting.PEER_FORMAT,
+            new Greeting.Range(1, 2),
             new ReplicaId("a"),
             new ReplicaId("b"),
             "boards",

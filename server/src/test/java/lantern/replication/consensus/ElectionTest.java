@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import lantern.Warnings;
+import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
@@ -142,6 +143,7 @@ class ElectionTest {
             health,
             retention,
             witnesses,
+            new Levels(Levels.Release.THIS, Levels.Folder.NONE),
             () -> Room.PLENTY,
             new SplittableRandom(1),
             () -> 0);

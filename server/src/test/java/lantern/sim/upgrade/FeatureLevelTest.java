@@ -1,0 +1,288 @@
+package lantern.sim.upgrade;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static lantern.base.cluster.FeatureLevel.BASE;
+import static lantern.base.cluster.FeatureLevel.NEWEST;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import lantern.base.cluster.Levels;
+import lantern.sim.GatewayHost;
+import lantern.sim.Machine;
+import lantern.sim.Settings;
+import lantern.sim.World;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An upgrade can be taken back until the feature level rises, and never afterwards. */
+class FeatureLevelTest {
+  private static final Settings TWO_REGIONS = Settings.of(3, 1).withLanes(1);
+  private static final Duration TRIAL = ofSeconds(12);
+  private static final Duration PAST_THE_TRIAL = TRIAL.plusSeconds(6);
+  private static final Levels.Release OLD = new Levels.Release(BASE, TRIAL);
+  private static final Levels.Release NEW = new Levels.Release(NEWEST, TRIAL);
+
+  @Test
+  void aNewClusterNeedsNoTrial() {
+    try (var world = World.running(Settings.of(3, 1), 1)) {
+      awaitRise(world);
+    }
+  }
+
+  @Test
+  void aNewClusterWaitsForARegionThatHasYetToStart() {
+    try (var world = new World(Settings.of(3, 1), 1)) {
+      world.in(0).forEach(Machine::start);
+      assertHeldBack(world);
+      awaitRise(world.settle());
+    }
+  }
+
+  @Test
+  void itRisesByItselfAfterTheTrialAndNotBefore() {
+    try (var world = onOldRelease(1)) {
+      world.machines.forEach(machine -> restart(machine, NEW));
+      var waited = awaitRise(world);
+      assertTrue(waited.compareTo(TRIAL) >= 0, "it rose after " + waited);
+      world.settle();
+    }
+  }
+
+  @Test
+  void theTrialCountsFromTheLastReplicaToBeUpgraded() {
+    try (var world = onOldRelease(1)) {
+      var last = world.in(1).getFirst();
+      var heal = world.isolate(List.of(last));
+      upgradeAllBut(world, last);
+      assertHeldBack(world);
+      restart(last, NEW);
+      heal.run();
+      assertTrue(awaitRise(world).compareTo(TRIAL) >= 0);
+    }
+  }
+
+  @Test
+  void anOperatorSkipsTheTrialThroughAnyOneReplica() {
+    try (var world = onOldRelease(1)) {
+      world.machines.forEach(machine -> restart(machine, Levels.Release.THIS));
+      var asked = world.settle().in(1).getFirst();
+      world.runUntil("the order is obeyed", () -> finish(asked).allows(NEWEST));
+      awaitRise(world);
+    }
+  }
+
+  @Test
+  void aReplicaOfTheOldReleaseHoldsItBackEvenAgainstAnOrder() {
+    try (var world = onOldRelease(1)) {
+      upgradeAllBut(world, world.in(1).getFirst());
+      assertHeldBack(world);
+      takeBack(world);
+    }
+  }
+
+  @Test
+  void soDoesOneThatWasUpgradedAndIsNowDown() {
+    assertHeldBackByOneThatIsAway(true);
+  }
+
+  @Test
+  void orCutOff() {
+    assertHeldBackByOneThatIsAway(false);
+  }
+
+  private static void assertHeldBackByOneThatIsAway(boolean isDown) {
+    try (var world = onOldRelease(1)) {
+      world.machines.forEach(machine -> restart(machine, NEW));
+      var away = world.runFor(TRIAL.dividedBy(2)).in(0).getLast();
+      var heal = world.isolate(List.of(away));
+      if (isDown) away.kill();
+      world.runFor(ofSeconds(4));
+      assertHeldBack(world);
+      takeBack(world, heal);
+    }
+  }
+
+  @Test
+  void soDoesOneThatOnlySomeConfigFilesList() {
+    try (var world = onOldRelease(1)) {
+      var home = world.in(0);
+      var unlisted = home.getLast().kill();
+      home.getFirst().listing(home.subList(0, 2));
+      upgradeAllBut(world, unlisted);
+      assertHeldBack(world);
+    }
+  }
+
+  @Test
+  void soDoesAnOldGatewayUntilATrialAfterItHasGone() {
+    try (var world = onOldRelease(1)) {
+      var gateway = world.addGateway(world.in(0).getFirst().region);
+      restart(gateway, OLD);
+      world.machines.forEach(machine -> restart(machine, NEW));
+      assertHeldBack(world.settle());
+      world.runFor(ofSeconds(4));
+      restart(gateway, NEW);
+      assertTrue(awaitRise(world).compareTo(TRIAL.minusSeconds(1)) >= 0);
+    }
+  }
+
+  @Test
+  void aDiskThatCannotStoreTheFloorKeepsTheLevelFromComingIntoForce() {
+    try (var world = onOldRelease(1)) {
+      world.machines.forEach(machine -> restart(machine, NEW));
+      var mend = world.settle().in(0).getLast().hangDisk();
+      world.runFor(PAST_THE_TRIAL);
+      for (var machine : world.machines) {
+        assertEquals(NEWEST, levelsOf(machine).floor());
+        assertFalse(levelsOf(machine).allows(NEWEST));
+      }
+      mend.run();
+      awaitRise(world);
+    }
+  }
+
+  @Test
+  void afterwardsTheOldReleaseIsRefusedOnItsFolderOnAnEmptyOneAndAsAGateway() {
+    try (var world = risen(Settings.of(3))) {
+      var machine = world.in(0).getLast();
+      restart(machine.cutPower(), OLD);
+      assertFalse(machine.isUp());
+
+      restart(machine.wipe(), OLD);
+      var gateway = world.addGateway(machine.region);
+      restart(gateway, OLD);
+      world.runFor(ofSeconds(8));
+      assertFalse(machine.process.isReady() || gateway.running().isReady());
+      machine.process.lanes.forEach(lane -> assertEquals(0, lane.log().last().position()));
+
+      restart(machine, NEW);
+      restart(gateway, NEW);
+      awaitRise(world.settle());
+    }
+  }
+
+  @Test
+  void theLogsKeepTheLevelThroughAPowerCutWhileAnotherRegionStaysDown() {
+    try (var world = risen(TWO_REGIONS)) {
+      world.settle().machines.forEach(Machine::cutPower);
+      for (var machine : world.in(0)) assertTrue(levelsOf(machine.start()).allows(NEWEST));
+    }
+  }
+
+  @Test
+  void aRegionThatIsRestoredFromBeforeTheRiseLearnsItFromTheOthersWithNoTrial() {
+    try (var world = onOldRelease(1)) {
+      var lone = world.in(1).getFirst();
+      var backup = lone.snapshot();
+      world.machines.forEach(machine -> restart(machine, NEW));
+      awaitRise(world);
+      world.judge.historyIsLost = true;
+      world.in(0).getLast().kill();
+      lone.restore(backup).start();
+      var waited = world.runUntil("it has learnt", () -> levelsOf(lone).allows(NEWEST));
+      assertTrue(waited.compareTo(TRIAL) < 0);
+    }
+  }
+
+  /** The judge of levels watches, while the level may rise at any moment. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void upgradesTakeBacksCutsAndOrdersInAnyOrderLoseNothing(long seed) {
+    try (var world = onOldRelease(seed)) {
+      world.view(world.topics, world.machines);
+      for (int step = 0; step < 16; step++) {
+        var machine = world.any(world.machines);
+        Runnable mend = () -> {};
+        switch (world.random.nextInt(6)) {
+          case 0 -> restart(machine, OLD);
+          case 1 -> mend = world.isolate(List.of(machine));
+          case 2 -> machine.kill();
+          default ->
+              world.machines.stream()
+                  .filter(it -> !it.isUp() || it.release != NEW)
+                  .forEach(it -> restart(it, NEW));
+        }
+        insist(world, ofMillis(world.random.nextInt(2500)));
+        mend.run();
+      }
+      world.machines.forEach(machine -> restart(machine, NEW));
+      awaitRise(world.settle());
+    }
+  }
+
+  private static World onOldRelease(long seed) {
+    return onOldRelease(TWO_REGIONS, seed);
+  }
+
+  private static World onOldRelease(Settings settings, long seed) {
+    var world = new World(settings, seed);
+    world.machines.forEach(machine -> machine.release = OLD);
+    return world.settle();
+  }
+
+  private static World risen(Settings settings) {
+    var world = onOldRelease(settings, 1);
+    world.machines.forEach(machine -> restart(machine, NEW));
+    awaitRise(world);
+    return world;
+  }
+
+  private static void upgradeAllBut(World world, Machine left) {
+    world.machines.stream().filter(it -> it != left).forEach(machine -> restart(machine, NEW));
+  }
+
+  private static void takeBack(World world) {
+    takeBack(world, () -> {});
+  }
+
+  private static void takeBack(World world, Runnable heal) {
+    world.machines.forEach(machine -> restart(machine, OLD));
+    heal.run();
+    world.settle();
+  }
+
+  private static void restart(Machine machine, Levels.Release release) {
+    machine.kill().release = release;
+    machine.start();
+  }
+
+  private static void restart(GatewayHost gateway, Levels.Release release) {
+    gateway.kill(false).release = release;
+    gateway.start();
+  }
+
+  private static Levels levelsOf(Machine machine) {
+    return machine.process.replica.levels();
+  }
+
+  private static Levels finish(Machine machine) {
+    machine.process.replica.finishUpgrade(machine.nowNanos());
+    return levelsOf(machine);
+  }
+
+  /** Runs while an operator keeps ordering every replica to finish. */
+  private static void insist(World world, Duration duration) {
+    for (long left = duration.toMillis(); left > 0; left -= 500) {
+      world.machines.stream().filter(Machine::isUp).forEach(FeatureLevelTest::finish);
+      world.runFor(ofMillis(Math.min(left, 500)));
+    }
+  }
+
+  private static void assertHeldBack(World world) {
+    insist(world, PAST_THE_TRIAL);
+    for (var machine : world.machines) {
+      if (machine.isUp()) assertEquals(BASE, levelsOf(machine).floor(), machine.toString());
+    }
+  }
+
+  private static Duration awaitRise(World world) {
+    return world.runUntil(
+        "the feature level rises",
+        () -> world.machines.stream().allMatch(it -> levelsOf(it).allows(NEWEST)));
+  }
+}
