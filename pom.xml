@@ -16,6 +16,9 @@
   <properties>
     <!-- Lantern's version. npm needs a copy in package.json, which scripts/check-release compares. -->
     <revision>0.6.0-dev</revision>
+    <!-- Stages that run side by side each compile into a folder of their own. -->
+    <build.folder>target</build.folder>
+    <test.jvm.options></test.jvm.options>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -27,6 +30,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -52,7 +56,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.3</version>
-        <configuration><argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</argLine></configuration>
+        <configuration><argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED ${test.jvm.options}</argLine></configuration>
       </plugin>
       <!-- Writes the version into installed poms, where other projects could not resolve it. -->
       <plugin>
@@ -82,6 +86,7 @@
     <profile>
       <id>lint</id>
       <properties>
+        <build.folder>target/lint</build.folder>
         <!-- The compiler stops at the first class that has one. To list them all, set this to false. -->
         <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
         <!-- The checks that are off are matters of taste, or flag what this code does on purpose. -->
