@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import lantern.base.log.Checksum;
 import lantern.base.log.Entry;
+import lantern.base.log.NewerFormat;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.TopicEvent;
 
@@ -62,8 +63,9 @@ public final class Batch {
     this.entry = entry;
     groups = new ArrayList<>(Math.clamp(entry.eventCount(), 0, entry.sizeBytes() / Long.BYTES));
     var in = at(Entry.HEADER_BYTES);
-    byte version = in.get();
-    require(version >= 1 && version <= VERSION);
+    int version = Byte.toUnsignedInt(in.get());
+    if (version > VERSION) throw new NewerFormat(entry.position(), "batch version " + version);
+    require(version >= 1);
     long reference = number(in);
     require(reference <= entry.position());
     boolean carries = reference == CARRIES_DICTIONARY;
@@ -85,7 +87,9 @@ public final class Batch {
     }
   }
 
-  /** Empty if the entry is not a batch that this version can read. */
+  /**
+   * Empty if the entry is no batch, or a malformed one. A later version throws {@link NewerFormat}.
+   */
   public static Optional<Batch> parse(Entry entry) {
     try {
       return entry.kind() == Entry.Kind.BATCH ? Optional.of(new Batch(entry)) : Optional.empty();
@@ -96,11 +100,7 @@ public final class Batch {
 
   /** Parses a committed batch. Going on without it would skip its events in silence. */
   public static Batch ofCommitted(Entry entry) {
-    return parse(entry)
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    "cannot read " + entry + "; is it from a newer Lantern?"));
+    return parse(entry).orElseThrow(() -> new IllegalStateException("cannot read " + entry));
   }
 
   public long position() {

@@ -78,10 +78,7 @@ public final class Entry {
     }
     var entry = new Entry(new byte[length]);
     in.get(in.position(), entry.bytes);
-    boolean knownKind = Byte.toUnsignedInt(entry.bytes[KIND]) < KINDS.length;
-    if (!knownKind || entry.fields.getInt(CHECKSUM) != checksum(entry.bytes)) {
-      return Optional.empty();
-    }
+    if (entry.fields.getInt(CHECKSUM) != checksum(entry.bytes)) return Optional.empty();
     in.position(in.position() + length);
     return Optional.of(entry);
   }
@@ -99,8 +96,11 @@ public final class Entry {
     return bytes.length;
   }
 
+  /** Throws {@link NewerFormat} if this release lacks it. */
   public Kind kind() {
-    return KINDS[bytes[KIND]];
+    int kind = Byte.toUnsignedInt(bytes[KIND]);
+    if (kind >= KINDS.length) throw new NewerFormat(position(), "the kind " + kind);
+    return KINDS[kind];
   }
 
   public long position() {

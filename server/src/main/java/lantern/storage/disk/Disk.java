@@ -33,6 +33,7 @@ import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
+import lantern.base.log.NewerFormat;
 import lantern.base.log.Room;
 
 /** A replica's data folder, and the threads that serve the lanes' logs in it. */
@@ -154,7 +155,7 @@ public final class Disk implements AutoCloseable {
           self,
           topology,
           wakeCore);
-    } catch (IOException failure) {
+    } catch (IOException | NewerFormat failure) {
       release(held);
       // The JDK's own messages are often just a path, with the reason in the exception's name.
       String reason =

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneIndex.Numbered;
+import lantern.base.log.NewerFormat;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
 import lantern.base.topic.Topic;
@@ -151,10 +153,10 @@ final class BatchTest {
   }
 
   @Test
-  void anotherVersionIsRefused() {
+  void aLaterVersionIsNotTakenForAMalformedBatch() {
     byte[] body = pack(edits(1), null, 0).body();
     body[0]++;
-    assertFalse(Batch.parse(entryOf(body, 0)).isPresent());
+    assertThrows(NewerFormat.class, () -> Batch.parse(entryOf(body, 0)));
   }
 
   @Test
@@ -185,6 +187,10 @@ final class BatchTest {
 
   /** False if the body is refused. */
   private static boolean walk(byte[] body) {
+    if (Byte.toUnsignedInt(body[0]) > Batch.VERSION) {
+      assertThrows(NewerFormat.class, () -> Batch.parse(entryOf(body, 0)));
+      return false;
+    }
     var batch = Batch.parse(entryOf(body, 0)).orElse(null);
     if (batch == null) return false;
     batch.keys().forEach(key -> assertTrue(key.seq() > 0));
