@@ -5,8 +5,7 @@ import java.util.Collection;
 /**
  * How much disk space a region has left, as one lane sees it.
  *
- * @param mostAreShort a majority of all its replicas are known to be full. Those of the last
- *     release say so once they are merely {@link Room#SHORT}.
+ * @param mostAreShort a majority of all its replicas are known to be full.
  * @param cannotStore the best of those that keep the lane has a full disk, or one that has stopped
  */
 public record RegionRoom(boolean mostAreShort, boolean cannotStore) {

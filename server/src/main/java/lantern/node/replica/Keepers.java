@@ -25,15 +25,15 @@ import org.jspecify.annotations.Nullable;
  * column, and nobody works out another's: their config files may differ.
  */
 final class Keepers implements Endpoint {
-  /** A neighbour that has announced nothing by then knows of no columns, and keeps every lane. */
+  /** A neighbour that has announced nothing by then has a config file with no columns. */
   private static final long ANNOUNCES_WITHIN_NANOS = MILLISECONDS.toNanos(2000);
 
   /**
    * @param wholeLanes a bit for each lane number that it holds whole, of every other home
-   * @param servesOldGateway one uses it that knows of no columns
+   * @param servesOldGateway one uses it whose config file gives the region no columns
    */
   record Announcement(Column column, int wholeLanes, boolean servesOldGateway) {
-    static final Announcement OF_OLD_RELEASE = new Announcement(Column.ALL, -1, true);
+    static final Announcement OF_NO_COLUMN = new Announcement(Column.ALL, -1, true);
 
     static Announcement read(WireReader in) {
       int count = 1 + in.below(Column.MAX_COUNT);
@@ -115,7 +115,7 @@ final class Keepers implements Endpoint {
           if (!health.isHeard(id, nowNanos)) return;
           if (neighbour.said != null) heard.put(id, neighbour.said);
           else if (nowNanos - neighbour.linkedAtNanos > ANNOUNCES_WITHIN_NANOS)
-            heard.put(id, Announcement.OF_OLD_RELEASE);
+            heard.put(id, Announcement.OF_NO_COLUMN);
         });
     return Long.MAX_VALUE;
   }

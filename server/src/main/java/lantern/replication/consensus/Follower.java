@@ -82,12 +82,7 @@ final class Follower implements Role {
 
   @Override
   public boolean isSpare(long nowNanos) {
-    // A leader of an earlier release says only how many others store.
-    boolean seemsSpare =
-        doOthersStore()
-            && group.configuration().ids().stream()
-                .noneMatch(id -> !id.equals(group.host.self) && group.host.health.isAway(id));
-    return (mayStop || seemsSpare) && leader(nowNanos) != null;
+    return mayStop && leader(nowNanos) != null;
   }
 
   private boolean doOthersStore() {

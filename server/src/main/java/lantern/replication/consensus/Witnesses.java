@@ -92,7 +92,7 @@ public final class Witnesses implements Endpoint {
     if (logIds.size() != topology.lanesPerHome()) {
       throw new WireReader.Malformed("an answer does not fit the lanes");
     }
-    var answer = new Inquiry.Answer(logIds, in.hasMore() ? in.int32() : 0);
+    var answer = new Inquiry.Answer(logIds, in.int32());
     inquiries.forEach(inquiry -> inquiry.receive(link, answer));
   }
 
@@ -111,7 +111,10 @@ public final class Witnesses implements Endpoint {
     askers.add(link);
   }
 
-  /** A home that knows of no columns takes any three answers, so each says what it can. */
+  /**
+   * A home whose file gives this region no columns takes any three answers, so each says what it
+   * can.
+   */
   private LogId endOf(Lane lane) {
     var own = lane.committed().logId();
     return lane.isKept() ? own : hearsay.apply(lane.id()).orElse(own);

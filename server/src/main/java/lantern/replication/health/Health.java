@@ -341,7 +341,6 @@ public final class Health implements Endpoint {
     var own =
         new HealthBeat(
             pauses.isBusy(),
-            pauses.roundedLostNanos(),
             state(),
             lanesLed + lanesPulled,
             sickness.sickAtNanos(),

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Map;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 
@@ -12,24 +11,14 @@ import lantern.base.peer.WireWriter;
  * What a replica tells its neighbours of its health.
  *
  * @param isBusy its turns come late, so its silence proves less
- * @param lostNanos to pauses, lately. The release that has no waits judges itself against this.
  * @param duties how many lanes it leads or pulls
  * @param sickAtNanos its wait for a processor when it fell sick; 0 while it is well
  * @param diskStillNanos its disk has had work and ended none of it for no longer than this
  */
 record HealthBeat(
-    boolean isBusy,
-    long lostNanos,
-    State state,
-    int duties,
-    long sickAtNanos,
-    Waits waits,
-    long diskStillNanos) {
+    boolean isBusy, State state, int duties, long sickAtNanos, Waits waits, long diskStillNanos) {
   static final HealthBeat UNHEARD =
-      new HealthBeat(false, 0, State.AWAY, 0, 0, Waits.NONE, Waits.UNKNOWN);
-
-  /** A release that has no waits notices none shorter, so it is taken to wait this long. */
-  private static final long UNNOTICED_NANOS = MILLISECONDS.toNanos(10);
+      new HealthBeat(false, State.AWAY, 0, 0, Waits.NONE, Waits.UNKNOWN);
 
   // Each heartbeat is a packet to every neighbour, so only a large change is told at once.
   private static final Waits.Tolerance LARGE =
@@ -52,30 +41,18 @@ record HealthBeat(
 
   static HealthBeat read(WireReader in) {
     boolean isBusy = in.flag();
-    long lostNanos = Waits.readFigure(in);
-    if (!in.hasMore()) {
-      long waitNanos = Math.max(UNNOTICED_NANOS, lostNanos / 4);
-      return new HealthBeat(
-          isBusy,
-          lostNanos,
-          State.WELL,
-          0,
-          0,
-          new Waits(waitNanos, waitNanos, Map.of()),
-          Waits.UNKNOWN);
-    }
+    in.count(); // Unused, but 0.5.0 has a figure here.
     return new HealthBeat(
         isBusy,
-        lostNanos,
         in.choice(State.values()),
         in.below(Integer.MAX_VALUE),
         Waits.readFigure(in),
         Waits.read(in),
-        in.hasMore() ? Waits.readFigure(in) : Waits.UNKNOWN);
+        Waits.readFigure(in));
   }
 
   byte[] encode() {
-    var out = new WireWriter().flag(isBusy).number(lostNanos).choice(state).number(duties);
+    var out = new WireWriter().flag(isBusy).number(0).choice(state).number(duties);
     waits.write(out.number(sickAtNanos));
     return out.number(diskStillNanos).toBytes();
   }
@@ -85,7 +62,6 @@ record HealthBeat(
    */
   boolean isNewsAfter(HealthBeat told, long toldNanos) {
     return isBusy != told.isBusy
-        || lostNanos != told.lostNanos
         || state != told.state
         || duties != told.duties
         || sickAtNanos != told.sickAtNanos

@@ -57,11 +57,6 @@ final class Pauses {
     return turnedAtNanos < busyUntilNanos;
   }
 
-  /** The time lost lately, rounded down to a power of two so that it is seldom news. */
-  long roundedLostNanos() {
-    return lostNanos < BUSY_NANOS / 4.0 ? 0 : Long.highestOneBit((long) lostNanos);
-  }
-
   /** The length of a pause that has only just ended, in which nothing could be heard. */
   long pauseNanos(long nowNanos) {
     long gapNanos = nowNanos - turnedAtNanos;

@@ -160,14 +160,14 @@ final class PlanCodec {
       in.list(() -> feeds.put(lane(), new LaneFeed(region(), size(), size(), size())));
       inflows.keySet().retainAll(topology.regions());
       feeds.entrySet().removeIf(it -> !knows(it.getKey().home(), it.getValue().parent()));
-      long shedRate = in.hasMore() ? size() : 0;
+      long shedRate = size();
       var probeMicros = new LinkedHashMap<Long, Long>();
-      if (in.hasMore()) in.list(() -> probeMicros.put(in.int64(), size()));
+      in.list(() -> probeMicros.put(in.int64(), size()));
       return new Survey(inflows, feeds, shedRate, probeMicros);
     }
 
     private LinkSample inflow() {
-      return new LinkSample(size(), size(), size(), in.flag(), in.hasMore() ? size() : 0);
+      return new LinkSample(size(), size(), size(), in.flag(), size());
     }
 
     RoutePlan plan() {
@@ -184,8 +184,7 @@ final class PlanCodec {
             return knows(from, to) && bottlenecks.add(bottleneck);
           });
       var probes = new ArrayList<LinkProbe>();
-      if (in.hasMore())
-        in.list(() -> probes.add(new LinkProbe(in.int64(), region(), region(), size())));
+      in.list(() -> probes.add(new LinkProbe(in.int64(), region(), region(), size())));
       probes.removeIf(it -> !knows(it.from(), it.to()) || it.from().equals(it.to()));
       return new RoutePlan(routes, bottlenecks, probes);
     }

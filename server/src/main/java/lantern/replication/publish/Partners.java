@@ -39,7 +39,7 @@ final class Partners {
     @Nullable Tunnel tunnel;
     Status status = Status.OUT_OF_TOUCH;
 
-    /** None from the last release. */
+    /** None until it has shown them. */
     List<Mandate> mandates = List.of();
 
     long inTouchAtNanos;

@@ -32,13 +32,6 @@ class EpochTest {
     assertNotEquals(UNDATED, UNDATED.renamedFor(ONE).renamedFor(TWO));
   }
 
-  /** A process of 0.4.0 takes the name in a cursor for the lane's epoch, as it stands. */
-  @Test
-  @KnownBug("going-back-resets-new-epochs")
-  void theLastReleaseKnowsThisOnesCursors() {
-    assertEquals(DATED, DATED.renamedFor(ONE));
-  }
-
   @Test
   void onlyALaterSecondMakesAnEpochSeemLater() {
     assertTrue(Epoch.dated(NOW_MILLIS + 1000, 0).seemsLaterThan(DATED));

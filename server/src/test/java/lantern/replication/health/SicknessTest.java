@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class SicknessTest {
   private final List<HealthBeat> neighbours =
       new ArrayList<>(
-          Collections.nCopies(39, new HealthBeat(false, 0, State.WELL, 1, 0, waits(2), 0)));
+          Collections.nCopies(39, new HealthBeat(false, State.WELL, 1, 0, waits(2), 0)));
 
   @Test
   void anHeirWithTwoDutiesMayWaitFourTimesAsLong() {
@@ -26,7 +26,7 @@ class SicknessTest {
 
   @Test
   void onceAQuarterAreSickOnlyAFarSlowerOneJoinsThem() {
-    var sick = new HealthBeat(false, 0, State.SICK, 0, MILLISECONDS.toNanos(100), waits(0), 0);
+    var sick = new HealthBeat(false, State.SICK, 0, MILLISECONDS.toNanos(100), waits(0), 0);
     Collections.fill(neighbours.subList(0, 9), sick);
     assertEquals(Stall.PROCESSOR, afterWaiting(100, 1));
 

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +17,6 @@ import lantern.base.admission.Outcome;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Layout;
 import lantern.base.log.Lane;
-import lantern.base.peer.Service;
 import lantern.base.topic.Epoch;
 import lantern.node.replica.ColumnReport;
 import lantern.node.replica.Controls.Change;
@@ -180,12 +178,6 @@ class KeepersTest {
   @Test
   void oneThatKnowsOfNoColumnsIsToldWhatTheKeepersHold() {
     begin(Settings.of(1, 32).withLanes(4).with(COLUMNS));
-    // It does not read the last field of an answer, which says what the replica keeps.
-    world.wires.rewrite =
-        (from, frame, _) -> {
-          boolean isAnswer = from.service == Service.RECOVERY && region.contains(from.process.host);
-          return List.of(isAnswer ? Arrays.copyOf(frame, frame.length - Integer.BYTES) : frame);
-        };
     assertARestoreIsNoticedInEveryLane(() -> world.layOut(new Layout(100, 100, 3, 100, 2)));
   }
 

@@ -9,10 +9,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -22,7 +20,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
-import lantern.KnownBug;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
 import lantern.base.log.HardState;
@@ -170,25 +167,6 @@ class CopiesTest {
     long inode = (long) Files.getAttribute(path, "unix:ino");
     var old = ByteBuffer.allocate(32).putLong(7).putLong(inode).putLong(boot.id());
     Files.write(path, old.putLong(boot.atSeconds()).array());
-
-    try (var marker = marker(path)) {
-      assertEquals(7, marker.token());
-    }
-  }
-
-  /** That release writes over all but the change time, so this one's is left there. */
-  @Test
-  @KnownBug("going-back-counts-as-a-reboot")
-  void alsoIfThisReleaseRanBeforeIt() throws IOException {
-    Path path = temporary.resolve("marker");
-    try (var marker = marker(path)) {
-      marker.set(5);
-    }
-    var before = Files.getAttribute(path, "unix:ctime");
-    try (var old = FileChannel.open(path, StandardOpenOption.WRITE)) {
-      do old.write(ByteBuffer.allocate(Long.BYTES).putLong(0, 7), 0);
-      while (Files.getAttribute(path, "unix:ctime").equals(before));
-    }
 
     try (var marker = marker(path)) {
       assertEquals(7, marker.token());

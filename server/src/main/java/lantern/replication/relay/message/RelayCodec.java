@@ -170,9 +170,9 @@ public final class RelayCodec {
         optionalReplica(in),
         in.flag(),
         bulletins(in),
-        in.hasMore() ? optionalReplica(in) : null,
-        in.hasMore() && in.flag(),
-        in.hasMore() ? in.count() : 0,
+        optionalReplica(in),
+        in.flag(),
+        in.count(),
         in.hasMore() ? path(in) : Path.NONE,
         in.hasMore() && in.flag());
   }

@@ -76,7 +76,7 @@ public sealed interface WanMessage {
    * @param bulletins of regions that are split, so that their sides hear of each other
    * @param lost the neighbours that it has just stopped hearing
    * @param expiredThrough how far its copy has expired, for a puller with no room for entries
-   * @param mandate from a replica of the lane's home, unless its release shows none
+   * @param mandate from a replica of the lane's home
    */
   record Advert(
       @Nullable ReplicaId puller,

@@ -28,7 +28,7 @@ public final class StandIn {
     }
     inheritedPosition = Math.min(inheritedPosition, ownPosition);
     var status = present.status();
-    // A puller with no parent tells no path, and neither does one of the previous release.
+    // A puller with no parent tells no path.
     if (status.mark().position() >= inheritedPosition && !status.path().equals(Path.NONE))
       path = status.path();
   }
