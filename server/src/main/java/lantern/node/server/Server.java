@@ -103,7 +103,8 @@ public final class Server {
     gateways =
         new GatewayThreads(
             config, self, security.peerTls(), indexes, replica, gateway.publishBytes());
-    departures = new DepartureBook(data.resolve("gateways"), gateways::departed);
+    departures =
+        new DepartureBook(data.resolve("gateways"), gateways::departed, gateways::gateways);
     Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("departures").daemon().factory())
         .scheduleWithFixedDelay(departures::save, 1, 1, TimeUnit.SECONDS);
