@@ -8,6 +8,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
+import lantern.edge.port.wire.Tls;
 
 /**
  * Moves a connection that opens with a POST to a publishers' shard. Among subscribers, each publish
@@ -55,6 +56,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
 
   private void move(ChannelHandlerContext context) {
     Channel channel = context.channel();
+    if (channel.pipeline().get(Tls.class) instanceof Tls tls) tls.pause();
     channel
         .deregister()
         .addListener(
@@ -71,6 +73,7 @@ final class Dispatcher extends ChannelInboundHandlerAdapter {
       context.fireChannelReadComplete();
       if (isInputOver) context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
       context.pipeline().remove(this);
+      if (context.pipeline().get(Tls.class) instanceof Tls tls) tls.resume();
     } else {
       held.forEach(ReferenceCountUtil::release);
     }

@@ -7,8 +7,10 @@ import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static lantern.edge.port.protocol.RequestHeads.expectsContinue;
 import static lantern.edge.port.protocol.RequestHeads.isRead;
 import static lantern.edge.port.protocol.RequestHeads.isReusable;
+import static lantern.edge.port.protocol.RequestHeads.listOf;
 import static lantern.edge.port.protocol.RequestHeads.pathOf;
 import static lantern.edge.port.protocol.RequestHeads.requireGetOrHead;
 import static lantern.edge.port.protocol.RequestHeads.requireMethod;
@@ -26,6 +28,7 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.util.Optional;
 import java.util.Set;
 import lantern.base.access.Access;
@@ -109,6 +112,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     wire.channel().pipeline().addLast("http", connection.decoder);
     wire.channel().pipeline().addLast("routes", connection);
+    wire.keepOutputWhile(connection::owesReplies);
     connection.closeIfIdle();
   }
 
@@ -151,7 +155,9 @@ final class HttpConnection extends Client implements Publishes.Asker {
   /** A client that has finished sending may still want its answers, or may have left. */
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (!(event instanceof ChannelInputShutdownEvent)) return;
+    boolean hasEnded =
+        event instanceof ChannelInputShutdownEvent || SslCloseCompletionEvent.SUCCESS.equals(event);
+    if (!hasEnded) return;
     isInputOver = true;
     if (reading instanceof Reading.Publish publish) {
       publish.upload.release();
@@ -163,6 +169,11 @@ final class HttpConnection extends Client implements Publishes.Asker {
     }
     reading = new Reading.Nothing();
     replies.takeNoMore();
+  }
+
+  /** To whole requests. One that is half read has its place in the queue too. */
+  private boolean owesReplies() {
+    return replies.size() > (reading instanceof Reading.Publish ? 1 : 0);
   }
 
   private void end() {
@@ -238,7 +249,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     Optional<ClientAdmission.Reason> bar =
         welcome
                 && SUBSCRIBER_PATHS.contains(path)
-                && request.headers().contains(REFUSAL_HEADER, "503", false)
+                && listOf(request, REFUSAL_HEADER).contains("503")
             ? shard.admission.barToReading()
             : Optional.empty();
     boolean mayUpgrade =
@@ -319,7 +330,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     Verdict.Accepted token = authenticate(request);
     // Past its share, a publisher is still answered, but does not keep the socket.
     exchange.last |= !takeShare(token);
-    if (!request.headers().get(CONTENT_ENCODING, "identity").equalsIgnoreCase("identity")) {
+    if (!listOf(request, CONTENT_ENCODING).stream().allMatch("identity"::equalsIgnoreCase)) {
       throw Refusal.badRequest("Content-Encoding is not supported; send the body uncompressed");
     }
     var window = ArrivalWindow.of(request, shard.admission.windowClock);
@@ -328,7 +339,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
     var upload = new Upload(shard.admission, token.grant(), (int) declaredBytes);
     exchange.whenOver(upload::release);
     reading = new Reading.Publish(exchange, upload, window);
-    if (replies.size() == 1 && HttpUtil.is100ContinueExpected(request)) {
+    if (replies.size() == 1 && expectsContinue(request)) {
       wire.put(CONTINUE);
       wire.flush();
     }
@@ -397,6 +408,7 @@ final class HttpConnection extends Client implements Publishes.Asker {
   private void handOver(Reading.Upgrade upgrade) {
     reading = new Reading.Nothing();
     cancelAlarm();
+    wire.keepOutputWhile(null);
     wire.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     if (shard.parts.tls().isPresent()) shard.admission.turnstile.refund();
     ChannelPipeline pipeline = wire.channel().pipeline();

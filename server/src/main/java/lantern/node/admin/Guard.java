@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -75,8 +76,9 @@ public record Guard(Access access, Router router) implements HttpHandler {
   private Optional<AdminReply> root(String method, HttpExchange exchange)
       throws IOException, ReplicaProbe.Stuck {
     Optional<AdminReply> page = router.route(method, "/", exchange);
-    String accept = exchange.getRequestHeaders().getFirst("Accept");
-    if (page.isPresent() && accept != null && accept.contains("text/html")) return page;
+    var accept = exchange.getRequestHeaders().getOrDefault("Accept", List.of());
+    if (page.isPresent() && accept.stream().anyMatch(line -> line.contains("text/html")))
+      return page;
     return router
         .route(method, "/readyz", exchange)
         .map(readiness -> readiness.status() == 200 ? page.orElse(readiness) : readiness);

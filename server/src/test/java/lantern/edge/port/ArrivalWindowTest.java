@@ -38,6 +38,27 @@ class ArrivalWindowTest {
     caller.post(EVENT, others + ", " + clock + ":0-" + 2 * nowMillis).expect(200, "'seq':1,");
   }
 
+  /** RFC 9110, section 5.3: a proxy or a library may send a list as several lines. */
+  @Test
+  void everyLineOfTheHeaderIsRead() throws IOException {
+    String another = "Lantern-Window: other:0-1,";
+    caller.post(EVENT, another, window(-HOUR_MILLIS, -1)).expect(503, "'error':'not_ready'");
+    caller.post(EVENT, another, window(-HOUR_MILLIS, HOUR_MILLIS)).expect(200, "'seq':1,");
+    caller.post(EVENT, "Lantern-Window: ").expect(400, "'clock_ms':");
+  }
+
+  @Test
+  void soIsEveryElementOfTheOtherListsOfAPublish() throws IOException {
+    caller.request(
+        "POST /v1/publish",
+        "Content-Length: " + EVENT.length(),
+        "Content-Encoding: identity, ,Identity",
+        "Expect: ,100-Continue");
+    caller.expect(100, "").write(EVENT).expect(200, "'seq':1,");
+    caller.post(EVENT, "Content-Encoding: identity", "Content-Encoding: gzip");
+    caller.expect(400, "Content-Encoding is not supported");
+  }
+
   @Test
   void aWallClockThatStepsBackOpensNoWindowAgain() throws IOException {
     port.clockJump = Duration.ofHours(-1);

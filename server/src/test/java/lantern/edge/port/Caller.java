@@ -33,7 +33,7 @@ final class Caller implements AutoCloseable {
     this.socket = socket;
     socket.setReceiveBufferSize(64 * 1024);
     socket.setTcpNoDelay(true);
-    socket.connect(address);
+    if (!socket.isConnected()) socket.connect(address);
     socket.setSoTimeout(20_000);
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
   }

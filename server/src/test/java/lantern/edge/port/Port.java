@@ -25,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocketFactory;
 import lantern.base.access.Access;
 import lantern.base.access.Authority;
 import lantern.base.access.Grant;
@@ -137,6 +138,16 @@ public final class Port implements AutoCloseable {
     var caller = new Caller(sockets.createSocket(), gateway.address());
     callers.add(caller);
     return caller;
+  }
+
+  /** Over TLS. When it finishes sending, it says so with a {@code close_notify} and no FIN. */
+  Caller connectWithNoFin() throws IOException {
+    var address = gateway.address();
+    var plain = new Socket(address.getAddress(), address.getPort());
+    var tls =
+        ((SSLSocketFactory) sockets).createSocket(plain, "127.0.0.1", address.getPort(), false);
+    callers.add(new Caller(plain, address));
+    return new Caller(tls, address);
   }
 
   /** Even if the port has TLS. */

@@ -81,6 +81,8 @@ class AdminTest {
         assertEquals(status, send(request("/readyz").method(method, none)).statusCode());
       }
       assertEquals(200, send(request("/").header("Accept", "text/html,*/*")).statusCode());
+      var twoLines = request("/").header("Accept", "image/png").header("Accept", "text/html");
+      assertEquals(200, send(twoLines).statusCode());
       replica.notReady = "copying lanes";
     }
   }

@@ -9,16 +9,16 @@ import lantern.edge.delivery.ErrorCode;
  * request until its sender has given it up and sent later events, or until its key is forgotten.
  */
 public record ArrivalWindow(long fromMillis, long throughMillis) {
+  private static final String HEADER = "lantern-window";
   private static final ArrivalWindow ANY_TIME = new ArrivalWindow(Long.MIN_VALUE, Long.MAX_VALUE);
   private static final ArrivalWindow NEVER = new ArrivalWindow(1, 0);
   private static final Pattern FORM = Pattern.compile("(\\w{1,20}):(\\d{1,18})-(\\d{1,18})");
 
   public static ArrivalWindow of(HttpRequest request, WindowClock clock) {
-    String header = request.headers().get("lantern-window");
-    if (header == null) return ANY_TIME;
-    for (String part : header.split(",", -1)) {
-      if (!part.strip().startsWith(clock.name + ":")) continue;
-      var times = FORM.matcher(part.strip());
+    if (!request.headers().contains(HEADER)) return ANY_TIME;
+    for (String part : RequestHeads.listOf(request, HEADER)) {
+      if (!part.startsWith(clock.name + ":")) continue;
+      var times = FORM.matcher(part);
       if (!times.matches()) break;
       return new ArrivalWindow(Long.parseLong(times.group(2)), Long.parseLong(times.group(3)));
     }

@@ -95,6 +95,7 @@ public final class ReplyQueue {
         resumeAt = MAX_PIPELINED / 2;
         wire.valve.open();
       }
+      wire.replied();
     }
   }
 

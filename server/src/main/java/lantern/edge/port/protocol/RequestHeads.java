@@ -1,9 +1,13 @@
 package lantern.edge.port.protocol;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.ArrayList;
+import java.util.List;
 
 /** What an HTTP request's line and headers ask for. */
 public final class RequestHeads {
@@ -27,6 +31,26 @@ public final class RequestHeads {
     int scheme = target.startsWith("/") ? -1 : target.indexOf("://");
     int start = scheme < 0 ? 0 : target.indexOf('/', scheme + 3);
     return start < 0 || start > end ? "/" : target.substring(start, end);
+  }
+
+  /**
+   * The elements of a header that is a list. RFC 9110, sections 5.3 and 5.6.1: its lines are one
+   * list, and empty elements count for nothing.
+   */
+  public static List<String> listOf(HttpRequest request, CharSequence name) {
+    if (!request.headers().contains(name)) return List.of();
+    var elements = new ArrayList<String>();
+    for (String line : request.headers().getAll(name)) {
+      for (String element : line.split(",", -1)) {
+        if (!element.isBlank()) elements.add(element.strip());
+      }
+    }
+    return elements;
+  }
+
+  public static boolean expectsContinue(HttpRequest request) {
+    return request.protocolVersion().equals(HttpVersion.HTTP_1_1)
+        && request.headers().containsValue(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true);
   }
 
   public static boolean isReusable(HttpRequest request) {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DuplexChannel;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,6 +149,16 @@ public final class ClientWire {
     // A proxy that has pooled the connection may notice only the FIN, and not TLS's own goodbye.
     if (tls != null) tls.closeOutbound().addListener(_ -> duplex.shutdownOutput());
     else duplex.shutdownOutput();
+  }
+
+  /** Keeps TLS open for writing while this holds, even if the client says that it has finished. */
+  public void keepOutputWhile(@Nullable BooleanSupplier owesReplies) {
+    if (tls != null) tls.holdCloseNotifyWhile(owesReplies);
+  }
+
+  /** Says that the condition of {@link #keepOutputWhile} may have ended. */
+  public void replied() {
+    if (tls != null) tls.retryHeldRecord();
   }
 
   /** The memory held by a TLS record that has only partly come. */

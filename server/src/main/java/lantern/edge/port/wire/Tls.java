@@ -3,17 +3,21 @@ package lantern.edge.port.wire;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Netty's TLS handler does the handshake, reading and closing, and buffers each record until it is
@@ -29,7 +33,18 @@ public final class Tls extends SslHandler {
     }
   }
 
+  private static final int HEADER_BYTES = 5;
+
+  /** An alert of TLS 1.3 takes 19 bytes, and the JDK pads it to 35. */
+  private static final int ALERT_MAX_BYTES = 64;
+
+  private static final int APPLICATION_DATA = 23;
+
   private final Channel channel;
+  private @Nullable BooleanSupplier owesReplies;
+  private boolean isHolding;
+  private boolean isPaused;
+  private boolean hasInputEndedInPause;
   private boolean hasRead;
   private boolean hasShakenHands;
   private int queuedWrites;
@@ -50,7 +65,62 @@ public final class Tls extends SslHandler {
       throws SSLException {
     if (!hasRead) ProxyProtocol.warnIfHeader(in);
     hasRead = true;
-    super.decode(context, in, out);
+    if (isPaused) return;
+    isHolding = mayBeCloseNotify(in) && isOutputNeeded();
+    if (!isHolding) super.decode(context, in, out);
+  }
+
+  /** Netty would drop the records that wait. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (isPaused && event instanceof ChannelInputShutdownEvent) hasInputEndedInPause = true;
+    else super.userEventTriggered(context, event);
+  }
+
+  /** Opens no further record, since one may be a {@code close_notify} that has to wait. */
+  public void pause() {
+    isPaused = true;
+  }
+
+  /** Opens the records that have waited. */
+  public void resume() {
+    isPaused = false;
+    channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+    if (hasInputEndedInPause)
+      channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+  }
+
+  /**
+   * In TLS 1.3 a client's {@code close_notify} ends only its own direction (RFC 8446, section 6.1),
+   * but Netty's engine ends both as soon as it reads one. So the engine is not given it while this
+   * holds. Null ends that.
+   */
+  void holdCloseNotifyWhile(@Nullable BooleanSupplier owesReplies) {
+    this.owesReplies = owesReplies;
+  }
+
+  /** Call it when a record that was held back may now be due. */
+  void retryHeldRecord() {
+    if (!isHolding) return;
+    isHolding = false;
+    channel.eventLoop().execute(() -> channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER));
+  }
+
+  /** While reads are off, whole requests may wait in the decoder. */
+  private boolean isOutputNeeded() {
+    return owesReplies != null && (owesReplies.getAsBoolean() || !channel.config().isAutoRead());
+  }
+
+  /**
+   * Its type is encrypted, but it is short and nothing follows it. Data that looks the same waits
+   * only for the next byte, or for the replies to earlier requests.
+   */
+  private static boolean mayBeCloseNotify(ByteBuf in) {
+    int length = in.readableBytes() - HEADER_BYTES;
+    return length > 0
+        && length <= ALERT_MAX_BYTES
+        && in.getByte(in.readerIndex()) == APPLICATION_DATA
+        && in.getUnsignedShort(in.readerIndex() + 3) == length;
   }
 
   /**

@@ -75,6 +75,8 @@ public final class Valve {
     var tls = pipeline.context(SslHandler.class);
     if (tls == null) pipeline.fireChannelRead(Unpooled.EMPTY_BUFFER);
     else tls.fireChannelRead(Unpooled.EMPTY_BUFFER);
-    if (!isShut()) channel.config().setAutoRead(true);
+    if (isShut()) return;
+    channel.config().setAutoRead(true);
+    if (tls != null && tls.handler() instanceof Tls handler) handler.retryHeldRecord();
   }
 }
