@@ -29,10 +29,12 @@ test("the docs' component shows the docs' fetchBoard, through a failing server a
     t,
     rig.cluster,
     `${rig.cluster.example('client.md', 'roadmap.jsx')}
-    const token = () => get('/token');
-    const App = () => <Roadmap addresses={addresses} user="ann" token={token} />;`,
+    const App = () => <Roadmap addresses={addresses} user="ann" />;`,
     {
-      '/token': () => rig.cluster.token(600, ['lisbon/acme/*', 'lisbon/_outbox/*']),
+      '/token': () => ({
+        user: 'ann',
+        jwt: rig.cluster.token(600, ['lisbon/acme/*', 'lisbon/_outbox/*']),
+      }),
       '/roadmap': () => (failures-- > 0 ? { error: 'down' } : rig.fetchBoard(topic).catch(String)),
     },
   );

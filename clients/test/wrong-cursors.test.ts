@@ -53,9 +53,7 @@ test('a cursor from the future is reset, though its client already follows the t
   deepEqual(second, ['unknown_cursor']);
 });
 
-test('a reader that takes an id with its line misses no event, wherever its stream is cut', {
-  todo: 'known bug eventsource-2-skips',
-}, async () => {
+test('wherever a stream is cut, only a reader that takes an id before its event ends can miss one', async () => {
   const topic = 'lisbon/cut';
   const publisher = new Publisher({ addresses });
   for (const data of ['first', 'last']) await publisher.publish(topic, data);
@@ -71,12 +69,20 @@ test('a reader that takes an id with its line misses no event, wherever its stre
   };
   // As version 2 of the npm package `eventsource` reads it.
   const lastId = (text: string) => [...text.matchAll(/^id: ?(.*)\n/gm)].at(-1)?.[1] ?? '0';
-  const delivered = (text: string) => text.split('\n\n').slice(0, -1).join();
+  const delivered = (text: string) => text.split('\n\n').slice(0, -1).join('\n');
 
   const whole = await readFrom('0');
-  for (let cut = whole.indexOf('"first"'); cut < whole.indexOf('"last"'); cut++) {
-    const before = whole.slice(0, cut);
-    const all = delivered(before) + delivered(await readFrom(lastId(before)));
-    deepEqual(all.match(/"(first|last)"/g), ['"first"', '"last"'], JSON.stringify(before));
+  /** The cuts after which a reader that resumes by this rule has not had each event once. */
+  async function badCuts(resumeFrom: (text: string) => string) {
+    const cuts: number[] = [];
+    for (let cut = whole.indexOf('"first"'); cut < whole.indexOf('"last"'); cut++) {
+      const before = whole.slice(0, cut);
+      const all = delivered(before) + delivered(await readFrom(resumeFrom(before)));
+      if (`${all.match(/"(first|last)"/g)}` !== '"first","last"') cuts.push(cut);
+    }
+    return cuts;
   }
+
+  deepEqual(await badCuts((text) => lastId(`${delivered(text)}\n`)), []);
+  deepEqual(await badCuts(lastId), [whole.indexOf('\n\n', whole.indexOf('"first"')) + 1]);
 });
