@@ -10,6 +10,7 @@ export async function refuseBadSettings({ run, cluster, all, random }: Stage): P
   const good = readFileSync(replica.file('yaml'), 'utf8');
   const without = (name: string) => good.replace(new RegExp(`^${name}:.*\n`, 'm'), '');
   const files = {
+    cluster: without('cluster'),
     auth: without('auth'),
     client_tls: without('client_tls'),
     peer_tls: without('peer_tls'),

@@ -97,6 +97,7 @@ public final class Instance extends Program {
             world.random.split(),
             () -> world.time.nowNanos() / 1_000_000 - machine.wallBehindMillis,
             nowNanos());
+    world.orders.started(this);
     if (disk.column().count() > 1) {
       upstream = Upstream.ofReplica(upstreamParts(), machine.id, disk.column(), nowNanos());
       routed = new RoutedTopics(topics, this::keptStanding, upstream);

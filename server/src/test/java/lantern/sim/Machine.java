@@ -67,6 +67,9 @@ public final class Machine extends Host {
   /** Its own home's files were damaged. That may lie unseen for good. */
   boolean wasDamaged;
 
+  /** Its disk has been emptied or put back at some time. */
+  boolean wasReplaced;
+
   /** It is new or has lost data, and has not yet been confirmed in every lane. */
   boolean diskIsBad = true;
 
@@ -234,6 +237,7 @@ public final class Machine extends Host {
 
   private Machine replaceDisk(Runnable replacement) {
     kill();
+    wasReplaced = true;
     diskIsBad = true;
     wasHarmed = true;
     replacement.run();

@@ -73,6 +73,7 @@ public final class Seeds {
     beforeStart.accept(world);
     showProductLog(world);
     try {
+      if (seed % 5 < 2) world.orders.keepGiving();
       world.machines.forEach(Machine::start);
       for (int i = 0; seed % 4 == 0 && i < 3; i++)
         world.addGateway(world.any(world.topology.regions()));

@@ -40,6 +40,7 @@ public final class WatchedLog implements LaneLog {
   @Override
   public void append(Entry entry) {
     judge.written(lane, entry);
+    machine.world.orders.written(machine, lane, entry);
     log.append(entry);
   }
 

@@ -36,6 +36,7 @@ public final class World implements AutoCloseable {
   public final SplittableRandom random;
   public final Timeline time = new Timeline();
   public final Judge judge = new Judge(this);
+  public final Orders orders = new Orders(this);
   public final Author author = new Author(this);
   public final Wires wires;
   public final RelayJudge relayJudge;

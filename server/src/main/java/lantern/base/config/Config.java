@@ -17,7 +17,7 @@ import lantern.base.cluster.Topology;
 /**
  * The settings that every replica shares. They are fixed for a process's life.
  *
- * @param cluster a name that data folders remember, so that no other cluster takes them up
+ * @param cluster a name that peers check and data folders remember, so that clusters never mix
  * @param auth empty for {@code none}, like the two after it
  * @param allowedOrigins as a browser writes them in {@code Origin}
  * @param allowedHosts names in lower case, without ports
@@ -25,7 +25,7 @@ import lantern.base.cluster.Topology;
  * @param layout no setting changes it
  */
 public record Config(
-    Optional<String> cluster,
+    String cluster,
     Duration retention,
     Duration maxHold,
     Duration drain,

@@ -40,7 +40,7 @@ final class ConfigReader {
         "allowed_hosts",
         "regions");
     return new Config(
-        top.find("cluster").map(s -> s.as(Notation::name)),
+        cluster(top),
         top.find("retention").map(ConfigReader::retention).orElse(Duration.ofMinutes(10)),
         top.find("max_hold").map(s -> s.as(Notation::duration)).orElse(Duration.ofMinutes(30)),
         top.find("drain").map(s -> s.as(Notation::duration)).orElse(Duration.ofSeconds(20)),
@@ -51,6 +51,13 @@ final class ConfigReader {
         list(top, "allowed_hosts", Notation::hostName),
         replicas(top.get("regions")),
         Layout.DEFAULT);
+  }
+
+  private static String cluster(Setting top) {
+    String advice =
+        "cluster is missing; give each cluster a name of its own, such as `cluster: boards`."
+            + " If this one has run with no name, first read the changelog's upgrade steps";
+    return top.find("cluster").orElseThrow(() -> top.mistake(advice)).as(Notation::name);
   }
 
   private static Duration retention(Setting setting) {

@@ -64,7 +64,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Offers the change once to each replica of the region. Gives the reasons for any refusals. */
   public List<String> offer(Region region, Change change, Optional<String> token) {
-    var body = BodyPublishers.ofString(Json.write(ChangeRequest.of(change)));
+    var body = BodyPublishers.ofString(Json.write(ChangeRequest.of(change, config.cluster())));
     var sent =
         config.in(region).stream()
             .map(replica -> request(replica, "/v1/members", token))

@@ -78,7 +78,10 @@ final class Diagnosis {
     for (Lane lane : state.lanes()) {
       if (lane.trouble() != null) {
         String effect = isDetoured(state) ? "publishes through a neighbour: " : "cannot publish: ";
-        noteOutOfReach(state, effect + lane.trouble());
+        // An empty lane that hears every neighbour is not waiting for a connection.
+        boolean isUnformed = lane.committedThrough() == 0 && state.silentNeighbours().isEmpty();
+        if (isUnformed) note(state, effect + lane.trouble());
+        else noteOutOfReach(state, effect + lane.trouble());
       } else if (lane.voters().contains(state.replica()) && !lane.confirmed()) {
         note(
             state,

@@ -68,7 +68,7 @@ public final class Rollout {
         switch (change) {
           case Change.Add(var id) -> lane -> lane.voters().contains(id.name());
           case Change.Remove(var id) -> lane -> !lane.voters().contains(id.name());
-          case Change.Vouch _ -> lane -> lane.trouble() == null;
+          case Change.Vouch _, Change.Form _ -> lane -> lane.trouble() == null;
         };
     return states.stream()
         .flatMap(state -> state.lanes().stream().filter(l -> state.replica().equals(l.leader())))

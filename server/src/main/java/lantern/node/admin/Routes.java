@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 import lantern.node.replica.Controls;
 import lantern.node.replica.Controls.Change;
@@ -18,6 +19,7 @@ final class Routes implements Guard.Router {
   private static final int VIEWS_MAX_AT_ONCE = 4;
 
   private final Config config;
+  private final ReplicaId self;
   private final Controls controls;
   private final ReplicaProbe probe;
   private final Semaphore views = new Semaphore(VIEWS_MAX_AT_ONCE);
@@ -27,6 +29,7 @@ final class Routes implements Guard.Router {
 
   Routes(Admin.Parts parts) {
     this.config = parts.config();
+    this.self = parts.self();
     this.controls = parts.controls();
     this.probe = new ReplicaProbe(parts);
   }
@@ -84,17 +87,28 @@ final class Routes implements Guard.Router {
     if (headers.containsKey("Origin") || type == null || !type.startsWith("application/json")) {
       return AdminReply.error(403, "forbidden", "send application/json, and not from a web page");
     }
+    ChangeRequest request;
     Change change;
     try {
       byte[] body = exchange.getRequestBody().readNBytes(CHANGE_MAX_BYTES);
-      change = Json.read(body, ChangeRequest.class).toChange();
+      request = Json.read(body, ChangeRequest.class);
+      change = request.toChange();
     } catch (IOException | IllegalArgumentException e) {
       return AdminReply.error(
-          400, "bad_request", "send {\"add\": ID}, {\"remove\": ID} or {\"gone\": [ID, ...]}");
+          400,
+          "bad_request",
+          "send {\"add\": ID}, {\"remove\": ID}, {\"gone\": [ID, ...]} or {\"form\": [ID, ...]}");
+    }
+    if (request.cluster() != null && !request.cluster().equals(config.cluster())) {
+      return AdminReply.error(
+          409,
+          "refused",
+          "%s is of the cluster \"%s\"; check the config's addresses"
+              .formatted(self, config.cluster()));
     }
     return ReplicaProbe.await(controls.change(change))
         .map(reason -> AdminReply.error(409, "refused", reason))
-        .orElse(AdminReply.json(202, ChangeRequest.of(change)));
+        .orElse(AdminReply.json(202, request));
   }
 
   private synchronized AdminClient client() {

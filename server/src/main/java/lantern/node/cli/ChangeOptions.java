@@ -11,7 +11,7 @@ import lantern.node.replica.Controls.Change;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** What the commands that change a region's voters have in common. */
+/** What the commands that form a region or change its voters have in common. */
 final class ChangeOptions {
   @Mixin private ConfigOption configOption = new ConfigOption();
 

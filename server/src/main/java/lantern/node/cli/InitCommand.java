@@ -99,6 +99,8 @@ final class InitCommand implements Callable<Void> {
         Wrote %s, and a folder for each of its %d replicas.
         Copy each folder to its machine, keep %s off them all, and start each like this:
           lantern serve --config %s --replica %s --data data/%5$s
+        Once they run, form the new regions:
+          lantern form --config %1$s
         To add gateways, copy %6$s to their machines; see lantern gateway --help.
         """,
         dir.resolve(CONFIG),

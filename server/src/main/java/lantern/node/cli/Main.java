@@ -35,6 +35,7 @@ public final class Main {
       List.of(
           InitCommand.class,
           ServeCommand.class,
+          FormCommand.class,
           GatewayCommand.class,
           PublishCommand.class,
           TailCommand.class,

@@ -40,6 +40,7 @@ final class PrepareCommand implements Callable<Void> {
 
   private static final String CONFIG =
       """
+      cluster: training
       auth: {hmac_secret_file: jwt.key}
       client_tls: {cert: cert.pem, key: key.pem}
       peer_tls: {ca: ca.pem, cert: cert.pem, key: key.pem}
@@ -91,7 +92,7 @@ final class PrepareCommand implements Callable<Void> {
     String config = write("lantern.yaml", text);
     Config large = Config.load(Path.of(config)).with(AS_IF_LARGE);
     for (String id : REPLICAS) {
-      start(() -> Server.run(large, new ReplicaId(id), dir.resolve(id), Optional.empty()));
+      start(() -> Server.run(large, new ReplicaId(id), dir.resolve(id), Optional.empty(), true));
     }
     String client = addresses.removeLast();
     String admin = addresses.removeLast();

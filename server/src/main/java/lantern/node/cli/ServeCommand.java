@@ -1,10 +1,12 @@
 package lantern.node.cli;
 
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
+import lantern.base.config.ConfigException;
 import lantern.node.server.Server;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Option;
     name = "serve",
     description = {
       "Run one replica.",
-      "A new region forms once all its replicas are up together. SIGTERM hands over leadership,"
+      "A new region then waits for `lantern form`. SIGTERM hands over leadership,"
           + " sends clients elsewhere within the config's drain time, and exits 0."
     })
 final class ServeCommand implements Callable<Void> {
@@ -41,10 +43,34 @@ final class ServeCommand implements Callable<Void> {
       description = "Listen here, such as on 0.0.0.0, in place of the hosts in the config.")
   private @Nullable String bind;
 
+  @Option(
+      names = "--form",
+      description =
+          "Form the region with no order, whenever all its replicas are up and empty. For tests"
+              + " only: a machine with the wrong config file then forms a region of its own, whose"
+              + " events are lost. LANTERN_FORM=1 does the same.")
+  private boolean form;
+
   @Override
   public Void call() throws Exception {
     Config config = configOption.load();
-    Server.run(config, config.replica(id).id(), data, Optional.ofNullable(bind));
+    Server.run(
+        config,
+        config.replica(id).id(),
+        data,
+        Optional.ofNullable(bind),
+        form || isFormInEnvironment());
     return null;
+  }
+
+  private static boolean isFormInEnvironment() {
+    return switch (System.getenv()
+        .getOrDefault("LANTERN_FORM", "")
+        .strip()
+        .toLowerCase(Locale.ROOT)) {
+      case "1", "true" -> true;
+      case "", "0", "false" -> false;
+      default -> throw new ConfigException("LANTERN_FORM is 1 or 0");
+    };
   }
 }

@@ -35,24 +35,16 @@ final class Acceptor {
   private final Topology topology;
   private final ReplicaId self;
   private final Channels channels;
-  private final Callers callers;
   private final Sink sink;
   private final Queue<Acceptor> forGateways = new ArrayDeque<>();
 
   private int ungreeted;
 
-  Acceptor(
-      EventLoop loop,
-      Topology topology,
-      ReplicaId self,
-      Channels channels,
-      Callers callers,
-      Sink sink) {
+  Acceptor(EventLoop loop, Topology topology, ReplicaId self, Channels channels, Sink sink) {
     this.loop = loop;
     this.topology = topology;
     this.self = self;
     this.channels = channels;
-    this.callers = callers;
     this.sink = sink;
   }
 
@@ -86,19 +78,15 @@ final class Acceptor {
           forGateways.add(next);
           deadline.cancel(false);
           channel.config().setAutoRead(false);
-          channel.deregister().addListener(_ -> next.adopt(channel, firstBytes, callers));
+          channel.deregister().addListener(_ -> next.adopt(channel, firstBytes));
         };
     channel
         .pipeline()
         .addLast(
-            Preface.reader(
-                bytes -> awaitGreeting(channel, bytes, false, callers, deadline), fromGateway));
+            Preface.reader(bytes -> awaitGreeting(channel, bytes, false, deadline), fromGateway));
   }
 
-  /**
-   * @param judge that of the thread that listens, which alone keeps its addresses up to date
-   */
-  private void adopt(Channel channel, ByteBuf firstBytes, Callers judge) {
+  private void adopt(Channel channel, ByteBuf firstBytes) {
     loop.register(channel)
         .addListener(
             registered -> {
@@ -106,7 +94,7 @@ final class Acceptor {
                 firstBytes.release();
                 return;
               }
-              awaitGreeting(channel, firstBytes, true, judge, limitGreeting(channel));
+              awaitGreeting(channel, firstBytes, true, limitGreeting(channel));
               // TLS sends its answer only when a read ends.
               channel.pipeline().fireChannelReadComplete();
               channel.config().setAutoRead(true);
@@ -123,7 +111,7 @@ final class Acceptor {
   }
 
   private void awaitGreeting(
-      Channel channel, ByteBuf firstBytes, boolean isGateway, Callers judge, Future<?> deadline) {
+      Channel channel, ByteBuf firstBytes, boolean isGateway, Future<?> deadline) {
     channels.tls.ifPresent(
         peerTls -> channel.pipeline().addLast(peerTls.accepting(channel.alloc())));
     Consumer<ByteBuffer> firstFrame =
@@ -131,22 +119,16 @@ final class Acceptor {
           var greeting = Greeting.decode(Receiver.copyOf(frame));
 
           String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
-          if (!channels.isOfCluster(greeting, host) || greeting.purpose() == Greeting.CALL_BACK) {
+          if (!channels.isOfCluster(greeting, host)) {
             // It hangs up once it has read this. A close from here could overtake the answer.
             answer(channel, greeting, _ -> _ -> {});
           } else if (!greeting.isForKnownPurpose()) {
             channel.close();
           } else {
             admit(channel, greeting, isGateway);
-            if (isGateway ? !judge.canJudgeConsumer(greeting) : !judge.admits(greeting, host)) {
-              channel.close();
-            } else if (isGateway && !judge.admitsConsumer(greeting, host)) {
-              answer(channel, greeting.withPurpose(Greeting.NAMESAKE), _ -> _ -> {});
-            } else {
-              deadline.cancel(false);
-              sink.opened(
-                  answer(channel, greeting, opened -> sink.framesOf(opened, greeting)), greeting);
-            }
+            deadline.cancel(false);
+            sink.opened(
+                answer(channel, greeting, opened -> sink.framesOf(opened, greeting)), greeting);
           }
         };
     channel.pipeline().addLast(channels.receiver(channel, firstFrame)).fireChannelRead(firstBytes);
@@ -158,7 +140,7 @@ final class Acceptor {
     var releases = channels.releases;
     channels.attach(channel, connection, framesOf.apply(connection));
     connection.connected(channel);
-    var answer = greeting.answer(releases.own(), self, channels.cluster, channels.process);
+    var answer = greeting.answer(releases.own(), self, channels.cluster);
     connection.send(releases.explained(answer, greeting).encode(), new byte[0]);
     connection.flush();
     return connection;
@@ -168,9 +150,7 @@ final class Acceptor {
     if (isGateway != greeting.isFromGateway()) {
       throw new WireReader.Malformed("it asks for a service that is not for its kind");
     }
-    // With no name, another cluster that has this address would stop a sound region of one.
-    boolean mayCall =
-        topology.has(greeting.from()) || (greeting.isRollCall() && !channels.cluster.isEmpty());
+    boolean mayCall = topology.has(greeting.from()) || greeting.isRollCall();
     if (!isGateway && (!mayCall || greeting.from().equals(self))) {
       throw new WireReader.Malformed("it is not in this replica's config file");
     }

@@ -9,7 +9,6 @@ import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
-import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.config.Config;
 
@@ -48,7 +46,6 @@ final class Addresses {
   }
 
   private final Map<ReplicaId, Name> names = new LinkedHashMap<>();
-  private final Map<ReplicaId, Region> regions = new HashMap<>();
   private final Dns dns;
   private final AddressBook book;
   private final LongSupplier clockNanos;
@@ -58,7 +55,6 @@ final class Addresses {
     this.dns = dns;
     this.clockNanos = clockNanos;
     replicas.forEach(replica -> names.put(replica.id(), new Name(replica.peer())));
-    replicas.forEach(replica -> regions.put(replica.id(), replica.region()));
   }
 
   /** Empty if the name has never had an address. */
@@ -79,40 +75,9 @@ final class Addresses {
     return name(peer).last;
   }
 
-  /** In the config file's order. */
-  List<ReplicaId> ids() {
-    return List.copyOf(names.keySet());
-  }
-
-  Region regionOf(ReplicaId id) {
-    return requireNonNull(regions.get(id));
-  }
-
-  /**
-   * The last address found as text, for comparing with another process's. Empty if there is none.
-   */
-  String text(ReplicaId id) {
-    return Optional.ofNullable(names.get(id))
-        .flatMap(name -> name.last)
-        .map(address -> NetUtil.toAddressString(address.getAddress()) + ":" + address.getPort())
-        .orElse("");
-  }
-
   /** Call it now and then, so that even a replica that was never dialled has an address. */
   void lookUpMissing() {
     for (var name : names.values()) if (name.last.isEmpty() || name.isFailing()) name.lookUp();
-  }
-
-  void lookUpAll() {
-    names.values().forEach(Name::lookUp);
-  }
-
-  /** Whether each name has an address, or DNS has failed to give one. If not, it is asked. */
-  boolean hasTriedAll() {
-    var untried =
-        names.values().stream().filter(name -> name.last.isEmpty() && !name.isFailing()).toList();
-    untried.forEach(Name::lookUp);
-    return untried.isEmpty();
   }
 
   /** The replicas whose names DNS does not answer for at present. */

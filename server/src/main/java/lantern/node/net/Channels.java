@@ -9,7 +9,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +31,6 @@ final class Channels {
 
   final Optional<PeerTls> tls;
   final String cluster;
-  final long process = new SecureRandom().nextLong() | 1;
   final RecentRefusals<NetworkReport.Stranger> strangers =
       new RecentRefusals<>(NetworkReport.Stranger::advice);
   final Releases releases = new Releases();
@@ -62,11 +60,9 @@ final class Channels {
    * told.
    */
   boolean isOfCluster(Greeting greeting, String address) {
-    boolean isNamesake = greeting.purpose() == Greeting.NAMESAKE;
     // The oldest peer formats give no name.
     boolean isAncient = greeting.levels().equals(Greeting.Range.NONE);
-    if (isAncient || (greeting.cluster().equals(cluster) && !isNamesake))
-      return releases.fits(greeting, address);
+    if (isAncient || greeting.cluster().equals(cluster)) return releases.fits(greeting, address);
     strangers.refused(
         new NetworkReport.Stranger(greeting.from() + " at " + address, greeting.cluster()));
     return false;

@@ -10,8 +10,6 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import lantern.base.cluster.ReplicaId;
@@ -27,9 +25,6 @@ final class Dialler {
   private final Addresses addresses;
   private final ReplicaId self;
   private final Channels channels;
-
-  /** The process that last answered at each replica's listed address. */
-  private final Map<ReplicaId, Long> reached = new HashMap<>();
 
   private boolean hasDialled;
 
@@ -49,31 +44,9 @@ final class Dialler {
       @Nullable Service service,
       Consumer<ByteBuffer> frames,
       Runnable greeted) {
-    dial(connection, Greeting.purposeOf(Optional.ofNullable(service)), frames, greeted);
-  }
-
-  /** Finds out who is at a replica's listed address. The connection closes once that is over. */
-  Connection callBack(ReplicaId peer) {
-    reached.remove(peer);
-    var connection = channels.newConnection(peer);
-    dial(connection, Greeting.CALL_BACK, _ -> {}, () -> {});
-    loop.schedule(connection::close, 2 * Pipes.ANSWER_NANOS, NANOSECONDS);
-    return connection;
-  }
-
-  /** Empty if nobody has answered since the last {@link #callBack}. */
-  Optional<Long> reachedAt(ReplicaId peer) {
-    return Optional.ofNullable(reached.get(peer));
-  }
-
-  private void dial(
-      Connection connection, long purpose, Consumer<ByteBuffer> frames, Runnable greeted) {
     if (!hasDialled) {
       hasDialled = true;
-      // With no name, a cluster is known by its addresses, even those that are never dialled.
-      Runnable lookUp =
-          channels.cluster.isEmpty() ? addresses::lookUpAll : addresses::lookUpMissing;
-      loop.scheduleWithFixedDelay(lookUp, 0, LOOK_UP_AGAIN_SECONDS, SECONDS);
+      loop.scheduleWithFixedDelay(addresses::lookUpMissing, 0, LOOK_UP_AGAIN_SECONDS, SECONDS);
     }
     addresses
         .find(connection.peer())
@@ -83,7 +56,7 @@ final class Dialler {
               loop.execute(
                   () ->
                       found.ifPresentOrElse(
-                          address -> connect(address, connection, purpose, frames, greeted),
+                          address -> connect(address, connection, service, frames, greeted),
                           connection::close));
             });
   }
@@ -91,20 +64,13 @@ final class Dialler {
   private void connect(
       InetSocketAddress address,
       Connection connection,
-      long purpose,
+      @Nullable Service service,
       Consumer<ByteBuffer> frames,
       Runnable greeted) {
-    boolean isConsumer = purpose == Greeting.purposeOf(Optional.of(Service.GATEWAY));
-    // A consumer that could name no other replica would pass for one of any cluster.
-    if (isConsumer && channels.cluster.isEmpty() && !addresses.hasTriedAll()) connection.close();
     if (connection.isClosed()) return;
-    var sender =
-        channels.cluster.isEmpty()
-            ? Callers.describe(channels.process, addresses, self, connection.peer())
-            : Greeting.Sender.UNKNOWN;
+    long purpose = Greeting.purposeOf(Optional.ofNullable(service));
     var greeting =
-        new Greeting(
-            channels.releases.own(), self, connection.peer(), channels.cluster, purpose, sender);
+        new Greeting(channels.releases.own(), self, connection.peer(), channels.cluster, purpose);
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
     client.option(
         ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(Pipes.ANSWER_NANOS));
@@ -112,7 +78,7 @@ final class Dialler {
     client.handler(
         Channels.initializer(
             channel -> {
-              if (isConsumer) Preface.queue(channel);
+              if (service == Service.GATEWAY) Preface.queue(channel);
               channels.tls.ifPresent(
                   peerTls -> channel.pipeline().addLast(peerTls.dialling(channel.alloc())));
               channel.pipeline().addLast(channels.receiver(channel, _ -> {}));
@@ -148,10 +114,7 @@ final class Dialler {
         String where = address.getHostString() + ":" + address.getPort();
         var answer = Greeting.decode(Receiver.copyOf(frame));
         answered = channels.releases.guard(answer, connection, frames);
-        boolean isOfCluster = channels.isOfCluster(answer, where);
-        if (isOfCluster) reached.put(connection.peer(), answer.sender().process());
-        else if (channels.cluster.isEmpty()) addresses.lookUpAll();
-        if (!isOfCluster || answer.purpose() == Greeting.CALL_BACK) connection.close();
+        if (!channels.isOfCluster(answer, where)) connection.close();
       }
     };
   }

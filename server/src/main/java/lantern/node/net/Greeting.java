@@ -11,12 +11,10 @@ import lantern.base.peer.WireWriter;
  * The first frame from each end of a connection, the dialler's first. Up to the two names it is the
  * same in every format, so that a process can say whom it refuses and why.
  *
- * @param cluster the sender's {@code cluster} setting, or empty if it has none
- * @param purpose {@link #DATAGRAMS}, {@link #CALL_BACK}, {@link #NAMESAKE}, or one more than the
- *     place of a {@link Service}
+ * @param cluster the sender's {@code cluster} setting. Before 0.6.0 it could be empty.
+ * @param purpose {@link #DATAGRAMS}, or one more than the place of a {@link Service}
  */
-record Greeting(
-    Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose, Sender sender) {
+record Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long purpose) {
   /**
    * The feature levels that a process can work at. The floor is sent as the peer format, so that
    * even a release that knows of no levels refuses a caller that it is too old for.
@@ -31,29 +29,10 @@ record Greeting(
     }
   }
 
-  /**
-   * See {@link Callers}.
-   *
-   * @param process drawn at each start
-   * @param address where its own config file puts it, or empty if that is not known
-   * @param called where that file puts the replica that it calls
-   * @param others digests of where that file puts some other replicas
-   */
-  record Sender(long process, String address, String called, List<Integer> others) {
-
-    static final Sender UNKNOWN = new Sender(0, "", "", List.of());
-  }
-
   static final int MAX_BYTES = 1024;
 
   /** The peer format is this, plus the floor. Formats 1 and 2 came before feature levels. */
   private static final int FORMATS_BEFORE_LEVELS = 2;
-
-  /** The caller only wants to know who answers. */
-  static final long CALL_BACK = 127;
-
-  /** In an answer: the consumer that has called is of another cluster with no name. */
-  static final long NAMESAKE = 126;
 
   private static final long DATAGRAMS = 0;
   private static final String PRODUCT = "lantern";
@@ -89,24 +68,16 @@ record Greeting(
     return service().equals(Optional.of(Service.ROLL_CALL));
   }
 
-  Greeting withPurpose(long other) {
-    return new Greeting(levels, from, to, cluster, other, sender);
-  }
-
-  Greeting answer(Range own, ReplicaId self, String ownCluster, long process) {
-    return new Greeting(
-        own, self, from, ownCluster, purpose, new Sender(process, "", "", List.of()));
+  Greeting answer(Range own, ReplicaId self, String ownCluster) {
+    return new Greeting(own, self, from, ownCluster, purpose);
   }
 
   byte[] encode() {
     var out = new WireWriter().text(PRODUCT).number(FORMATS_BEFORE_LEVELS + levels.floor);
-    out.text(from.name()).text(to.name());
-    out.text(cluster)
-        .number(purpose)
-        .int64(sender.process)
-        .text(sender.address)
-        .text(sender.called);
-    return out.packed(sender.others, out::int32).number(levels.newest).toBytes();
+    out.text(from.name()).text(to.name()).text(cluster).number(purpose);
+    // Four retired fields, which 0.5.0 reads: a number, two texts and a list.
+    out.int64(0).text("").text("").packed(List.<Integer>of(), out::int32);
+    return out.number(levels.newest).toBytes();
   }
 
   static Greeting decode(byte[] frame) {
@@ -115,14 +86,17 @@ record Greeting(
     long floor = in.count() - FORMATS_BEFORE_LEVELS;
     var from = new ReplicaId(name(in));
     var to = new ReplicaId(name(in));
-    if (floor < 1) return new Greeting(Range.NONE, from, to, "", DATAGRAMS, Sender.UNKNOWN);
+    if (floor < 1) return new Greeting(Range.NONE, from, to, "", DATAGRAMS);
     String cluster = name(in);
     long purpose = in.count();
-    // The greeting of 0.4.0 ends here, and that of 0.5.0 after the sender.
-    if (!in.hasMore()) return new Greeting(Range.NONE, from, to, cluster, purpose, Sender.UNKNOWN);
-    var sender = new Sender(in.int64(), name(in), name(in), in.packed(in::int32));
+    // The greeting of 0.4.0 ends here, and that of 0.5.0 after the retired fields.
+    if (!in.hasMore()) return new Greeting(Range.NONE, from, to, cluster, purpose);
+    in.int64();
+    in.text();
+    in.text();
+    in.packed(in::int32);
     var levels = new Range(floor, in.hasMore() ? in.count() : floor);
-    return new Greeting(levels, from, to, cluster, purpose, sender);
+    return new Greeting(levels, from, to, cluster, purpose);
   }
 
   /** A name ends up in logs and on operators' terminals. */

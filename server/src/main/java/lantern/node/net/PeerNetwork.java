@@ -50,12 +50,11 @@ public final class PeerNetwork implements Network, Datagrams {
       AddressBook book,
       Inbox inbox) {
     this.inbox = inbox;
-    this.channels = new Channels(tls, config.cluster().orElse(""));
+    this.channels = new Channels(tls, config.cluster());
     this.addresses =
         new Addresses(config.replicas(), InetAddress::getByName, book, System::nanoTime);
     this.dialler = new Dialler(loop, addresses, self, channels);
-    var callers = new Callers(addresses, dialler, channels);
-    this.acceptor = new Acceptor(loop, config.topology(), self, channels, callers, new Accepted());
+    this.acceptor = new Acceptor(loop, config.topology(), self, channels, new Accepted());
     this.datagrams =
         new DatagramNetwork(loop, self, config.topology(), addresses, dialler, channels, inbox);
   }

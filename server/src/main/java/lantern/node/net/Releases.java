@@ -43,8 +43,7 @@ final class Releases {
         answer.from(),
         answer.to(),
         "in fact the same cluster, but THIS PROCESS IS TOO OLD: " + wayUp(theirs),
-        answer.purpose(),
-        answer.sender());
+        answer.purpose());
   }
 
   /** Passes a peer's frames on, until the floor rises past its release. */

@@ -13,14 +13,22 @@ public interface Controls {
   CompletableFuture<ReplicaReport> report();
 
   /**
-   * Makes a change in the lanes that this replica leads or, for a vouch, may come to lead. Send it
-   * to every replica of the region, and again until the reports show it; repeating is harmless.
-   * Gives the reason if it is refused.
+   * Makes a change in the lanes that this replica leads or, for a vouch or an order to form, may
+   * come to lead. Send it to every replica of the region, and again until the reports show it;
+   * repeating is harmless. Gives the reason if it is refused.
    */
   CompletableFuture<Optional<String>> change(Change change);
 
   /** A change to the region's voters. */
   sealed interface Change {
+    /**
+     * Start the region's lanes, if every replica's folder is empty.
+     *
+     * @param replicas the region's, which the replica's own config file must list too
+     * @param acceptsLoss go on even if another region holds lanes of this home
+     */
+    record Form(List<ReplicaId> replicas, boolean acceptsLoss) implements Change {}
+
     record Add(ReplicaId id) implements Change {}
 
     record Remove(ReplicaId id) implements Change {}

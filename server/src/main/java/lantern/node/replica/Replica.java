@@ -336,6 +336,8 @@ public final class Replica {
   /** Gives the reason if the change is refused. */
   public Optional<String> change(Controls.Change change, long nowNanos) {
     return switch (change) {
+      case Controls.Change.Form(var replicas, var acceptsLoss) ->
+          consensus.form(replicas, acceptsLoss, nowNanos);
       case Controls.Change.Add(var id) -> consensus.addVoter(id, nowNanos);
       case Controls.Change.Remove(var id) ->
           keepers
@@ -344,6 +346,11 @@ public final class Replica {
       case Controls.Change.Vouch(var gone, var acceptsLoss) ->
           consensus.vouch(gone, acceptsLoss, nowNanos);
     };
+  }
+
+  /** From now on its region forms whenever all the replicas are up and empty. */
+  public void formWithNoOrder() {
+    consensus.formWithNoOrder();
   }
 
   /** Takes a gateway's word that this entry was committed. Only the lane's home can judge it. */

@@ -188,6 +188,10 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     core.execute(_ -> replica.noteOldGateways(isAnyAttached));
   }
 
+  void formWithNoOrder() {
+    core.execute(_ -> replica.formWithNoOrder());
+  }
+
   void dispute(LaneId lane, LogId theirs) {
     core.execute(nowNanos -> replica.dispute(lane, theirs, nowNanos));
   }

@@ -62,7 +62,7 @@ public final class Server {
     var binding = new Binding(bindHost, book);
     var peerAddress = binding.ofPeerPort(listed.peer(), config.replicas());
     var security = Security.open(config, self);
-    disk = Disk.open(data, config.cluster().orElse(""), self, topology, core::wake);
+    disk = Disk.open(data, config.cluster(), self, topology, core::wake);
     book.keepIn(addressFile);
     indexes =
         Indexes.open(
@@ -137,12 +137,18 @@ public final class Server {
         .collect(Collectors.toSet());
   }
 
-  /** Never returns. SIGTERM drains the replica and ends the process with code 0. */
-  public static void run(Config config, ReplicaId self, Path data, Optional<String> bindHost)
+  /**
+   * Never returns. SIGTERM drains the replica and ends the process with code 0.
+   *
+   * @param needsNoOrder its region forms whenever all the replicas are up and empty
+   */
+  public static void run(
+      Config config, ReplicaId self, Path data, Optional<String> bindHost, boolean needsNoOrder)
       throws IOException, InterruptedException {
     prepareProcess();
     Heap.growInBackground(config.replicas().size());
     var server = new Server(config, self, data, bindHost);
+    if (needsNoOrder) server.replica.formWithNoOrder();
     Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "drain"));
     LOG.log(System.Logger.Level.INFO, "{0} started on {1}", self, data);
     Thread.currentThread().join();

@@ -24,7 +24,7 @@ final class Formation {
 
   private final GroupContext host;
   private final List<Group> groups = new ArrayList<>();
-  private boolean needsNoOrder = true;
+  private boolean needsNoOrder;
   private @Nullable Order order;
   private boolean isOrderCleared;
   private boolean hasAskedForOrder;

@@ -48,6 +48,7 @@ final class KeyFolder {
         auth: %s
         client_tls: %s
         peer_tls: %s
+        cluster: test
         regions:
           lisbon:
             - {id: lisbon-1, client: "a:1", peer: "one.peers.example:2", admin: "a:3"}

@@ -34,6 +34,7 @@ class ConfigTest {
           - {id: sydney-1, client: "syd1.example:8080", peer: "[::1]:7400", admin: "10.0.0.1:9400"}
         no:
           - {id: 010, client: "a:1", peer: "a:2", admin: "a:3"}
+      cluster: boards
       """;
 
   @TempDir Path dir;
@@ -54,7 +55,8 @@ class ConfigTest {
   void refusesMoreRegionsThanCanBePlanned() {
     var text = new StringBuilder(GOOD);
     for (int i = 0; i < 31; i++) {
-      text.append(
+      text.insert(
+          text.indexOf("cluster:"),
           "  r#:\n    - {id: r#, client: 'r#:1', peer: 'r#:2', admin: 'r#:3'}\n"
               .replace("#", "" + i));
     }
@@ -109,6 +111,8 @@ class ConfigTest {
           90s               | 0s                  | 1: retention: must be at least 1s
           90s               | 999999999h          | 1: retention: expected at most ten years
           90s               | ''                  | 1: retention: has no value
+          cluster: boards   | ''                  | 1: cluster is missing; give each cluster a name
+          cluster: boards   | 'cluster: ""'       | 11: cluster:
           client_tls: none  | ''                  | 1: client_tls is missing; set it to
           client_tls: none  | client_tls: false   | 3: client_tls: expected {cert: FILE, key: FILE}, or none
           client_tls: none  | client_tls: {}      | 3: client_tls: cert is missing

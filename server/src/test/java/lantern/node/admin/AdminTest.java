@@ -298,6 +298,7 @@ class AdminTest {
   private Config config(int adminPort) throws IOException {
     String text =
         """
+        cluster: test
         auth: {hmac_secret_file: jwt.key}
         client_tls: none
         peer_tls: none

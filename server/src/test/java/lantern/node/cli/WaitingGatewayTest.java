@@ -17,6 +17,7 @@ class WaitingGatewayTest {
         Files.writeString(
             dir.resolve("lantern.yaml"),
             """
+            cluster: test
             auth: none
             client_tls: none
             peer_tls: none

@@ -58,6 +58,7 @@ final class Loopback implements AutoCloseable {
   static Config config(Path folder, int portOfA, int portOfB) throws IOException {
     var text =
         """
+        cluster: test
         auth: none
         client_tls: none
         peer_tls: none

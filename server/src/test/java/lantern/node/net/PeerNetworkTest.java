@@ -100,10 +100,27 @@ class PeerNetworkTest {
         assertNull(atB.poll(20, MILLISECONDS));
       }
       String addressOfB = "127.0.0.1:" + config.replica(B).peer().getPort();
-      assertEquals(List.of(new Stranger("b at " + addressOfB, "")), a.network.report().strangers());
+      assertEquals(
+          List.of(new Stranger("b at " + addressOfB, "test")), a.network.report().strangers());
       assertEquals(
           List.of(new Stranger("a at 127.0.0.1", "staging")), b.network.report().strangers());
       assertNull(atB.poll());
+    }
+  }
+
+  /** Only a release before 0.6.0 can be unnamed. */
+  @Test
+  void soIsAnUnnamedPeerWhateverAddressesItKnows() throws Exception {
+    try (var b = new Loopback(config, B, atB::add);
+        var caller =
+            new Socket(InetAddress.getLoopbackAddress(), config.replica(B).peer().getPort())) {
+      byte[] greeting = new Greeting(new Greeting.Range(1, 1), A, B, "", 0).encode();
+      var out = new DataOutputStream(caller.getOutputStream());
+      out.writeInt(greeting.length);
+      out.write(greeting);
+      caller.getInputStream().readNBytes(Integer.BYTES);
+
+      assertEquals(List.of(new Stranger("a at 127.0.0.1", "")), b.network.report().strangers());
     }
   }
 
@@ -111,8 +128,7 @@ class PeerNetworkTest {
   void aCallForAServiceOfALaterReleaseIsClosedAndOthersGoOn() throws Exception {
     try (var a = new Loopback(config, A, _ -> {});
         var b = new Loopback(config, B, atB::add)) {
-      assertHangsUp(
-          new Greeting(new Greeting.Range(1, 2), A, B, "", 99, Greeting.Sender.UNKNOWN).encode());
+      assertHangsUp(new Greeting(new Greeting.Range(1, 2), A, B, "test", 99).encode());
       knockUntilHeard(a);
       assertEquals(
           new NetworkReport(Map.of(), List.of(), List.of(), List.of()), b.network.report());
@@ -157,7 +173,9 @@ class PeerNetworkTest {
 
   private Config ofCluster(String name) throws IOException {
     Path file = folder.resolve("lantern.yaml");
-    return Config.load(Files.writeString(file, "cluster: " + name + "\n" + Files.readString(file)));
+    return Config.load(
+        Files.writeString(
+            file, Files.readString(file).replace("cluster: test", "cluster: " + name)));
   }
 
   private void assertHangsUp(byte[] greeting) throws IOException {

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -43,11 +42,9 @@ class ReleasesTest {
 
   ReleasesTest(@TempDir Path folder) throws IOException {
     try (var free = new ServerSocket(0)) {
-      Loopback.config(folder, portOfA.getLocalPort(), free.getLocalPort());
+      config = Loopback.config(folder, portOfA.getLocalPort(), free.getLocalPort());
     }
-    Path file = folder.resolve("lantern.yaml");
-    config = Config.load(Files.writeString(file, "cluster: acme\n" + Files.readString(file)));
-    cluster = config.cluster().orElseThrow();
+    cluster = config.cluster();
     b = new Loopback(config, B, _ -> {});
     b.network.judgeReleasesBy(levels);
   }

@@ -20,8 +20,7 @@ class SessionsFuzzTest {
             new ReplicaId("a"),
             new ReplicaId("b"),
             "boards",
-            Greeting.purposeOf(Optional.empty()),
-            new Greeting.Sender(1, "127.0.0.1:1", "127.0.0.1:2", List.of(2)));
+            Greeting.purposeOf(Optional.empty()));
     var report = new Signal.Report(5, 7, 4, new PathMtu.Expectation(4, 1168));
     return Stream.concat(
         Stream.of(greeting.encode(), new byte[24]),
