@@ -31,6 +31,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Levels;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.config.HeapPlan;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
 import lantern.base.log.NewerFormat;
@@ -254,7 +255,7 @@ public final class Disk implements AutoCloseable {
         hold(rollbackGuard(systemDisk, folder, self, lockFile), held),
         Workers.threads(),
         health,
-        DiskLimits.forHeap(Runtime.getRuntime().maxMemory()),
+        DiskLimits.of(HeapPlan.ofThisReplica()),
         new SplittableRandom(UUID.randomUUID().getLeastSignificantBits()));
   }
 

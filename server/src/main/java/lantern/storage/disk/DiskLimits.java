@@ -24,10 +24,6 @@ record DiskLimits(
     int reserveBytes) {
   private static final int MIB = 1 << 20;
 
-  static DiskLimits forHeap(long heapBytes) {
-    return of(HeapPlan.ofReplica(heapBytes, Runtime.getRuntime().availableProcessors()));
-  }
-
   static DiskLimits of(HeapPlan plan) {
     return new DiskLimits(
         8 * MIB,

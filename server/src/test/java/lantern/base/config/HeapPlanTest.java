@@ -1,9 +1,15 @@
 package lantern.base.config;
 
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.lang.management.MemoryUsage;
 import java.util.List;
 import lantern.base.admission.Draft;
 import lantern.base.config.HeapPlan.Budget;
@@ -72,5 +78,24 @@ class HeapPlanTest {
   @Test
   void aGatewayCannotDrawOnWhatItsPlanLeavesOut() {
     assertThrows(AssertionError.class, () -> HeapPlan.ofGateway(FULL_SIZE, 2).bytes(Budget.RUNS));
+  }
+
+  @Test
+  void noOtherClassAsksHowLargeTheHeapIs() {
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(HeapPlan.class)
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it is the heap's size",
+                (JavaAccess<?> access) ->
+                    access.getTarget().getFullName().equals("java.lang.Runtime.maxMemory()")))
+        .orShould()
+        .callMethod(MemoryUsage.class, "getMax")
+        .check(
+            new ClassFileImporter()
+                .withImportOption(new ImportOption.DoNotIncludeTests())
+                .importPackages("lantern"));
   }
 }
