@@ -17,20 +17,13 @@ final class Candidates {
   private final List<ReplicaId> keepers = new ArrayList<>();
   private final List<ReplicaId> others = new ArrayList<>();
 
-  private final List<ReplicaId> presumed;
-
   private boolean isOthersTurn = true;
 
   Candidates(List<ReplicaId> replicas, Predicate<ReplicaId> isPresumed, RandomGenerator random) {
     replicas.forEach(id -> (isPresumed.test(id) ? keepers : others).add(id));
-    presumed = List.copyOf(keepers);
+
     Collections.shuffle(keepers, random);
     Collections.shuffle(others, random);
-  }
-
-  /** The keepers by the config file. */
-  List<ReplicaId> presumed() {
-    return presumed;
   }
 
   /**

@@ -136,10 +136,10 @@ final class Failover {
 
   void take(Contact from, SliceReply.Status status) {
     from.take(status);
-    vetting.hear(from.link.peer(), status.electorate());
+
     // One that is starting may have yet to learn who votes.
     if (!from.hasPassed && (from.takesClients() || status.serves(share.lanes()))) {
-      from.hasPassed = vetting.passes(from.link.peer(), status.electorate(), candidates.presumed());
+      from.hasPassed = vetting.passes(from.link.peer(), status.electorate());
     }
     if (!from.hasPassed) return;
     if (from.takesClients()) vetting.believe(status.electorate());

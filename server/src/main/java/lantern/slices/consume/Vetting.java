@@ -1,7 +1,6 @@
 package lantern.slices.consume;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import lantern.base.cluster.ReplicaId;
 import lantern.slices.message.Electorate;
@@ -20,9 +19,6 @@ final class Vetting {
   private final int listed;
   private final Set<ReplicaId> warnedOf = new HashSet<>();
 
-  /** Those whose latest status had no electorate. */
-  private final Set<ReplicaId> older = new HashSet<>();
-
   /** The latest word of a replica that has passed. */
   private Electorate known = Electorate.UNKNOWN;
 
@@ -34,20 +30,10 @@ final class Vetting {
     this.listed = listed;
   }
 
-  /** Takes note of every status, whether or not its sender has passed. */
-  void hear(ReplicaId id, Electorate its) {
-    if (its.equals(Electorate.UNKNOWN)) older.add(id);
-    else older.remove(id);
-  }
-
-  /**
-   * Ask until a link has passed. Its process then stays sound, whatever voters it loses.
-   *
-   * @param keepers those that the config file gives the lanes which the link is for
-   */
-  boolean passes(ReplicaId id, Electorate its, List<ReplicaId> keepers) {
+  /** Ask until a link has passed. Its process then stays sound, whatever voters it loses. */
+  boolean passes(ReplicaId id, Electorate its) {
     if (consumer.isReplica()) return true;
-    if (its.equals(Electorate.UNKNOWN)) return olderPasses(id, keepers);
+
     if (speaksForRegion(its)) return true;
     if (warnedOf.add(id)) {
       LOG.log(
@@ -63,20 +49,7 @@ final class Vetting {
 
   /** Takes the word of a replica that has passed, and has caught up with its region. */
   void believe(Electorate its) {
-    if (!its.equals(Electorate.UNKNOWN)) known = its;
-  }
-
-  /** Nothing tells an older release's replica from an old image, so it passes only in company. */
-  private boolean olderPasses(ReplicaId id, List<ReplicaId> keepers) {
-    if (2 * older.size() > listed) return true;
-    if (2 * keepers.stream().filter(older::contains).count() > keepers.size()) return true;
-    if (warnedOf.add(id)) {
-      LOG.log(
-          System.Logger.Level.INFO,
-          "{0} runs an older release, and is used only once most of the region is seen to run one",
-          id);
-    }
-    return false;
+    known = its;
   }
 
   /**

@@ -11,6 +11,6 @@ import lantern.base.topic.Epoch;
  * @param epoch that of the home's first lane
  */
 public record Electorate(int listed, Voters voters, Epoch epoch) {
-  /** An older release does not say. */
+  /** That of a replica which has yet to be heard. */
   public static final Electorate UNKNOWN = new Electorate(0, Voters.NONE, Epoch.NONE);
 }

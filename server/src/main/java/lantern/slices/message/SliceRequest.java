@@ -151,7 +151,7 @@ public sealed interface SliceRequest extends SliceMessage {
   static SliceRequest readFrom(WireReader in) {
     return switch (in.kind(7)) {
       case 0 -> readAttach(in);
-      case 1 -> new StandBy(SliceConsumer.readFrom(in), in.hasMore() && in.flag());
+      case 1 -> new StandBy(SliceConsumer.readFrom(in), in.flag());
       case 2 ->
           new Filter(
               in.choice(Verb.values()),
@@ -159,10 +159,7 @@ public sealed interface SliceRequest extends SliceMessage {
               in.packed(() -> SliceMessage.readDigest(in)));
       case 3 ->
           new Follow(
-              SliceMessage.readLane(in),
-              in.flag() ? in.logId() : null,
-              in.count(),
-              in.hasMore() && in.flag());
+              SliceMessage.readLane(in), in.flag() ? in.logId() : null, in.count(), in.flag());
       case 4 -> new Credit(in.count(), in.count());
       case 5 -> readRead(in);
       default -> new Publish(in.count(), in.int64(), in.list(() -> PublishCodec.readDraft(in)));
@@ -189,7 +186,7 @@ public sealed interface SliceRequest extends SliceMessage {
     long atEpochMillis = in.int64();
     boolean stopping = in.flag();
     var consumer = SliceConsumer.readFrom(in);
-    List<Refused> refused = in.hasMore() ? in.list(() -> readRefused(in)) : List.of();
+    List<Refused> refused = in.list(() -> readRefused(in));
     return new Attach(
         new Census(
             version,
@@ -203,7 +200,7 @@ public sealed interface SliceRequest extends SliceMessage {
             atEpochMillis,
             stopping,
             refused,
-            in.hasMore() ? readWarnings(in) : Census.Warnings.NONE),
+            readWarnings(in)),
         consumer);
   }
 
@@ -243,7 +240,7 @@ public sealed interface SliceRequest extends SliceMessage {
         in.flag(),
         in.int32(),
         in.int32(),
-        in.hasMore() && in.flag(),
+        in.flag(),
         in.hasMore() ? OptionalLong.of(in.int64()) : OptionalLong.empty());
   }
 }

@@ -117,7 +117,7 @@ final class ConsumerCursor {
       if (at.position() == tip.id().position() && !at.equals(tip.id())) part();
       if (!isLost && at.position() >= tip.expiredThrough()) return;
     } else if (at == null
-        || (isUnheard && tip.id().epoch().seemsLaterThan(at.epoch()))
+        || (isUnheard && tip.id().epoch().isLikelyLaterThan(at.epoch()))
         || marks.asOfNanos(tip.id()).orElse(epochBeganByNanos) - epochBeganByNanos > 0) {
       epochBeganByNanos = tip.epochBeganByNanos();
       isUnheard = false;

@@ -71,7 +71,7 @@ final class Downstream {
   /** Null unless it uses this replica. */
   private @Nullable Census census;
 
-  private SliceConsumer consumer = SliceConsumer.OF_ALL_LANES;
+  private SliceConsumer consumer = SliceConsumer.UNKNOWN;
   private boolean hasLeft;
 
   Downstream(
@@ -173,11 +173,6 @@ final class Downstream {
     if (census != null) desert(nowNanos);
     leave();
     return true;
-  }
-
-  /** Whether it knows of no columns, and so needs a replica that serves every lane. */
-  boolean takesAllLanes() {
-    return consumer.equals(SliceConsumer.OF_ALL_LANES);
   }
 
   /** Its filter is to be dropped. */

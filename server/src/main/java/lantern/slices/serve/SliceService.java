@@ -224,17 +224,11 @@ public final class SliceService implements Endpoint {
         consumers.stream().anyMatch(one -> one.consumer.columns() <= 1));
     int load = consumers.size() + desertions.recent(nowNanos);
     var status = new SliceReply.Status(source.fitness.get(), load, homes);
-    // An older gateway does not read which lanes are served.
-    var toConsumersOfAll =
-        status.serves(source.topology.lanes())
-            ? status
-            : new SliceReply.Status(Fitness.NOT_READY, load, homes);
     long room = source.watches.roomToShare(consumers.size());
     for (var slicer : rotation) slicer.tell(nowNanos);
     rotation.forEach(Slicer::dispute);
     for (var gateway : gateways.values()) {
-      var own = gateway.takesAllLanes() ? toConsumersOfAll : status;
-      gateway.send(own.withRoomFor(room).with(source.electorate.get()), nowNanos);
+      gateway.send(status.withRoomFor(room).with(source.electorate.get()), nowNanos);
     }
     reportAtNanos = nowNanos + (gateways.isEmpty() ? IDLE_NANOS : REPORT_EVERY_NANOS);
   }

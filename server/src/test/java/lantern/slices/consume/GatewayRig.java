@@ -16,10 +16,12 @@ import lantern.base.batch.PlainReader;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.cluster.Voters;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Pipe;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness.Standing;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
@@ -176,7 +178,7 @@ public final class GatewayRig {
               this::publish,
               _ -> canPublish,
               () -> fitness,
-              () -> Electorate.UNKNOWN,
+              () -> new Electorate(2, new Voters(2, 0), Epoch.NONE),
               _ -> keepsItsLane && fitness != Fitness.NOT_READY,
               List::of,
               _ -> {},
