@@ -10,11 +10,14 @@ import lantern.storage.disk.SerialExecutor;
 import lantern.storage.disk.Workers;
 
 /**
- * A process's worker threads, as steps in simulated time. A task stops inside each sync for as long
- * as the disk takes, so the core, the other workers and faults all come between its steps. The time
- * of its reads and writes is taken before its thread's next task.
+ * A process's worker threads, as steps in simulated time. A task stops inside each sync and
+ * deletion for as long as the disk takes, so the core, the other workers and faults all come
+ * between its steps. The time of its reads and writes is taken before its thread's next task.
  */
 final class SteppedWorkers implements Workers, FaultyVolume.Device {
+  /** A deletion takes this fraction of a sync, so a slow disk is slow at both. */
+  private static final int SYNC_TO_DELETION = 8;
+
   private final Instance process;
   private final Machine machine;
   private final World world;
@@ -49,16 +52,32 @@ final class SteppedWorkers implements Workers, FaultyVolume.Device {
   }
 
   @Override
-  public void flush() {
-    Stepped thread = running;
-    if (thread == null) return;
-    long nanos = machine.syncNanos / 2 + random.nextLong(machine.syncNanos);
+  public void write(String path) {
+    if (running != null) running.duties.wrote(path);
+  }
+
+  @Override
+  public void flush(String path) {
+    if (running == null) return;
+    running.duties.synced(path);
+    occupy(running, machine.syncNanos / 2 + random.nextLong(machine.syncNanos));
+  }
+
+  @Override
+  public void free(String path) {
+    if (running == null) return;
+    running.duties.deleted(path);
+    occupy(running, machine.syncNanos / SYNC_TO_DELETION);
+  }
+
+  private static void occupy(Stepped thread, long nanos) {
     thread.afterTheDisk(nanos, thread::resume);
     Coroutine.suspend();
   }
 
   private final class Stepped implements SerialExecutor {
     private final Queue<Runnable> due = new ArrayDeque<>();
+    private final DiskDuties duties = new DiskDuties(machine.region);
     private Coroutine task;
     private int accesses;
     private final boolean isLoader;

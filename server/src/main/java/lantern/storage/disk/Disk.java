@@ -98,10 +98,12 @@ public final class Disk implements AutoCloseable {
     column = ColumnFile.claim(volume, self, topology);
     var wal = worker("disk-wal", Duration.ofSeconds(1));
     var writer = worker("disk-writer", Duration.ofMillis(50));
-    var maintainer = worker("disk-maintainer", Duration.ofMillis(500));
+    var home = worker("disk-sync-home", Duration.ofMillis(500));
+    var remote = worker("disk-sync-other", Duration.ofMillis(500));
+    var eraser = worker("disk-eraser", Duration.ofSeconds(1));
     var loader = worker("disk-loader", Duration.ofMinutes(1));
-    workers = List.of(wal, writer, maintainer, loader);
-    floor = new FloorFile(volume, identity, format, maintainer::wake);
+    workers = List.of(wal, writer, home, remote, eraser, loader);
+    floor = new FloorFile(volume, identity, format, eraser::wake);
     // A copy starts a new epoch, in which the other regions fetch the lane from here.
     boolean mendsLostStart =
         topology.neighbours(self).isEmpty() && topology.regions().size() > 1 && !origin.isCopy();
@@ -112,7 +114,8 @@ public final class Disk implements AutoCloseable {
             host.rollbackGuard,
             host.health,
             host.limits,
-            new Store.Wakes(wakeCore, wal::wake, maintainer::wake, loader::wake),
+            new Store.Wakes(
+                wakeCore, wal::wake, home::wake, remote::wake, eraser::wake, loader::wake),
             host.random,
             topology.regionOf(self),
             topology.lanes(),
@@ -122,7 +125,9 @@ public final class Disk implements AutoCloseable {
     renewOrigin();
     wal.start(() -> store.syncWal() ? WHEN_WOKEN : AFTER_A_PAUSE);
     writer.start(() -> store.write() ? AT_ONCE : WHEN_WOKEN);
-    maintainer.start(() -> maintain() ? WHEN_WOKEN : AFTER_A_PAUSE);
+    home.start(() -> maintainHome() ? WHEN_WOKEN : AFTER_A_PAUSE);
+    remote.start(() -> store.maintainRemote() ? WHEN_WOKEN : AFTER_A_PAUSE);
+    eraser.start(this::erase);
     loader.start(() -> store.load() ? AT_ONCE : WHEN_WOKEN);
   }
 
@@ -222,16 +227,21 @@ public final class Disk implements AutoCloseable {
     }
   }
 
-  private boolean maintain() {
+  private boolean maintainHome() {
     long nowNanos = host.workers.nanoTime();
     if (nowNanos - checkpointNanos >= CHECKPOINT_AT_LEAST_EVERY.toNanos()) {
       checkpointNanos = nowNanos;
       store.checkpointSoon();
     }
-    if (nowNanos - openedNanos >= KEEP_UNLISTED.toNanos()) store.retireUnlisted();
+    return store.maintainHome();
+  }
+
+  private Worker.Next erase() {
+    if (host.workers.nanoTime() - openedNanos >= KEEP_UNLISTED.toNanos()) store.retireUnlisted();
     boolean hasFloor =
         !floor.isDue() || host.health.attempt("store the feature level", floor::store);
-    return store.maintain() && renewOrigin() && hasFloor;
+    if (!store.erase() || !renewOrigin() || !hasFloor) return AFTER_A_PAUSE;
+    return store.hasMoreToErase() ? AT_ONCE : WHEN_WOKEN;
   }
 
   private boolean renewOrigin() {

@@ -276,6 +276,10 @@ final class DiskLog implements LaneLog {
     return onDisk;
   }
 
+  boolean isHome() {
+    return isHome;
+  }
+
   boolean isChanged() {
     return isChanged;
   }
@@ -367,16 +371,16 @@ final class DiskLog implements LaneLog {
     return bytes;
   }
 
-  /** For the maintainer: gives up the segments that have been trimmed. */
-  void retire(Queue<SegmentName> retired) {
+  /** For the maintainer: see {@link Segments#retireBefore}. */
+  List<SegmentName> retire(boolean evenUnsealed, Queue<SegmentName> retired) {
     Segments target;
     long first;
     synchronized (this) {
-      if (isHome && !wal.hasSynced(onDisk.generation())) return;
+      if (isHome && !wal.hasSynced(onDisk.generation())) return List.of();
       target = onDisk;
       first = isHome ? wal.syncedFirst() : firstPosition;
     }
-    target.retireBefore(first, retired);
+    return target.retireBefore(first, evenUnsealed, retired);
   }
 
   /** For the maintainer: makes the segments durable. */

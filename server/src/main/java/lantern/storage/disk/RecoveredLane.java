@@ -67,14 +67,19 @@ record RecoveredLane(
       throws IOException {
     long firstHeld = logged.map(WalRecord::firstPosition).orElse(0L);
     var wanted = new ArrayList<SegmentName>();
+    var unwanted = new ArrayList<SegmentName>();
     for (SegmentName name :
         files.stream().sorted(Comparator.comparingLong(SegmentName::firstPosition)).toList()) {
-      if (name.generation() != generation) Segment.delete(volume, name);
+      if (name.generation() != generation) unwanted.add(name);
       else wanted.add(name);
     }
     while (wanted.size() > 1 && wanted.get(1).firstPosition() <= firstHeld) {
-      Segment.delete(volume, wanted.removeFirst());
+      unwanted.add(wanted.removeFirst());
     }
+    // The eraser may have left thousands. Once the newest generation's names are durable, the next
+    // opening would reject whichever of them came back.
+    if (!unwanted.isEmpty()) volume.syncNames();
+    Segment.deleteInAnyOrder(volume, unwanted);
     return wanted;
   }
 

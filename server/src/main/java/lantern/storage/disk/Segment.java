@@ -38,11 +38,19 @@ final class Segment {
     return new Segment(volume, name, map, false);
   }
 
+  /** Durably, so that a power loss cannot bring it back after the next one is gone. */
   static void delete(Volume volume, SegmentName name) throws IOException {
-    // In this order, an offset index never describes a file that was deleted on purpose.
-    volume.delete(name.mapFile());
-    volume.delete(name.logFile());
-    // One at a time, or a power loss could bring back an older file and leave a hole after it.
+    deleteInAnyOrder(volume, List.of(name));
+  }
+
+  /** With one sync. A power loss before it returns may bring back any of them. */
+  static void deleteInAnyOrder(Volume volume, List<SegmentName> names) throws IOException {
+    if (names.isEmpty()) return;
+    for (SegmentName name : names) {
+      // In this order, an offset index never describes a file that was deleted on purpose.
+      volume.delete(name.mapFile());
+      volume.delete(name.logFile());
+    }
     volume.syncNames();
   }
 

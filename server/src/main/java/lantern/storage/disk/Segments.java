@@ -5,6 +5,7 @@ import static java.lang.System.Logger.Level.WARNING;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -157,13 +158,23 @@ final class Segments {
     }
   }
 
-  /** Gives up the segments that lie wholly before a position. */
-  void retireBefore(long position, Queue<SegmentName> retired) {
+  /**
+   * Gives up the segments that lie wholly before a position, and returns the unsealed among them.
+   *
+   * @param evenUnsealed otherwise it stops at the first that is not sealed
+   */
+  List<SegmentName> retireBefore(long position, boolean evenUnsealed, Queue<SegmentName> retired) {
+    var unsealed = new ArrayList<SegmentName>();
     synchronized (writeLock) {
       while (segments.size() > 1 && segments.get(1).firstPosition() <= position) {
+        if (!segments.getFirst().isSealed()) {
+          if (!evenUnsealed) break;
+          unsealed.add(segments.getFirst().name());
+        }
         retireFirst(retired);
       }
     }
+    return unsealed;
   }
 
   void retireAll(Queue<SegmentName> retired) {

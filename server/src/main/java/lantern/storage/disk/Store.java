@@ -12,9 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import lantern.base.cluster.LaneId;
@@ -22,7 +20,7 @@ import lantern.base.cluster.Region;
 import lantern.base.log.Room;
 
 /**
- * All the lanes on one volume, and the four kinds of round that serve them. It has no threads: the
+ * All the lanes on one volume, and the six kinds of round that serve them. It has no threads: the
  * disk gives each kind its own, so that none waits behind another, and tests call them by hand.
  */
 final class Store {
@@ -35,7 +33,13 @@ final class Store {
   private static final String REVERTED = "its clock leapt, as when a machine is reverted";
 
   /** Ways to say that a thread has work. */
-  record Wakes(Runnable core, Runnable wal, Runnable maintainer, Runnable loader) {}
+  record Wakes(
+      Runnable core,
+      Runnable wal,
+      Runnable homeMaintainer,
+      Runnable remoteMaintainer,
+      Runnable eraser,
+      Runnable loader) {}
 
   private final Volume volume;
   private final Marker marker;
@@ -51,7 +55,9 @@ final class Store {
   private final Map<LaneId, DiskLog> lanes = new LinkedHashMap<>();
   private final List<DiskLog> homeLanes = new ArrayList<>();
   private final List<DiskLog> remoteLanes = new ArrayList<>();
-  private final Queue<SegmentName> retired = new ConcurrentLinkedQueue<>();
+  private final Eraser eraser;
+  private final Maintainer homeMaintainer;
+  private final Maintainer remoteMaintainer;
   private final AtomicBoolean hasProgressed = new AtomicBoolean();
   private final AtomicBoolean hasCheckpointed = new AtomicBoolean();
   private final List<SegmentName> unlisted = new ArrayList<>();
@@ -95,6 +101,10 @@ final class Store {
     space = new FreeSpace(volume, health, limits.reserveBytes());
     homeBudget = new MemoryBudget(limits);
     remoteBudget = new MemoryBudget(limits);
+    eraser = new Eraser(volume, wakes.eraser);
+    var helpers = new Maintainer.Helpers(health, space, eraser, wakes.core);
+    homeMaintainer = new Maintainer("the home's", homeLanes, helpers, this::checkpointIfDue);
+    remoteMaintainer = new Maintainer("other homes'", remoteLanes, helpers, () -> {});
     health.attempt("measure the free space", space::check);
     health.attempt("write the write-ahead log", wal::settle);
     recover(home, ids, isCopy, mendsLostStart);
@@ -230,28 +240,37 @@ final class Store {
     write(true);
   }
 
-  /** The maintainer's round: the slow work of deleting, repairing and syncing segments. */
-  boolean maintain() {
-    // A sealed segment implies that all older ones are synced, so unsynced ones must be gone first.
-    return health.attempt("delete old segments", this::deleteRetired)
-        && health.attempt("repair segments", this::applyRepair)
-        && health.attempt("sync segments", this::syncSegments);
+  /** The round of the home's maintainer. False if it failed. */
+  boolean maintainHome() {
+    return homeMaintainer.round();
   }
 
-  /**
-   * Has the maintainer's next round sync the home's segments, and so rotate the write-ahead log.
-   */
+  /** The same for the other homes' lanes. */
+  boolean maintainRemote() {
+    return remoteMaintainer.round();
+  }
+
+  /** The eraser's round. False if it failed. */
+  boolean erase() {
+    return health.attempt("delete old segments", eraser::eraseOldest);
+  }
+
+  boolean hasMoreToErase() {
+    return eraser.hasWork();
+  }
+
+  /** Has the home's maintainer sync in its next round, and so rotate the write-ahead log. */
   void checkpointSoon() {
     isCheckpointOwed = true;
   }
 
-  /** Has the maintainer delete the segments of regions that the config file no longer lists. */
+  /** Has the eraser delete the segments of lanes that the config file no longer lists. */
   void retireUnlisted() {
     if (unlisted.isEmpty()) return;
     var lanes = unlisted.stream().map(SegmentName::lane).distinct().toList();
     DiskHealth.LOG.log(
         INFO, "Deleting the logs of lanes that the config file no longer has: {0}", lanes);
-    retired.addAll(unlisted);
+    eraser.add(unlisted);
     unlisted.clear();
   }
 
@@ -282,7 +301,10 @@ final class Store {
               isCopy);
       var helpers =
           new DiskLog.Helpers(
-              isHome ? homeBudget : remoteBudget, () -> hasRoom(isHome), loader, wakes.maintainer);
+              isHome ? homeBudget : remoteBudget,
+              () -> hasRoom(isHome),
+              loader,
+              isHome ? wakes.homeMaintainer : wakes.remoteMaintainer);
       var lane = new DiskLog(id.number(), isHome, helpers, found);
       lanes.put(id, lane);
       (isHome ? homeLanes : remoteLanes).add(lane);
@@ -293,42 +315,24 @@ final class Store {
 
   private long write(boolean evenNoOps) {
     long[] bytes = {0};
-    health.attempt(
-        "write segments", () -> forEachLane(it -> bytes[0] += it.write(evenNoOps, space, retired)));
-    if (!retired.isEmpty() || needsCheckpoint()) wakes.maintainer.run();
+    LaneWork write =
+        lane -> {
+          var maintainer = lane.isHome() ? homeMaintainer : remoteMaintainer;
+          bytes[0] += lane.write(evenNoOps, space, maintainer.retired());
+        };
+    health.attempt("write segments", () -> LaneWork.onEach(lanes.values(), write));
+    if (!homeMaintainer.retired().isEmpty() || needsCheckpoint()) wakes.homeMaintainer.run();
+    if (!remoteMaintainer.retired().isEmpty()) wakes.remoteMaintainer.run();
     noteProgress();
     return bytes[0];
   }
 
-  private void deleteRetired() throws IOException {
-    for (DiskLog lane : lanes.values()) lane.retire(retired);
-    for (SegmentName name = retired.peek(); name != null; name = retired.peek()) {
-      Segment.delete(volume, name);
-
-      retired.remove();
-    }
-  }
-
-  /** A lost file takes room to repair, and the last of that is for votes and trims. */
-  private void applyRepair() throws IOException {
-    if (!space.hasRoom(true, 0)) return;
-    forEachLane(
-        lane -> {
-          if (lane.applyRepair()) wakes.core.run();
-        });
-  }
-
-  private void syncSegments() throws IOException {
-    if (needsCheckpoint()) {
-      for (DiskLog lane : homeLanes) lane.syncSegments();
-      isCheckpointOwed = false;
-      hasCheckpointed.set(true);
-      noteProgress();
-    }
-    forEachLane(
-        lane -> {
-          if (lane.onDisk().needsSync()) lane.syncSegments();
-        });
+  private void checkpointIfDue() throws IOException {
+    if (!needsCheckpoint()) return;
+    for (DiskLog lane : homeLanes) lane.syncSegments();
+    isCheckpointOwed = false;
+    hasCheckpointed.set(true);
+    noteProgress();
   }
 
   private boolean needsCheckpoint() {
@@ -347,22 +351,5 @@ final class Store {
 
   private boolean isBudgetSpent() {
     return homeBudget.isSpent() || remoteBudget.isSpent();
-  }
-
-  private interface LaneWork {
-    void run(DiskLog lane) throws IOException;
-  }
-
-  /** One lane's failure must not keep the others from giving space back. */
-  private void forEachLane(LaneWork work) throws IOException {
-    IOException failure = null;
-    for (DiskLog lane : lanes.values()) {
-      try {
-        work.run(lane);
-      } catch (IOException each) {
-        failure = each;
-      }
-    }
-    if (failure != null) throw failure;
   }
 }

@@ -2,10 +2,12 @@ package lantern.storage.replay;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -37,6 +39,9 @@ public final class Runs {
 
   private static final int REBUILD_READ_BYTES = 1 << 20;
 
+  /** Their thread also moves topics' heads out of memory, which publishes may be waiting for. */
+  private static final int MAX_DELETIONS_PER_TICK = 4;
+
   private final Volume folder;
   private final LaneReader log;
   private final long maxRunMillis;
@@ -45,6 +50,7 @@ public final class Runs {
   private final LaneTimeline timeline = new LaneTimeline();
   private final Object identity = new Object();
   private final AtomicBoolean wasExpiredRead = new AtomicBoolean();
+  private final Queue<StoredRun> trimmed = new ArrayDeque<>();
   private volatile List<Run> runs = List.of();
   private volatile @Nullable OpenRun growing;
   private volatile boolean isRetired;
@@ -160,12 +166,16 @@ public final class Runs {
 
   /** Drops the runs that the log has trimmed, stores the full ones and rebuilds the damaged. */
   public void tick() throws IOException {
+    while (!runs.isEmpty() && isTrimmed(runs.getFirst())) {
+      var run = runs.getFirst();
+      edit(list -> list.removeIf(it -> isSame(it, run)));
+      if (run instanceof StoredRun stored) trimmed.add(stored);
+    }
+    for (int i = 0; i < MAX_DELETIONS_PER_TICK && !trimmed.isEmpty(); i++) delete(trimmed.remove());
     for (var run : runs) {
       if (run.equals(growing)) return;
-      if (run.span().last().position() < log.firstPosition()) {
-        edit(list -> list.removeIf(it -> isSame(it, run)));
-        if (run instanceof StoredRun stored) delete(stored);
-      } else if (run instanceof OpenRun full) {
+      if (isTrimmed(run)) continue;
+      if (run instanceof OpenRun full) {
         store(full, full);
       } else if (run instanceof StoredRun stored && stored.isDamaged()) {
         var rebuilt = rebuild(stored.span());
@@ -204,6 +214,10 @@ public final class Runs {
 
   LaneReader log() {
     return log;
+  }
+
+  private boolean isTrimmed(Run run) {
+    return !run.equals(growing) && run.span().last().position() < log.firstPosition();
   }
 
   /** The run serves reads from memory if the disk will not take it. */

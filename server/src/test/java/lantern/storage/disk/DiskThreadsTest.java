@@ -40,7 +40,7 @@ final class DiskThreadsTest {
               for (var name : names) assertEquals(name, retired.poll());
             }
           };
-      Race.during(dropGenerations, () -> trimmed.get().retireBefore(20, retired));
+      Race.during(dropGenerations, () -> trimmed.get().retireBefore(20, true, retired));
     }
   }
 

@@ -26,8 +26,14 @@ public final class FaultyVolume implements Volume {
   public interface Device {
     default void access() throws IOException {}
 
-    /** A sync is on its way to the disk. */
-    default void flush() {}
+    /** A sync of this file or folder is on its way to the disk. */
+    default void flush(String path) {}
+
+    /** A file that holds something is about to be deleted. */
+    default void free(String path) {}
+
+    /** A file is about to be written. */
+    default void write(String path) {}
   }
 
   public Device device = new Device() {};
@@ -223,6 +229,7 @@ public final class FaultyVolume implements Volume {
   public void write(String name, long offset, ByteBuffer staged) throws IOException {
     // While this worker waits for the device, another may use the same thread's staging buffer.
     var bytes = ByteBuffer.allocate(staged.remaining()).put(staged.duplicate()).flip();
+    root.device.write(prefix + name);
     CachedFile file = open(name);
     int half = random.nextInt(bytes.remaining() + 1);
     put(file, (int) offset, bytes.slice(bytes.position(), half));
@@ -233,7 +240,7 @@ public final class FaultyVolume implements Volume {
   public void sync(String name) throws IOException {
     CachedFile file = open(name);
     root.onChange.run();
-    root.device.flush();
+    root.device.flush(prefix + name);
     boolean fails = random.nextDouble() < root.syncFailureRate;
     if (fails) file.storeDirty(random::nextBoolean);
     else file.sync();
@@ -264,7 +271,7 @@ public final class FaultyVolume implements Volume {
   public void syncNames() throws IOException {
     root.device.access();
     root.onChange.run();
-    root.device.flush();
+    root.device.flush(prefix);
     if (random.nextDouble() < root.syncFailureRate) throw new IOException("Input/output error");
     within(storedNames).clear();
     storedNames.putAll(within(files));
@@ -280,6 +287,10 @@ public final class FaultyVolume implements Volume {
   public void delete(String name) throws IOException {
     root.device.access();
     root.onChange.run();
+    if (files.get(prefix + name) instanceof CachedFile file && file.length() > 0) {
+      root.device.free(prefix + name);
+      root.device.access();
+    }
     release(name);
     files.remove(prefix + name);
   }

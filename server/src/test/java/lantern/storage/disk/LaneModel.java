@@ -200,7 +200,7 @@ final class LaneModel {
       if (random.nextInt(4) == 0) log().repair(stranger.epoch(), List.of(stranger));
       else log().repair(expected.last().epoch(), entries);
     }
-    return machine.store.maintain();
+    return machine.maintain();
   }
 
   private void checkReached(long clockMillis) {

@@ -97,10 +97,10 @@ class StoreModelTest {
 
     void step() {
       volume.onChange = this::meanwhile;
-      switch (random.nextInt(20)) {
+      switch (random.nextInt(22)) {
         case 0, 1, 2 -> machine.store.syncWal();
         case 3, 4 -> machine.store.write();
-        case 5 -> machine.store.maintain();
+        case 5 -> machine.store.maintainHome();
         case 6 -> machine.store.flush();
         case 7 -> {
           volume.onChange = () -> {};
@@ -109,6 +109,8 @@ class StoreModelTest {
         case 8 -> {
           if (writesFail && random.nextInt(3) == 0) changeWeather();
         }
+        case 9 -> machine.store.maintainRemote();
+        case 10 -> machine.store.erase();
         default -> anyLane().change();
       }
       lanes.forEach(LaneModel::check);

@@ -35,7 +35,7 @@ final class StoreRig {
 
   /** Starts a new process, as after kill -9. */
   void start() {
-    var wakes = new Store.Wakes(() -> {}, () -> {}, () -> {}, () -> {});
+    var wakes = new Store.Wakes(() -> {}, () -> {}, () -> {}, () -> {}, () -> {}, () -> {});
     volume.closeFiles();
     try {
       store =
@@ -61,12 +61,20 @@ final class StoreRig {
     marker.token = Marker.NO_TOKEN;
   }
 
+  /** A round of each maintainer, and all the erasing that follows. False if any of it failed. */
+  boolean maintain() {
+    boolean isHomeDone = store.maintainHome();
+    boolean isRemoteDone = store.maintainRemote();
+    while (store.hasMoreToErase()) if (!store.erase()) return false;
+    return isHomeDone && isRemoteDone;
+  }
+
   /** Lets every thread catch up. */
   void settle() {
     for (int round = 0; round < 2; round++) {
       store.drain();
       store.write();
-      store.maintain();
+      maintain();
       store.flush();
     }
   }

@@ -166,7 +166,7 @@ class StoreTest {
       for (int i = 0; i < 6; i++) {
         Entries.add(other.store.lane(REMOTE), 10, 200);
         other.store.write();
-        if (seed % 2 == 0) other.store.maintain();
+        if (seed % 2 == 0) other.maintain();
       }
       other.store.lane(REMOTE).trimBefore(35);
       int[] callsLeft = {seed};
@@ -181,6 +181,32 @@ class StoreTest {
       }
       other.volume.onChange = () -> {};
       other.start();
+      DiskLog log = other.store.lane(REMOTE);
+      for (long at = log.firstPosition(); at <= log.committedThrough(); at++) {
+        assertInstanceOf(Read.Entries.class, log.readWaiting(at, 0), "seed " + seed);
+      }
+    }
+  }
+
+  @Test
+  void norDoesOneWhileUnsyncedSegmentsWaitForTheEraser() {
+    for (int seed = 0; seed < 40; seed++) {
+      var other = new StoreRig(new SplittableRandom(seed));
+      Entries.add(other.store.lane(REMOTE), 10, 200);
+      for (int i = 0; i < 5; i++) {
+        other.store.write();
+        Entries.add(other.store.lane(REMOTE), 10, 200);
+      }
+      other.store.lane(REMOTE).trimBefore(35);
+      other.volume.syncFailureRate = seed % 2;
+      other.store.maintainRemote();
+      assertTrue(other.store.hasMoreToErase(), "even a disk that cannot sync frees itself");
+      other.volume.syncFailureRate = 0;
+      other.store.maintainRemote();
+
+      other.losePower();
+      other.start();
+
       DiskLog log = other.store.lane(REMOTE);
       for (long at = log.firstPosition(); at <= log.committedThrough(); at++) {
         assertInstanceOf(Read.Entries.class, log.readWaiting(at, 0), "seed " + seed);
