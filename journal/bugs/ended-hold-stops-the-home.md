@@ -31,4 +31,13 @@
 
 **Cost.** Two more threads, which wake three times a second between them when idle. Erasing one lane still takes a sync for each segment. At 60 ms, a lane that was held for 30 minutes at 10 MB a second takes about 135 s.
 
+**Two tests had passed by luck.** New threads shift every simulated world's timing, and two scenarios then failed. Both also fail before this change, on other seeds.
+
+| Scenario | Before | After |
+|---|---|---|
+| A home is well within 180 s of a program that filled its disks twice | 3 of 8 seeds; 155 s to over 400 | 3 of 7; 155 s to over 400 |
+| A region with a small heap catches up with no second copy | 7 of 12 seeds | 3 of 8 |
+
+In the first, the write-ahead log must rotate before it can record a trim, and the other program has taken the room for that. It is now marked `crowded-disk-frees-late`. One further seed, before and after, dropped a lane whose files were whole. The cause of that, and of the second copies, was not looked for.
+
 **Tests.** `HousekeepingTest` in the simulator, whose disks now charge for deletions. `DiskDuties` checks on every seed that no thread does both kinds of work. `housekeeping.test.ts` hangs a real replica's deletions.

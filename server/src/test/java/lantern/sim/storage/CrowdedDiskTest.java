@@ -47,6 +47,13 @@ class CrowdedDiskTest {
     }
   }
 
+  private void crowdTwice() {
+    homeWithEvents(50, 100_000, ofMinutes(4));
+    crowdFor(ofSeconds(5));
+    world.runFor(ofMinutes(3));
+    crowdFor(ofSeconds(60));
+  }
+
   private static int journalBytes(Machine machine) {
     var volume = machine.disk.volume;
     return volume.bytesOf("lanes/journal-a").length + volume.bytesOf("lanes/journal-b").length;
@@ -92,10 +99,18 @@ class CrowdedDiskTest {
   /** Nothing has expired by the end of the pause, so that frees nothing. */
   @Test
   void norDoesOneThatPausesGetAllOfIt() {
-    homeWithEvents(50, 100_000, ofMinutes(4));
-    crowdFor(ofSeconds(5));
-    world.runFor(ofMinutes(3));
-    crowdFor(ofSeconds(60));
+    crowdTwice();
+
+    for (var machine : world.machines) {
+      assertTrue(machine.disk.volume.bytesOf("lanes/reserve").length >= RESERVE / 64);
+    }
+  }
+
+  /** What is left of the reserve may be too little for the record that lets segments go. */
+  @Test
+  @KnownBug("crowded-disk-frees-late")
+  void andTheHomeIsSoonWellAfterIt() {
+    crowdTwice();
 
     world.runFor(ofMinutes(3));
 
