@@ -1,7 +1,7 @@
 # The full load while replicas of the first region lose power, at these times.
 region_weights: [2, 1, 1, 1, 1]
 topics: 750000
-viewers: {count: 2000000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 2000, switches_per_s: 10000, round_trip_s: 5}
+viewers: {count: 2000000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 2000, switches_per_s: 10000}
 publish: {rate: 150000, skew: 0.6, array: 500, linger_ms: 2, connections: 40}
 board: {viewers: 300000, rate: 2}
 payloads:   # 400 bytes on average

@@ -1,6 +1,6 @@
 # As one-region.yaml. Whoever owns the network flaps the link from Lisbon to Sydney.
 topics: 750000
-viewers: {count: 440000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 440, switches_per_s: 2200, round_trip_s: 5}
+viewers: {count: 440000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 440, switches_per_s: 2200}
 publish: {rate: 150000, skew: 0.6, array: 500, linger_ms: 2, connections: 200}
 board: {viewers: 66000, rate: 2}
 payloads:   # 400 bytes on average

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import lantern.base.config.Notation;
 import lantern.lab.bench.light.LightGateways;
 import lantern.lab.bench.load.RunPlan;
+import lantern.lab.bench.machines.ReportCommand;
 import lantern.lab.bench.report.Plot;
 import lantern.lab.bench.report.RunResult;
 import lantern.lab.bench.report.Summary;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     sortOptions = false,
+    subcommands = ReportCommand.class,
     description = "Puts a running cluster under load, times it, and checks every delivery.",
     footer = {
       "",
@@ -55,6 +57,8 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
           "-XX:+PerfDisableSharedMem",
           "-XX:+ExitOnOutOfMemoryError",
           "-Xms512m",
+          // Or one viewer would resume with the TLS ticket of another.
+          "-Dio.netty.handler.ssl.openssl.sessionCacheClient=false",
           "-Xmx2g",
           "-Dio.netty.leakDetection.level=disabled");
 
@@ -106,6 +110,13 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
   @Option(names = "--start-at", paramLabel = "SECONDS", description = "Not before this Unix time.")
   private long startAt;
 
+  @Option(
+      names = "--announce",
+      paramLabel = "HOST:PORT",
+      converter = AsAddress.class,
+      description = "Answer HTTP requests here with the phases' start, as a Unix time.")
+  private @Nullable InetSocketAddress announce;
+
   @Option(names = "--worker-for", hidden = true, converter = AsAddress.class)
   private @Nullable InetSocketAddress workerFor;
 
@@ -144,9 +155,11 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
     var bind =
         listen == null
             ? new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)
-            : new InetSocketAddress(listen.getHostString(), listen.getPort());
+            : resolved(listen);
     PrintWriter terminal = Objects.requireNonNull(spec).commandLine().getOut();
-    try (var leader = new Conductor(plan, bind, local + others, new ServerUsage(pids), terminal)) {
+    try (var leader = new Conductor(plan, bind, local + others, new ServerUsage(pids), terminal);
+        var _ =
+            announce == null ? null : new StartAnnouncer(resolved(announce), leader::startSecond)) {
       // The workers end by themselves when the leader's connections close.
       fork(local, new InetSocketAddress(bind.getAddress(), leader.port()));
       leader.gather();
@@ -157,6 +170,10 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
       long violations = result.violations() + (light == null ? 0 : light.report(terminal));
       return violations == 0 ? 0 : 1;
     }
+  }
+
+  private static InetSocketAddress resolved(InetSocketAddress address) {
+    return new InetSocketAddress(address.getHostString(), address.getPort());
   }
 
   /** Also fixes the start, so that they and the publishers go through the phases together. */

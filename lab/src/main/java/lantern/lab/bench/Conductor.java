@@ -26,12 +26,16 @@ import org.jspecify.annotations.Nullable;
 /** Conducts one run: shares out the clients, keeps the time, and judges what comes back. */
 final class Conductor implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  /** Other machines join once their replicas are ready, which a first start delays. */
+  private static final Duration PATIENCE_TO_JOIN = Duration.ofMinutes(6);
+
   private static final long MICROS_A_SECOND = 1_000_000;
 
   /** A second is shown this long after it began, when its tallies have come. */
   private static final int PROGRESS_LAG_SECONDS = 2;
 
-  private record Span(String name, long fromSecond, long toSecond) {}
+  private record Span(Phase phase, long fromSecond, long toSecond) {}
 
   private final RunPlan plan;
   private final int processes;
@@ -44,6 +48,7 @@ final class Conductor implements AutoCloseable {
   private final List<Span> spans = new ArrayList<>();
   private long serverBytesBeforeViewers;
   private long audited;
+  private volatile long startSecond;
   private volatile boolean stopping;
 
   Conductor(
@@ -60,9 +65,14 @@ final class Conductor implements AutoCloseable {
     return workers.port();
   }
 
+  /** 0 until it is fixed. */
+  long startSecond() {
+    return startSecond;
+  }
+
   /** Returns once every viewer has subscribed. */
   void gather() throws IOException, InterruptedException {
-    List<From<Note.Hello>> hellos = workers.collect(Note.Hello.class, PATIENCE);
+    List<From<Note.Hello>> hellos = workers.collect(Note.Hello.class, PATIENCE_TO_JOIN);
     serverBytesBeforeViewers = server.read().memoryBytes();
     assign(hellos);
     long fromSecond = second();
@@ -73,10 +83,10 @@ final class Conductor implements AutoCloseable {
         ready++;
         continue;
       }
-      Measurements sum = timeline.sum(fromSecond, Long.MAX_VALUE);
+
       out.printf(
           "%,d viewers connected, %,d tries failed%n",
-          sum.count(Count.CONNECTED), sum.count(Count.TURNED_AWAY));
+          timeline.count(Count.CONNECTED), timeline.count(Count.TURNED_AWAY));
       out.flush();
       if (second() - fromSecond > PATIENCE.toSeconds()) {
         throw new IOException("not all clients could connect; check the addresses, token and TLS");
@@ -105,32 +115,39 @@ final class Conductor implements AutoCloseable {
 
   /** Runs the phases, from the given second if that is still to come, and judges the outcome. */
   RunResult run(long notBeforeEpochSecond) throws IOException, InterruptedException {
-    long startSecond = Math.max(notBeforeEpochSecond, second() + 2);
+    startSecond = Math.max(notBeforeEpochSecond, second() + 2);
     workers.tell(new Note.Start(startSecond * MICROS_A_SECOND));
     out.println("Starting at " + startSecond + " s after 1970");
     out.flush();
-    long endSecond = conduct(startSecond);
+    long endSecond = conduct();
     Measurements findings = audit();
     workers.tell(new Note.Bye());
     workers.collect(Note.Bye.class, PATIENCE);
 
+    timeline.settleAll();
+    var moments = LongStream.range(startSecond, endSecond).mapToObj(timeline::moment).toList();
     Measurements all = timeline.sum(0, Long.MAX_VALUE);
     var examples = new ArrayList<>(all.examples());
     examples.addAll(findings.examples());
-    var moments = LongStream.range(startSecond, endSecond).mapToObj(timeline::moment).toList();
     List<Stretch> phases =
-        spans.stream().map(s -> timeline.stretch(s.name(), s.fromSecond(), s.toSecond())).toList();
+        spans.stream()
+            .map(
+                s ->
+                    timeline.stretch(
+                        s.phase().name(), s.fromSecond(), s.toSecond(), s.phase().touches()))
+            .toList();
     return new RunResult(
         startSecond,
         plan.workload().viewers().count(),
         phases,
         moments,
-        timeline.stretch("total", startSecond, second() + 1),
+        timeline.stretch("total", startSecond, second() + 1, List.of()),
         audited,
         all.count(Count.VIOLATIONS) + findings.count(Count.VIOLATIONS),
         examples,
         List.copyOf(clocks.values()),
-        serverBytesBeforeViewers);
+        serverBytesBeforeViewers,
+        notBeforeEpochSecond == 0 ? 0 : startSecond - notBeforeEpochSecond);
   }
 
   /** Ends the phases at the next second. */
@@ -138,7 +155,7 @@ final class Conductor implements AutoCloseable {
     stopping = true;
   }
 
-  private long conduct(long startSecond) throws IOException, InterruptedException {
+  private long conduct() throws IOException, InterruptedException {
     var summary = new Summary(out);
     long second = startSecond;
     reach(second);
@@ -150,12 +167,12 @@ final class Conductor implements AutoCloseable {
         reach(++second);
         long shown = second - PROGRESS_LAG_SECONDS;
         String name =
-            shown >= fromSecond || spans.isEmpty() ? phase.name() : spans.getLast().name();
+            shown >= fromSecond || spans.isEmpty() ? phase.name() : spans.getLast().phase().name();
         if (shown >= startSecond)
           summary.progress(shown - startSecond, name, timeline.settle(shown));
       } while (second < fromSecond + phase.seconds() && !stopping);
       shell(phase.end());
-      spans.add(new Span(phase.name(), fromSecond, second));
+      spans.add(new Span(phase, fromSecond, second));
       int limitMs = plan.workload().stopAboveMs();
       boolean ramping = spans.size() > 1 && limitMs > 0;
       if (ramping && timeline.sum(fromSecond, second).worstP99Ms() > limitMs) break;

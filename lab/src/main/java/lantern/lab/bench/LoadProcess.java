@@ -5,12 +5,15 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import lantern.lab.bench.load.ClientCredentials;
 import lantern.lab.bench.load.Crew;
+import lantern.lab.bench.load.ReadinessBalancer;
+import lantern.lab.bench.report.Measurements;
 
 /** One generator process: it runs its share of the clients, and reports to the leader. */
 final class LoadProcess {
@@ -21,6 +24,7 @@ final class LoadProcess {
   private final String machine;
   private final ClientCredentials credentials;
   private final SharedClock clock = new SharedClock();
+  private final ReadinessBalancer balancer = new ReadinessBalancer();
   private List<Crew> crews = List.of();
 
   private LoadProcess(NoteChannel channel, String machine, ClientCredentials credentials) {
@@ -62,8 +66,19 @@ final class LoadProcess {
       }
     } finally {
       crews.forEach(Crew::close);
+      balancer.close();
     }
+    var belated = new HashMap<Long, Measurements>();
+    for (Crew crew : crews) {
+      crew.belated().forEach((second, part) -> belated.merge(second, part, Measurements::add));
+    }
+    belated.forEach(this::handIn);
     channel.send(new Note.Bye());
+  }
+
+  /** Packing takes a while, so it is kept off the crews' threads. */
+  private void handIn(long second, Measurements measurements) {
+    channel.send(() -> new Note.Second(second, measurements.pack()));
   }
 
   private void ping() {
@@ -92,8 +107,10 @@ final class LoadProcess {
                 assign.plan(),
                 assign.shares(),
                 credentials,
+                balancer,
+                machine,
                 clock,
-                (second, tally) -> channel.send(new Note.Second(second, tally.pack())),
+                this::handIn,
                 this::giveUp));
     // One after another: threads that first use Netty's HTTP classes together can deadlock.
     CompletableFuture<Boolean> connected = CompletableFuture.completedFuture(true);

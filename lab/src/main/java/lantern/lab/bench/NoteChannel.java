@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /** A connection that carries notes, each as its length and its JSON. Sending never waits. */
 final class NoteChannel implements AutoCloseable {
@@ -28,8 +29,13 @@ final class NoteChannel implements AutoCloseable {
 
   /** A failure shows at the reading end. */
   void send(Note note) {
+    send(() -> note);
+  }
+
+  void send(Supplier<Note> maker) {
     sender.submit(
         () -> {
+          Note note = maker.get();
           byte[] json = JSON.writeValueAsBytes(note);
           var framed = ByteBuffer.allocate(4 + json.length).putInt(json.length).put(json);
           socket.getOutputStream().write(framed.array());

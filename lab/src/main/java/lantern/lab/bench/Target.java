@@ -2,7 +2,7 @@ package lantern.lab.bench;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,7 +23,7 @@ import lantern.base.config.ConfigException;
 import lantern.base.config.Notation;
 import lantern.lab.bench.load.ClientCredentials;
 import lantern.lab.bench.load.RunPlan;
-import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.load.RunPlan.Site;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -81,8 +81,8 @@ final class Target {
 
   List<Site> sites() {
     if (!peer.isEmpty()) {
-      var view = List.of(address(Notation.address(peer.get(1))));
-      return List.of(new Site("home", view, List.of(address(Notation.address(peer.get(2))))));
+      return List.of(
+          new Site("home", addresses("home", peer.get(1)), addresses("home", peer.get(2))));
     }
     Config config = config();
     gateways.keySet().forEach(config::region);
@@ -90,7 +90,7 @@ final class Target {
     for (Region region : config.topology().regions()) {
       List<Config.Replica> replicas = config.in(region);
       String listed = gateways.get(region.name());
-      var view = listed == null ? among(replicas, viewOn) : addresses(listed);
+      var view = listed == null ? among(replicas, viewOn) : addresses(region.name(), listed);
       sites.add(new Site(region.name(), view, among(replicas, publishOn)));
     }
     return sites;
@@ -127,22 +127,29 @@ final class Target {
     return Config.load(configFile);
   }
 
-  private static List<Address> among(List<Config.Replica> replicas, Pattern ids) {
+  private static List<Backend> among(List<Config.Replica> replicas, Pattern ids) {
     return replicas.stream()
         .filter(replica -> ids.matcher(replica.id().name()).matches())
-        .map(replica -> address(replica.client()))
+        .map(Target::backend)
         .toList();
   }
 
-  private static List<Address> addresses(String listed) {
-    try {
-      return Stream.of(listed.split(",", -1)).map(Notation::address).map(Target::address).toList();
-    } catch (IllegalArgumentException e) {
-      throw new ConfigException("--gateways: " + e.getMessage());
-    }
+  private static Backend backend(Config.Replica replica) {
+    return new Backend(
+        replica.region().name() + "/" + replica.id().name(),
+        replica.client().getHostString(),
+        replica.client().getPort(),
+        URI.create("http://" + Notation.hostAndPort(replica.admin()) + "/readyz"));
   }
 
-  private static Address address(InetSocketAddress address) {
-    return new Address(address.getHostString(), address.getPort());
+  private static List<Backend> addresses(String region, String listed) {
+    try {
+      return Stream.of(listed.split(",", -1))
+          .map(Notation::address)
+          .map(address -> Backend.unchecked(region, address.getHostString(), address.getPort()))
+          .toList();
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(listed + ": " + e.getMessage());
+    }
   }
 }

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
 import lantern.lab.bench.load.ClientCredentials;
-import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.load.RunPlan.Site;
 import org.junit.jupiter.api.Test;
 
@@ -75,7 +75,7 @@ class LyingServerTest {
     http.createContext("/v1/events", liar::subscribe);
     http.createContext("/v1/publish", liar::publish);
     http.start();
-    var addresses = List.of(new Address("127.0.0.1", http.getAddress().getPort()));
+    var addresses = List.of(Backend.unchecked("lisbon", "127.0.0.1", http.getAddress().getPort()));
     var sites = List.of(new Site("lisbon", addresses, addresses));
     var silence = new PrintWriter(Writer.nullWriter());
     try (var load = CheckedLoad.start(sites, ClientCredentials.NONE, WORKLOAD, silence)) {

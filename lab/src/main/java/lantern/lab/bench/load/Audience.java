@@ -13,14 +13,22 @@ import lantern.lab.bench.report.Audit.Marks;
 import lantern.lab.bench.workload.Workload.Phase;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Viewers, and what the phases do to them. The restless audience has all those who ever leave in a
- * storm or stall; the other has those who stay.
- */
+/** Viewers, and what the phases do to them. */
 final class Audience extends Crew {
   private static final long TICK_MICROS = 5000;
   private static final int OPENING_CALMLY = 200;
-  private static final int OPENING_IN_A_STORM = 4000;
+
+  /** Sockets are read between these. Otherwise no handshake goes on until the last has begun. */
+  private static final int DIALS_AT_ONCE = 16;
+
+  /**
+   * A viewer's place in the run.
+   *
+   * @param restless it leaves in some storm, or stalls
+   */
+  record Seat(int id, int site, boolean slow, boolean restless) {}
+
+  private record DueDial(CheckingViewer viewer, long dueMicros) {}
 
   /** {@code pairs[site][home]} names the pair of regions. */
   final String[][] pairs;
@@ -28,10 +36,9 @@ final class Audience extends Crew {
   /** Frames are copied here to be read. */
   final byte[] scratch = new byte[ViewerSession.FRAME_MAX_BYTES];
 
-  final boolean restless;
-
   private final List<CheckingViewer> viewers = new ArrayList<>();
-  private final ArrayDeque<CheckingViewer> toConnect = new ArrayDeque<>();
+  private final ArrayDeque<DueDial> toConnect = new ArrayDeque<>();
+  private boolean dialling;
   private int opening;
   private int sweptUpTo;
   private double sweepsDue;
@@ -40,38 +47,46 @@ final class Audience extends Crew {
   private double reconnectsDue;
   private double switchesDue;
 
-  Audience(Setting setting, boolean restless, SplittableRandom random) {
+  Audience(Setting setting, List<Seat> seats, SplittableRandom random) {
     super(setting, TICK_MICROS, setting.plan().workload().viewers().poll(), random);
-    this.restless = restless;
+
     List<Site> sites = setting.plan().sites();
     pairs =
         sites.stream()
             .map(to -> sites.stream().map(home -> home.region() + ">" + to.region()))
             .map(names -> names.toArray(String[]::new))
             .toArray(String[][]::new);
-    double mostAway = workload.phases().stream().mapToDouble(Phase::away).max().orElse(0);
+    for (Seat seat : seats) viewers.add(viewerIn(seat));
+    viewers.forEach(viewer -> toConnect.add(new DueDial(viewer, 0)));
+  }
+
+  /** The viewers of a process with these shares. */
+  static List<Seat> seats(RunPlan plan, List<Share> shares) {
+    double mostAway = plan.workload().phases().stream().mapToDouble(Phase::away).max().orElse(0);
     int slowSite =
-        IntStream.range(0, sites.size())
-            .filter(i -> !sites.get(i).view().isEmpty())
+        IntStream.range(0, plan.sites().size())
+            .filter(i -> !plan.sites().get(i).view().isEmpty())
             .min()
             .orElse(-1);
-    for (Share share : setting.shares()) {
-      int end = setting.plan().firstViewer(share.site() + 1);
-      int first = setting.plan().firstViewer(share.site()) + share.index();
-      for (int id = first; id < end; id += share.count()) {
-        if ((lot(id) < mostAway) != restless) continue;
-        var own = new SplittableRandom(HashCommon.murmurHash3(workload.seed() << 32 | id));
-        boolean sse = own.nextDouble() < workload.viewers().sseShare();
-        var habit = sse ? CheckingViewer.Habit.EVENT_STREAM : CheckingViewer.Habit.WEBSOCKET;
-        viewers.add(new CheckingViewer(this, id, share.site(), habit, catalog.topicsOf(id, own)));
+    var seats = new ArrayList<Seat>();
+    for (Share share : shares) {
+      int end = plan.firstViewer(share.site() + 1);
+      for (int id = plan.firstViewer(share.site()) + share.index(); id < end; id += share.count()) {
+        seats.add(new Seat(id, share.site(), false, lot(id) < mostAway));
       }
-      if (!restless || share.site() != slowSite) continue;
-      for (int id = share.index(); id < workload.slow().viewers(); id += share.count()) {
-        int[] topics = {catalog.slowTopic(id)};
-        viewers.add(new CheckingViewer(this, id, share.site(), CheckingViewer.Habit.SLOW, topics));
+      if (share.site() != slowSite) continue;
+      for (int id = share.index(); id < plan.workload().slow().viewers(); id += share.count()) {
+        seats.add(new Seat(id, share.site(), true, true));
       }
     }
-    toConnect.addAll(viewers);
+    return seats;
+  }
+
+  private CheckingViewer viewerIn(Seat seat) {
+    if (seat.slow()) return new CheckingViewer(this, seat, false, catalog.slowTopic(seat.id()));
+    var own = new SplittableRandom(HashCommon.murmurHash3(workload.seed() << 32 | seat.id()));
+    boolean sse = own.nextDouble() < workload.viewers().sseShare();
+    return new CheckingViewer(this, seat, sse, catalog.topicsOf(seat.id(), own));
   }
 
   /** A viewer leaves in a phase whose {@code away} is above its lot. */
@@ -81,16 +96,13 @@ final class Audience extends Crew {
 
   @Override
   void tick(long fromMicros, long nowMicros, @Nullable Phase phase) {
-    changeAway(phase == null ? 0 : phase.away(), nowMicros);
+    changeAway(phase == null ? 0 : phase.away(), phaseStartMicros(nowMicros));
     if (stalled != (phase != null && phase.stall())) {
       stalled = !stalled;
       viewers.forEach(viewer -> viewer.stall(stalled));
     }
     if (phase != null && !viewers.isEmpty()) churn((nowMicros - fromMicros) / 1e6);
-    int limit = ready.isDone() ? OPENING_IN_A_STORM : OPENING_CALMLY;
-    while (opening < limit && !toConnect.isEmpty()) {
-      if (toConnect.remove().connect()) opening++;
-    }
+    if (!dialling) dialSome();
     // Each viewer is looked at once a second.
     sweepsDue += viewers.size() * (nowMicros - fromMicros) / 1e6;
     for (; sweepsDue >= 1; sweepsDue--) {
@@ -104,10 +116,21 @@ final class Audience extends Crew {
     }
   }
 
-  private void changeAway(double share, long nowMicros) {
+  /** Before the run, viewers come a few at a time. In it they wait for nobody, as browsers do. */
+  private void dialSome() {
+    int limit = ready.isDone() ? DIALS_AT_ONCE : Math.min(DIALS_AT_ONCE, OPENING_CALMLY - opening);
+    for (int i = 0; i < limit && !toConnect.isEmpty(); i++) {
+      DueDial due = toConnect.remove();
+      if (due.viewer().connect(due.dueMicros())) opening++;
+    }
+    dialling = ready.isDone() && !toConnect.isEmpty();
+    if (dialling) after(0, this::dialSome);
+  }
+
+  private void changeAway(double share, long sinceMicros) {
     if (share == awayShare) return;
     awayShare = share;
-    for (CheckingViewer viewer : viewers) viewer.beAway(lot(viewer.id) < share, nowMicros);
+    for (CheckingViewer viewer : viewers) viewer.beAway(lot(viewer.id) < share, sinceMicros);
   }
 
   private void churn(double seconds) {
@@ -122,8 +145,19 @@ final class Audience extends Crew {
     return viewers.get(random.nextInt(viewers.size()));
   }
 
-  void enqueue(CheckingViewer viewer) {
-    toConnect.add(viewer);
+  void enqueue(CheckingViewer viewer, long dueMicros) {
+    toConnect.add(new DueDial(viewer, dueMicros));
+  }
+
+  @Override
+  void phaseEnded() {
+    viewers.forEach(CheckingViewer::countAtItsReplica);
+  }
+
+  @Override
+  void finish() {
+    viewers.forEach(CheckingViewer::recordReturn);
+    super.finish();
   }
 
   /** A connection has finished its handshakes, or failed in them. */
@@ -133,7 +167,7 @@ final class Audience extends Crew {
 
   @Override
   void report(CompletableFuture<Marks> answer) {
-    viewers.forEach(CheckingViewer::recordCatchUp);
+
     List<CheckedTopic> held = viewers.stream().flatMap(CheckingViewer::held).toList();
     answer.complete(
         new Marks(

@@ -21,6 +21,9 @@ final class CheckedTopic {
   /** An unsubscribe is on its way; events may come until it is answered. */
   boolean leaving;
 
+  /** How many times in a row the server has asked for it to be tried again. */
+  int refusals;
+
   CheckedTopic(int topic) {
     this.topic = topic;
   }
@@ -33,6 +36,7 @@ final class CheckedTopic {
     Violation wrong = epoch == null || atSeq == seq ? null : jump(atSeq);
     if (epoch == null || atSeq != seq || atSeq == 0) restart(inEpoch, atSeq);
     confirmed = true;
+    refusals = 0;
     return wrong;
   }
 

@@ -1,11 +1,14 @@
 package lantern.lab.bench.load;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
-import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.load.RunPlan.Site;
 import lantern.lab.bench.report.Measurements.Count;
 import lantern.lab.bench.report.Measurements.Time;
@@ -14,16 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One browser, over all its connections. It checks and times each event that it gets. */
 final class CheckingViewer {
-  private static final long SILENCE_MAX_MICROS = 35 * Crew.MICROS_A_SECOND;
-  private static final int TRIES_IN_OWN_REGION = 3;
-
-  /** How a viewer connects and reads. */
-  enum Habit {
-    WEBSOCKET,
-    EVENT_STREAM,
-    /** In a stall, half of these read nothing, and half one small buffer a second. */
-    SLOW
-  }
+  /** A viewer that is away prepares its next connection within so many seconds. */
+  private static final int PREPARING_S = 10;
 
   final Audience crew;
   final int id;
@@ -32,11 +27,22 @@ final class CheckingViewer {
   /** Nchan's position over all of a connection's channels. */
   @Nullable String lastMessageId;
 
-  private final int site;
-  private final Habit habit;
+  /** The last {@code retry:} of an event stream, which a browser remembers. */
+  @Nullable Long streamRetryMillis;
+
+  /** The newest from each home, to be shown on the next connection. */
+  final Map<String, String> seals = new Object2ObjectArrayMap<>();
+
+  /** A page keeps its token over reconnects. */
+  final @Nullable String token;
+
+  private final Audience.Seat seat;
+  private final boolean eventStream;
+  private final ClientTimers timers = new ClientTimers();
   private @Nullable ViewerSession session;
-  private int replica;
-  private int failures;
+  private @Nullable ViewerSession prepared;
+  private @Nullable Backend lastBackend;
+  private @Nullable TimedReturn comingBack;
   private int sweeps;
   private boolean shakingHands;
   private boolean opening;
@@ -45,54 +51,84 @@ final class CheckingViewer {
   private boolean broken;
   private long heardMicros;
   private long liveFromMicros;
-  private long returnedMicros;
-  private long caughtUpMicros;
 
-  CheckingViewer(Audience crew, int id, int site, Habit habit, int[] topics) {
+  CheckingViewer(Audience crew, Audience.Seat seat, boolean eventStream, int... topics) {
     this.crew = crew;
-    this.id = id;
-    this.site = site;
-    this.habit = habit;
-    this.replica = id;
+    this.id = seat.id();
+    this.seat = seat;
+    this.eventStream = eventStream;
+    this.token = crew.newToken();
     for (int topic : topics) subscriptions.add(new CheckedTopic(topic));
   }
 
   /** False if the viewer no longer wants to. */
-  boolean connect() {
+  boolean connect(long dueMicros) {
     if (away || session != null) return false;
     subscriptions.removeIf(subscription -> subscription.leaving);
     subscriptions.forEach(subscription -> subscription.confirmed = false);
     ViewerSession next =
-        switch (crew.setting.plan().dialect()) {
-          case LANTERN ->
-              habit == Habit.EVENT_STREAM
-                  ? new LanternSession.EventStream(this)
-                  : new LanternSession.Socket(this);
-          case NATS -> new NatsSession(this);
-          case NCHAN -> new NchanSession(this);
-        };
+        prepared != null && crew.setting.balancer().isReady(prepared.backend)
+            ? prepared
+            : newSession();
+    prepared = null;
     session = next;
     shakingHands = true;
     opening = true;
     heardMicros = crew.now();
-    next.dial(address());
+    if (lastBackend != null && isAtHome(lastBackend) && !isAtHome(next.backend)) {
+      startReturn(Time.MOVE, dueMicros);
+    }
+    if (comingBack != null) comingBack.delayed(heardMicros - dueMicros);
+    lastBackend = next.backend;
+    next.dial();
     return true;
   }
 
-  private Address address() {
-    List<Site> sites = crew.setting.plan().sites();
-    List<Address> replicas = sites.get(site).view();
-    if (failures > TRIES_IN_OWN_REGION) {
-      replicas = sites.stream().flatMap(any -> any.view().stream()).toList();
-    }
-    boolean pinned = habit == Habit.SLOW && failures == 0;
-    int among =
-        Math.min(replicas.size(), pinned ? crew.workload.slow().replicas() : replicas.size());
-    return replicas.get(replica % among);
+  private ViewerSession newSession() {
+    Backend to = chooseBackend();
+    return switch (crew.setting.plan().dialect()) {
+      case LANTERN ->
+          eventStream
+              ? new LanternSession.EventStream(this, to)
+              : new LanternSession.Socket(this, to);
+      case NATS -> new NatsSession(this, to);
+      case NCHAN -> new NchanSession(this, to);
+    };
   }
 
+  /** A ready replica other than the last, in another region if the viewer's own has none. */
+  private Backend chooseBackend() {
+    List<Backend> own = ownBackends();
+    if (slow() && !timers.hasFailed()) {
+      return own.get(id % Math.min(own.size(), crew.workload.slow().replicas()));
+    }
+    ReadinessBalancer balancer = crew.setting.balancer();
+    List<Backend> choices = balancer.ready(own);
+    if (choices.isEmpty()) {
+      List<Site> sites = crew.setting.plan().sites();
+      choices = balancer.ready(sites.stream().flatMap(any -> any.view().stream()).toList());
+    }
+    if (choices.isEmpty()) choices = own;
+    int last = lastBackend == null ? -1 : choices.indexOf(lastBackend);
+    if (last < 0 || choices.size() == 1) return choices.get(crew.random.nextInt(choices.size()));
+    return choices.get((last + crew.random.nextInt(1, choices.size())) % choices.size());
+  }
+
+  private List<Backend> ownBackends() {
+    return crew.setting.plan().sites().get(seat.site()).view();
+  }
+
+  private String region() {
+    return crew.setting.plan().sites().get(seat.site()).region();
+  }
+
+  private boolean isAtHome(Backend backend) {
+    return ownBackends().contains(backend);
+  }
+
+  /** In a stall, half of these read nothing, and half one small buffer a second. */
   boolean slow() {
-    return habit == Habit.SLOW;
+    return seat.slow();
   }
 
   boolean subscribed() {
@@ -104,31 +140,39 @@ final class CheckingViewer {
     return subscriptions.stream().filter(any -> any.epoch != null && !any.leaving);
   }
 
-  void beAway(boolean nowAway, long nowMicros) {
+  void beAway(boolean nowAway, long sinceMicros) {
     if (away == nowAway || slow()) return;
     away = nowAway;
     if (away) {
-      recordCatchUp();
-      hangUp();
+      recordReturn();
     } else {
-      returnedMicros = nowMicros;
-      caughtUpMicros = nowMicros;
-      crew.enqueue(this);
+      if (session != null) hangUp();
+      startReturn(Time.CATCH_UP, sinceMicros);
+      crew.enqueue(this, sinceMicros);
     }
   }
 
-  /** Only a later moment can tell which replayed event was the last. */
-  void recordCatchUp() {
-    if (returnedMicros == 0 || !subscribed()) return;
-    crew.tally.record(Time.CATCH_UP, caughtUpMicros - returnedMicros);
-    returnedMicros = 0;
+  private void startReturn(Time kind, long sinceMicros) {
+    if (comingBack != null && !comingBack.isSubscribed()) return;
+    recordReturn();
+    comingBack = new TimedReturn(kind, sinceMicros);
+  }
+
+  /** It counts in the phase in which it began. */
+  void recordReturn() {
+    if (comingBack != null) comingBack.recordIn(crew.asOf(comingBack.sinceMicros), crew.now());
+    comingBack = null;
+  }
+
+  void countAtItsReplica() {
+    if (session != null && !opening) crew.of(session.backend).add(Count.VIEWERS, 1);
   }
 
   /** Churn: reconnects by choice, to another replica. */
   void move() {
     if (slow() || !subscribed()) return;
     hangUp();
-    crew.enqueue(this);
+    crew.enqueue(this, crew.now());
   }
 
   /** Churn: closes one board and opens another. */
@@ -149,21 +193,37 @@ final class CheckingViewer {
     if (session != null) session.stall(stalled);
   }
 
+  /** Called once a second. */
   void sweep(long nowMicros) {
-    if (session == null) return;
-    if (stalled) {
+    sweeps++;
+    // Closing takes work too, so a crowd leaves over one second.
+    if (away && session != null) hangUp();
+    if (session == null) {
+      // A browser makes its TLS keys on a processor of its own, so that is no part of a storm.
+      if (away && prepared == null && isDueEvery(PREPARING_S)) prepared = newSession();
+    } else if (stalled) {
       if (id / crew.workload.slow().replicas() % 2 == 1) session.sip();
-    } else if (nowMicros - heardMicros > SILENCE_MAX_MICROS) {
-      session.close();
-    } else if (session instanceof LanternSession.Socket socket && isRoundTripDue() && !opening) {
-      socket.askRoundTrip();
+    } else if (isSilent(session, nowMicros)) {
+      crew.count(session.backend, Count.TIMED_OUT);
+      timers.disconnected(nowMicros);
+      timers.timedOut();
+      ViewerSession silent = session;
+      closed(silent);
+      silent.close();
+    } else if (session instanceof LanternSession.Socket socket && !opening) {
+      if (isDueEvery(crew.workload.viewers().roundTripS())) socket.askRoundTrip();
     }
   }
 
-  /** Sweeps come once a second. Viewers' ids spread their round trips over the period. */
-  private boolean isRoundTripDue() {
-    int periodS = crew.workload.viewers().roundTripS();
-    return periodS > 0 && (id + ++sweeps) % periodS == 0;
+  /** Time in which the generator was not reading is not held against the server. */
+  private boolean isSilent(ViewerSession current, long nowMicros) {
+    long allowedMicros = timers.allowedSilenceMicros(current.heartbeatS()) + current.graceMicros;
+    return nowMicros - heardMicros - crew.lagMicros(nowMicros) > allowedMicros;
+  }
+
+  /** Viewers' ids spread their turns over the period. A period of 0 means never. */
+  private boolean isDueEvery(int periodS) {
+    return periodS > 0 && Math.floorMod(HashCommon.mix(id) + (long) sweeps, periodS) == 0;
   }
 
   private void hangUp() {
@@ -175,10 +235,7 @@ final class CheckingViewer {
 
   private void detach() {
     session = null;
-    replica +=
-        1
-            + crew.random.nextInt(
-                Math.max(1, crew.setting.plan().sites().get(site).view().size() - 1));
+    timers.disconnected(crew.now());
     finishOpening();
   }
 
@@ -198,13 +255,19 @@ final class CheckingViewer {
     return candidate.equals(session);
   }
 
-  void closed() {
+  void closed(ViewerSession lost) {
     boolean served = subscriptions.stream().anyMatch(any -> any.confirmed);
-    crew.tally.add(served ? Count.DROPPED : Count.TURNED_AWAY, 1);
+    crew.count(lost.backend, served ? Count.DROPPED : Count.TURNED_AWAY);
     broken |= served;
-    failures = served ? 0 : failures + 1;
     detach();
-    crew.after(crew.random.nextInt(100 << Math.min(failures, 5)), () -> crew.enqueue(this));
+    long waitMillis = lost.retryMillis(timers.failed(crew.random));
+    long dueMicros = crew.now() + 1000 * waitMillis;
+    crew.after(waitMillis, () -> crew.enqueue(this, dueMicros));
+  }
+
+  /** The connection got through a step of its opening: TCP, TLS or the upgrade. */
+  void advanced() {
+    if (comingBack != null) comingBack.delayed(crew.lagMicros(crew.now()));
   }
 
   void heard() {
@@ -212,13 +275,20 @@ final class CheckingViewer {
     finishHandshakes();
   }
 
+  /** The server has taken the connection and its token. */
+  void accepted() {
+    timers.connected(heardMicros);
+  }
+
   void confirmed() {
-    if (!opening || !subscribed()) return;
+    if (!opening || session == null || !subscribed()) return;
     finishOpening();
-    failures = 0;
+    accepted();
     liveFromMicros = heardMicros;
-    if (returnedMicros != 0 && caughtUpMicros == returnedMicros) caughtUpMicros = heardMicros;
-    crew.tally.add(Count.CONNECTED, 1);
+    if (comingBack != null) {
+      comingBack.subscribed(session.backend, heardMicros, crew.lagMicros(heardMicros));
+    }
+    crew.count(session.backend, Count.CONNECTED);
   }
 
   @Nullable CheckedTopic find(int topic) {
@@ -255,21 +325,29 @@ final class CheckingViewer {
 
   private void time(int topic, long scheduledMicros) {
     crew.tally.add(Count.DELIVERED, 1);
-    if (slow()) return;
+    if (slow() || session == null) return;
+    int home = crew.catalog.home(topic);
+    long lagMicros = crew.lagMicros(heardMicros);
     if (!opening && scheduledMicros >= liveFromMicros) {
-      String pair = crew.pairs[site][crew.catalog.home(topic)];
-      crew.tally.recordDelivery(pair, heardMicros - scheduledMicros);
-      if (!crew.restless) crew.tally.record(Time.STAYED, heardMicros - scheduledMicros);
+      long latencyMicros = heardMicros - scheduledMicros;
+      crew.tally.recordDelivery(crew.pairs[seat.site()][home], latencyMicros);
+      crew.tally.recordReadLag(region(), lagMicros);
+      crew.of(session.backend).record(Time.DELIVERY, latencyMicros);
+      if (!seat.restless()) crew.tally.record(Time.STAYED, latencyMicros);
       return;
     }
     crew.tally.add(Count.REPLAYED, 1);
-    if (!opening && scheduledMicros < returnedMicros) caughtUpMicros = heardMicros;
+    if (!opening && comingBack != null && scheduledMicros < comingBack.sinceMicros) {
+      // A lost region's last events can come only when it does.
+      boolean stranded = comingBack.kind == Time.MOVE && home == seat.site();
+      if (!stranded) comingBack.gotMissedEvent(heardMicros, lagMicros);
+    }
     if (broken) crew.tally.record(Time.RESUMED, heardMicros - scheduledMicros);
   }
 
   void report(@Nullable Violation violation) {
     if (violation == null) return;
-    String where = session == null ? "" : " at " + session.address;
+    String where = session == null ? "" : " at " + session.backend;
     crew.tally.violated(
         new Violation(violation.kind(), "viewer " + id + where + ": " + violation.detail()));
   }

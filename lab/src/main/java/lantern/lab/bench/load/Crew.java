@@ -1,6 +1,7 @@
 package lantern.lab.bench.load;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -12,20 +13,25 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.IntSupplier;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import lantern.lab.bench.load.RunPlan.Address;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.load.RunPlan.Share;
 import lantern.lab.bench.report.Audit.Marks;
 import lantern.lab.bench.report.Measurements;
@@ -42,11 +48,15 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class Crew implements AutoCloseable permits PublisherCrew, Audience {
   static final long MICROS_A_SECOND = 1_000_000;
   private static final long POLL_NANOS = 200_000;
-  private static final int CONNECT_TIMEOUT_MS = 5000;
+  private static final int CONNECT_TIMEOUT_MS = 10_000;
+
+  /** A TLS handshake costs a client more than a server, so one thread would be a storm's limit. */
+  private static final int RESTLESS_CREWS = 3;
 
   /**
    * What a process's crews have in common.
    *
+   * @param machine its address, for the report
    * @param clock microseconds since 1970 by the leader's clock
    * @param tallies takes each second's number and tally
    * @param failures takes what stopped a crew, which spoils the run
@@ -55,6 +65,8 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
       RunPlan plan,
       List<Share> shares,
       ClientCredentials credentials,
+      ReadinessBalancer balancer,
+      String machine,
       LongSupplier clock,
       BiConsumer<Long, Measurements> tallies,
       Consumer<Throwable> failures) {}
@@ -66,12 +78,19 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
   final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   Measurements tally = new Measurements();
 
+  /** Each replica's figures, for the whole of the present phase. */
+  private Measurements byReplica = new Measurements();
+
+  /** By second: what became known late, or is too bulky to send while the run lasts. */
+  private final Map<Long, Measurements> belated = new HashMap<>();
+
   private final EventLoopGroup thread;
   private final List<Phase> phases;
   private final long tickMicros;
   private volatile long startMicros = Long.MAX_VALUE;
   private volatile long stopMicros = Long.MAX_VALUE;
   private long lastTickMicros;
+  private long lastLateMicros;
   private long cpuNanos;
 
   Crew(Setting setting, long tickMicros, boolean polls, SplittableRandom random) {
@@ -88,14 +107,21 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
     this.random = random;
   }
 
-  /** The publishers come first. */
+  /** The publishers come first. Those viewers who stay have one crew to themselves. */
   public static List<Crew> hire(Setting setting) {
     var random =
         new SplittableRandom(setting.plan().workload().seed() + setting.shares().hashCode());
-    return List.of(
-        new PublisherCrew(setting, random.split()),
-        new Audience(setting, false, random.split()),
-        new Audience(setting, true, random.split()));
+    var crews = new ArrayList<Crew>();
+    crews.add(new PublisherCrew(setting, random.split()));
+    if (FloodCrew.isNeeded(setting)) crews.add(new FloodCrew(setting, random.split()));
+    Map<Integer, List<Audience.Seat>> seats = new TreeMap<>();
+    int restless = 0;
+    for (Audience.Seat seat : Audience.seats(setting.plan(), setting.shares())) {
+      int crew = seat.restless() ? 1 + restless++ % RESTLESS_CREWS : 0;
+      seats.computeIfAbsent(crew, _ -> new ArrayList<>()).add(seat);
+    }
+    seats.values().forEach(some -> crews.add(new Audience(setting, some, random.split())));
+    return crews;
   }
 
   /** Completes once all the crew's clients are connected and subscribed. */
@@ -129,7 +155,7 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
   /** Hands in the last tally. */
   @Override
   public void close() {
-    thread.submit(() -> handIn(now() / MICROS_A_SECOND)).syncUninterruptibly();
+    thread.submit(this::finish).syncUninterruptibly();
     thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
@@ -137,6 +163,53 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
   abstract void tick(long fromMicros, long nowMicros, @Nullable Phase phase);
 
   abstract void report(CompletableFuture<Marks> answer);
+
+  /** A phase is over. What is measured now still counts as part of it. */
+  void phaseEnded() {}
+
+  /** What is handed in of a second's measurements. */
+  Measurements toReport(Measurements second) {
+    return second;
+  }
+
+  /** The run is over. */
+  void finish() {
+    handIn(now() / MICROS_A_SECOND);
+    keepReplicas();
+  }
+
+  /** Call it after {@link #close}. */
+  public Map<Long, Measurements> belated() {
+    return belated;
+  }
+
+  private void keepReplicas() {
+    asOf(lastTickMicros).add(byReplica);
+    byReplica = new Measurements();
+  }
+
+  Measurements of(Backend backend) {
+    return byReplica.of(backend.label());
+  }
+
+  /** Counts in the whole, and for the replica. */
+  void count(Backend backend, Measurements.Count count) {
+    tally.add(count, 1);
+    of(backend).add(count, 1);
+  }
+
+  Measurements asOf(long micros) {
+    return belated.computeIfAbsent(micros / MICROS_A_SECOND, _ -> new Measurements());
+  }
+
+  /**
+   * How long something that is read now may have lain in its socket. Timers and sockets take turns
+   * on the thread, so a socket waits as long as a timer does, whether the thread is busy or
+   * starved.
+   */
+  long lagMicros(long nowMicros) {
+    return Math.max(lastLateMicros, nowMicros - lastTickMicros - tickMicros);
+  }
 
   long now() {
     return setting.clock().getAsLong();
@@ -146,9 +219,21 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
     if (!thread.isShuttingDown()) thread.schedule(task, millis, TimeUnit.MILLISECONDS);
   }
 
-  /** The channel closes if it cannot connect. */
-  Channel dial(Address address, List<ChannelHandler> handlers) {
+  /** Null without TLS. It has already made its keys and its first message. */
+  @Nullable SSLEngine startTls(Backend to) {
     var tls = setting.credentials().tls();
+    if (tls == null) return null;
+    SSLEngine engine = tls.newEngine(ByteBufAllocator.DEFAULT, to.host(), to.port());
+    try {
+      engine.beginHandshake();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+    return engine;
+  }
+
+  /** The channel closes if it cannot connect. */
+  Channel dial(Backend address, @Nullable SSLEngine tls, List<ChannelHandler> handlers) {
     ChannelFuture connecting =
         spreadOverLoopback(new Bootstrap(), address)
             .group(thread)
@@ -158,11 +243,7 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (tls != null) {
-                      channel
-                          .pipeline()
-                          .addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
-                    }
+                    if (tls != null) channel.pipeline().addLast(patient(tls));
                     handlers.forEach(channel.pipeline()::addLast);
                   }
                 })
@@ -170,22 +251,28 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
     return connecting.addListener(ChannelFutureListener.CLOSE_ON_FAILURE).channel();
   }
 
+  /** Viewers and publishers have timeouts of their own. */
+  private static SslHandler patient(SSLEngine engine) {
+    var handler = new SslHandler(engine);
+    handler.setHandshakeTimeoutMillis(0);
+    return handler;
+  }
+
   /**
    * Linux searches ever longer for a free port once a pair of addresses has 14,000 connections,
    * open or just closed. On loopback, any address will do as the source.
    */
-  private Bootstrap spreadOverLoopback(Bootstrap bootstrap, Address to) {
+  private Bootstrap spreadOverLoopback(Bootstrap bootstrap, Backend to) {
     if (!Epoll.isAvailable() || !to.host().startsWith("127.")) return bootstrap;
     return bootstrap
         .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
         .localAddress("127.0.0." + random.nextInt(1, 255), 0);
   }
 
-  HttpHeaders headers(Address address) {
-    var headers = new DefaultHttpHeaders().set(HttpHeaderNames.HOST, address.toString());
+  /** Null if the cluster needs none. */
+  @Nullable String newToken() {
     var tokens = setting.credentials().tokens();
-    if (tokens != null) headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + tokens.get());
-    return headers;
+    return tokens == null ? null : tokens.get();
   }
 
   private static int poll(IntSupplier readySockets, boolean hasTasks) throws Exception {
@@ -197,11 +284,17 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
 
   private void turn() {
     long nowMicros = Math.max(lastTickMicros, now());
+    Phase phase = phaseAt(nowMicros);
+    lastLateMicros = Math.max(0, nowMicros - lastTickMicros - tickMicros);
     if (nowMicros / MICROS_A_SECOND > lastTickMicros / MICROS_A_SECOND) {
       handIn(lastTickMicros / MICROS_A_SECOND);
     }
-    tally.record(Measurements.Time.LATE, nowMicros - lastTickMicros - tickMicros);
-    tick(lastTickMicros, nowMicros, phaseAt(nowMicros));
+    if (phaseNumberAt(nowMicros) != phaseNumberAt(lastTickMicros)) {
+      phaseEnded();
+      keepReplicas();
+    }
+    tally.late(lastLateMicros, tickMicros, setting.machine());
+    tick(lastTickMicros, nowMicros, phase);
     lastTickMicros = nowMicros;
   }
 
@@ -209,17 +302,36 @@ public abstract sealed class Crew implements AutoCloseable permits PublisherCrew
     long usedNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     tally.busy((usedNanos - cpuNanos) / 1e9);
     cpuNanos = usedNanos;
-    setting.tallies().accept(second, tally);
+    setting.tallies().accept(second, toReport(tally));
     tally = new Measurements();
   }
 
-  private @Nullable Phase phaseAt(long micros) {
-    if (micros < startMicros || micros >= stopMicros) return null;
-    long endMicros = startMicros;
+  /** When the present phase began, or the last one ended. A tick may come long after that. */
+  long phaseStartMicros(long nowMicros) {
+    if (nowMicros < startMicros) return nowMicros;
+    if (nowMicros >= stopMicros) return stopMicros;
+    long micros = startMicros;
     for (Phase phase : phases) {
-      endMicros += phase.seconds() * MICROS_A_SECOND;
-      if (micros < endMicros) return phase;
+      long endMicros = micros + phase.seconds() * MICROS_A_SECOND;
+      if (nowMicros < endMicros) break;
+      micros = endMicros;
     }
-    return null;
+    return micros;
+  }
+
+  private @Nullable Phase phaseAt(long micros) {
+    int number = phaseNumberAt(micros);
+    return number < 0 || micros >= stopMicros ? null : phases.get(number);
+  }
+
+  /** -1 before the first phase and after the last. */
+  private int phaseNumberAt(long micros) {
+    if (micros < startMicros) return -1;
+    long endMicros = startMicros;
+    for (int number = 0; number < phases.size(); number++) {
+      endMicros += phases.get(number).seconds() * MICROS_A_SECOND;
+      if (micros < endMicros) return number;
+    }
+    return -1;
   }
 }

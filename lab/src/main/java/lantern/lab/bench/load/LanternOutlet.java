@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -27,7 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
-import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.report.Measurements.Count;
 import lantern.lab.bench.report.Measurements.Time;
 import lantern.lab.bench.workload.Stamp;
@@ -41,6 +42,7 @@ final class LanternOutlet implements PublisherCrew.Outlet {
   private static final JsonFactory JSON = new JsonFactory();
   private static final int WAITING_MAX_EVENTS = 500_000;
   private static final int REQUEST_MAX_BYTES = 1 << 20;
+  private static final String SEAL_HEADER = "Lantern-Seal";
   private static final long RETRY_MILLIS = 100;
   private static final long ANSWER_WITHIN_MICROS = 6 * Crew.MICROS_A_SECOND;
   private static final long RETRY_REFUSED_FOR_MICROS = 10 * Crew.MICROS_A_SECOND;
@@ -60,7 +62,7 @@ final class LanternOutlet implements PublisherCrew.Outlet {
 
   private final PublisherCrew crew;
   private final Publish settings;
-  private final List<Address> replicas;
+  private final List<Backend> replicas;
   private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
   private final PriorityQueue<Attempt> resting =
       new PriorityQueue<>(Comparator.comparingLong(Attempt::dueMicros));
@@ -73,10 +75,16 @@ final class LanternOutlet implements PublisherCrew.Outlet {
   /** When something was last ready to go, and no connection was free. */
   private long noneFreeAtMicros;
 
-  LanternOutlet(PublisherCrew crew, List<Address> replicas, int processIndex) {
+  /** The home's newest seal. Its name alone asks for a first one. */
+  private String seal;
+
+  private long showSealAtMicros;
+
+  LanternOutlet(PublisherCrew crew, RunPlan.Site home, int processIndex) {
     this.crew = crew;
     this.settings = crew.workload.publish();
-    this.replicas = replicas;
+    this.replicas = home.publish();
+    this.seal = home.region();
     this.dialled = processIndex * settings.connections();
   }
 
@@ -128,8 +136,9 @@ final class LanternOutlet implements PublisherCrew.Outlet {
       boolean silent = nowMicros - line.sentMicros > patienceMicros;
       if (silent && !line.inFlight.isEmpty()) line.channel.close();
     }
+    List<Backend> ready = crew.setting.balancer().readyOrAll(replicas);
     for (int missing = settings.connections() - lines.size(); missing > 0; missing--) {
-      var line = new Line(replicas.get(dialled++ % replicas.size()));
+      var line = new Line(ready.get(dialled++ % ready.size()));
       lines.add(line);
       line.channel.closeFuture().addListener(_ -> line.closed());
     }
@@ -157,7 +166,8 @@ final class LanternOutlet implements PublisherCrew.Outlet {
     }
   }
 
-  private void failed(Attempt attempt, String error) {
+  /** True if the event is given up as refused. */
+  private boolean failed(Attempt attempt, String error) {
     boolean inDoubt = attempt.inDoubt() || error.equals("outcome_unknown");
     long scheduledMicros = attempt.event().scheduledMicros();
     int made = attempt.earlier() + 1;
@@ -179,6 +189,7 @@ final class LanternOutlet implements PublisherCrew.Outlet {
     } else {
       giveUp(next, Count.REFUSED);
     }
+    return !again && !inDoubt;
   }
 
   private void giveUp(Attempt attempt, Count ifNotStored) {
@@ -189,16 +200,22 @@ final class LanternOutlet implements PublisherCrew.Outlet {
 
   /** One connection, with at most one request in flight. */
   private final class Line extends SimpleChannelInboundHandler<FullHttpResponse> {
-    private final HttpHeaders headers;
+    private final Backend replica;
+    private final HttpHeaders headers = new DefaultHttpHeaders();
     private final Channel channel;
     private final ArrayDeque<Attempt> inFlight = new ArrayDeque<>();
     private long sentMicros;
 
-    Line(Address replica) {
-      headers = crew.headers(replica);
+    Line(Backend replica) {
+      this.replica = replica;
+      headers.set(HttpHeaderNames.HOST, replica.toString());
+      String token = crew.newToken();
+      if (token != null) headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
       headers.set(HttpHeaderNames.CONTENT_TYPE, "application/json");
       var aggregator = new HttpObjectAggregator(REQUEST_MAX_BYTES);
-      channel = crew.dial(replica, List.of(new HttpClientCodec(), aggregator, this));
+      channel =
+          crew.dial(
+              replica, crew.startTls(replica), List.of(new HttpClientCodec(), aggregator, this));
     }
 
     @Override
@@ -237,6 +254,9 @@ final class LanternOutlet implements PublisherCrew.Outlet {
       }
       if (array) body.writeByte(']');
       headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+      headers.remove(SEAL_HEADER);
+      // The Java publisher shows its seal once a second, too.
+      if (nowMicros >= showSealAtMicros) headers.set(SEAL_HEADER, seal);
       sentMicros = nowMicros;
       channel.writeAndFlush(
           new DefaultFullHttpRequest(
@@ -259,6 +279,10 @@ final class LanternOutlet implements PublisherCrew.Outlet {
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response)
         throws IOException {
       long nowMicros = crew.now();
+      if (headers.contains(SEAL_HEADER)) {
+        seal = response.headers().get(SEAL_HEADER, seal);
+        showSealAtMicros = nowMicros + Crew.MICROS_A_SECOND;
+      }
       try (JsonParser answer = JSON.createParser(ByteBufUtil.getBytes(response.content()))) {
         if (answer.nextToken() == JsonToken.START_ARRAY) {
           while (answer.nextToken() == JsonToken.START_OBJECT) settle(answer, 1, nowMicros);
@@ -286,8 +310,13 @@ final class LanternOutlet implements PublisherCrew.Outlet {
       }
       if (error.equals("overloaded")) crew.tally.record(Time.REFUSAL, nowMicros - sentMicros);
       for (int i = 0; i < events; i++) {
-        if (seq == 0) failed(inFlight.remove(), error);
-        else acknowledged(inFlight.remove().event(), seq, nowMicros);
+        Attempt attempt = inFlight.remove();
+        if (seq != 0) {
+          acknowledged(attempt.event(), seq, nowMicros);
+          crew.of(replica).record(Time.ACK, nowMicros - attempt.event().scheduledMicros());
+        } else if (failed(attempt, error)) {
+          crew.of(replica).add(Count.REFUSED, 1);
+        }
       }
     }
   }

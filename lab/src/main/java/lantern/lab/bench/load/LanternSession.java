@@ -13,6 +13,7 @@ import io.netty.handler.codec.LineBasedFrameDecoder;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -23,7 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.history.Violation.Kind;
-import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.report.Measurements.Count;
 import lantern.lab.bench.workload.Catalog;
 import lantern.lab.bench.workload.Stamp;
@@ -34,12 +35,19 @@ abstract sealed class LanternSession extends ViewerSession {
   private static final byte[] EVENT = "{\"type\":\"event\",\"topic\":\"".getBytes(US_ASCII);
   private static final byte[] ROUND_TRIP =
       "{\"type\":\"unsubscribed\",\"topic\":\"\"}".getBytes(US_ASCII);
+  private static final byte[] PING = "{\"type\":\"ping\"}".getBytes(US_ASCII);
+
+  /** The browser client allows a large frame the time that it needs at 32 kbit/s. */
+  private static final int SLOWEST_MICROS_A_BYTE = 250;
+
   private static final int SEQ_LABEL_BYTES = "\",\"seq\":".length();
   private static final int DATA_LABEL_BYTES = ",\"data\":".length();
 
-  private LanternSession(CheckingViewer viewer) {
-    super(viewer);
+  private LanternSession(CheckingViewer viewer, Backend backend) {
+    super(viewer, backend);
   }
+
+  void roundTripAnswered() {}
 
   /** The server asked for the subscription to be tried again. */
   abstract void retry(CheckedTopic subscription);
@@ -50,8 +58,8 @@ abstract sealed class LanternSession extends ViewerSession {
     if (length > EVENT.length && Arrays.equals(frame, 0, EVENT.length, EVENT, 0, EVENT.length)) {
       event(frame, length);
     } else if (Arrays.equals(frame, 0, length, ROUND_TRIP, 0, ROUND_TRIP.length)) {
-      viewer.crew.tally.add(Count.ROUND_TRIPS, 1);
-    } else {
+      roundTripAnswered();
+    } else if (!Arrays.equals(frame, 0, length, PING, 0, PING.length)) {
       control(frame, length);
     }
   }
@@ -70,6 +78,7 @@ abstract sealed class LanternSession extends ViewerSession {
     String type = "";
     String epoch = "";
     String word = "";
+    String home = "";
     int seq = 0;
     CheckedTopic subscription = null;
     try (JsonParser json = JSON.createParser(frame, 0, length)) {
@@ -79,14 +88,18 @@ abstract sealed class LanternSession extends ViewerSession {
         switch (name) {
           case "type" -> type = json.getText();
           case "epoch" -> epoch = json.getText();
-          case "error", "reason", "state" -> word = json.getText();
+          case "home" -> home = json.getText();
+          case "error", "reason", "state", "seal" -> word = json.getText();
           case "seq" -> seq = json.getIntValue();
+          case "next_bytes" -> graceMicros = json.getLongValue() * SLOWEST_MICROS_A_BYTE;
           case "topic" -> subscription = viewer.find(Catalog.number(json.getText()));
           default -> json.skipChildren();
         }
       }
     }
     if (type.equals("status") && !word.equals("live")) viewer.crew.tally.add(Count.NOT_LIVE, 1);
+    if (type.equals("seal")) viewer.seals.put(home.intern(), word);
+    if (type.equals("authed")) viewer.accepted();
     if (subscription == null) return;
     switch (type) {
       case "subscribed" -> viewer.report(subscription.subscribed(epoch, seq));
@@ -112,19 +125,44 @@ abstract sealed class LanternSession extends ViewerSession {
   }
 
   static final class Socket extends LanternSession {
-    private static final int RETRY_MAX_MILLIS = 500;
+    /** A page stops saying {@code live} when a round trip takes longer. */
+    private static final long PROMPT_MICROS = 2 * Crew.MICROS_A_SECOND;
 
-    Socket(CheckingViewer viewer) {
-      super(viewer);
+    /** 0 while no round trip is under way. */
+    private long askedMicros;
+
+    Socket(CheckingViewer viewer, Backend backend) {
+      super(viewer, backend);
     }
 
     @Override
-    List<ChannelHandler> codecs(Address to) {
-      return webSocket(to, "/v1/ws?heartbeat=" + viewer.crew.workload.viewers().heartbeatS(), null);
+    int heartbeatS() {
+      return viewer.crew.workload.viewers().heartbeatS();
+    }
+
+    @Override
+    List<ChannelHandler> codecs() {
+      return webSocket("/v1/ws?heartbeat=" + heartbeatS(), null);
     }
 
     @Override
     void upgraded() {
+      if (viewer.token == null) {
+        viewer.heard();
+        viewer.accepted();
+      } else {
+        String auth = "{\"type\":\"auth\",\"token\":\"" + viewer.token + "\"}";
+        channel().write(new TextWebSocketFrame(auth));
+      }
+      String seals = String.join(",", viewer.seals.values());
+      channel()
+          .write(
+              new TextWebSocketFrame(
+                  "{\"type\":\"heartbeat\",\"seconds\":"
+                      + heartbeatS()
+                      + ",\"seal\":\""
+                      + seals
+                      + "\"}"));
       viewer.subscriptions.forEach(this::subscribe);
       channel().flush();
     }
@@ -138,14 +176,25 @@ abstract sealed class LanternSession extends ViewerSession {
     void retry(CheckedTopic subscription) {
       subscription.confirmed = false;
       viewer.crew.after(
-          viewer.crew.random.nextInt(RETRY_MAX_MILLIS),
+          ClientTimers.backoffMillis(subscription.refusals++, viewer.crew.random),
           () -> {
             subscribe(subscription);
             channel().flush();
           });
     }
 
+    @Override
+    void roundTripAnswered() {
+      viewer.crew.tally.add(Count.ROUND_TRIPS, 1);
+      if (viewer.crew.now() - askedMicros > PROMPT_MICROS && !viewer.slow()) {
+        viewer.crew.count(backend, Count.LAPSED);
+      }
+      askedMicros = 0;
+    }
+
     void askRoundTrip() {
+      if (askedMicros != 0) return;
+      askedMicros = viewer.crew.now();
       channel().writeAndFlush(new TextWebSocketFrame("{\"type\":\"unsubscribe\",\"topic\":\"\"}"));
     }
 
@@ -169,19 +218,30 @@ abstract sealed class LanternSession extends ViewerSession {
   static final class EventStream extends LanternSession {
     private static final String DATA = "data:";
 
-    EventStream(CheckingViewer viewer) {
-      super(viewer);
+    private static final String RETRY = "retry:";
+
+    /** What a browser waits if the server has not said. */
+    private static final long DEFAULT_RETRY_MILLIS = 3000;
+
+    EventStream(CheckingViewer viewer, Backend backend) {
+      super(viewer, backend);
     }
 
     @Override
-    List<ChannelHandler> codecs(Address to) {
+    long retryMillis(long backoffMillis) {
+      return Objects.requireNonNullElse(viewer.streamRetryMillis, DEFAULT_RETRY_MILLIS);
+    }
+
+    @Override
+    List<ChannelHandler> codecs() {
       var body =
           new SimpleChannelInboundHandler<HttpContent>() {
             @Override
             public void channelActive(ChannelHandlerContext context) {
               var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri());
-              request.headers().set(viewer.crew.headers(to));
+              request.headers().set(HttpHeaderNames.HOST, backend.toString());
               context.writeAndFlush(request);
+              context.fireChannelActive();
             }
 
             @Override
@@ -197,6 +257,7 @@ abstract sealed class LanternSession extends ViewerSession {
       List<CheckedTopic> all = viewer.subscriptions;
       String uri =
           all.stream().map(this::name).collect(joining("&topic=", "/v1/events?topic=", ""));
+      if (viewer.token != null) uri += "&access_token=" + viewer.token;
       if (all.stream().allMatch(any -> any.epoch == null)) return uri;
       // A stream that broke before its last answer resumes the rest from their first event.
       for (CheckedTopic any : all) if (any.epoch == null) any.restart("", 0);
@@ -209,6 +270,10 @@ abstract sealed class LanternSession extends ViewerSession {
     @Override
     void received(Object message) throws IOException {
       if (!(message instanceof ByteBuf line) || line.readableBytes() <= DATA.length()) return;
+      if (line.getByte(line.readerIndex()) == 'r') {
+        viewer.streamRetryMillis =
+            Long.valueOf(line.toString(US_ASCII).substring(RETRY.length()).strip());
+      }
       if (line.getByte(line.readerIndex()) != 'd') return;
       line.skipBytes(DATA.length());
       frame(line.getByte(line.readerIndex()) == ' ' ? line.skipBytes(1) : line);

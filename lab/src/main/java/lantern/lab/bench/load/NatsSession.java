@@ -12,17 +12,17 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.ArrayList;
 import java.util.List;
-import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Backend;
 
 /** Core NATS over its WebSocket port, where frames are only pieces of a stream. */
 final class NatsSession extends ViewerSession {
-  NatsSession(CheckingViewer viewer) {
-    super(viewer);
+  NatsSession(CheckingViewer viewer, Backend backend) {
+    super(viewer, backend);
   }
 
   @Override
-  List<ChannelHandler> codecs(Address to) {
-    var codecs = new ArrayList<>(webSocket(to, "/", null));
+  List<ChannelHandler> codecs() {
+    var codecs = new ArrayList<>(webSocket("/", null));
     codecs.add(
         new MessageToMessageDecoder<WebSocketFrame>(WebSocketFrame.class) {
           @Override

@@ -7,18 +7,18 @@ import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.URLEncoder;
 import java.util.List;
-import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Backend;
 
 /** Nchan's WebSocket subscriber. It asks for message ids only in a workload that must resume. */
 final class NchanSession extends ViewerSession {
   private static final int ID_LABEL_BYTES = "id: ".length();
 
-  NchanSession(CheckingViewer viewer) {
-    super(viewer);
+  NchanSession(CheckingViewer viewer, Backend backend) {
+    super(viewer, backend);
   }
 
   @Override
-  List<ChannelHandler> codecs(Address to) {
+  List<ChannelHandler> codecs() {
     String path =
         viewer.subscriptions.stream()
             .map(subscription -> viewer.crew.catalog.name(subscription.topic))
@@ -28,11 +28,12 @@ final class NchanSession extends ViewerSession {
           "?last_event_id=" + URLEncoder.encode(viewer.lastMessageId, US_ASCII).replace("%3A", ":");
     }
     boolean resumes = viewer.crew.workload.phases().stream().anyMatch(phase -> phase.away() > 0);
-    return webSocket(to, path, resumes ? "ws+meta.nchan" : null);
+    return webSocket(path, resumes ? "ws+meta.nchan" : null);
   }
 
   @Override
   void upgraded() {
+    viewer.heard();
     viewer.confirmAll();
   }
 

@@ -17,7 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import lantern.lab.bench.load.RunPlan.Address;
+import lantern.lab.bench.load.RunPlan.Backend;
 import lantern.lab.bench.report.Measurements.Count;
 import lantern.lab.bench.workload.Catalog;
 import lantern.lab.bench.workload.Stamp;
@@ -32,7 +32,7 @@ abstract sealed class PeerOutlet implements PublisherCrew.Outlet {
   /** One connection, and what it has carried that the server has not confirmed. */
   final class Line {
     final ArrayDeque<Stamp> inFlight = new ArrayDeque<>();
-    final Channel channel = crew.dial(server, handlers(this));
+    final Channel channel = crew.dial(server, null, handlers(this));
     boolean unflushed;
 
     void confirm() {
@@ -46,10 +46,10 @@ abstract sealed class PeerOutlet implements PublisherCrew.Outlet {
   }
 
   final PublisherCrew crew;
-  private final Address server;
+  private final Backend server;
   private final List<Line> lines = new ArrayList<>();
 
-  private PeerOutlet(PublisherCrew crew, Address server) {
+  private PeerOutlet(PublisherCrew crew, Backend server) {
     this.crew = crew;
     this.server = server;
   }
@@ -100,7 +100,7 @@ abstract sealed class PeerOutlet implements PublisherCrew.Outlet {
   static final class Nats extends PeerOutlet {
     static final String CONNECT = "CONNECT {\"verbose\":false,\"pedantic\":false}\r\n";
 
-    Nats(PublisherCrew crew, Address server) {
+    Nats(PublisherCrew crew, Backend server) {
       super(crew, server);
     }
 
@@ -149,7 +149,7 @@ abstract sealed class PeerOutlet implements PublisherCrew.Outlet {
 
   /** Nchan's publisher endpoint: one POST an event, on connections that are kept alive. */
   static final class Nchan extends PeerOutlet {
-    Nchan(PublisherCrew crew, Address server) {
+    Nchan(PublisherCrew crew, Backend server) {
       super(crew, server);
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import lantern.lab.bench.load.RunPlan.Share;
 import lantern.lab.bench.load.RunPlan.Site;
@@ -20,7 +21,7 @@ import lantern.lab.bench.workload.Workload.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes this process's topics, each in its home, and keeps account of the answers. */
-final class PublisherCrew extends Crew {
+sealed class PublisherCrew extends Crew permits FloodCrew {
   private static final long TICK_MICROS = 500;
 
   /** Carries events to one site's servers, and tells the crew what became of each. */
@@ -35,7 +36,10 @@ final class PublisherCrew extends Crew {
     boolean idle();
   }
 
-  /** The board and the slow readers' topics are {@code steady}: phases leave their rate alone. */
+  /**
+   * The board, the slow readers' topics and the unwatched ones are {@code steady}: phases leave
+   * their rate alone.
+   */
   private record Home(String region, EventSchedule ordinary, EventSchedule steady, Outlet outlet) {}
 
   final Payloads payloads;
@@ -45,6 +49,13 @@ final class PublisherCrew extends Crew {
   private final Int2LongOpenHashMap ledger = new Int2LongOpenHashMap();
 
   PublisherCrew(Setting setting, SplittableRandom random) {
+    this(setting, random, 0, setting.plan().catalog().board(), setting.plan().catalog().size());
+  }
+
+  /**
+   * The ordinary topics are numbered from {@code first}, and the steady ones from {@code steady}.
+   */
+  PublisherCrew(Setting setting, SplittableRandom random, int first, int steady, int end) {
     super(setting, TICK_MICROS, false, random);
     payloads = new Payloads(workload, random.split());
     for (Share share : setting.shares()) {
@@ -52,18 +63,17 @@ final class PublisherCrew extends Crew {
       if (site.publish().isEmpty()) continue;
       Outlet outlet =
           switch (setting.plan().dialect()) {
-            case LANTERN -> new LanternOutlet(this, site.publish(), share.index());
+            case LANTERN -> new LanternOutlet(this, site, share.index());
             case NATS -> new PeerOutlet.Nats(this, site.publish().getFirst());
             case NCHAN -> new PeerOutlet.Nchan(this, site.publish().getFirst());
           };
-      EventSchedule ordinary = source(share, 0, catalog.board());
       homes.add(
           new Home(
-              site.region(), ordinary, source(share, catalog.board(), catalog.size()), outlet));
+              site.region(), source(share, first, steady), source(share, steady, end), outlet));
     }
     // Growing a table of millions would stall the schedule.
     ledger.ensureCapacity(
-        catalog.size()
+        (end - first)
             / setting.plan().sites().size()
             / setting.shares().getFirst().count()
             * homes.size());
@@ -82,9 +92,10 @@ final class PublisherCrew extends Crew {
   void tick(long fromMicros, long nowMicros, @Nullable Phase phase) {
     for (Home home : homes) {
       if (phase != null) {
-        double factor = phase.rateFactor(home.region());
-        home.ordinary().emit(fromMicros, nowMicros, factor, event -> offer(home, event));
-        home.steady().emit(fromMicros, nowMicros, 1, event -> offer(home, event));
+        double factor = rateFactor(phase, home.region());
+        Consumer<Stamp> sink = event -> offer(home, event, nowMicros);
+        home.ordinary().emit(fromMicros, nowMicros, factor, sink);
+        home.steady().emit(fromMicros, nowMicros, 1, sink);
       }
       home.outlet().flush(nowMicros);
     }
@@ -93,7 +104,12 @@ final class PublisherCrew extends Crew {
     }
   }
 
-  private void offer(Home home, Stamp event) {
+  double rateFactor(Phase phase, String home) {
+    return phase.rateFactor(home);
+  }
+
+  private void offer(Home home, Stamp event, long nowMicros) {
+    tally.recordSendLag(home.region(), nowMicros - event.scheduledMicros());
     tally.add(Count.SCHEDULED, 1);
     home.outlet().offer(event);
   }

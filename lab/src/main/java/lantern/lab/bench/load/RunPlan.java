@@ -1,9 +1,12 @@
 package lantern.lab.bench.load;
 
+import java.net.URI;
 import java.security.SecureRandom;
 import java.util.List;
+import lantern.base.config.ConfigException;
 import lantern.lab.bench.workload.Catalog;
 import lantern.lab.bench.workload.Workload;
+import org.jspecify.annotations.Nullable;
 
 /** What all the processes of a run agree on. */
 public record RunPlan(String run, Dialect dialect, Workload workload, List<Site> sites) {
@@ -15,10 +18,19 @@ public record RunPlan(String run, Dialect dialect, Workload workload, List<Site>
   }
 
   /** A region, with the addresses that its viewers and its publishers use. */
-  public record Site(String region, List<Address> view, List<Address> publish) {}
+  public record Site(String region, List<Backend> view, List<Backend> publish) {}
 
-  /** A host is resolved by each process for itself. */
-  public record Address(String host, int port) {
+  /**
+   * A replica or a gateway. Each process resolves the host for itself.
+   *
+   * @param label as {@code REGION/NAME}, for the report
+   * @param readyz null if its readiness cannot be asked
+   */
+  public record Backend(String label, String host, int port, @Nullable URI readyz) {
+    public static Backend unchecked(String region, String host, int port) {
+      return new Backend(region + "/" + host + ":" + port, host, port, null);
+    }
+
     @Override
     public String toString() {
       return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
@@ -30,6 +42,13 @@ public record RunPlan(String run, Dialect dialect, Workload workload, List<Site>
 
   /** Names the run at random, so that it meets no topic of an earlier one. */
   public static RunPlan of(Dialect dialect, Workload workload, List<Site> sites) {
+    var regions = sites.stream().map(Site::region).toList();
+    for (String named : workload.regionsNamed().toList()) {
+      if (!regions.contains(named)) {
+        throw new ConfigException(
+            "the workload names " + named + ", but the regions are " + regions);
+      }
+    }
     String run = "bench-" + Integer.toString(new SecureRandom().nextInt(1 << 26, 1 << 30), 36);
     return new RunPlan(run, dialect, workload, sites);
   }

@@ -12,12 +12,14 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import lantern.lab.bench.load.RunPlan.Address;
+import javax.net.ssl.SSLEngine;
+import lantern.lab.bench.load.RunPlan.Backend;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of a viewer. Subclasses speak the dialects. */
@@ -26,27 +28,45 @@ abstract class ViewerSession extends ChannelInboundHandlerAdapter {
   private static final int SLOW_SOCKET_BYTES = 64 * 1024;
   private static final int SIP_BYTES = 1024;
 
+  /** What a server does that is asked for no heartbeat. */
+  private static final int DEFAULT_HEARTBEAT_S = 25;
+
   final CheckingViewer viewer;
-  @Nullable Address address;
+  final Backend backend;
+
+  /** More time for the next frame, which the server has announced as large. */
+  long graceMicros;
+
+  private final @Nullable SSLEngine tls;
   private @Nullable Channel channel;
 
-  ViewerSession(CheckingViewer viewer) {
+  ViewerSession(CheckingViewer viewer, Backend backend) {
     this.viewer = viewer;
+    this.backend = backend;
+    this.tls = viewer.crew.startTls(backend);
   }
 
   /** The handlers that go before this one. */
-  abstract List<ChannelHandler> codecs(Address to);
+  abstract List<ChannelHandler> codecs();
 
   abstract void received(Object message) throws IOException;
 
   /** The WebSocket is open. */
   void upgraded() {}
 
-  final void dial(Address to) {
-    address = to;
-    var handlers = new ArrayList<>(codecs(to));
+  int heartbeatS() {
+    return DEFAULT_HEARTBEAT_S;
+  }
+
+  /** The wait before the next connection, given the one that the viewer's back-off suggests. */
+  long retryMillis(long backoffMillis) {
+    return backoffMillis;
+  }
+
+  final void dial() {
+    var handlers = new ArrayList<>(codecs());
     handlers.add(this);
-    channel = viewer.crew.dial(to, handlers);
+    channel = viewer.crew.dial(backend, tls, handlers);
     if (viewer.slow()) {
       // A large buffer here would hide a stall from the server for minutes.
       channel.config().setOption(ChannelOption.SO_RCVBUF, SLOW_SOCKET_BYTES);
@@ -56,16 +76,15 @@ abstract class ViewerSession extends ChannelInboundHandlerAdapter {
     channel.closeFuture().addListener(_ -> viewer.crew.after(0, this::closed));
   }
 
-  final List<ChannelHandler> webSocket(Address to, String path, @Nullable String subprotocol) {
+  final List<ChannelHandler> webSocket(String path, @Nullable String subprotocol) {
     var config =
         WebSocketClientProtocolConfig.newBuilder()
-            .webSocketUri("ws://" + to + path)
+            .webSocketUri("ws://" + backend + path)
             .subprotocol(subprotocol)
-            .customHeaders(viewer.crew.headers(to))
             .generateOriginHeader(false)
             .maxFramePayloadLength(Integer.MAX_VALUE)
             .withUTF8Validator(false)
-            .handshakeTimeoutMillis(30_000)
+            .handshakeTimeoutMillis(Integer.MAX_VALUE)
             .build();
     return List.of(
         new HttpClientCodec(),
@@ -96,7 +115,7 @@ abstract class ViewerSession extends ChannelInboundHandlerAdapter {
   }
 
   private void closed() {
-    if (viewer.uses(this)) viewer.closed();
+    if (viewer.uses(this)) viewer.closed(this);
   }
 
   @Override
@@ -104,6 +123,7 @@ abstract class ViewerSession extends ChannelInboundHandlerAdapter {
     try {
       if (!viewer.uses(this)) return;
       viewer.heard();
+      graceMicros = 0;
       received(message);
     } finally {
       ReferenceCountUtil.release(message);
@@ -111,9 +131,16 @@ abstract class ViewerSession extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public final void channelActive(ChannelHandlerContext context) {
+    if (viewer.uses(this)) viewer.advanced();
+  }
+
+  @Override
   public final void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE && viewer.uses(this)) {
-      viewer.heard();
+    if (!viewer.uses(this)) return;
+    if (event == SslHandshakeCompletionEvent.SUCCESS) viewer.advanced();
+    if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
+      viewer.advanced();
       upgraded();
     }
   }

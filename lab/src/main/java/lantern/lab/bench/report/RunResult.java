@@ -1,16 +1,20 @@
 package lantern.lab.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import lantern.lab.bench.history.Violation;
 import lantern.lab.bench.report.Measurements.Count;
 import lantern.lab.bench.report.Measurements.Time;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole run, as {@code --out} saves it.
  *
  * @param audited the subscriptions that were held against the acknowledgements at the end
  * @param examples the first few violations
+ * @param lateSeconds how long after the time that was asked for the phases began
  */
 public record RunResult(
     long startEpochSecond,
@@ -22,9 +26,16 @@ public record RunResult(
     long violations,
     List<Violation> examples,
     List<ClockOffset> clocks,
-    long serverBytesBeforeViewers) {
+    long serverBytesBeforeViewers,
+    long lateSeconds) {
 
-  /** A phase, or the whole run. */
+  /**
+   * A phase, or the whole run.
+   *
+   * @param generatorBound the generator's own delay spoiled the figures
+   * @param own null in a result that 0.5.0 saved
+   * @param fault null unless the phase says what its fault touches
+   */
   public record Stretch(
       String name,
       int seconds,
@@ -37,7 +48,10 @@ public record RunResult(
       double generatorBusy,
       boolean generatorBound,
       double serverCores,
-      long serverBytes) {
+      long serverBytes,
+      @Nullable GeneratorDelay own,
+      @Nullable FaultOutcome fault,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, ReplicaFigures> replicas) {
     public long count(Count count) {
       return counts.getOrDefault(count, 0L);
     }

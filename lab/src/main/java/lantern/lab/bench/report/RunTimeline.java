@@ -5,6 +5,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import lantern.lab.bench.report.Measurements.Count;
 import lantern.lab.bench.report.Measurements.Time;
 import lantern.lab.bench.report.RunResult.Moment;
@@ -12,9 +14,7 @@ import lantern.lab.bench.report.RunResult.Stretch;
 
 /** Every thread's tallies by the second of the leader's clock. Any thread may use it. */
 public final class RunTimeline {
-  private static final double BOUND_ABOVE_BUSY = 0.9;
-  private static final double BOUND_ABOVE_SHARE_OF_P99 = 0.5;
-  private static final double BOUND_ABOVE_LATE_MS = 10;
+  private static final int WINDOW_SECONDS = 5;
 
   /** What the server's processes had used by the start of a second. */
   public record Usage(double cpuSeconds, long memoryBytes) {}
@@ -38,14 +38,28 @@ public final class RunTimeline {
     return sum;
   }
 
+  public synchronized void settleAll() {
+    List.copyOf(seconds.keySet()).forEach(this::settle);
+  }
+
+  /** Over the whole run so far. Unlike a sum, it unpacks no histogram. */
+  public synchronized long count(Count count) {
+    return seconds.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(packed -> packed.counts()[count.ordinal()])
+        .sum();
+  }
+
   public synchronized Measurements sum(long fromSecond, long toSecond) {
     var sum = new Measurements();
-    seconds.subMap(fromSecond, toSecond).values().forEach(all -> all.forEach(sum::add));
+    for (var packs : seconds.subMap(fromSecond, toSecond).values()) {
+      packs.forEach(packed -> sum.add(Measurements.unpack(packed)));
+    }
     return sum;
   }
 
   public Moment moment(long second) {
-    Measurements tally = settle(second);
+    Measurements tally = sum(second, second + 1);
     return new Moment(
         tally.count(Count.ACKNOWLEDGED),
         tally.count(Count.DELIVERED),
@@ -54,23 +68,34 @@ public final class RunTimeline {
         tally.spread(Time.ACK).maxMs());
   }
 
-  public synchronized Stretch stretch(String name, long fromSecond, long toSecond) {
+  /** {@code touched} names the regions and pairs that the phase's fault is meant to affect. */
+  public synchronized Stretch stretch(
+      String name, long fromSecond, long toSecond, List<String> touched) {
     Measurements sum = sum(fromSecond, toSecond);
     var counts = new EnumMap<Count, Long>(Count.class);
     for (Count count : Count.values()) counts.put(count, sum.count(count));
     var times = new EnumMap<Time, Spread>(Time.class);
     for (Time time : Time.values()) times.put(time, sum.spread(time));
-    double worstWindowMs = 0;
-    double busy = 0;
-    for (long second = fromSecond; second < toSecond; second++) {
-      long windowStart = Math.max(fromSecond, Math.min(second, toSecond - 5));
-      Measurements window = sum(windowStart, Math.min(windowStart + 5, toSecond));
-      worstWindowMs = Math.max(worstWindowMs, window.worstP99Ms());
-      busy += sum(second, second + 1).busiest() / (toSecond - fromSecond);
-    }
-    double lateMs = sum.spread(Time.LATE).p99Ms();
-    boolean late =
-        lateMs > BOUND_ABOVE_LATE_MS && lateMs > sum.worstP99Ms() * BOUND_ABOVE_SHARE_OF_P99;
+    var replicas = new TreeMap<String, ReplicaFigures>();
+    sum.replicas().forEach((label, replica) -> replicas.put(label, ReplicaFigures.of(replica)));
+    List<Measurements> windows =
+        LongStream.rangeClosed(fromSecond, Math.max(fromSecond, toSecond - WINDOW_SECONDS))
+            .mapToObj(from -> sum(from, Math.min(from + WINDOW_SECONDS, toSecond)))
+            .toList();
+    double worstWindowMs = windows.stream().mapToDouble(Measurements::worstP99Ms).max().orElse(0);
+    double busy = each(fromSecond, toSecond).mapToDouble(Measurements::busiest).average().orElse(0);
+    FaultOutcome fault =
+        touched.isEmpty()
+            ? null
+            : FaultOutcome.of(
+                touched,
+                sum,
+                windows,
+                each(seconds.firstKey(), fromSecond).map(Measurements::pairs).toList(),
+                each(fromSecond, toSecond).map(Measurements::pairs).toList());
+    var own = GeneratorDelay.of(sum, windows);
+    double leastFigureMs =
+        fault != null && fault.untouchedP99Ms() > 0 ? fault.untouchedP99Ms() : worstWindowMs;
     Usage before = usageAt(fromSecond);
     Usage after = usageAt(toSecond);
     return new Stretch(
@@ -83,9 +108,16 @@ public final class RunTimeline {
         sum.worstP99Ms(),
         worstWindowMs,
         busy,
-        late || busy > BOUND_ABOVE_BUSY,
+        own.spoils(sum, leastFigureMs, busy),
         (after.cpuSeconds() - before.cpuSeconds()) / Math.max(1, toSecond - fromSecond),
-        after.memoryBytes());
+        after.memoryBytes(),
+        own,
+        fault,
+        replicas);
+  }
+
+  private Stream<Measurements> each(long fromSecond, long toSecond) {
+    return LongStream.range(fromSecond, toSecond).mapToObj(second -> sum(second, second + 1));
   }
 
   private Usage usageAt(long second) {

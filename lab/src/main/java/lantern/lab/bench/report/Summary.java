@@ -1,9 +1,12 @@
 package lantern.lab.bench.report;
 
 import java.io.PrintWriter;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import lantern.lab.bench.history.Violation;
@@ -20,9 +23,14 @@ public final class Summary {
     Count.UNKNOWN,
     Count.UNSENT,
     Count.HELD_UP,
+    Count.FLOOD_STORED,
+    Count.FLOOD_REFUSED,
     Count.CONNECTED,
     Count.DROPPED,
     Count.TURNED_AWAY,
+    Count.TIMED_OUT,
+    Count.LAPSED,
+    Count.NEVER_BACK,
     Count.REPLAYED,
     Count.RESETS,
     Count.NOT_LIVE,
@@ -34,6 +42,7 @@ public final class Summary {
     Count.REFUSED, Count.UNKNOWN, Count.UNSENT, Count.DROPPED, Count.VIOLATIONS
   };
   private static final int CEILING_P99_MS = 100;
+  private static final int WORST_REPLICAS_NAMED = 3;
 
   private final PrintWriter out;
 
@@ -59,6 +68,10 @@ public final class Summary {
   public void print(RunResult result) {
     result.phases().forEach(this::phase);
     out.println();
+    if (result.phases().size() > 1) {
+      PhaseTable.of(result).print(out);
+      out.println();
+    }
     spread("catch-up after a storm", result.total(), Time.CATCH_UP);
     for (ClockOffset clock : result.clocks()) {
       out.printf(
@@ -70,20 +83,35 @@ public final class Summary {
     }
     if (result.serverBytesBeforeViewers() > 0 && result.viewers() > 0) memory(result);
     if (result.phases().size() > 1) ceiling(result);
+    verdict(result);
+  }
+
+  /** Ends with one line that says whether the run kept its promises, and can be believed. */
+  public void verdict(RunResult result) {
     result.examples().forEach(example -> out.println("  " + example));
     Stretch total = result.total();
     out.printf(
         Locale.ROOT,
         "%s: %,d of %,d events acknowledged, %,d deliveries checked, %,d subscriptions audited,"
-            + " %,d violations%s%n",
+            + " %,d violations%s%s%n",
         result.violations() == 0 ? "Nothing lost" : "FAILED",
         total.count(Count.ACKNOWLEDGED),
         total.count(Count.SCHEDULED),
         total.count(Count.DELIVERED),
         result.audited(),
         result.violations(),
-        kinds(result.examples()));
+        kinds(result.examples()),
+        doubts(result));
     out.flush();
+  }
+
+  private static String doubts(RunResult result) {
+    var spoiled =
+        result.phases().stream().filter(Stretch::generatorBound).map(Stretch::name).toList();
+    return (spoiled.isEmpty() ? "" : "; THE GENERATOR SPOILED " + String.join(", ", spoiled))
+        + (result.lateSeconds() == 0
+            ? ""
+            : "; THE PHASES BEGAN " + result.lateSeconds() + " s LATE");
   }
 
   /** For the last line, which may be all that is kept of a run. */
@@ -145,7 +173,12 @@ public final class Summary {
     if (stayed != null && stayed.count() < phase.latency().count()) {
       spread("to those who stayed", phase, Time.STAYED);
     }
+    spread("back with all that they missed", phase, Time.CATCH_UP);
+    spread("moved to another region", phase, Time.MOVE);
     if (phase.pairs().size() > 1) pairs(phase);
+    if (phase.fault() != null) fault(phase, phase.fault());
+    replicas(phase, "p99", ReplicaFigures::deliveryP99Ms);
+    replicas(phase, "99.9% back", ReplicaFigures::backP999Ms);
     if (phase.serverBytes() > 0) {
       out.printf(
           Locale.ROOT,
@@ -156,13 +189,51 @@ public final class Summary {
     }
     out.printf(
         Locale.ROOT,
-        "  generator: busiest thread %.0f%%, timers late by %s%s%n",
+        "  generator: busiest thread %.0f%%, timers late by %s%n",
         100 * phase.generatorBusy(),
-        phase.times().get(Time.LATE),
-        phase.generatorBound() ? "\n  THE GENERATOR WAS A BOTTLENECK: give it more cores" : "");
+        phase.times().get(Time.LATE));
+    if (phase.own() != null) own(phase.own());
+    if (phase.generatorBound()) out.println("  THE GENERATOR WAS A BOTTLENECK: give it more cores");
     if (phase.count(Count.HELD_UP) > phase.count(Count.SCHEDULED) / 100) {
       out.println("  THE GENERATOR RAN OUT OF CONNECTIONS: raise publish.connections");
     }
+  }
+
+  private void own(GeneratorDelay own) {
+    out.printf(Locale.ROOT, "  generator: added at most %.1f ms to a p99", own.deliveryP99Ms());
+    if (own.returnP999Ms() > 0) {
+      out.printf(Locale.ROOT, ", and %.1f ms to the return of 99.9%%", own.returnP999Ms());
+    }
+    out.printf("; its longest stall was on %s%n", own.longestStall().machine());
+  }
+
+  private void fault(Stretch phase, FaultOutcome fault) {
+    out.printf(
+        Locale.ROOT,
+        "  apart from %s: p99 %.1f in the worst 5 s, %,d refused, %,d dropped%n  level after: %s%n",
+        String.join(", ", fault.touched()),
+        fault.untouchedP99Ms(),
+        fault.untouchedRefused(),
+        fault.untouchedDropped(),
+        PhaseTable.level(phase));
+  }
+
+  private void replicas(Stretch phase, String label, ToDoubleFunction<ReplicaFigures> figure) {
+    Comparator<Map.Entry<String, ReplicaFigures>> order =
+        Map.Entry.comparingByValue(Comparator.comparingDouble(figure).reversed());
+    var worstFirst =
+        phase.replicas().entrySet().stream()
+            .filter(replica -> figure.applyAsDouble(replica.getValue()) > 0)
+            .sorted(order)
+            .toList();
+    if (worstFirst.size() < 2) return;
+    double medianMs = figure.applyAsDouble(worstFirst.get(worstFirst.size() / 2).getValue());
+    out.printf(Locale.ROOT, "  by replica, %s: median %.1f ms; worst", label, medianMs);
+    for (var replica : worstFirst.stream().limit(WORST_REPLICAS_NAMED).toList()) {
+      out.printf(
+          Locale.ROOT, "  %s %.1f", replica.getKey(), figure.applyAsDouble(replica.getValue()));
+    }
+    out.println();
   }
 
   private void pairs(Stretch phase) {

@@ -7,11 +7,14 @@ import java.util.stream.IntStream;
 
 /**
  * A run's topics, by number: the ordinary ones, from the most watched down, then the big board,
- * then those of the slow readers. How busy a topic is has nothing to do with how watched it is.
+ * then those of the slow readers, then the unwatched. A flood's come after all those. How busy a
+ * topic is has nothing to do with how watched it is.
  */
 public final class Catalog {
   /** A prime above any count of topics, so that multiplying by it shuffles them. */
   private static final long SHUFFLE = 2_654_435_761L;
+
+  private static final int FLOOD_TOPICS = 1000;
 
   private final Workload workload;
   private final List<String> regions;
@@ -30,6 +33,14 @@ public final class Catalog {
   }
 
   public int size() {
+    return firstUnwatched() + workload.unwatched().topics();
+  }
+
+  public int endOfFlood() {
+    return size() + FLOOD_TOPICS;
+  }
+
+  private int firstUnwatched() {
     return board() + 1 + workload.slow().topics();
   }
 
@@ -42,11 +53,18 @@ public final class Catalog {
   }
 
   public int home(int topic) {
-    return topic >= board() ? 0 : homes[topic % homes.length];
+    if (topic >= size())
+      return workload.flood().home() == null ? 0 : regions.indexOf(workload.flood().home());
+    return topic >= board() && topic < firstUnwatched() ? 0 : homes[topic % homes.length];
   }
 
   public String name(int topic) {
-    return regions.get(home(topic)) + "/" + run + "/" + topic;
+    return regions.get(home(topic)) + "/" + project(topic) + "/" + topic;
+  }
+
+  private String project(int topic) {
+    if (topic >= size()) return run + "-flood";
+    return workload.projects() == 1 ? run : run + "-" + topic % workload.projects();
   }
 
   public static int number(String name) {
@@ -81,6 +99,9 @@ public final class Catalog {
   /** Events a second on the topic, in a phase at the ordinary rate. */
   public double rate(int topic) {
     if (topic == board()) return workload.board().rate();
+    if (topic >= size()) return workload.flood().rate() / FLOOD_TOPICS;
+    if (topic >= firstUnwatched())
+      return workload.unwatched().rate() / workload.unwatched().topics();
     if (topic > board()) return workload.slow().rate();
     long rank =
         Math.floorMod(topic * SHUFFLE + HashCommon.murmurHash3(workload.seed()) / 4, board());

@@ -1,8 +1,11 @@
 package lantern.lab.bench.workload;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A workload file. Counts and rates are totals over all regions and generator processes. */
@@ -10,11 +13,14 @@ public record Workload(
     long seed,
     List<Integer> regionWeights,
     int topics,
+    int projects,
     Viewers viewers,
     Publish publish,
     List<Payload> payloads,
     Board board,
     Slow slow,
+    Unwatched unwatched,
+    Flood flood,
     List<Phase> phases,
     int stopAboveMs,
     int settleS,
@@ -22,6 +28,7 @@ public record Workload(
 
   public Workload {
     require(topics >= Math.max(1, viewers.topicsEach()), "topics must be at least topics_each");
+    require(projects >= 1, "projects must be at least 1");
     require(regionWeights.stream().allMatch(w -> w > 0), "region_weights must be positive");
     require(!payloads.isEmpty() && !phases.isEmpty(), "payloads and phases must not be empty");
     require(board.viewers() <= viewers.count(), "board.viewers must not pass viewers.count");
@@ -109,11 +116,31 @@ public record Workload(
     }
   }
 
+  /** More topics, which nobody watches. They share {@code rate} events a second evenly. */
+  public record Unwatched(int topics, double rate) {
+    public Unwatched {
+      require(topics >= 0 && rate >= 0, "unwatched needs topics >= 0 and rate >= 0");
+    }
+  }
+
+  /**
+   * One more project, which publishes {@code rate} events a second in the phases that say so.
+   * Nobody watches it, and it is counted apart.
+   *
+   * @param home the first region, if null
+   */
+  public record Flood(double rate, @Nullable String home) {
+    public Flood {
+      require(rate >= 0, "flood.rate must not be negative");
+    }
+  }
+
   /**
    * A stretch of the run that is reported apart.
    *
    * @param rate multiplies {@code publish.rate}, for the one {@code home} if that is given
    * @param away the share of viewers that leave; all return at its end, to other replicas
+   * @param touches the regions, and the pairs as {@code home>viewer}, that its fault is aimed at
    * @param begin a shell command that causes a fault, run by the leading process
    * @param steps repeats the phase, with {@code rate} multiplied by {@code growth} each time
    */
@@ -124,6 +151,8 @@ public record Workload(
       @Nullable String home,
       double away,
       boolean stall,
+      boolean flood,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> touches,
       @Nullable String begin,
       @Nullable String end,
       int steps,
@@ -140,7 +169,18 @@ public record Workload(
     private Phase step(int number) {
       double factor = Objects.requireNonNullElse(rate, 1.0) * Math.pow(growth, number);
       return new Phase(
-          name + "-" + (number + 1), seconds, factor, home, away, stall, begin, end, 0, 0);
+          name + "-" + (number + 1),
+          seconds,
+          factor,
+          home,
+          away,
+          stall,
+          flood,
+          touches,
+          begin,
+          end,
+          0,
+          0);
     }
   }
 
@@ -152,6 +192,13 @@ public record Workload(
       else for (int i = 0; i < phase.steps(); i++) all.add(phase.step(i));
     }
     return all;
+  }
+
+  /** Those that the flood and the phases' {@code touches} name. */
+  public Stream<String> regionsNamed() {
+    Stream<String> touched = phases.stream().flatMap(phase -> phase.touches().stream());
+    return Stream.concat(
+        Stream.ofNullable(flood.home()), touched.flatMap(name -> Stream.of(name.split(">", 2))));
   }
 
   /** A region's share of viewers and topics, against the others'. */

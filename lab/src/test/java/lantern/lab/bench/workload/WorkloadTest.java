@@ -105,6 +105,18 @@ class WorkloadTest {
   }
 
   @Test
+  void unwatchedTopicsAndAFloodAddTheirRatesInProjectsOfTheirOwn() {
+    var workload =
+        workload("projects=10", "unwatched={topics: 500, rate: 250}", "flood={rate: 70, home: b}");
+    var catalog = new Catalog(workload, List.of("a", "b"), "run");
+    assertEquals(1250, IntStream.range(0, catalog.size()).mapToDouble(catalog::rate).sum(), 0.01);
+    var flood = IntStream.range(catalog.size(), catalog.endOfFlood());
+    assertEquals(70, flood.mapToDouble(catalog::rate).sum(), 0.01);
+    assertEquals("b/run-3/1013", catalog.name(1013));
+    assertEquals("b/run-flood/" + catalog.size(), catalog.name(catalog.size()));
+  }
+
+  @Test
   void theFullLoadDeliversWhatItClaims() throws IOException {
     Workload full = WorkloadFile.parse(Files.readString(WORKLOADS.resolve("full.yaml")), List.of());
     var catalog = new Catalog(full, List.of("a", "b", "c", "d", "e"), "run");
