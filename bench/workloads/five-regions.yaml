@@ -1,11 +1,11 @@
 # Five regions of 40 at the full load, through a flapping link, a storm, a burst and a cut.
 # It causes no link fault itself: the comments say which to apply, and at which second.
 topics: 750000
-viewers: {count: 2000000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 2000, switches_per_s: 10000, round_trip_s: 5}
+viewers: {count: 2000000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 2000, switches_per_s: 10000}
 publish: {rate: 150000, skew: 0.6, array: 500, linger_ms: 2, connections: 400}
 board: {viewers: 300000, rate: 2}
 slow: {viewers: 5000, topics: 50, rate: 10, replicas: 2}
-payloads:
+payloads:   # 400 bytes on average
   - {kind: edit, bytes: 360, weight: 979}
   - {kind: text, bytes: 1500, weight: 20}
   - {kind: blob, bytes: 6000, weight: 0.9}
@@ -13,14 +13,16 @@ payloads:
 phases:
   - {name: cold, seconds: 5}
   - {name: warm-up, seconds: 30}
-  - {name: calm, seconds: 20}                            # 35 s
-  - {name: flap, seconds: 20, away: 0.3}                 # 55 s: lisbon-sydney is cut for 3 s in every 5
-  - {name: return, seconds: 10}                          # 75 s
-  - {name: after, seconds: 20}
-  - {name: burst, seconds: 25, home: lisbon, rate: 2.5}  # 105 s: lisbon-sydney carries 50 Mbit/s
-  - {name: after-burst, seconds: 10}                     # 130 s
-  - {name: stalled, seconds: 20, stall: true}            # 140 s
-  - {name: cut-off, seconds: 20}                         # 160 s: Sydney's replicas reach no others
-  - {name: healed, seconds: 10}                          # 180 s
-  - {name: end, seconds: 20}
+  - {name: calm, seconds: 20}
+  # 55 s: the link between Lisbon and Sydney is cut for 3 s in every 5
+  - {name: flap, seconds: 20, away: 0.3, touches: [lisbon>sydney, sydney>lisbon]}
+  - {name: return, seconds: 15}
+  - {name: after, seconds: 15}
+  # 105 s: that link carries 50 Mbit/s, until 130 s
+  - {name: burst, seconds: 25, home: lisbon, rate: 2.5, touches: [lisbon>sydney, sydney>lisbon]}
+  - {name: after-burst, seconds: 10}
+  - {name: stalled, seconds: 20, stall: true}
+  # 160 s: Sydney's replicas reach no others, until 180 s
+  - {name: cut-off, seconds: 20, touches: [sydney]}
+  - {name: healed, seconds: 40, touches: [sydney]}
 settle_s: 40

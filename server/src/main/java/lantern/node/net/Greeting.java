@@ -65,11 +65,7 @@ record Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long
   }
 
   boolean isRollCall() {
-    return isRollCall(purpose);
-  }
-
-  static boolean isRollCall(long purpose) {
-    return purpose == purposeOf(Optional.of(Service.ROLL_CALL));
+    return service().equals(Optional.of(Service.ROLL_CALL));
   }
 
   Greeting answer(Range own, ReplicaId self, String ownCluster) {

@@ -14,19 +14,16 @@ final class Releases {
     levels = own;
   }
 
-  /** A roll call knows no floor. It stops a machine from an old image, which has an old release. */
-  Greeting.Range own(long purpose) {
-    var floor = Greeting.isRollCall(purpose) ? FeatureLevel.BASE : levels.floor();
-    return new Greeting.Range(floor.number(), levels.release().newest().number());
+  Greeting.Range own() {
+    return new Greeting.Range(levels.floor().number(), levels.release().newest().number());
   }
 
   /** If not, operators are told. */
   boolean fits(Greeting greeting, String address) {
     var theirs = greeting.levels();
-    var own = own(greeting.purpose());
-    if (theirs.overlaps(own)) return true;
+    if (theirs.overlaps(own())) return true;
     String why =
-        theirs.floor() > own.newest()
+        theirs.floor() > own().newest()
             ? "which needs feature level %d. This process is too old for that; upgrade it"
                 .formatted(theirs.floor())
             : "which is too old: " + wayUp(theirs);
@@ -40,10 +37,9 @@ final class Releases {
    */
   Greeting explained(Greeting answer, Greeting caller) {
     var theirs = caller.levels();
-    if (theirs.overlaps(answer.levels()) || theirs.newest() > FeatureLevel.BASE.number())
-      return answer;
+    if (theirs.overlaps(own()) || theirs.newest() > FeatureLevel.BASE.number()) return answer;
     return new Greeting(
-        new Greeting.Range(FeatureLevel.BASE.number(), answer.levels().newest()),
+        new Greeting.Range(FeatureLevel.BASE.number(), own().newest()),
         answer.from(),
         answer.to(),
         "in fact the same cluster, but THIS PROCESS IS TOO OLD: " + wayUp(theirs),
@@ -53,7 +49,7 @@ final class Releases {
   /** Passes a peer's frames on, until the floor rises past its release. */
   Consumer<ByteBuffer> guard(Greeting peer, Connection connection, Consumer<ByteBuffer> frames) {
     var theirs = FeatureLevel.nearest(peer.levels().newest());
-    if (theirs == FeatureLevel.NEWEST || peer.isRollCall()) return frames;
+    if (theirs == FeatureLevel.NEWEST) return frames;
     return frame -> {
       if (levels.admits(peer.from(), theirs, System.nanoTime())) frames.accept(frame);
       else connection.close();

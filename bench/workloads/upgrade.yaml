@@ -1,0 +1,18 @@
+# Every replica of Sydney is upgraded at peak, four at a time, and half are taken back. Play it on the
+# layout one-region, with the build old. upgrade.faults also needs a build called new.
+topics: 750000
+viewers: {count: 440000, topics_each: 6, skew: 0.6, sse_share: 0.1, reconnects_per_s: 440, switches_per_s: 2200}
+publish: {rate: 150000, skew: 0.6, array: 500, linger_ms: 2, connections: 600}
+board: {viewers: 66000, rate: 2}
+payloads:   # 400 bytes on average
+  - {kind: edit, bytes: 360, weight: 979}
+  - {kind: text, bytes: 1500, weight: 20}
+  - {kind: blob, bytes: 6000, weight: 0.9}
+  - {kind: blob, bytes: 52000, weight: 0.1}
+phases:
+  - {name: warm-up, seconds: 35}
+  - {name: calm, seconds: 15}
+  - {name: upgrade, seconds: 400}     # 50 s
+  - {name: going-back, seconds: 200}  # 450 s
+  - {name: after, seconds: 20}
+settle_s: 40
