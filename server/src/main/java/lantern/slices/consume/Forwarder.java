@@ -48,6 +48,10 @@ final class Forwarder {
   void send(Contact to, long nowNanos) {
     while (!held.isEmpty() && to.isAnswering(nowNanos) && to.link.queuedBytes() < LINK_FULL_BYTES) {
       var call = held.takeNext().item();
+      if (!to.status().readsWriters() && Draft.anyNamesAWriter(call.drafts)) {
+        call.answerAll(Outcome.Refused.NOT_UPGRADED);
+        continue;
+      }
       sent.put(++lastId, new Sent(call, to));
       to.publishes++;
       long askedAtNanos = to.link.toPeerNanos(call.askedAtNanos);

@@ -29,26 +29,37 @@ public sealed interface SliceReply extends SliceMessage {
    * @param gateways how many use it, with neighbours that take slices, and its {@link
    *     lantern.slices.serve.Desertions}
    * @param roomForTopics how many more a gateway may share out among its users
+   * @param readsWriters a replica of 0.5.0 does not, and would store a draft without its writer
    */
   record Status(
       Fitness fitness,
       int gateways,
       Map<Region, Home> homes,
       int roomForTopics,
-      Electorate electorate)
+      Electorate electorate,
+      boolean readsWriters)
       implements SliceReply {
     /** As from a replica that says no more. */
     public Status(Fitness fitness, int gateways, Map<Region, Home> homes) {
-      this(fitness, gateways, homes, Integer.MAX_VALUE, Electorate.UNKNOWN);
+      this(fitness, gateways, homes, Integer.MAX_VALUE, Electorate.UNKNOWN, true);
     }
 
     public Status withRoomFor(long topics) {
       return new Status(
-          fitness, gateways, homes, Math.clamp(topics, 0, Integer.MAX_VALUE), electorate);
+          fitness,
+          gateways,
+          homes,
+          Math.clamp(topics, 0, Integer.MAX_VALUE),
+          electorate,
+          readsWriters);
     }
 
     public Status with(Electorate own) {
-      return new Status(fitness, gateways, homes, roomForTopics, own);
+      return new Status(fitness, gateways, homes, roomForTopics, own, readsWriters);
+    }
+
+    private Status withReadsWriters(boolean reads) {
+      return new Status(fitness, gateways, homes, roomForTopics, electorate, reads);
     }
 
     /** A consumer with a newer config file may know of more homes, which nobody serves yet. */
@@ -143,7 +154,8 @@ public sealed interface SliceReply extends SliceMessage {
               int gateways,
               Map<Region, Home> homes,
               int roomForTopics,
-              Electorate electorate) ->
+              Electorate electorate,
+              boolean readsWriters) ->
           out.number(6)
               .choice(fitness)
               .number(gateways)
@@ -152,7 +164,8 @@ public sealed interface SliceReply extends SliceMessage {
               .number(electorate.listed())
               .number(electorate.voters().count())
               .number(electorate.voters().changes())
-              .int64(electorate.epoch().value());
+              .int64(electorate.epoch().value())
+              .flag(readsWriters);
     }
   }
 
@@ -212,13 +225,15 @@ public sealed interface SliceReply extends SliceMessage {
         .forEach(named -> homes.put(named.getKey(), named.getValue()));
     var status = new Status(fitness, gateways, homes);
     if (in.hasMore()) status = status.withRoomFor(in.count());
-    return in.hasMore()
-        ? status.with(
-            new Electorate(
-                in.below(Integer.MAX_VALUE),
-                new Voters(in.below(Integer.MAX_VALUE), in.count()),
-                new Epoch(in.int64())))
-        : status;
+    if (in.hasMore()) {
+      status =
+          status.with(
+              new Electorate(
+                  in.below(Integer.MAX_VALUE),
+                  new Voters(in.below(Integer.MAX_VALUE), in.count()),
+                  new Epoch(in.int64())));
+    }
+    return status.withReadsWriters(in.hasMore() && in.flag());
   }
 
   /** A replica that names no lanes knows of no columns, and serves them all while it is ready. */

@@ -122,8 +122,9 @@ public final class PublishReplies {
           failed(
               about(topic, json),
               ErrorCode.NOT_READY,
-              "not stored: a writer can be named only once the cluster's upgrade is finished."
-                  + " Upgrade every replica and gateway, and run `lantern upgrade finish`");
+              "not stored: a writer can be named once every listed replica and every gateway runs"
+                  + " Lantern 0.6.0 or later. See `lantern status`, and after an upgrade run"
+                  + " `lantern upgrade finish`");
       case Outcome.Refused.OVERLOADED -> shed(json, topic, Refusals.CAPACITY, PAST_CAPACITY);
       case Outcome.Refused.NO_DISK_SPACE -> shed(json, topic, "disk", "disks are full");
       case Outcome.Refused.TOO_MANY_TOPICS ->
