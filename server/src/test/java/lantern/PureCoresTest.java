@@ -59,6 +59,8 @@ class PureCoresTest {
           "java\\..*(Exception|Error)",
           "java\\.nio\\.(ByteBuffer|ByteOrder|charset\\..*)",
           "java\\.security\\.MessageDigest",
+          "javax\\.crypto\\.(Mac|spec\\.SecretKeySpec)",
+          "java\\.util\\.Base64.*",
           "java\\.time\\.Duration",
           "java\\.util\\.\\w*(List|Set|Map|Map\\$Entry|Queue|Deque|Collection|Iterator)",
           "java\\.util\\.(Arrays|BitSet|Collections|Comparator|Objects|Optional\\w*|zip\\.CRC32C)",

@@ -188,7 +188,7 @@ public final class Viewer implements Outlet {
         statuses.put(status.home(), status);
         status.lagMillis().ifPresent(millis -> checkLag(status.home(), millis));
       }
-      case Frame.Unsubscribed _, Frame.Authed _, Frame.Ping _ -> {}
+      case Frame.Unsubscribed _, Frame.Authed _, Frame.Ping _, Frame.NewSeal _ -> {}
     }
   }
 }

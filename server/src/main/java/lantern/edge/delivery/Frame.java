@@ -3,6 +3,7 @@ package lantern.edge.delivery;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import lantern.base.cluster.Region;
+import lantern.base.seal.Seal;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.base.topic.TopicEvent;
@@ -28,6 +29,9 @@ public sealed interface Frame {
   record Authed(OptionalLong expiresInMillis) implements Frame {}
 
   record Ping() implements Frame {}
+
+  /** It replaces the seal that the client holds for that home. */
+  record NewSeal(Seal seal) implements Frame {}
 
   /**
    * One event, which its subscribers share. It repeats what a write needs of the event, because by

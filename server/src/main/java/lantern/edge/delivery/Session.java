@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,9 @@ public final class Session extends Bag.Member {
   /** Until anything else is sent, all are answered, or the next review. Nothing overtakes them. */
   private @Nullable HeldAnswers held;
 
+  /** Null unless the client takes seals. */
+  private @Nullable OwedSeals seals;
+
   Session(Delivery delivery, Bag<Session> round, Outlet outlet, long nowNanos) {
     this.round = round;
     this.delivery = delivery;
@@ -128,6 +132,11 @@ public final class Session extends Bag.Member {
     heartbeatSeconds = seconds;
   }
 
+  /** From now on it is sent seals, of those homes and of each that it follows. */
+  public void showSeals(SealDesk desk, List<SealDesk.Shown> shown) {
+    seals = new OwedSeals(desk, shown, statuses, delivery.nowNanos());
+  }
+
   /** Replaces what the client may read. No further event is sent on a topic that it has lost. */
   public void permit(Predicate<Topic> topics) {
     subscriptions.permit(topics);
@@ -157,13 +166,15 @@ public final class Session extends Bag.Member {
     outlet = Outlet.CLOSED;
   }
 
-  /** Looks, twice a second, for a reason to send a status or a ping. */
+  /** Looks, twice a second, for a reason to send a status, a seal or a ping. */
   void review(long nowNanos) {
     if (flow == Flow.BLOCKED) dropPages();
     // A head that was fetched is kept only for as long as someone asks for it.
     if (requests.size() > 0) requests.forEachSubscribe(subscriptions::fetchHead);
     if (held != null) held.isOverdue = true;
+    boolean hasSeals = seals != null && seals.hasNews(userName(), nowNanos);
     if (behind > 0
+        || hasSeals
         || held != null
         || statuses.hasNews(delivery.feeds.stateChanges(), nowNanos)
         || isPingDue(nowNanos)) {
@@ -210,6 +221,7 @@ public final class Session extends Bag.Member {
     if (!awaitsReview && !statuses.isRepeatDue(hasWritten, nowNanos)) return;
     awaitsReview = false;
     statuses.tell(behind > 0 ? subscriptions.all() : List.of(), hasWritten, nowNanos, this::send);
+    if (seals != null) seals.tell(userName(), this::send);
     if (isPingDue(nowNanos)) send(new Frame.Ping());
   }
 
@@ -287,7 +299,9 @@ public final class Session extends Bag.Member {
   }
 
   void opened(Subscription subscription) {
-    awaitsReview |= statuses.follow(subscription.feed.home);
+    if (!statuses.follow(subscription.feed.home)) return;
+    awaitsReview = true;
+    if (seals != null) seals.owe(subscription.feed.home.region);
   }
 
   void closed(Subscription subscription) {

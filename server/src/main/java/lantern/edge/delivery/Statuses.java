@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import lantern.base.cluster.Region;
 import org.jspecify.annotations.Nullable;
 
 /** What one connection was last told about each home that it follows. */
@@ -46,6 +47,10 @@ final class Statuses {
       agreedAtChange = -1;
     }
     return ++told.subscriptions == 1;
+  }
+
+  void forEachHome(Consumer<Region> action) {
+    for (Told told : homes) action.accept(told.home.region);
   }
 
   void unfollow(HomeStanding home) {

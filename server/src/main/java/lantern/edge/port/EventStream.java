@@ -193,7 +193,7 @@ final class EventStream extends Subscriber {
       case Frame.Reset reset -> moveTo(reset.topic(), reset.at());
       // The client cannot ask for one topic again, so it has to come back for all of them.
       case Frame.Failure _ -> failed = true;
-      case Frame.Unsubscribed _, Frame.Status _, Frame.Authed _, Frame.Ping _ -> {}
+      case Frame.Unsubscribed _, Frame.Status _, Frame.Authed _, Frame.Ping _, Frame.NewSeal _ -> {}
     }
     put(json);
     if (!servesAny && (frame instanceof Frame.Subscribed || frame instanceof Frame.Reset)) {

@@ -12,6 +12,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.base.seal.SealKey;
 import lantern.base.topic.Epoch;
 import lantern.replication.history.Lineage;
 
@@ -30,6 +31,7 @@ import lantern.replication.history.Lineage;
  * @param removed former voters. One is added again only with most of these voters, so no half of
  *     them can miss that.
  * @param changes how often a voter has been added or removed.
+ * @param sealKey only the first lane has one. It goes back with any snapshot, and stays the same.
  */
 record Configuration(
     SortedMap<ReplicaId, Voter> voters,
@@ -37,7 +39,8 @@ record Configuration(
     Lineage lineage,
     List<ReplicaId> removed,
     long changes,
-    LoggedLevel level) {
+    LoggedLevel level,
+    SealKey sealKey) {
   /**
    * @param trusted the incarnation may take the join token before the configuration commits,
    *     because no earlier incarnation needs ruling out: every replica took part in the election,
@@ -55,7 +58,8 @@ record Configuration(
   static Configuration seed(Collection<ReplicaId> ids, Lineage root) {
     var voters = new TreeMap<ReplicaId, Voter>();
     ids.forEach(id -> voters.put(id, Voter.VACANT));
-    return new Configuration(voters, List.of(), root, List.of(), 0, LoggedLevel.OF_EMPTY_LOG);
+    return new Configuration(
+        voters, List.of(), root, List.of(), 0, LoggedLevel.OF_EMPTY_LOG, SealKey.NONE);
   }
 
   /** The voters run to the end, or to an empty name that the rest follows. */
@@ -71,11 +75,13 @@ record Configuration(
             in.hasMore() ? in.packed(() -> new ReplicaId(in.text())) : List.of();
         long changes = in.hasMore() ? in.count() : 0;
         var level = in.hasMore() ? LoggedLevel.read(in) : LoggedLevel.BASE;
-        return new Configuration(voters, absences, lineage, removed, changes, level);
+        var sealKey = in.hasMore() ? SealKey.read(in) : SealKey.NONE;
+        return new Configuration(voters, absences, lineage, removed, changes, level, sealKey);
       }
       voters.put(new ReplicaId(name), new Voter(in.int64(), in.int64(), in.flag()));
     }
-    return new Configuration(voters, List.of(), Lineage.NONE, List.of(), 0, LoggedLevel.BASE);
+    return new Configuration(
+        voters, List.of(), Lineage.NONE, List.of(), 0, LoggedLevel.BASE, SealKey.NONE);
   }
 
   /** The one in force at a lane's newest committed entry. It has no voters if there is none. */
@@ -97,6 +103,7 @@ record Configuration(
     lineage.write(out.text("").packed(absences, absence -> absence.write(out)));
     out.packed(removed, id -> out.text(id.name())).number(changes);
     level.write(out);
+    if (!sealKey.equals(SealKey.NONE)) sealKey.write(out);
     return out.toBytes();
   }
 
@@ -144,7 +151,7 @@ record Configuration(
     changed.put(id, voter);
     var former = removed.stream().filter(it -> !it.equals(id)).toList();
     return new Configuration(
-        changed, absences, lineage, former, has(id) ? changes : changes + 1, level);
+        changed, absences, lineage, former, has(id) ? changes : changes + 1, level, sealKey);
   }
 
   /**
@@ -154,20 +161,24 @@ record Configuration(
     var changed = new TreeMap<>(voters);
     changed.remove(id);
     var former = Stream.concat(removed.stream().filter(isListed), Stream.of(id)).toList();
-    return new Configuration(changed, absences, lineage, former, changes + 1, level);
+    return new Configuration(changed, absences, lineage, former, changes + 1, level, sealKey);
   }
 
   Configuration with(List<Absence> absences) {
-    return new Configuration(voters, absences, lineage, removed, changes, level);
+    return new Configuration(voters, absences, lineage, removed, changes, level, sealKey);
   }
 
   Configuration with(LoggedLevel level) {
-    return new Configuration(voters, absences, lineage, removed, changes, level);
+    return new Configuration(voters, absences, lineage, removed, changes, level, sealKey);
+  }
+
+  Configuration with(SealKey sealKey) {
+    return new Configuration(voters, absences, lineage, removed, changes, level, sealKey);
   }
 
   /** For the first entry of a recovery or of a new epoch, which follows {@code last}. */
   Configuration branching(Entry last, long term, Epoch epoch) {
     return new Configuration(
-        voters, absences, lineage.branching(last, term, epoch), removed, changes, level);
+        voters, absences, lineage.branching(last, term, epoch), removed, changes, level, sealKey);
   }
 }

@@ -5,7 +5,9 @@ import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
+import lantern.base.seal.SealedEntry;
 import lantern.base.topic.Epoch;
+import lantern.replication.consensus.CommittedHistory.Finding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Disputes {
   private final Lane lane;
   private @Nullable LogId theirs;
+  private @Nullable SealedEntry sealed;
   private Epoch ended = Epoch.NONE;
 
   Disputes(Lane lane) {
@@ -26,6 +29,10 @@ final class Disputes {
     if (this.theirs == null && theirs.position() > 0) this.theirs = theirs;
   }
 
+  void add(SealedEntry sealed) {
+    if (this.sealed == null) this.sealed = sealed;
+  }
+
   /** Upholds a claim that was judged elsewhere, unless the lane has left that epoch by then. */
   void end(Epoch epoch) {
     ended = epoch;
@@ -33,7 +40,7 @@ final class Disputes {
 
   /** Call it when all that was written has committed. */
   boolean isUpheld() {
-    if (ended.equals(lane.committed().epoch())) return true;
+    if (ended.equals(lane.committed().epoch()) || isSealedEntryLost()) return true;
     var claim = theirs;
     if (claim == null) return false;
     theirs = null;
@@ -48,5 +55,12 @@ final class Disputes {
         yield false;
       }
     };
+  }
+
+  private boolean isSealedEntryLost() {
+    if (sealed == null) return false;
+    var finding = new CommittedHistory(lane).examineOnDisk(sealed);
+    if (finding != Finding.UNREAD) sealed = null;
+    return finding == Finding.LOST;
   }
 }

@@ -14,6 +14,7 @@ import lantern.base.log.Lane;
 import lantern.base.log.LaneLog;
 import lantern.base.peer.Encoder;
 import lantern.base.peer.Link;
+import lantern.base.seal.SealedEntry;
 import lantern.base.topic.Epoch;
 import lantern.replication.consensus.RaftMessage.Ack;
 import lantern.replication.consensus.RaftMessage.Append;
@@ -107,7 +108,16 @@ final class Group {
       case Dispute dispute -> {
         if (role instanceof Leader leader) leader.dispute(dispute.theirs());
       }
+      case RaftMessage.Witnessed(var entry) ->
+          asLeader().ifPresent(leader -> leader.dispute(entry));
     }
+  }
+
+  /** Has the leader judge a sealed entry that this copy lacks. */
+  void reportLost(SealedEntry entry, long nowNanos) {
+    if (role instanceof Leader leader) leader.dispute(entry);
+    else if (role.leader(nowNanos) instanceof ReplicaId leader)
+      send(leader, new RaftMessage.Witnessed(entry), nowNanos);
   }
 
   private boolean isFromRival(ReplicaId sender, Append append) {

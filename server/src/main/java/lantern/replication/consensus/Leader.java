@@ -10,11 +10,14 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
 import lantern.base.log.LogId;
 import lantern.base.log.Room;
+import lantern.base.seal.SealKey;
+import lantern.base.seal.SealedEntry;
 import lantern.base.topic.Epoch;
 import lantern.replication.consensus.RaftMessage.Ack;
 
@@ -109,6 +112,10 @@ final class Leader implements Role, Appender {
     disputes.add(theirs);
   }
 
+  void dispute(SealedEntry sealed) {
+    disputes.add(sealed);
+  }
+
   void endEpoch() {
     disputes.end(written.epoch());
   }
@@ -138,6 +145,7 @@ final class Leader implements Role, Appender {
       membership
           .nextConfiguration(nowNanos)
           .or(() -> withNewAbsences(nowNanos))
+          .or(this::withSealKey)
           .or(this::withNewLevel)
           .ifPresent(configuration -> reconfigure(configuration, written.epoch(), nowNanos));
     }
@@ -166,6 +174,16 @@ final class Leader implements Role, Appender {
     var configuration = group.configuration();
     boolean hasRisen = configuration.level().inForce().isBelow(host.levels.inForce());
     return hasRisen ? Optional.of(configuration) : Optional.empty();
+  }
+
+  /** A leader of 0.5.0 would drop the key, and so void every seal. */
+  private Optional<Configuration> withSealKey() {
+    var configuration = group.configuration();
+    boolean needsOne =
+        group.lane.id().number() == 0
+            && configuration.sealKey().equals(SealKey.NONE)
+            && host.levels.allows(FeatureLevel.SEALS_AND_OWNERS);
+    return needsOne ? Optional.of(configuration.with(SealKey.draw(host.random))) : Optional.empty();
   }
 
   private long clockMillis(long nowNanos) {

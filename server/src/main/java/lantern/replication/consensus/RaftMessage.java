@@ -10,6 +10,7 @@ import lantern.base.log.LogId;
 import lantern.base.log.Room;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.base.seal.SealedEntry;
 import lantern.replication.history.Lineage;
 
 /** What the replicas of one lane say to each other. */
@@ -130,6 +131,9 @@ sealed interface RaftMessage {
   /** To the leader: someone holds this as committed, and it may not be in the lane. */
   record Dispute(LogId theirs) implements RaftMessage {}
 
+  /** To the leader: a seal with the home's signature names this, and the lane seems to lack it. */
+  record Witnessed(SealedEntry entry) implements RaftMessage {}
+
   /** From the leader, to a follower that does not catch up: what committed where its log ends. */
   record Committed(long term, LogId logId) implements RaftMessage {}
 
@@ -164,6 +168,7 @@ sealed interface RaftMessage {
       }
       case TimeoutNow m -> out.number(4).number(m.term);
       case Dispute(LogId logId) -> out.number(5).logId(logId);
+      case Witnessed m -> m.entry.write(out.number(10));
       case Committed m -> out.number(6).number(m.term).logId(m.logId);
       case Forward m -> m.append.write(out.number(7).packed(m.to, id -> out.text(id.name())));
       case Forwarded m -> m.append.write(out.number(8).text(m.leader.name()));
@@ -177,7 +182,7 @@ sealed interface RaftMessage {
 
   /** Reads what follows the lane's number. */
   static RaftMessage decode(WireReader in) {
-    return switch (in.kind(10)) {
+    return switch (in.kind(11)) {
       case 0 -> Append.read(in);
       case 1 ->
           new Ack(
@@ -197,6 +202,7 @@ sealed interface RaftMessage {
       case 6 -> new Committed(in.count(), in.logId());
       case 7 -> new Forward(in.packed(() -> new ReplicaId(in.text())), Append.read(in));
       case 8 -> new Forwarded(new ReplicaId(in.text()), Append.read(in));
+      case 10 -> new Witnessed(SealedEntry.read(in));
       default ->
           new History(
               Lineage.read(in), in.packed(() -> new ReplicaId(in.text())), in.flag(), in.count());

@@ -151,6 +151,7 @@ final class Scene {
       case Frame.Status status -> status.state().toString();
       case Frame.Failure failure -> failure.code().toString();
       case Frame.Authed _ -> "authed";
+      case Frame.NewSeal(var seal) -> "seal " + seal.entries().getFirst().position();
       case Frame.Ping _ -> "ping";
     };
   }

@@ -50,6 +50,8 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
         yield withoutData(millis.isEmpty() ? json : json.member("expires_in_ms", millis));
       }
       case Frame.Ping() -> PING;
+      case Frame.NewSeal(var seal) ->
+          withoutData(typed("seal").member("home", seal.home().name()).member("seal", seal.text()));
     };
   }
 
