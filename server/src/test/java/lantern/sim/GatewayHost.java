@@ -8,6 +8,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.slices.consume.Upstream;
@@ -89,6 +90,11 @@ public final class GatewayHost extends Host {
     @Override
     void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {
       upstream.publish(drafts, askedAtNanos, answer);
+    }
+
+    @Override
+    public SealDesk seals() {
+      return upstream.seals();
     }
 
     @Override

@@ -15,6 +15,7 @@ import lantern.base.config.HeapPlan;
 import lantern.base.log.Lane;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.node.replica.Controls.Change;
@@ -181,6 +182,11 @@ public final class Instance extends Program {
   }
 
   @Override
+  public SealDesk seals() {
+    return replica.seals();
+  }
+
+  @Override
   Endpoint endpoint(Service service) {
     if (service != Service.GATEWAY) return replica.endpoint(service);
     if (gateways == null) {
@@ -201,7 +207,8 @@ public final class Instance extends Program {
               lane -> replica.serves(lane, nowNanos()),
               () -> gateways.attached(),
               replica::noteOldGateways,
-              (lane, theirs) -> replica.dispute(lane, theirs, nowNanos()));
+              (lane, theirs) -> replica.dispute(lane, theirs, nowNanos()),
+              seals());
       gateways = new SliceService(source, this::wake, nowNanos());
       indexes.whenApplied(gateways::noteApplied);
     }

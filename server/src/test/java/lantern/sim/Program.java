@@ -14,6 +14,7 @@ import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Service;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.edge.delivery.Delivery;
@@ -55,6 +56,8 @@ public abstract class Program {
   public abstract boolean isReady();
 
   abstract void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer);
+
+  public abstract SealDesk seals();
 
   abstract Endpoint endpoint(Service service);
 

@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import lantern.base.cluster.Region;
+import lantern.base.seal.Seal;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.Frame;
@@ -30,6 +32,11 @@ public final class Viewer implements Outlet {
   private final List<? extends Host> hosts;
   private final Map<Topic, Cursor> cursors = new HashMap<>();
   private final Set<Topic> subscribed = new HashSet<>();
+  private final Map<Region, Seal> seals = new LinkedHashMap<>();
+
+  /** The homes whose seals this connection has been given. */
+  private final Set<Region> sealed = new HashSet<>();
+
   private Program process;
   private Session session;
   private boolean stalled;
@@ -48,6 +55,10 @@ public final class Viewer implements Outlet {
 
   public boolean hasEverything() {
     return topics.stream().allMatch(topic -> subscribed.contains(topic) && isAtHead(topic));
+  }
+
+  boolean hasExchangedSeals() {
+    return session != null && topics.stream().map(Topic::home).allMatch(sealed::contains);
   }
 
   private boolean isAtHead(Topic topic) {
@@ -93,7 +104,14 @@ public final class Viewer implements Outlet {
     process = next;
     connections++;
     session = process.delivery().open(this, process.nowNanos());
+    if (world.sealJudge.isOn) showSeals();
     topics.forEach(topic -> subscribe(session, topic));
+  }
+
+  private void showSeals() {
+    sealed.clear();
+    String list = String.join(",", seals.values().stream().map(Seal::text).toList());
+    session.showSeals(process.seals(), process.seals().read(list));
   }
 
   private void subscribe(Session on, Topic topic) {
@@ -188,7 +206,11 @@ public final class Viewer implements Outlet {
         statuses.put(status.home(), status);
         status.lagMillis().ifPresent(millis -> checkLag(status.home(), millis));
       }
-      case Frame.Unsubscribed _, Frame.Authed _, Frame.Ping _, Frame.NewSeal _ -> {}
+      case Frame.NewSeal(Seal seal) -> {
+        world.sealJudge.replaced(seals.put(seal.home(), seal), seal);
+        sealed.add(seal.home());
+      }
+      case Frame.Unsubscribed _, Frame.Authed _, Frame.Ping _ -> {}
     }
   }
 }

@@ -37,10 +37,16 @@ public final class WatchedLog implements LaneLog {
     }
   }
 
+  private void showCommitted(Entry newest) {
+    machine.world.sealJudge.committed(lane, newest);
+    judge.committed(machine, lane, newest);
+  }
+
   @Override
   public void append(Entry entry) {
     judge.written(lane, entry);
     machine.world.orders.written(machine, lane, entry);
+    machine.world.sealJudge.written(entry);
     log.append(entry);
   }
 
@@ -53,7 +59,7 @@ public final class WatchedLog implements LaneLog {
   @Override
   public void commit(long throughPosition) {
     if (throughPosition > log.committedThrough()) {
-      judge.committed(machine, lane, log.recent(throughPosition).orElseThrow());
+      showCommitted(log.recent(throughPosition).orElseThrow());
     }
     log.commit(throughPosition);
   }
@@ -74,7 +80,7 @@ public final class WatchedLog implements LaneLog {
     wasDropped = false;
     wasInstalled = true;
     shownSyncedThrough = first.position();
-    judge.committed(machine, lane, first);
+    showCommitted(first);
     log.startAt(first, configuration);
   }
 

@@ -37,6 +37,7 @@ public final class World implements AutoCloseable {
   public final Timeline time = new Timeline();
   public final Judge judge = new Judge(this);
   public final Orders orders = new Orders(this);
+  final SealJudge sealJudge = new SealJudge(this);
   public final Author author = new Author(this);
   public final Wires wires;
   public final RelayJudge relayJudge;

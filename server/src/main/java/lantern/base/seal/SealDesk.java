@@ -6,7 +6,6 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -26,12 +25,8 @@ public final class SealDesk {
     ROLLBACK
   }
 
-  /**
-   * Since the process started.
-   *
-   * @param judged by verdict
-   */
-  public record SealCounts(long shown, Map<String, Long> judged) {}
+  /** Since the process started. */
+  public record SealCounts(long shown, Map<Verdict, Long> judged) {}
 
   private final Map<Region, HomeSeals> homes = new HashMap<>();
   private final LongAdder shown = new LongAdder();
@@ -83,8 +78,8 @@ public final class SealDesk {
   }
 
   public SealCounts counts() {
-    var byName = new HashMap<String, Long>();
-    judged.forEach((verdict, n) -> byName.put(verdict.name().toLowerCase(Locale.ROOT), n.sum()));
-    return new SealCounts(shown.sum(), byName);
+    var sums = new EnumMap<Verdict, Long>(Verdict.class);
+    judged.forEach((verdict, count) -> sums.put(verdict, count.sum()));
+    return new SealCounts(shown.sum(), sums);
   }
 }

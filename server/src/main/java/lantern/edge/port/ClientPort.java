@@ -35,6 +35,7 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.Topology;
 import lantern.base.config.HeapPlan;
 import lantern.base.meter.Meters;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.edge.delivery.Delivery;
@@ -76,6 +77,7 @@ public final class ClientPort implements AutoCloseable {
       Topics topics,
       Freshness freshness,
       PublishService publisher,
+      SealDesk seals,
       BooleanSupplier ready,
       Access access,
       Optional<Supplier<SslContext>> tls,
@@ -86,6 +88,7 @@ public final class ClientPort implements AutoCloseable {
       Meters meters) {}
 
   private final PortLimits limits;
+  private final SealDesk seals;
   private final Screen screen;
   final ClientAdmission admission;
   private final Counters publishResults = PublishReplies.newResults();
@@ -97,6 +100,7 @@ public final class ClientPort implements AutoCloseable {
 
   private ClientPort(Parts parts, PortLimits limits, Transport transport) {
     this.limits = limits;
+    this.seals = parts.seals();
     this.admission = new ClientAdmission(limits, parts.ready(), parts.meters());
     this.screen = new Screen(admission, parts.access(), parts.topology().regions());
     this.spill = new SpillFile(parts.spillFile(), limits.spillQueueBytes(), parts.diskHasRoom());
@@ -228,7 +232,8 @@ public final class ClientPort implements AutoCloseable {
             tally.unknownResets(),
             "requested",
             tally.requestedResets()),
-        admission.refusals.read());
+        admission.refusals.read(),
+        seals.counts());
   }
 
   /** Drops every connection that is left. */

@@ -43,6 +43,7 @@ import lantern.edge.port.protocol.Query;
 import lantern.edge.port.protocol.Refusal;
 import lantern.edge.port.protocol.ReplyQueue;
 import lantern.edge.port.protocol.RequestDecoder;
+import lantern.edge.port.protocol.SealHeader;
 import lantern.edge.port.protocol.TopicNames;
 import lantern.edge.port.publishing.Publishes;
 import lantern.edge.port.publishing.Screen;
@@ -330,6 +331,8 @@ final class HttpConnection extends Client implements Publishes.Asker {
     Verdict.Accepted token = authenticate(request);
     // Past its share, a publisher is still answered, but does not keep the socket.
     exchange.last |= !takeShare(token);
+    String holder = shard.parts.access().isOn() ? token.user() : null;
+    exchange.seals = SealHeader.exchange(request, shard.parts.seals(), holder);
     if (!listOf(request, CONTENT_ENCODING).stream().allMatch("identity"::equalsIgnoreCase)) {
       throw Refusal.badRequest("Content-Encoding is not supported; send the body uncompressed");
     }

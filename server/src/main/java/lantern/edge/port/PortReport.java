@@ -1,6 +1,7 @@
 package lantern.edge.port;
 
 import java.util.Map;
+import lantern.base.seal.SealDesk.SealCounts;
 
 /**
  * The client port at one moment. Totals count from the start of the process.
@@ -21,4 +22,5 @@ public record PortReport(
     long deliveries,
     Map<String, Long> publishes,
     Map<String, Long> resets,
-    Map<String, Long> refusals) {}
+    Map<String, Long> refusals,
+    SealCounts seals) {}

@@ -209,9 +209,11 @@ final class WebSocket extends Subscriber {
           if (authenticate(token, session)) session.say(new Frame.Authed(millisUntilExpiry()));
         }
         case ClientFrame _ when !authenticated -> refuse(noToken());
-        case ClientFrame.Heartbeat(int seconds) -> {
+        case ClientFrame.Heartbeat(int seconds, var seals) -> {
           setHeartbeat(seconds, session);
-          session.say(new Frame.Ping());
+          // A ping would cost each returning viewer a write of its own.
+          if (seals == null) session.say(new Frame.Ping());
+          else session.showSeals(shard.parts.seals(), shard.parts.seals().read(seals));
         }
         case ClientFrame.Subscribe(String name, Start start) -> subscribe(name, start, session);
         case ClientFrame.Unsubscribe(String name) when name.isEmpty() -> session.answerRoundTrip();

@@ -27,6 +27,7 @@ import lantern.base.peer.Datagrams;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Network;
 import lantern.base.peer.Service;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness.Standing;
 import lantern.replication.consensus.Consensus;
@@ -70,6 +71,7 @@ public final class Replica {
   private final Wan wan;
   private final CallBacks callBacks;
   private final Witnesses witnesses;
+  private final SealDesk seals;
   private final Consensus consensus;
   private final Endpoint rollCall;
   private final Publishing publishing;
@@ -114,6 +116,7 @@ public final class Replica {
     wan = new Wan(self, topology, datagrams, random, nowNanos);
     callBacks = new CallBacks(network, wan, this::endpoint, nowNanos);
     witnesses = new Witnesses(region, topology, lanes, this::pullersMark, callBacks, random);
+    seals = new SealDesk(topology.regions());
     consensus =
         new Consensus(
             self,
@@ -122,6 +125,7 @@ public final class Replica {
             retention,
             health,
             witnesses,
+            seals,
             levels,
             room,
             random,
@@ -136,6 +140,7 @@ public final class Replica {
             consensus,
             wan,
             health,
+            seals,
             room,
             budgets.publishBytes(),
             random,
@@ -185,6 +190,11 @@ public final class Replica {
   /** Lets the feature level rise with no trial, for the next few seconds. */
   public void finishUpgrade(long nowNanos) {
     upgrade.finish(nowNanos);
+  }
+
+  /** Safe on any thread. */
+  public SealDesk seals() {
+    return seals;
   }
 
   public Voters voters() {

@@ -58,6 +58,7 @@ public final class GatewayServer {
                 upstream,
                 upstream,
                 upstream::publish,
+                upstream.seals(),
                 () -> notReady().isEmpty(),
                 security.access(),
                 security.clientTls(),

@@ -67,7 +67,8 @@ final class GatewayThreads {
             replica::serves,
             this::countConsumers,
             isAny -> noteConsumersOfAll(isAny, replica),
-            replica::dispute);
+            replica::dispute,
+            replica.seals());
     for (int i = 0; i < count; i++) {
       threads.add(
           new LinkThread<>(

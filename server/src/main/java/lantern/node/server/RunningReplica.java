@@ -35,6 +35,7 @@ import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.peer.Service;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness;
 import lantern.edge.delivery.Delivery;
@@ -174,6 +175,10 @@ final class RunningReplica implements PublishService, Freshness, Controls {
   @Override
   public boolean isReady() {
     return ready;
+  }
+
+  SealDesk seals() {
+    return replica.seals();
   }
 
   boolean canPublish(Region home) {

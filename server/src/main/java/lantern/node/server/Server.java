@@ -89,6 +89,7 @@ public final class Server {
                 topics,
                 freshness,
                 replica,
+                replica.seals(),
                 () -> replica.isReady() && security.hasKeys(),
                 security.access(),
                 security.clientTls(),

@@ -26,6 +26,7 @@ import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.WireReader;
+import lantern.base.seal.SealDesk;
 import lantern.replication.health.Health;
 import lantern.replication.history.Mandates;
 import lantern.replication.relay.state.HomeLanes;
@@ -49,6 +50,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   private final Region home;
   private final List<Group> groups;
   private final Mandates mandates;
+  private final Notary notary;
   private final Duration maxHold;
   private final long startedAtNanos;
   private RegionRoom homeRoom = RegionRoom.PLENTY;
@@ -63,6 +65,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
       Retention.Policy policy,
       Health health,
       Witnesses witnesses,
+      SealDesk seals,
       Levels levels,
       Supplier<Room> room,
       RandomGenerator random,
@@ -77,6 +80,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
     this.groups = homeLanes.stream().map(lane -> new Group(host, lane, nowNanos)).toList();
     groups.forEach(host.formation::add);
     this.mandates = new Electorates(topology, groups, witnesses.lanes());
+    this.notary = new Notary(home, groups, seals);
     this.maxHold = policy.maxHold();
     this.startedAtNanos = nowNanos;
     this.tickAtNanos = nowNanos;
@@ -118,6 +122,7 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
         long applied = group.lane.index().appliedThrough();
         host.retention.heard(home, group.lane.id().number(), applied, homeRoom, nowNanos);
       }
+      notary.tick(nowNanos);
     }
     for (var group : groups) group.advance(nowNanos);
   }

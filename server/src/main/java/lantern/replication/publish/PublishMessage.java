@@ -9,6 +9,8 @@ import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.base.seal.SealAnswer;
+import lantern.base.seal.SealQuestion;
 import lantern.replication.history.Mandate;
 
 /** What replicas say to each other about publishes, over a link or a tunnel. */
@@ -42,6 +44,11 @@ sealed interface PublishMessage {
   /** With no outcomes: the sender has no way for that proposal, and stored nothing. */
   record Reply(long id, List<Outcome> outcomes) implements PublishMessage {}
 
+  /** Seals take a publish's way to their home, and each step answers for itself. */
+  record AskSeals(SealQuestion question) implements PublishMessage {}
+
+  record GiveSeals(SealAnswer answer) implements PublishMessage {}
+
   /** To each neighbour, on a change: where the sender can take publishes by itself. */
   record Ways(List<Way> ways, boolean sick) implements PublishMessage {}
 
@@ -65,12 +72,14 @@ sealed interface PublishMessage {
           out.number(2).number(m.id).list(m.outcomes, outcome -> PublishCodec.write(outcome, out));
       case Ways m -> out.number(3).list(m.ways, way -> write(way, out)).flag(m.sick);
       case Credentials m -> out.number(4).list(m.mandates, mandate -> mandate.write(out));
+      case AskSeals m -> m.question.write(out.number(5));
+      case GiveSeals m -> m.answer.write(out.number(6));
     }
     return out.toBytes();
   }
 
   static PublishMessage decode(WireReader in) {
-    return switch (in.kind(5)) {
+    return switch (in.kind(7)) {
       case 0 -> in.choice(Status.values());
       case 1 ->
           new Forward(
@@ -80,7 +89,9 @@ sealed interface PublishMessage {
               in.list(() -> PublishCodec.readDraft(in)));
       case 2 -> new Reply(in.count(), in.list(() -> PublishCodec.readOutcome(in)));
       case 3 -> new Ways(in.list(() -> readWay(in)), in.flag());
-      default -> new Credentials(in.list(() -> Mandate.read(in)));
+      case 4 -> new Credentials(in.list(() -> Mandate.read(in)));
+      case 5 -> new AskSeals(SealQuestion.read(in));
+      default -> new GiveSeals(SealAnswer.read(in));
     };
   }
 

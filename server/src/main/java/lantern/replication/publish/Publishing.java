@@ -31,6 +31,7 @@ import lantern.base.log.Room;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.WireReader;
+import lantern.base.seal.SealDesk;
 import lantern.replication.consensus.Leaders;
 import lantern.replication.health.Health;
 import lantern.replication.publish.Proposal.Scope;
@@ -68,6 +69,7 @@ public final class Publishing implements Endpoint {
   private final Paths paths;
   private final Router router;
   private final Sequencers sequencers;
+  private final SealCourier courier;
 
   private final Set<Proposal> inHand = new LinkedHashSet<>();
   private final Shares<String> inHandBytes;
@@ -93,6 +95,7 @@ public final class Publishing implements Endpoint {
       Leaders leaders,
       Wan wan,
       Health health,
+      SealDesk seals,
       Supplier<Room> room,
       long inHandMaxBytes,
       RandomGenerator random,
@@ -106,6 +109,7 @@ public final class Publishing implements Endpoint {
     this.partners = new Partners(self, topology, leaders.mandates(), wan, this, random, nowNanos);
     this.paths = partners.paths;
     this.router = new Router(self, topology, leaders, health, partners, nowNanos);
+    this.courier = new SealCourier(region, topology, seals, router);
     this.sequencers =
         new Sequencers(
             homeLanes, leaders, topology.replicas(region).size(), this::takeBack, nowNanos);
@@ -143,6 +147,8 @@ public final class Publishing implements Endpoint {
         if (hops.get(link) instanceof Hop hop) hop.receive(reply);
       }
       case Ways ways -> router.detours.receive(link, ways);
+      case PublishMessage.AskSeals(var question) -> courier.answer(link, question, nowNanos);
+      case PublishMessage.GiveSeals given -> courier.take(given);
     }
   }
 
@@ -256,6 +262,7 @@ public final class Publishing implements Endpoint {
         link -> hops.get(link) instanceof Hop hop && hop.isBusy(),
         nowNanos);
     router.tick(leaving, nowNanos);
+    courier.tick(nowNanos);
     hops.forEach((link, hop) -> review(link, hop, nowNanos));
     hops.keySet().removeIf(Link::isClosed);
     inHand.stream()

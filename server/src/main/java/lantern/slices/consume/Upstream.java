@@ -29,6 +29,7 @@ import lantern.base.peer.Link;
 import lantern.base.peer.Network;
 import lantern.base.peer.TaskQueue;
 import lantern.base.peer.WireReader;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topic;
@@ -76,6 +77,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   private final SliceConsumer consumer;
   private final TaskQueue inbox;
   private final Mirror mirror;
+  private final SealDesk seals;
   private final List<ColumnSource> sources = new ArrayList<>();
   private final Map<LaneId, ColumnSource> byLane = new HashMap<>();
   private final PartUnpacker unpacker = new PartUnpacker();
@@ -105,6 +107,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     this.inbox = new TaskQueue(parts.wake, BATCH_NANOS);
     this.mirror = new Mirror(parts.maxTopics, this::isReachable, inbox::nudge);
     this.partBytes = Math.min(PART_MAX_BYTES, parts.pagesBytes / (1 + 2L * shares.size()));
+    this.seals = new SealDesk(topology.regions());
     this.tickAtNanos = nowNanos;
     this.sweepAtNanos = nowNanos;
     for (var reason : Failover.Reason.values()) moves.put(reason.label, 0L);
@@ -221,6 +224,11 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   /** Safe on any thread, like the {@code Publisher} that it stands behind. */
   public void publish(List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer) {
     inbox.add(_ -> forwarder.add(drafts, askedAtNanos, answer));
+  }
+
+  /** For a gateway's clients. Safe on any thread. */
+  public SealDesk seals() {
+    return seals;
   }
 
   /** Tells the replicas how the gateway stands, without waiting until that is due. Any thread. */

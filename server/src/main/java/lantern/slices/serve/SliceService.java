@@ -25,6 +25,7 @@ import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.TaskQueue;
 import lantern.base.peer.WireReader;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Freshness;
 import lantern.base.topic.Topics;
 import lantern.slices.message.Census;
@@ -91,7 +92,8 @@ public final class SliceService implements Endpoint {
       Predicate<LaneId> serves,
       Supplier<List<Attached>> consumers,
       Consumer<Boolean> noteConsumersOfAll,
-      BiConsumer<LaneId, LogId> dispute) {}
+      BiConsumer<LaneId, LogId> dispute,
+      SealDesk seals) {}
 
   /**
    * A {@link lantern.base.admission.PublishService} whose time limits began before it was called.

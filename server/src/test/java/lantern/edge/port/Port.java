@@ -40,6 +40,7 @@ import lantern.base.cluster.Topology;
 import lantern.base.config.Config.KeyFile;
 import lantern.base.config.HeapPlan;
 import lantern.base.meter.Meters;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Freshness.Standing;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.StoredTopics;
@@ -60,6 +61,7 @@ public final class Port implements AutoCloseable {
 
   final AtomicInteger tokensChecked = new AtomicInteger();
   final Meters meters = new Meters();
+  final SealDesk seals = new SealDesk(TOPOLOGY.regions());
   final ClientPort.Parts parts;
   final ClientPort gateway;
   volatile boolean ready = true;
@@ -111,6 +113,7 @@ public final class Port implements AutoCloseable {
                 new Standing(
                     OptionalLong.of(System.nanoTime() - (isCutOff ? 9_000_000_000L : 0)), isCutOff),
             (drafts, askedAtNanos, answer) -> publisher.publish(drafts, askedAtNanos, answer),
+            seals,
             () -> ready,
             access,
             tls.map(context -> () -> context),

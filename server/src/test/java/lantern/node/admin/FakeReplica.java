@@ -23,6 +23,7 @@ import lantern.base.log.Room;
 import lantern.base.meter.Histogram;
 import lantern.base.meter.Meters;
 import lantern.base.meter.Usage;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Freshness;
 import lantern.edge.port.PortReport;
 import lantern.node.net.NetworkReport;
@@ -62,7 +63,15 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
     meters.acknowledgement.add(7_000_000, 2);
     var clients =
         new PortReport(
-            40, 100, 60, 0, 12_345_678, Map.of("stored", 25L), Map.of("expired", 7L), Map.of());
+            40,
+            100,
+            60,
+            0,
+            12_345_678,
+            Map.of("stored", 25L),
+            Map.of("expired", 7L),
+            Map.of(),
+            new SealDesk(List.of()).counts());
     admin =
         Admin.start(
             new InetSocketAddress("127.0.0.1", 0),

@@ -20,6 +20,7 @@ import lantern.base.cluster.Voters;
 import lantern.base.peer.Endpoint;
 import lantern.base.peer.Link;
 import lantern.base.peer.Pipe;
+import lantern.base.seal.SealDesk;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Freshness.Standing;
@@ -182,7 +183,8 @@ public final class GatewayRig {
               _ -> keepsItsLane && fitness != Fitness.NOT_READY,
               List::of,
               _ -> {},
-              (_, _) -> {});
+              (_, _) -> {},
+              new SealDesk(topology.regions()));
       this.service = new SliceService(source, () -> {}, nowNanos);
     }
 

@@ -13,7 +13,10 @@ public sealed interface ClientFrame {
 
   record Unsubscribe(String topic) implements ClientFrame {}
 
-  record Heartbeat(int seconds) implements ClientFrame {}
+  /**
+   * @param seals the client's list, which may be empty. Null if it does not ask for seals.
+   */
+  record Heartbeat(int seconds, @Nullable String seals) implements ClientFrame {}
 
   static ClientFrame parse(byte[] text) throws Refusal {
     var json = new JsonReader(text, text.length);
@@ -22,6 +25,7 @@ public sealed interface ClientFrame {
     String topic = null;
     String token = null;
     String seconds = "";
+    String seals = null;
     Start start = new Start.Latest();
     for (String name; (name = json.nextMember()) != null; ) {
       switch (name) {
@@ -30,6 +34,7 @@ public sealed interface ClientFrame {
         case "token" -> token = json.string("token");
         case "cursor" -> start = cursor(json);
         case "seconds" -> seconds = new String(json.value(), UTF_8);
+        case "seal" -> seals = json.takeNull() ? null : json.string("seal");
         default -> json.skipValue();
       }
     }
@@ -38,7 +43,7 @@ public sealed interface ClientFrame {
       case "auth" -> new Auth(required(token, "token"));
       case "subscribe" -> new Subscribe(required(topic, "topic"), start);
       case "unsubscribe" -> new Unsubscribe(required(topic, "topic"));
-      case "heartbeat" -> new Heartbeat(Query.heartbeatSeconds(seconds));
+      case "heartbeat" -> new Heartbeat(Query.heartbeatSeconds(seconds), seals);
       default -> throw Refusal.badRequest("type must be auth, subscribe, unsubscribe or heartbeat");
     };
   }

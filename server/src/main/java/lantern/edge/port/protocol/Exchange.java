@@ -1,5 +1,7 @@
 package lantern.edge.port.protocol;
 
+import java.util.List;
+import lantern.base.seal.Seal;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request's place in its connection's order of replies. */
@@ -12,6 +14,9 @@ public final class Exchange {
 
   /** The connection closes after this reply. */
   public boolean last;
+
+  /** They replace those that the request showed, whatever its reply is. */
+  public List<Seal> seals = List.of();
 
   private final Runnable onAnswer;
   private @Nullable HttpReply reply;

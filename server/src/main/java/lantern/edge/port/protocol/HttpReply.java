@@ -17,7 +17,7 @@ public record HttpReply(int status, String headers, byte[] body) {
 
   /** Tokens are never cookies, so a page that may call at all may read the answer. */
   public static final String CORS =
-      "access-control-allow-origin: *\r\naccess-control-expose-headers: retry-after\r\n";
+      "access-control-allow-origin: *\r\naccess-control-expose-headers: retry-after, lantern-seal\r\n";
 
   public static final HttpReply PREFLIGHT =
       new HttpReply(
@@ -55,7 +55,8 @@ public record HttpReply(int status, String headers, byte[] body) {
   }
 
   void writeTo(ClientWire wire, Exchange exchange) {
-    wire.put(head(exchange.forPage, exchange.last).getBytes(ISO_8859_1));
+    var whole = exchange.seals.isEmpty() ? this : with(SealHeader.giving(exchange.seals));
+    wire.put(whole.head(exchange.forPage, exchange.last).getBytes(ISO_8859_1));
     if (!exchange.withoutBody) wire.put(body);
   }
 
