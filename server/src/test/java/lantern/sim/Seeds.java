@@ -72,6 +72,7 @@ public final class Seeds {
     if (seed % 3 == 0) world.indexLimits = world.indexLimits.withDictionaryReach(2000);
     beforeStart.accept(world);
     showProductLog(world);
+    var seals = new SealTraffic(world);
     try {
       if (seed % 5 < 2) world.orders.keepGiving();
       world.machines.forEach(Machine::start);
@@ -95,6 +96,7 @@ public final class Seeds {
       nemesis.outlastOneFault();
       storms.finish();
       Auditor.readEverything(world.settle());
+      seals.requireAllExchanged();
       return world.counts;
     } catch (RuntimeException | AssertionError e) {
       world.machines.stream().filter(Machine::isUp).forEach(it -> it.process.traceState());
@@ -130,6 +132,7 @@ public final class Seeds {
           case "columns" -> seed -> run(seed, Settings::drawInColumns);
           case "files" -> Seeds::runWithFileFaults;
           case "strays" -> Seeds::runWithStrays;
+          case "rollbacks" -> Rollbacks::run;
           case "small-disks" -> SmallDisks::run;
           case "lasting" -> SmallDisks::runWithLastingFaults;
           case "recovery" -> seed -> Recovery.run(seed, false);

@@ -53,6 +53,16 @@ class SeedsTest {
   }
 
   @Test
+  void norWhenEveryMachineGoesBackAndOnlyClientsCanTell() {
+    long ended =
+        LongStream.rangeClosed(1, 10)
+            .parallel()
+            .map(seed -> Rollbacks.run(seed).getOrDefault("epochs ended by a witness", 0L))
+            .sum();
+    assertTrue(ended > 10, "the fault was dealt");
+  }
+
+  @Test
   void aSeedRepeatsExactly() {
     assertEquals(Seeds.run(3, false), Seeds.run(3, false));
   }

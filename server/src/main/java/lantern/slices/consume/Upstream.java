@@ -37,6 +37,7 @@ import lantern.base.topic.Topics;
 import lantern.slices.message.Census;
 import lantern.slices.message.SliceConsumer;
 import lantern.slices.message.SliceReply;
+import lantern.slices.message.SliceRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -293,6 +294,7 @@ public final class Upstream implements Endpoint, Topics, Freshness {
       case SliceReply.Paged page -> source.receive(from, page);
       case SliceReply.Status status -> source.receive(from, status);
       case SliceReply.Outcomes outcomes -> forwarder.take(from, outcomes);
+      case SliceReply.GiveSeals(var answer) -> seals.take(answer);
     }
   }
 
@@ -322,10 +324,18 @@ public final class Upstream implements Endpoint, Topics, Freshness {
     hasEverySource = sources.stream().allMatch(source -> source.isSettled(nowNanos));
     if (!consumer.isReplica()) choosePublisher(nowNanos);
     forwarder.expire(publisher, nowNanos);
+    if (publisher != null && publisher.isAnswering(nowNanos)) askForSeals(publisher, nowNanos);
     if (nowNanos - sweepAtNanos < 0) return;
     sweepAtNanos = nowNanos + SWEEP_NANOS;
     mirror.sweep(topic -> sourceOf(topic).tryDrop(topic));
     sources.forEach(source -> source.filter.retry());
+  }
+
+  private void askForSeals(Contact replica, long nowNanos) {
+    for (var home : topology.regions()) {
+      if (!seals.of(home).isQuestionDue(nowNanos)) continue;
+      replica.batcher.add(new SliceRequest.AskSeals(seals.of(home).ask(nowNanos)), nowNanos);
+    }
   }
 
   /** It stays with the one that it has, unless another is better. */

@@ -15,6 +15,7 @@ import lantern.base.cluster.Voters;
 import lantern.base.log.LogId;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.base.seal.SealAnswer;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.Topics;
@@ -129,8 +130,11 @@ public sealed interface SliceReply extends SliceMessage {
 
   record Outcomes(long publishId, List<Outcome> outcomes) implements SliceReply {}
 
+  record GiveSeals(SealAnswer answer) implements SliceReply {}
+
   default void writeTo(WireWriter out, PartCodec parts) {
     switch (this) {
+      case GiveSeals(SealAnswer answer) -> answer.write(out.number(7));
       case Slice(TopicDigest topic, long firstSeq, Part part) ->
           parts.write(part, SliceMessage.write(topic, out.number(0)).number(firstSeq));
       case Head(TopicDigest topic, long seq) ->
@@ -170,7 +174,7 @@ public sealed interface SliceReply extends SliceMessage {
   }
 
   static SliceReply readFrom(WireReader in, PartCodec parts) {
-    return switch (in.kind(7)) {
+    return switch (in.kind(8)) {
       case 0 -> new Slice(SliceMessage.readDigest(in), in.count(), parts.read(in));
       case 1 -> new Head(SliceMessage.readDigest(in), in.count());
       case 2 -> new NoHead(SliceMessage.readDigest(in));
@@ -183,7 +187,8 @@ public sealed interface SliceReply extends SliceMessage {
               in.hasMore() ? in.count() : 0);
       case 4 -> new Paged(in.count(), readPage(in, parts));
       case 5 -> new Outcomes(in.count(), in.list(() -> PublishCodec.readOutcome(in)));
-      default -> readStatus(in);
+      case 6 -> readStatus(in);
+      default -> new GiveSeals(SealAnswer.read(in));
     };
   }
 

@@ -14,6 +14,7 @@ import lantern.base.meter.Refusals.Refused;
 import lantern.base.meter.Usage;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
+import lantern.base.seal.SealQuestion;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Topics;
@@ -108,8 +109,11 @@ public sealed interface SliceRequest extends SliceMessage {
    */
   record Publish(long id, long askedAtNanos, List<Draft> drafts) implements SliceRequest {}
 
+  record AskSeals(SealQuestion question) implements SliceRequest {}
+
   default void writeTo(WireWriter out) {
     switch (this) {
+      case AskSeals(SealQuestion question) -> question.write(out.number(7));
       case Attach(Census c, SliceConsumer consumer) -> {
         out.number(0).text(c.version()).text(c.configId()).number(c.uptimeMillis());
         out.number(c.connections()).number(c.subscriptions());
@@ -149,7 +153,7 @@ public sealed interface SliceRequest extends SliceMessage {
   }
 
   static SliceRequest readFrom(WireReader in) {
-    return switch (in.kind(7)) {
+    return switch (in.kind(8)) {
       case 0 -> readAttach(in);
       case 1 -> new StandBy(SliceConsumer.readFrom(in), in.flag());
       case 2 ->
@@ -162,7 +166,8 @@ public sealed interface SliceRequest extends SliceMessage {
               SliceMessage.readLane(in), in.flag() ? in.logId() : null, in.count(), in.flag());
       case 4 -> new Credit(in.count(), in.count());
       case 5 -> readRead(in);
-      default -> new Publish(in.count(), in.int64(), in.list(() -> PublishCodec.readDraft(in)));
+      case 6 -> new Publish(in.count(), in.int64(), in.list(() -> PublishCodec.readDraft(in)));
+      default -> new AskSeals(SealQuestion.read(in));
     };
   }
 

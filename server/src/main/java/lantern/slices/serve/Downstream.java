@@ -105,6 +105,11 @@ final class Downstream {
         if (census != null) leave();
       }
       case SliceRequest.Publish publish -> publish(publish, nowNanos);
+      case SliceRequest.AskSeals(var question) ->
+          source
+              .seals()
+              .answer(question, name)
+              .ifPresent(it -> send(new SliceReply.GiveSeals(it), nowNanos));
       case SliceRequest.Follow follow -> {
         // A gateway with a newer config file may know of more lanes.
         if (slicers.get(follow.lane()) instanceof Slicer lane) lane.follow(this, follow, nowNanos);
