@@ -6,6 +6,8 @@ Triggers see every change to the database. They do not see a publish that bypass
 - **A reload of each `live` page** after 5 to 10 minutes ended the other two, and was [undone](bugs/known-app-moved.md).
 - **A watch on standbys** (`Standbys`) reloads pages when one has left and edits have stopped. It took that reload's place for a promotion, and misses other moves.
 
+[Owners](topic-owners.md) later replaced the sweep, and [a pulse and a checksum](pulse-and-checksum.md) ended the other two.
+
 ## Options
 
 | Option | Why not |

@@ -7,8 +7,8 @@ export const FULL_SCAN = 'enable_indexscan = off';
 /** Only its reading of the rows that it is about to publish sends this. */
 export const READ = 'row_number()';
 
-/** Only its sweep's request for resets sends this. */
-export const ASK_FOR_RESETS = 'given (topic, seq, request)';
+/** Only its request for resets, after it has claimed some boards, sends this. */
+export const ASK_FOR_RESETS = 'and head > (select seq from boards';
 
 /** Stands between a relay and a server on this machine, to hold requests or to change the server. */
 export class Gate {

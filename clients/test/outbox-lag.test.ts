@@ -112,14 +112,28 @@ test('is ready again once a region that it has served is removed', async (t) => 
   const gate = await Gate.before(t, `${rig.cluster.addresses('lisbon')[0]}`);
   const admin = `127.0.0.1:${await freePort()}`;
   const relay = rig.startRelay(t, { replicas: gate.url, flags: ['--admin', admin] });
-  await rig.edit('sydney/removed/board');
+  for (const name of ['board', 'moved', 'deleted']) await rig.edit(`sydney/removed/${name}`);
   await rig.drained();
+  const { generation } = await rig.fetchBoard('sydney/removed/moved');
 
   gate.leadTo(`${smaller.addresses('lisbon')[0]}`);
   await until('it has noticed', () => /unknown_home/.test(relay.log));
   await until('it is ready', () => answers(`http://${admin}/readyz`));
 
+  await rig.postgres.pool.query(`delete from boards where topic = 'sydney/removed/deleted';
+    update boards set topic = 'lisbon/removed/moved' where topic = 'sydney/removed/moved'`);
+  await rig.drained();
+  await until('it is ready', () => answers(`http://${admin}/readyz`));
+
   await rig.edit('sydney/removed/board');
-  await until('it names the row', () => /rows wait: sydney\/removed/.test(relay.log));
+  await until('it names the row', () => /rows wait: sydney\/removed\/board/.test(relay.log));
   match(relay.log, /names no home of the cluster/);
+
+  // The resets that were dropped are made up for, if the home comes back.
+  gate.leadTo(`${rig.cluster.addresses('lisbon')[0]}`);
+  await until('the home has a new generation', async () => {
+    const now = await rig.fetchBoard('sydney/removed/moved');
+    return JSON.parse(now.generation).number > JSON.parse(generation).number;
+  });
+  await rig.drained();
 });

@@ -28,6 +28,14 @@ export interface RelayOptions {
   replicas?: string;
 }
 
+// biome-ignore lint/suspicious/noExplicitAny: the docs' examples are plain JavaScript.
+type Examples = any;
+
+/** The docs' tables, with the triggers that a relay would add. */
+export const schemaOf = (cluster: Cluster) =>
+  cluster.example('outbox.md', 'outbox.sql') +
+  cluster.example('outbox-triggers.md', 'triggers.sql');
+
 /** As `until`, where the time matters. */
 export function soon(what: string, holds: () => unknown, limitMs = 15_000): Promise<void> {
   const deadlineMs = Date.now() + limitMs;
@@ -39,14 +47,21 @@ export function soon(what: string, holds: () => unknown, limitMs = 15_000): Prom
 
 /** A real PostgreSQL and a real cluster, with the docs' tables and code between them. */
 export class Rig {
+  /** The recipe less its checksum, by which a page would mend the relay's mistakes and hide them. */
+  readonly docs: Examples;
   #edits = 0;
 
   private constructor(
     readonly cluster: Cluster,
     readonly postgres: Postgres,
-    // biome-ignore lint/suspicious/noExplicitAny: the docs' examples are plain JavaScript.
-    readonly docs: any,
-  ) {}
+    readonly recipe: Examples,
+  ) {
+    const fetchBoard = async (db: object, topic: string) => ({
+      ...(await recipe.fetchBoard(db, topic)),
+      checksum: undefined,
+    });
+    this.docs = { ...recipe, fetchBoard };
+  }
 
   static async start(): Promise<Rig> {
     const [cluster, postgres] = await Promise.all([
@@ -54,7 +69,7 @@ export class Rig {
       Postgres.create(),
     ]);
     await cluster.control('delay', 'lisbon', 'sydney', '20');
-    await postgres.pool.query(cluster.example('outbox.md', 'outbox.sql'));
+    await postgres.pool.query(schemaOf(cluster));
     const file = join(cluster.folder, 'docs.mjs');
     writeFileSync(
       file,
@@ -115,18 +130,21 @@ export class Rig {
   /** Opens a page on each topic, and waits until they all show the database. */
   async open(t: TestContext, region: string, topics: string[], state: TopicState = 'live') {
     const lantern = this.connect(t, region);
-    const pages = topics.map((topic) => {
-      const page: Page = { topic, loads: 0, lives: 0 };
-      const fetchBoard = () => this.fetchBoard(topic).finally(() => page.loads++);
-      const render = (cards: object) => Object.assign(page, { cards });
-      this.docs.openBoard(lantern, topic, fetchBoard, render, (state: TopicState) => {
-        page.state = state;
-        if (state === 'live') page.lives++;
-      });
-      return page;
-    });
+    const pages = topics.map((topic) => this.follow(lantern, topic, () => this.fetchBoard(topic)));
     await this.agree(pages, state);
     return pages;
+  }
+
+  /** The docs' page, with snapshots from this backend. */
+  follow(lantern: Lantern, topic: string, backend: () => Promise<object>): Page {
+    const page: Page = { topic, loads: 0, lives: 0 };
+    const fetchBoard = () => backend().finally(() => page.loads++);
+    const render = (cards: object) => Object.assign(page, { cards });
+    this.docs.openBoard(lantern, topic, fetchBoard, render, (state: TopicState) => {
+      page.state = state;
+      if (state === 'live') page.lives++;
+    });
+    return page;
   }
 
   async agree(pages: Page[], state: TopicState = 'live', wait = until): Promise<void> {
@@ -153,14 +171,14 @@ export class Rig {
   async addDatabase(t: TestContext, name: string) {
     await this.postgres.pool.query(`create database ${name}`);
     const url = this.postgres.url.replace(/postgres$/, name);
-    this.postgres.run('psql', url, '-c', this.cluster.example('outbox.md', 'outbox.sql'));
+    this.postgres.run('psql', url, '-c', schemaOf(this.cluster));
     const pool = this.postgres.connect(url);
     t.after(() => pool.end());
     return { url, pool };
   }
 
   /** Opens a page, and copies its board into a second database with a relay of its own. */
-  async openCopied(t: TestContext, topic: string): Promise<Page[]> {
+  async openCopied(t: TestContext, topic: string) {
     const { url, pool: second } = await this.addDatabase(t, 'second');
     this.startRelay(t);
     this.startRelay(t, { url });
@@ -171,8 +189,8 @@ export class Rig {
     const { seq } = await this.fetchBoard(topic);
     await until('its relay has begun', async () => (await copiedSeq()) === 0);
     await second.query(`insert into boards values ($1, $2, '{}')`, [topic, seq]);
-    await until('both have reset it', async () => (await copiedSeq()) > seq + 10_000);
-    return pages;
+    await until('the copy has reset it', async () => (await copiedSeq()) > seq);
+    return { pages, second };
   }
 
   /** Gives the tables to the role `relay`, which is no superuser. */

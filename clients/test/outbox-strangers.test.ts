@@ -5,8 +5,8 @@ import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, type TestContext, test } from 'node:test';
 import { Publisher } from 'lantern-client';
-import { until } from './cluster.ts';
-import { ASK_FOR_RESETS, FULL_SCAN, Gate } from './outbox-gate.ts';
+import { end, until } from './cluster.ts';
+import { FULL_SCAN, Gate } from './outbox-gate.ts';
 import { type RelayOptions, Rig, soon } from './outbox-rig.ts';
 
 let rig: Rig;
@@ -50,21 +50,6 @@ test("a new board's first edit shows while its snapshots are behind", async (t) 
   await soon('the edit shows', () => page.events > 0);
 });
 
-test('a page loses an event that something else published, and other boards are left alone', async (t) => {
-  const { topic, pages } = await openEdited(t);
-  // It takes the relay more than one step to reach the page's board.
-  await query(`with made as (
-      insert into boards select 'lisbon/early/' || n, 1, '{}' from generate_series(1, 1500) n returning topic)
-    insert into outbox select topic, 1, '1' from made`);
-  await rig.drained();
-  const loads = pages[0]?.loads;
-  await foreigner().publish(topic, { card: 'foreign', column: 'done' });
-  await rig.heartbeat();
-  await soon('it has reloaded', () => pages[0]?.loads !== loads && pages[0]?.state === 'live');
-  await rig.agree(pages, 'live', soon);
-  equal((await query(`select from boards where topic like '%/early/%' and seq > 1`)).rowCount, 0);
-});
-
 test('a page whose board does not exist shows no event that something else published', async (t) => {
   const topic = 'lisbon/strangers/absent';
   rig.startRelay(t);
@@ -77,34 +62,6 @@ test('a page whose board does not exist shows no event that something else publi
   await rig.edit(topic);
   await rig.agree(pages);
 });
-
-test('two relays that find the same event reset its board once', async (t) => {
-  const gate = await Gate.before(t, rig.postgres.url);
-  const { topic, relay } = await openEdited(t, { url: gate.url });
-  const seq = async () => (await rig.fetchBoard(topic)).seq;
-  const before = await seq();
-  gate.hold(ASK_FOR_RESETS);
-  await foreigner().publish(topic, { card: 'foreign', column: 'done' });
-  await until('the first is held', () => gate.isHolding);
-  rig.startRelay(t);
-  await until('the second has reset it', async () => (await seq()) > before);
-  const once = await seq();
-  gate.release(ASK_FOR_RESETS);
-  await until('the first goes on', () => /did not come from|cannot compare/.test(relay.log));
-  await rig.drained(topic);
-  equal(await seq(), once);
-});
-
-for (const seq of [undefined, 70_000, 2 ** 47 + 5]) {
-  test(`a page goes live again after a reset that something else sent, as ${seq ?? 'the next number'}`, async (t) => {
-    const { topic, pages } = await openEdited(t);
-    const loads = pages[0]?.loads;
-    await foreigner().reset(topic, { seq });
-    await rig.heartbeat();
-    await soon('it has reloaded', () => pages[0]?.loads !== loads && pages[0]?.state === 'live');
-    await rig.agree(pages, 'live', soon);
-  });
-}
 
 for (const [flaw, refused] of [
   ['malformed', 'lisbon/strangers//refused'],
@@ -139,34 +96,42 @@ test('a refused board is tried again with no edit and no scan of the whole outbo
   await rig.drained();
 });
 
-test('a database that still holds a board gives way to the one that edits it', async (t) => {
-  const { postgres } = rig;
+test('a database that still holds a board leaves it to the one that edits it', async (t) => {
   const topic = 'lisbon/moved/board';
   const { url, pool: former } = await rig.addDatabase(t, 'former');
-  rig.startRelay(t, { url });
+  const first = rig.startRelay(t, { url });
   await rig.edit(topic, 1, former);
   await until('it is sent', async () => !(await former.query('select from outbox')).rowCount);
 
   rig.startRelay(t);
   await rig.heartbeat();
   await rig.edit(topic);
-  const seqIn = async (db: object) => (await rig.docs.fetchBoard(db, topic)).seq;
-  await until('the former has reset it', async () => (await seqIn(former)) > 10_000);
-  await until('that is answered', async () => (await seqIn(postgres.pool)) > (await seqIn(former)));
+  await rig.drained(topic);
   const pages = await rig.open(t, 'sydney', [topic]);
-  const expected = [await seqIn(former), (await seqIn(postgres.pool)) + 1];
+  const seqIn = async (db: object) => (await rig.docs.fetchBoard(db, topic)).seq;
+  const expected = [1, (await seqIn(rig.postgres.pool)) + 1];
+  await end(first);
+  const restarted = rig.startRelay(t, { url });
+  await until('it has looked', () => /boards of lisbon, but for 1 that/.test(restarted.log));
   await rig.edit(topic);
-  for (let beats = 0; beats < 4; beats++) await rig.heartbeat();
+  await rig.heartbeat();
   await rig.agree(pages);
-  deepEqual([await seqIn(former), await seqIn(postgres.pool)], expected);
+  deepEqual([await seqIn(former), await seqIn(rig.postgres.pool)], expected);
 });
 
-test('a page is live again after its board is copied into a second database', async (t) => {
+test('a copy of a board in a second database delays its pages, and shows on none', async (t) => {
   const topic = 'lisbon/strangers/copied';
-  const pages = await rig.openCopied(t, topic);
+  const { pages, second } = await rig.openCopied(t, topic);
   await rig.agree(pages, 'catching_up');
   await rig.heartbeat();
   await rig.agree(pages);
+  pages.push(...(await rig.open(t, 'sydney', [topic], 'catching_up')));
+  await rig.agree(pages);
+
+  await rig.edit(topic, 1, second);
+  await rig.agree(pages, 'catching_up');
   await rig.edit(topic);
   await rig.agree(pages);
+  const [later] = await rig.open(t, 'sydney', [topic]);
+  ok(Number(later?.loads) <= 3, `one that opened after an edit loaded ${later?.loads} times`);
 });

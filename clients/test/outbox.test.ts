@@ -170,7 +170,11 @@ test('two relays store each edit once and in order, though one freezes and both 
   const seen = topics.map((topic) => {
     const log: unknown[] = [];
     const onReset = () => log.push('reset');
-    lantern.subscribe(topic, { cursor: '0', onEvent: ({ data }) => log.push(data), onReset });
+    const onEvent = ({ data }: { data: unknown }) => {
+      const { card, column } = data as Record<string, string>;
+      log.push({ card, column });
+    };
+    lantern.subscribe(topic, { cursor: '0', onEvent, onReset });
     return log;
   });
   let editing = true;

@@ -28,7 +28,7 @@ function randomFrom(seed: number) {
   };
 }
 
-/** A page may show this card until the relay's sweep comes round. */
+/** A page may show this card, which Lantern takes only until a relay has claimed the topic. */
 const FOREIGN = 'foreign';
 const named = (cards: object = {}) =>
   Object.keys(cards)
@@ -83,6 +83,7 @@ for (const seed of SEEDS) {
     /** What each relay may name as it refuses to start: the faults that it has met. */
     const excuses = new Map<object, RegExp[]>();
     let loadsFail = false;
+    let areOwned = false;
 
     async function flakyFetch(topic: string) {
       const snapshot = await rig.fetchBoard(topic);
@@ -150,9 +151,14 @@ for (const seed of SEEDS) {
       await edit(topic);
       const addresses = rig.cluster.addresses(topic.split('/')[0] as string);
       const publisher = new Publisher({ addresses, token: rig.cluster.token(600) });
-      await (isReset
+      const sent = isReset
         ? publisher.reset(topic)
-        : publisher.publish(topic, { card: FOREIGN, column: 'done' }));
+        : publisher.publish(topic, { card: FOREIGN, column: 'done' });
+      const code = await sent.then(
+        () => 'stored',
+        (error) => error.code,
+      );
+      ok(code === 'forbidden' || (code === 'stored' && !areOwned), code);
     }
 
     /** Their rows stay. */
@@ -223,6 +229,8 @@ for (const seed of SEEDS) {
       const sql = 'select unnest($1::text[]) topic except select topic from boards';
       for (const { topic } of (await postgres.pool.query(sql, [TOPICS])).rows) await edit(topic);
       await rig.agree(pages);
+      await rig.drained('%/random/%');
+      areOwned = true;
     }
     const wrongMs = await stopWatching();
     t.diagnostic(`a page was live and wrong for up to ${wrongMs} ms`);

@@ -14,6 +14,7 @@ const useCards = (lantern?: Lantern) =>
   useBoard<Cards, { card: string; column: string }>(lantern, SETTINGS.topic, {
     load: async (_, signal) => (await fetch('/board', { signal })).json(),
     apply: (cards, { data }) => ({ ...cards, [data.card]: data.column }),
+    checksumOf: (cards) => cards,
   });
 
 function Board({ lantern }: Props) {

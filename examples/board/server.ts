@@ -8,6 +8,9 @@ const TOPIC = 'lisbon/example/board';
 const PAGE = '<!doctype html><title>Board</title><main></main><script src="/app.js"></script>';
 
 const db = new pg.Pool({ connectionString: DATABASE_URL }).on('error', console.warn);
+// Tells the relay that the app still uses this database. If that stops, pages say `lagging`.
+setInterval(() => db.query('select lantern_pulse()').catch(console.warn), 3_000);
+
 const app = buildSync({
   entryPoints: [fileURLToPath(new URL('app.tsx', import.meta.url))],
   define: { SETTINGS: JSON.stringify({ addresses: LANTERN_URL.split(','), topic: TOPIC }) },
@@ -17,20 +20,23 @@ const app = buildSync({
 
 async function snapshot() {
   const { rows } = await db.query(
-    `select cards as board, seq, lantern_generation($1, pg_typeof(boards)) as generation
+    `select cards as board, seq, md5(cards::text) as checksum,
+       lantern_generation($1, pg_typeof(boards)) as generation
      from (select) one left join boards on topic = $1`,
     [TOPIC],
   );
   return JSON.stringify({ ...rows[0], board: rows[0].board ?? {}, seq: Number(rows[0].seq) });
 }
 
-/** One statement changes the board and records the event. */
+/** One statement changes the board and records the event, with a checksum of the result. */
 async function move(card: string | null, column: string | null) {
   await db.query(
     `with board as (
        update boards set seq = seq + 1, cards = cards || jsonb_build_object($2::text, $3::text)
-       where topic = $1 and cards ? $2 and $3 in ('todo', 'doing', 'done') returning seq)
-     insert into outbox select $1, seq, json_build_object('card', $2, 'column', $3) from board`,
+       where topic = $1 and cards ? $2 and $3 in ('todo', 'doing', 'done')
+       returning seq, md5(cards::text) as checksum)
+     insert into outbox
+     select $1, seq, json_build_object('card', $2, 'column', $3, 'checksum', checksum) from board`,
     [TOPIC, card, column],
   );
 }

@@ -9,3 +9,5 @@
 **Test.** "a page goes live again after a reset that something else sent" in `outbox-strangers.test.ts`.
 
 **Cost.** None beyond the sweep's.
+
+The sweep has since made way for [owners](../topic-owners.md), so Lantern refuses that reset. The test is now the first in `outbox-owners.test.ts`.

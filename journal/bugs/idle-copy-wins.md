@@ -8,6 +8,10 @@
 
 **Fix.** A page [proves that its snapshot is current](../snapshots-newer-than-their-topic.md).
 
-**Test.** "a page is live again after its board is copied" in `outbox-strangers.test.ts`. A marked one in `outbox-known-bugs.test.ts` allows no such wait as the one below.
+**Test.** "a copy of a board in a second database" in `outbox-strangers.test.ts`.
 
 **Cost.** Until the next edit, each page that opens waits 10 to 15 s. In the script, a new page was `live` for 85% of its first minute, and loaded 7 times.
+
+## Why the wait is left to the user
+
+[Owners](../topic-owners.md) do not end it. To copy a row in is also how a board really moves, and the relay sees the same rows in both cases. If the copy were refused, pages of a real move would stay `live` on the old database until the next edit. If the old owner took the topic back, the two would [take turns](sweeps-reset-each-other.md), and that would need the sweep. So the last database to change the board has its topic. The other's pages say `catching_up` while they prove their snapshot, and are never wrong. The manual says to keep a board in one database.

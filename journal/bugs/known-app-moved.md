@@ -1,4 +1,4 @@
-# Open pages miss that the application has left the relays behind (in part)
+# Open pages miss that the application has left the relays behind
 
 **Found by** a model testing pages and the outbox.
 
@@ -14,9 +14,13 @@
 
 **Cost.** A standby that is down for an hour starts up to six generations, if edits pause for 10 s. So does one [with no slot that reconnects](replaced-standby-hides-promotion.md). If it also serves the snapshots, those pages say `catching_up` and show no edits until it is back. Each relay makes two more small queries a second.
 
-## What is left, and why
+**Fix, for any move.** The backend sends [a pulse](../pulse-and-checksum.md) to the database that it uses. The manual's recipe and the example do.
 
-A move to a dump, a disk's copy, a logical subscriber or a standby's standby leaves no sign. Nor does a promotion while no relay runs. `outbox-known-bugs.test.ts` has a marked test.
+**Test.** The last in `outbox-recipe.test.ts`, which also shows that a page stays `live` and wrong with no pulse.
+
+## Why nothing can do without the pulse
+
+A move to a dump, a disk's copy, a logical subscriber or a standby's standby leaves no sign. Nor does a promotion while no relay runs.
 
 Take two runs. In one the application moves, and edits elsewhere. In the other its users go home. The old database, the relays, Lantern and the page get the same inputs in both, so they act alike. To stop being `live` within some time in the first, a page must call `load` that often in the second, when nothing is wrong. And `load` is not harmless:
 
@@ -27,4 +31,4 @@ Take two runs. In one the application moves, and edits elsewhere. In the other i
 | Reload when a busy database falls silent | That is also how an outage of the application looks, and every page would call it as it came back |
 | Have a database that no relay has reached refuse edits | Each failover would stop the application until a relay came, and pages would still show the edits that it lost |
 
-A full fix needs a way to ask the backend that changes nothing on the page. `useBoard` has one, since its `load` only returns a board. It would still cost 4,400 loads a second for 2 million pages, to be wrong for up to ten minutes, and was not built.
+A fix in the page would need a way to ask the backend that changes nothing on the page. `useBoard` has one, since its `load` only returns a board. It would still cost 4,400 loads a second for 2 million pages, to be wrong for up to ten minutes, and was not built.

@@ -6,17 +6,21 @@
 
 **Cause.** A page cannot tell an event that the database wrote from one that it did not, and the relay met a topic's number only when it had a row for it.
 
-**Fix.** [A sweep](../outbox-last-resorts.md) compares every board with its topic, and resets one that is behind.
+**Fix.** [The outbox owns its boards' topics](../topic-owners.md), and Lantern refuses the publish.
 
-The sweep knows only the boards that exist. So a page whose snapshot is at 0 takes no event on trust, and loads again.
+**Tests.** `outbox-owners.test.ts`, `OwnersTest`, and the simulator's rule that a topic with an owner takes only that writer's events.
 
-**Tests.** "a page loses an event that something else published" and the next, in `outbox-strangers.test.ts`.
+**What is left.** A topic has no owner until a relay has sent its board's first row, or has claimed it after an upgrade or a lost history. A stranger's event in that time is found by the claim, which resets the board.
+
+## The first fix, in 0.5.0
+
+[A sweep](../outbox-last-resorts.md) compared every board with its topic, and reset one that was behind.
+
+The sweep knew only the boards that exist. So a page whose snapshot is at 0 takes no event on trust, and loads again.
 
 **Cost.** Each relay makes up to 1,000 refused publishes a second for each home. Two databases that hold the same board [each reset it once](sweeps-reset-each-other.md). A page that is open before its board is made [loads again until a snapshot has the board](new-board-waits.md).
 
-## What is left
-
-The page is wrong until the sweep comes round: 5 s, and 1 s for each 1,000 boards. A test in `outbox-known-bugs.test.ts` is marked for that.
+The page was wrong until the sweep came round: 5 s, and 1 s for each 1,000 boards.
 
 The page cannot tell sooner from what it gets today. An event's frame has a topic, a number and data. A stranger's event takes the board's next number, and may have any data, so its frame can be the very one that the relay would have sent. Only these could tell the two apart:
 
@@ -28,4 +32,4 @@ The page cannot tell sooner from what it gets today. An event's frame has a topi
 | A snapshot | That is a load by every viewer for every event |
 | A list or filter of sent events, in the heartbeat | It takes 5 s too, so it helps only where there are many boards. There it grows with the home's edits, and goes to every viewer |
 
-None of these was built or tried. So a fix is possible, by a mark or a second topic, and the sweep is the only attempt so far. A claim would also refuse a reset that an operator sends to a board today.
+The claim was built once the protocol could change.

@@ -1,4 +1,4 @@
-# An event that misdescribes its change leaves pages wrong (open)
+# An event that misdescribes its change leaves pages wrong
 
 **Found by** a model testing pages and the outbox.
 
@@ -10,6 +10,6 @@ The same holds for a snapshot whose cards and number come from two statements: `
 
 **Tried, and undone.** Only a new snapshot mends such a page. [Loading one every 5 to 10 minutes](known-app-moved.md) did, after 395 and 507 s, but froze other pages. The next such event made it wrong again.
 
-**What a fix needs.** The application would have to send a hash of the board with each event, and compute the same in the page. That is no fix for programs that lack it.
+**Fix.** The application sends [a checksum of the board](../pulse-and-checksum.md) with each snapshot and event, and the page computes the same. The manual's recipe and the example do. That is no fix for programs that lack it.
 
-**Test.** `outbox-known-bugs.test.ts`, marked as expected to fail.
+**Tests.** `checksum.test.ts`, and `outbox-recipe.test.ts`, which also shows that a page with no checksum stays `live` and wrong.

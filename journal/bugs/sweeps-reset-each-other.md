@@ -15,3 +15,5 @@ The first fix had a challenge and an answer, told by the size of the gap alone. 
 **Cost.** Such a board's pages reload, and are not `live` until the answer. That comes again after about 900,000 edits, or a new generation. If a stranger leaves a topic 50,000 to 1,000,000 ahead of a board that the sweep has just reset, only the board's next edit mends it.
 
 **What was left.** The wrong database could still win, after [a copy](idle-copy-wins.md) or [a new generation](edited-database-gives-way.md). Pages now do without the last word.
+
+The sweep, `Gap` and their tests have since made way for [owners](../topic-owners.md). An idle database now does nothing to a topic that another has taken over.

@@ -4,7 +4,7 @@ import { useEffect, useInsertionEffect, useRef, useState } from 'react';
 import type { LanternError } from './error.ts';
 import { followInGroup } from './groups.ts';
 import { Lantern, type LanternOptions } from './lantern.ts';
-import { check, type Snapshot } from './snapshot.ts';
+import { check, checkTopic, type Snapshot } from './snapshot.ts';
 import type { LanternEvent, Position, Reset, TopicState } from './subscription.ts';
 import { type GivenToken, UserTokens } from './user-tokens.ts';
 
@@ -24,6 +24,8 @@ export interface BoardOptions<Board, Edit> {
   load(latest: Position, signal: AbortSignal): Promise<Snapshot & { board: Board }>;
   /** Returns the board after an event, and leaves the old one as it was. A throw reloads it. */
   apply(board: Board, event: LanternEvent<Edit>): Board;
+  /** The part of the board that its backend's checksums cover. A difference reloads it. */
+  checksumOf?(board: Board): unknown;
   /** Events were missed for good. The old board stays until the new snapshot has loaded. */
   onReset?(reset: Reset): void;
 }
@@ -113,10 +115,12 @@ export function useBoard<Board, Edit = unknown>(
             throw new TypeError(`expected {board, seq}, not {${Object.keys(snapshot ?? {})}}`);
           }
           check({ seq: snapshot.seq });
+          checkTopic(snapshot, topic);
           change({ board: snapshot.board });
           return snapshot;
         },
         onEvent: (event) => change({ board: latest.current.apply(view.board as Board, event) }),
+        checksumOf: options.checksumOf && (() => latest.current.checksumOf?.(view.board as Board)),
         onReset(reset) {
           change({ resets: view.resets + 1 });
           latest.current.onReset?.(reset);

@@ -141,8 +141,11 @@ begin
     alter table lantern_generations add check (stamp not like '% %') not valid;
   end if;
 
-  -- Functions that watch no columns are replaced. Every relay calls these, so all agree on versions.
-  if not exists (select from pg_proc where oid = to_regproc('lantern_tables') and prosrc ~ 'typrelid') then
+  -- Functions that watch no columns, or name no board, are replaced. Every relay calls these, so all agree on versions.
+  if not exists (select from pg_proc where oid = to_regproc('lantern_tables') and prosrc ~ 'typrelid')
+    or not exists (
+      select from pg_proc where oid = to_regprocedure('lantern_generation(text, regtype)') and prosrc ~ '''board''')
+  then
     -- Each table and partition, with each trigger that it needs. The version is null unless that
     -- always fires. It changes if the table is replaced or emptied, the trigger was ever off or its
     -- function is altered, a column of `boards` or a part or value of any type in it comes,
@@ -181,7 +184,7 @@ begin
     -- that clock, it leaves the page to judge by their numbers.
     create or replace function lantern_generation(board text, source regtype) returns text
     language plpgsql stable set search_path from current as $$ begin return (
-      select json_build_object('topic', topic, 'number', generation, 'beat', beat,
+      select json_build_object('board', board, 'topic', topic, 'number', generation, 'beat', beat,
         'run', case when watched and (age < 12000 or not pg_is_in_recovery()) then run end,
         'runIfRecent', case when watched and pg_is_in_recovery() then run end,
         'ageMs', case when watched and age >= 0 and not pg_is_in_recovery() then age end)
@@ -198,6 +201,32 @@ begin
     create or replace function lantern_generation(board text) returns text language sql stable
     as $$ select lantern_generation(board, to_regtype('boards')) $$;
   end if;
+
+  -- The backend says with this that it still uses this database. It runs with its owner's rights, so
+  -- it names its tables in full, and serves only those who may edit boards. Its row matches no home:
+  -- a table of its own would stand in the way of restoring an earlier dump. No call waits for another.
+  declare body text := format($$ begin
+      if not has_any_column_privilege(
+          coalesce(nullif(current_setting('role'), 'none'), session_user)::name, %L::text, 'update') then
+        raise insufficient_privilege using message = 'lantern_pulse is for roles that may update boards';
+      end if;
+      if not pg_try_advisory_xact_lock(hashtext('lantern_pulse')) then return; end if;
+      insert into %s as saved (home, topic, generation, identity, stamp, run, beat, written_at)
+      values ('/pulse', '', 0, '', '', '', 0, clock_timestamp())
+      on conflict (home) do update set written_at = excluded.written_at
+      where abs(extract(epoch from excluded.written_at - saved.written_at)) > 0.5;
+    end $$,
+    (select format('%s.boards', relnamespace::regnamespace) from pg_class where oid = 'boards'::regclass),
+    (select format('%s.lantern_generations', relnamespace::regnamespace)
+     from pg_class where oid = 'lantern_generations'::regclass));
+  begin
+    if not exists (select from pg_proc where oid = to_regproc('lantern_pulse') and prosrc = body) then
+      execute format($$create or replace function %1$s.lantern_pulse() returns void language plpgsql
+        security definer set search_path = pg_catalog, pg_temp as %2$L;
+        grant execute on function %1$s.lantern_pulse to public$$,
+        (select pronamespace::regnamespace from pg_proc where oid = to_regproc('lantern_tables')), body);
+    end if;
+  end;
 
   for missing in select * from lantern_tables() where version is null loop
     declare found_trigger pg_trigger := (

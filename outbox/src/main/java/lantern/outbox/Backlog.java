@@ -54,7 +54,9 @@ final class Backlog {
    * @param longest null if a row may have waited for any time
    * @param topics null if they are too many, or if any board may be one
    */
-  record Late(@Nullable Duration longest, @Nullable List<String> topics) {}
+  record Late(@Nullable Duration longest, @Nullable List<String> topics) {
+    static final Late UNKNOWN = new Late(null, null);
+  }
 
   /** Its times are those of {@link #now}. */
   private static final class Board {

@@ -32,6 +32,11 @@ record Beat(
     return new Beat(topic, generation, incarnation, run, seq + 1, unique());
   }
 
+  /** The owner of its boards' topics. No other database of the cluster has this one's name. */
+  String writer() {
+    return "outbox:" + topic.substring(topic.lastIndexOf('/') + 1);
+  }
+
   private static String unique() {
     return UUID.randomUUID().toString();
   }

@@ -11,6 +11,7 @@ import lantern.client.Event;
 import lantern.client.PublishException;
 import lantern.client.Publisher;
 import lantern.client.Receipt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some topics' last numbers. A relay may not subscribe, so it learns them by publishing.
@@ -26,11 +27,24 @@ record Heads(Map<String, Long> known, List<String> failures) {
     return afterOffering(WRONG_NUMBER, topics, publisher);
   }
 
+  /**
+   * As {@link #of}, but the writer becomes the owner of each topic that has none. The topics that
+   * it may not write to are left out, and are no failure.
+   */
+  static Heads afterClaiming(String writer, List<String> topics, Publisher publisher) {
+    return afterOffering(WRONG_NUMBER, writer, topics, publisher);
+  }
+
   /** As {@link #of}, but a topic whose next number is this one gets an empty event. */
   static Heads afterOffering(long seq, List<String> topics, Publisher publisher) {
+    return afterOffering(seq, null, topics, publisher);
+  }
+
+  private static Heads afterOffering(
+      long seq, @Nullable String writer, List<String> topics, Publisher publisher) {
     var answers = new HashMap<String, CompletableFuture<Receipt>>();
     for (var topic : topics) {
-      answers.put(topic, publisher.publish(Event.of(topic, "null").withSeq(seq)));
+      answers.put(topic, publisher.publish(new Event(topic, "null", null, seq, writer)));
     }
     var heads = new HashMap<String, Long>();
     var failures = new ArrayList<String>();
@@ -40,8 +54,9 @@ record Heads(Map<String, Long> known, List<String> failures) {
             heads.put(topic, answer.join().seq());
           } catch (CompletionException failure) {
             if (!(failure.getCause() instanceof PublishException e)) throw failure;
+            if (writer != null && e.code().equals("forbidden")) return;
             if (e.head().isPresent()) heads.put(topic, e.head().getAsLong());
-            else failures.add(String.valueOf(e.getMessage()));
+            else failures.add(TooEarly.messageOf(e));
           }
         });
     return new Heads(heads, failures);

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import lantern.client.Event;
@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Heartbeat {
   static final Duration EVERY = Duration.ofSeconds(5);
+  static final Duration LOOK_EVERY = Duration.ofMillis(500);
 
   private static final System.Logger LOG = System.getLogger(Heartbeat.class.getName());
-  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
   private static final int MAX_LISTED_BOARDS = 100;
 
   /**
@@ -62,6 +62,7 @@ final class Heartbeat {
   private final Database database;
   private final Publishers publishers;
   private final Standbys standbys;
+  private final Pulse pulse;
 
   /** The last one that Lantern has answered. */
   private volatile @Nullable Beat answered;
@@ -77,21 +78,26 @@ final class Heartbeat {
       Permits permits,
       Database database,
       Publishers publishers,
-      Standbys standbys) {
-    this.backlog = new Backlog(permits::cover);
+      Standbys standbys,
+      Pulse pulse) {
+    this.backlog = new Backlog(permits::coverBoard);
     this.permits = permits;
     this.home = home;
     this.name = name;
     this.database = database;
     this.publishers = publishers;
     this.standbys = standbys;
+    this.pulse = pulse;
   }
 
   /** Empty until Lantern has judged this incarnation. No row may be published before that. */
-  OptionalLong generation(Sql sql) throws SQLException {
+  Optional<Beat> current(Sql sql) throws SQLException {
     var beat = answered;
-    if (beat == null || !beat.isCurrent(sql)) return OptionalLong.empty();
-    return OptionalLong.of(beat.generation());
+    return beat != null && beat.isCurrent(sql) ? Optional.of(beat) : Optional.empty();
+  }
+
+  @Nullable Beat lastAnswered() {
+    return answered;
   }
 
   /** The generation of the last heartbeat that Lantern answered. */
@@ -241,8 +247,9 @@ final class Heartbeat {
   }
 
   /** Every viewer reads this, so it names late boards only by their hashes. */
-  private String data(Beat beat) {
-    var late = backlog.late(EVERY, MAX_LISTED_BOARDS);
+  private String data(Beat beat) throws SQLException {
+    boolean isSilent = database.transaction(pulse::isSilent);
+    var late = isSilent ? Backlog.Late.UNKNOWN : backlog.late(EVERY, MAX_LISTED_BOARDS);
     var longest = late.longest();
     var topics = late.topics();
     return "{\"generation\":%s,\"run\":\"%s\",\"lag_ms\":%s%s}"

@@ -28,7 +28,8 @@ final class HomePublisher {
   private static final System.Logger LOG = System.getLogger(HomePublisher.class.getName());
   private static final Duration AWAIT_HEARTBEAT = Duration.ofMillis(100);
   private static final Set<String> BAD_DATA = Set.of("too_large", "bad_request");
-  private static final Set<String> REFUSED = Set.of("forbidden", "bad_topic", "bad_request");
+  private static final Set<String> REFUSED =
+      Set.of("forbidden", "bad_topic", "bad_request", TooEarly.CODE);
   private static final Set<String> BUSY = Set.of("overloaded", "outcome_unknown", "timeout");
 
   final Backlog backlog;
@@ -55,12 +56,7 @@ final class HomePublisher {
     this.database = database;
     this.resets = resets;
     this.beats = new Loop("send heartbeats to " + name, heartbeat::beat);
-    var sweep =
-        new Sweep(
-            heartbeat,
-            database,
-            publishers.sweeps(),
-            topic -> topic.startsWith(name + "/") && permits.cover(topic));
+    var claims = new Claims(name, heartbeat, database, publishers.claims(), permits);
     this.others =
         List.of(
             new Loop("relay rows to " + name, () -> round(Line.USUAL, publishers.rows())),
@@ -68,8 +64,8 @@ final class HomePublisher {
                 "retry refused rows in " + name,
                 () -> round(Line.DOUBTFUL, publishers.doubtfulRows())),
             new Loop(
-                "compare boards with " + name,
-                () -> failsHeartbeats() ? Heartbeat.EVERY : sweep.step()));
+                "claim the boards of " + name,
+                () -> failsHeartbeats() ? Heartbeat.EVERY : claims.step()));
   }
 
   void start() {
@@ -118,12 +114,12 @@ final class HomePublisher {
   }
 
   private Optional<Rows.Read> read(Sql sql, List<Turn> turns, Line line) throws SQLException {
-    var generation = heartbeat.generation(sql);
-    if (generation.isEmpty()) return Optional.empty();
-    var read = Rows.oldest(sql, turns, line.roundMaxBytes, generation.getAsLong());
+    var source = heartbeat.current(sql);
+    if (source.isEmpty()) return Optional.empty();
+    var read = Rows.oldest(sql, turns, line.roundMaxBytes, source.get());
     // Each statement sees later commits, and pages ignore a new generation's row under an old
     // number.
-    return heartbeat.generation(sql).equals(generation) ? Optional.of(read) : Optional.empty();
+    return source.get().isCurrent(sql) ? Optional.of(read) : Optional.empty();
   }
 
   /** Deletes the rows that were stored, and returns each board's first that was not. */
@@ -176,11 +172,17 @@ final class HomePublisher {
 
   /** A board's first row that was not stored. */
   private record Failure(Row row, String code, String message, long head) {
+    /** The board is being edited here, so its reset takes the topic over. */
+    private static final String OTHER_OWNER = "other_owner";
+
     static Failure of(Row row, CompletionException failure) {
-      return failure.getCause() instanceof PublishException e
-          ? new Failure(row, e.code(), String.valueOf(e.getMessage()), e.head().orElse(0))
-          : new Failure(
-              row, "too_large", "data that is too large, too deep or ahead of its board", 0);
+      if (!(failure.getCause() instanceof PublishException e)) {
+        return new Failure(
+            row, "too_large", "data that is too large, too deep or ahead of its board", 0);
+      }
+      boolean hasOtherOwner = e.code().equals("forbidden") && e.head().isPresent();
+      var code = hasOtherOwner ? OTHER_OWNER : TooEarly.codeOf(e);
+      return new Failure(row, code, TooEarly.messageOf(e), e.head().orElse(0));
     }
 
     boolean isEarly() {
@@ -190,16 +192,14 @@ final class HomePublisher {
     boolean needsReset() {
       return row.isFenced()
           || code.equals("wrong_seq")
+          || code.equals(OTHER_OWNER)
           || (BAD_DATA.contains(code) && !row.isReset());
     }
 
     Request reset() {
       var cause = row.isFenced() || row.seq() == 0 ? null : "row " + row.seq() + " met " + message;
       if (row.seq() < 0 && row.seq() > Row.LEFT) cause = "it changed with no event";
-      long used =
-          Math.max(
-              code.equals("wrong_seq") ? new Gap(row.number() - 1, head).toPassForEdit() : head,
-              row.numberToPass());
+      long used = Math.max(head, row.numberToPass());
       return new Request(row.topic(), row.withoutData(), Math.max(used, row.generation()), cause);
     }
   }

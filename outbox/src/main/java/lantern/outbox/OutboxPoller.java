@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
 import java.io.IOException;
 import java.sql.SQLException;
@@ -30,7 +31,11 @@ public final class OutboxPoller {
   /** PostgreSQL's codes for a bad login, a missing database, and a missing table or right. */
   private static final String SET_UP_MISTAKE = "(28|3D|42)...|08004";
 
-  private static final String STRAY = "the topic is too long, or names no home of the cluster";
+  private static final String STRAY =
+      "the topic is too long, or names no home of the cluster. Give the board another, or delete it";
+
+  /** Each costs a read of the outbox, every 5 s. */
+  private static final int MAX_LOST_HOMES = 20;
 
   private final Database database;
   private final @Nullable String name;
@@ -39,6 +44,7 @@ public final class OutboxPoller {
   private final String setUpScript;
   private final Resets resets;
   private final Standbys standbys = new Standbys();
+  private final Pulse pulse = new Pulse();
   private final Map<String, HomePublisher> homes = new ConcurrentHashMap<>();
 
   /** The boards that no home can take. Their rows stay where they are. */
@@ -95,13 +101,14 @@ public final class OutboxPoller {
     reports.add(Report.Home.of("", strays, STRAY, 0, 0, List.of()));
     var troubles = new ArrayList<String>();
     loops.forEach(loop -> loop.trouble().ifPresent(troubles::add));
+    pulse.trouble().ifPresent(troubles::add);
     if (homes.isEmpty()) troubles.add("it has not heard from the cluster");
     reports.forEach(home -> troubles.addAll(home.troubles()));
     return new Report(reports, resets.count.get(), troubles);
   }
 
   /** A home needs heartbeats even with no board in the database, which may have lost them all. */
-  private Duration findHomes() throws IOException, InterruptedException {
+  private Duration findHomes() throws IOException, SQLException, InterruptedException {
     var regions = publishers.rows().homes();
     for (var known : List.copyOf(homes.keySet())) {
       // While a region is being added, some replicas do not list it yet.
@@ -111,15 +118,30 @@ public final class OutboxPoller {
     }
     for (var region : regions) {
       if (homes.containsKey(region)) continue;
-      var heartbeat = new Heartbeat(region, name, permits, database, publishers, standbys);
+      var heartbeat = new Heartbeat(region, name, permits, database, publishers, standbys, pulse);
       var home = new HomePublisher(region, heartbeat, database, publishers, permits, resets);
       homes.put(region, home);
       home.start();
     }
-    for (var topic : strays.waitingOver(Heartbeat.EVERY, 1)) {
-      LOG.log(WARNING, "rows wait: " + topic + ": " + STRAY);
-    }
+    settleStrays();
     return Heartbeat.EVERY;
+  }
+
+  private void settleStrays() throws SQLException {
+    // A board is listed here for a moment if its row was found before its home was.
+    var topics =
+        strays.waitingOver(Heartbeat.EVERY, Integer.MAX_VALUE).stream()
+            .filter(topic -> backlogOf(topic).equals(strays))
+            .toList();
+    var lostHomes = topics.stream().map(OutboxPoller::homeOf).filter(not(homes::containsKey));
+    int dropped = 0;
+    for (var home : lostHomes.distinct().limit(MAX_LOST_HOMES).toList()) {
+      dropped += database.transaction(sql -> Leftovers.drop(sql, home));
+    }
+    if (dropped > 0) {
+      LOG.log(INFO, "dropped " + dropped + " rows whose boards and homes are both gone");
+    } else if (!topics.isEmpty())
+      LOG.log(WARNING, "rows wait: " + topics.getFirst() + ": " + STRAY);
   }
 
   private Duration redial() throws SQLException {
@@ -178,8 +200,12 @@ public final class OutboxPoller {
     backlogOf(topic).offer(topic, seq);
   }
 
+  private static String homeOf(String topic) {
+    return topic.split("/", 2)[0];
+  }
+
   private Backlog backlogOf(String topic) {
-    var home = homes.get(topic.split("/", 2)[0]);
+    var home = homes.get(homeOf(topic));
     return home == null || topic.length() > Rows.TOPIC_MAX_CHARS ? strays : home.backlog;
   }
 }

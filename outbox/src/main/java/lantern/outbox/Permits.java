@@ -26,13 +26,29 @@ public final class Permits {
     return Topic.parse(topic).filter(last.grant()::mayPublish).isPresent();
   }
 
+  /** To name a writer takes the reset grant too. */
+  boolean coverBoard(String topic) {
+    return cover(topic) && Topic.parse(topic).filter(last.grant()::maySkipNumbers).isPresent();
+  }
+
+  /** It is the same for tokens that differ only in when they expire. */
+  Grant grant() {
+    return last.grant();
+  }
+
   /** A token that cannot be read sets no topic apart from the others. */
   private static Grant grantOf(String token) {
     try {
       var claims = JWSObject.parse(token).getPayload().toJSONObject();
       var own = claims == null ? null : JSONObjectUtils.getJSONObject(claims, "lantern");
-      var patterns = own == null ? null : JSONObjectUtils.getStringList(own, "publish");
-      return patterns == null ? Grant.EVERYTHING : new Grant(List.of(), patterns, false, 0);
+      if (own == null || own.get("publish") == null) return Grant.EVERYTHING;
+      var reset = JSONObjectUtils.getStringList(own, "reset");
+      return new Grant(
+          List.of(),
+          JSONObjectUtils.getStringList(own, "publish"),
+          reset == null ? List.of() : reset,
+          false,
+          0);
     } catch (ParseException | RuntimeException e) {
       // The library throws unchecked exceptions for some malformed headers.
       return Grant.EVERYTHING;

@@ -16,16 +16,16 @@ import lantern.client.Receipt;
  * @param seq 0 for a board that has been deleted: see {@link #number}. Below 0, a trigger has seen
  *     the board change with no event, or leave its number: see {@link #LEFT}
  * @param data empty if it is too large to be worth reading, or is ahead of its board
- * @param writer the transaction that wrote it, which tells it from a later row with its number
- * @param generation of the database that it was read from
+ * @param xmin the transaction that wrote it, which tells it from a later row with its number
+ * @param source the last heartbeat of the database that it was read from
  */
-record Row(String topic, long seq, String data, String writer, long generation) {
+record Row(String topic, long seq, String data, String xmin, Beat source) {
   /** The data of a deleted board's row once {@link Resets} has numbered it, for SQL and Java. */
   static final String GONE = "^[{]\"lantern_gone\": ([0-9]{1,15})[}]$";
 
   /**
    * A board that is deleted, renamed or numbered back leaves a row at this less its old number. A
-   * snapshot may have that number, though no event ever had it. {@link Sweep} leaves one for a
+   * snapshot may have that number, though no event ever had it. {@link Claims} leaves one for a
    * number that only Lantern has.
    */
   static final long LEFT = -1_000_000_000_000_000_000L;
@@ -58,20 +58,24 @@ record Row(String topic, long seq, String data, String writer, long generation) 
     return seq <= LEFT && LEFT - seq <= MAX_TO_PASS ? LEFT - seq : 0;
   }
 
+  long generation() {
+    return source.generation();
+  }
+
   /** Pages ignore numbers up to the generation, since a lost history may have used them. */
   boolean isFenced() {
-    return number() <= generation;
+    return number() <= generation();
   }
 
   Row withoutData() {
-    return new Row(topic, seq, "", writer, generation);
+    return new Row(topic, seq, "", xmin, source);
   }
 
   CompletableFuture<Receipt> publish(Publisher publisher) {
     try {
       return isReset()
-          ? publisher.reset(topic, key(), number())
-          : publisher.publish(new Event(topic, data, key(), seq));
+          ? publisher.reset(topic, key(), number(), source.writer())
+          : publisher.publish(new Event(topic, data, key(), seq, source.writer()));
     } catch (PublishException | IllegalArgumentException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -79,7 +83,7 @@ record Row(String topic, long seq, String data, String writer, long generation) 
 
   /** Only a duplicate of this key proves that this row was sent. A used number proves nothing. */
   private String key() {
-    var identity = String.join(" ", Long.toString(generation), writer, Long.toString(seq), data);
+    var identity = String.join(" ", Long.toString(generation()), xmin, Long.toString(seq), data);
     return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString();
   }
 }

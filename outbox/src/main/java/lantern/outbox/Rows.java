@@ -93,10 +93,10 @@ final class Rows {
    * Boards take turns, so that each has its share within the limits. The server stops sending data
    * at the limit in bytes, and it measures only the rows that are fetched.
    */
-  static Read oldest(Sql sql, List<Turn> turns, int maxBytes, long generation) throws SQLException {
+  static Read oldest(Sql sql, List<Turn> turns, int maxBytes, Beat source) throws SQLException {
     var query =
         """
-        select topic, seq, writer, case
+        select topic, seq, written_by, case
           when sum(bytes) over (rows unbounded preceding) - bytes >= ? then null
           when bytes = 0 then '' else data::text end
         from (
@@ -106,7 +106,7 @@ final class Rows {
           from (
             select topic, oldest.*
             from unnest(?, ?) with ordinality given (topic, from_seq, place), lateral (
-              select seq, data, xmin::text as writer, row_number() over (order by seq) as turn,
+              select seq, data, xmin::text as written_by, row_number() over (order by seq) as turn,
                 (select seq from boards where topic = given.topic) as board_seq
               from outbox where topic = given.topic and seq >= given.from_seq order by seq limit ?) oldest
             order by turn, place offset 0) sorted offset 0) sized""";
@@ -119,7 +119,7 @@ final class Rows {
       for (var row = statement.executeQuery(); row.next(); ) {
         var data = row.getString(4);
         if (data == null) return new Read(rows, 0);
-        rows.add(new Row(row.getString(1), row.getLong(2), data, row.getString(3), generation));
+        rows.add(new Row(row.getString(1), row.getLong(2), data, row.getString(3), source));
         row.setFetchSize(Math.max(FIRST_FETCH_ROWS, 3 * rows.size()));
       }
       return new Read(rows, limit);
@@ -135,15 +135,15 @@ final class Rows {
     return sql.texts(
         """
         with found as (
-          select one.* from unnest(?, ?, ?) given (topic, seq, writer), lateral (
+          select one.* from unnest(?, ?, ?) given (topic, seq, written_by), lateral (
             select tableoid as part, ctid as place from outbox
-            where topic = given.topic and seq = given.seq and xmin = given.writer::xid
+            where topic = given.topic and seq = given.seq and xmin = given.written_by::xid
             for update skip locked) one)
         delete from outbox where ctid = any (array(select place from found))
           and ((tableoid, ctid::text) in (select part, place::text from found)) is true
         returning topic""",
         textArray(rows, Row::topic),
         numberArray(rows, Row::seq),
-        textArray(rows, Row::writer));
+        textArray(rows, Row::xmin));
   }
 }

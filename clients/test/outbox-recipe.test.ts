@@ -1,0 +1,195 @@
+// What the manual's backend and page add to the relay: the checksum, the snapshot's topic and the
+// pulse. Also what the manual says of an application that leaves them out.
+
+import { deepEqual, equal, match, notDeepEqual, rejects } from 'node:assert/strict';
+import { after, before, type TestContext, test } from 'node:test';
+import { checksum } from '../typescript/src/checksum.ts';
+import { answers, end, freePort, until } from './cluster.ts';
+import { type Page, Rig } from './outbox-rig.ts';
+
+let rig: Rig;
+let count = 0;
+const query = (sql: string, values?: unknown[]) => rig.postgres.pool.query(sql, values);
+const withChecksum = (topic: string) => rig.recipe.fetchBoard(rig.postgres.pool, topic);
+const withoutChecksum = (topic: string) => rig.fetchBoard(topic);
+
+before(async () => {
+  rig = await Rig.start();
+});
+after(() => rig.stop());
+
+async function startEdited(t: TestContext, flags?: string[]) {
+  const topic = `lisbon/recipe/${++count}`;
+  const relay = rig.startRelay(t, { flags });
+  await rig.heartbeat();
+  await rig.edit(topic);
+  await rig.drained(topic);
+  return { topic, relay };
+}
+
+async function open(t: TestContext, topic: string, backend: (topic: string) => Promise<object>) {
+  const page = rig.follow(rig.connect(t, 'sydney'), topic, () => backend(topic));
+  await rig.agree([page]);
+  return page;
+}
+
+async function assertLiveAndWrong(page: Page) {
+  equal(page.state, 'live');
+  notDeepEqual(page.cards, (await rig.fetchBoard(page.topic)).board);
+}
+
+/** The docs' pulse, on a pool that stands for one backend process. */
+function startBackend(t: TestContext, url = rig.postgres.url) {
+  const pool = rig.recipe.withPulse(rig.postgres.connect(url));
+  t.after(() => pool.ending || pool.end());
+  return pool;
+}
+
+test("a page's checksum is PostgreSQL's, for whatever JavaScript wrote", async () => {
+  const keys = ['b', 'aa', '', '10', '9', 'é', 'zz', '😀', '\uffee1', 'a"\\\n\u0001\u007f\u2028'];
+  const numbers = [0, -0, -1.5, 0.1 + 0.2, 2 ** 53, 1e21, -1.25e30, 1e-7, -3.5e-12, 5e-324];
+  const nested = Object.fromEntries(keys.map((key, i) => [key, [keys[i], { [key]: null }, []]]));
+  for (const board of [{}, [], null, true, 'text', numbers, nested, { gone: undefined, a: 1 }]) {
+    const { rows } = await query('select md5($1::jsonb::text)', [JSON.stringify(board)]);
+    equal(checksum(board), rows[0].md5, JSON.stringify(board));
+  }
+});
+
+test('an event that misdescribes its change leaves only a page with no checksum wrong', async (t) => {
+  const { topic } = await startEdited(t);
+  const [checked, unchecked] = [
+    await open(t, topic, withChecksum),
+    await open(t, topic, withoutChecksum),
+  ];
+  const { loads } = checked;
+  for (const card of ['é', 'a "b"', '😀'])
+    await rig.docs.moveCard(rig.postgres.pool, topic, card, 'x');
+  await rig.agree([checked, unchecked]);
+  equal(checked.loads, loads, 'right events cost no load');
+
+  await query(
+    `with board as (
+       update boards set seq = seq + 1, cards = cards || '{"a": "done"}' where topic = $1 returning *)
+     insert into outbox select topic, seq,
+       json_build_object('card', 'a', 'column', 'doing', 'checksum', md5(cards::text)) from board`,
+    [topic],
+  );
+  await rig.agree([checked]);
+  await until('the other has the event', () => 'a' in { ...unchecked.cards });
+  await assertLiveAndWrong(unchecked);
+});
+
+test('a snapshot that was read in two statements is loaded again', async (t) => {
+  const { topic } = await startEdited(t);
+  let isTorn = true;
+  await open(t, topic, async () => {
+    const { board } = await withChecksum(topic);
+    if (isTorn) await rig.edit(topic);
+    isTorn = false;
+    return { ...(await withChecksum(topic)), board };
+  });
+});
+
+test('a board whose checksum a page cannot compute is right, and loads at each edit', async (t) => {
+  const { topic } = await startEdited(t);
+  await query(`update boards set cards = '{"price": 1.50}' where topic = $1`, [topic]);
+  await rig.drained(topic);
+  const page = await open(t, topic, withChecksum);
+  const { loads } = page;
+  await rig.edit(topic);
+  await until('it reloads', () => page.loads > loads);
+  await rig.agree([page]);
+});
+
+test('a page whose board has moved to another home is not live, and learns the new topic', async (t) => {
+  const { topic } = await startEdited(t);
+  let now = topic;
+  const page = { state: '', error: '' };
+  rig.connect(t, 'sydney').follow(topic, {
+    load: () => withChecksum(now),
+    onEvent() {},
+    onState: (state) => Object.assign(page, { state }),
+    onLoadError: ({ message }) => Object.assign(page, { error: message }),
+  });
+  await until('it is live', () => page.state === 'live');
+  await rig.heartbeat('sydney');
+  now = 'sydney/recipe/moved';
+  await query('update boards set topic = $1 where topic = $2', [now, topic]);
+  await until('it has noticed', () => page.error.includes(`a snapshot of ${now}`));
+  await rig.heartbeat('sydney');
+  equal(page.state, 'catching_up');
+  await open(t, now, withChecksum);
+});
+
+test("a relay replaces 0.5.0's function, which names no board, and starts no generation", async (t) => {
+  const { topic, relay } = await startEdited(t);
+  await end(relay);
+  const generation = async () => JSON.parse((await rig.fetchBoard(topic)).generation);
+  const before = await generation();
+  const { rows } = await query(
+    `select pg_get_functiondef('lantern_generation(text, regtype)'::regprocedure) as sql`,
+  );
+  await query(`drop function lantern_pulse; ${rows[0].sql.replace("'board', board, ", '')}`);
+  equal((await generation()).board, undefined);
+
+  rig.startRelay(t);
+  await rig.heartbeat();
+
+  const { board, number } = await generation();
+  deepEqual([board, number], [topic, before.number]);
+});
+
+test('pages lag while no backend has a pulse, and are live again with no load', async (t) => {
+  const admin = `127.0.0.1:${await freePort()}`;
+  const { topic, relay } = await startEdited(t, ['--admin', admin]);
+  const backend = startBackend(t);
+  const page = await open(t, topic, withChecksum);
+  for (let beats = 0; beats < 3; beats++) await rig.heartbeat();
+  const { loads, lives } = page;
+  deepEqual([page.state, lives, /lantern_pulse/.test(relay.log)], ['live', 1, false]);
+
+  await backend.end();
+  await rig.agree([page], 'lagging');
+  match(await (await fetch(`http://${admin}/readyz`)).text(), /no backend has called/);
+  await rig.edit(topic);
+  await rig.agree([page], 'lagging');
+
+  await query(`${/run: (delete .*)/.exec(relay.log)?.[1]}`);
+  await rig.agree([page]);
+  await until('it is ready', () => answers(`http://${admin}/readyz`));
+  equal(page.loads, loads);
+});
+
+test('only a role that may update the boards can send the pulse', async (t) => {
+  await startEdited(t);
+  await query(`create role guest login; create role editor login;
+    grant update (cards) on boards to editor; grant editor to guest; alter role guest noinherit`);
+  const guest = rig.postgres.connect(rig.postgres.url.replace('app@', 'guest@'));
+  t.after(() => guest.end());
+  await rejects(guest.query('select lantern_pulse()'), /for roles that may update boards/);
+  await guest.query('set local role editor; select lantern_pulse()');
+  const pulse = await query(`delete from public_lantern.lantern_generations where home = '/pulse'`);
+  equal(pulse.rowCount, 1);
+});
+
+test('an application moves to a copy without its relay, and only the pulse tells its pages', async (t) => {
+  const { topic } = await startEdited(t);
+  const page = await open(t, topic, withChecksum);
+  await rig.heartbeat();
+  const old = rig.postgres.url;
+  await rig.postgres.failOver();
+  await rig.edit(topic);
+  const left = rig.postgres.connect(old);
+  t.after(() => left.end());
+  const beat = async () => JSON.parse((await rig.docs.fetchBoard(left, topic)).generation).beat;
+  const first = await beat();
+  await until('a heartbeat has passed', async () => (await beat()) > first + 1);
+  await assertLiveAndWrong(page);
+
+  // As if the backend had sent the pulse until it moved.
+  const backend = startBackend(t, old);
+  await backend.query('select');
+  await backend.end();
+  startBackend(t);
+  await until('the page says so', () => page.state === 'lagging');
+});

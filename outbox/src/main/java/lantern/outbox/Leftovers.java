@@ -1,0 +1,38 @@
+package lantern.outbox;
+
+import java.sql.SQLException;
+
+/**
+ * The rows that boards left behind when they were moved out of a home, or deleted, and that can
+ * never be sent because the home is gone too.
+ */
+final class Leftovers {
+  /** While a region is being added, another relay may have a replica that already lists it. */
+  private static final String IS_SERVED =
+      """
+      exists (select from lantern_generations
+        where home = ? and stored_at > clock_timestamp() - interval '15 s')""";
+
+  /** A board that leaves its topic marks that with a row at 0 or below. */
+  private static final String DELETE =
+      """
+      delete from outbox where topic = any (array(
+        select topic from outbox marked where seq <= 0 and split_part(topic, '/', 1) = ?
+          and not exists (select from boards where topic = marked.topic) limit 20000))
+      returning 1""";
+
+  private Leftovers() {}
+
+  /**
+   * Returns how many it deleted. If the home ever comes back, it starts a generation, which stands
+   * for the resets that are dropped here.
+   */
+  static int drop(Sql sql, String home) throws SQLException {
+    Beat.lock(sql, home);
+    if (sql.holds(IS_SERVED, home)) return 0;
+    int dropped = sql.texts(DELETE, home).size();
+    if (dropped > 0)
+      sql.execute("update lantern_generations set identity = '' where home = ?", home);
+    return dropped;
+  }
+}
