@@ -2,6 +2,7 @@ package lantern.node.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.random.RandomGenerator;
 import lantern.base.admission.Draft;
 import lantern.base.admission.Outcome;
 import lantern.base.cluster.Column;
+import lantern.base.cluster.FeatureLevel;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
@@ -180,6 +182,11 @@ public final class Replica {
 
   public void publish(
       List<Draft> drafts, long askedAtNanos, Consumer<List<Outcome>> answer, long nowNanos) {
+    // The leader cannot be left to ask: it, or a replica on the way to it, may be the older one.
+    if (!levels.allows(FeatureLevel.SEALS_AND_OWNERS) && Draft.anyNamesAWriter(drafts)) {
+      answer.accept(Collections.nCopies(drafts.size(), Outcome.Refused.NOT_UPGRADED));
+      return;
+    }
     publishing.publish(drafts, askedAtNanos, answer, nowNanos);
   }
 
