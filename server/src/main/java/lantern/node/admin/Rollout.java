@@ -38,9 +38,7 @@ public final class Rollout {
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     for (int refusedRounds = 0; ; ) {
-      var objection = objection(change, () -> client.view(region, token.get()).states());
-      List<String> refusals =
-          objection.map(List::of).orElseGet(() -> client.offer(region, change, token.get()));
+      List<String> refusals = client.offer(region, change, token.get());
       Thread.sleep(ROUND_GAP);
       var result =
           new Result(lanesDone(client.view(region, token.get()).states(), change), refusals);
@@ -48,18 +46,6 @@ public final class Rollout {
       boolean outOfTime = System.nanoTime() - deadlineNanos > 0;
       if (result.isDone() || outOfTime || refusedRounds == REFUSED_MAX_ROUNDS) return result;
     }
-  }
-
-  /** A replica of 0.4.0 obeys any vouch, and the others would vote for it though they refuse. */
-  static Optional<String> objection(Change change, Supplier<List<ReplicaState>> states) {
-    if (!(change instanceof Change.Vouch vouch) || vouch.acceptsLoss()) return Optional.empty();
-    return states.get().stream()
-        .filter(state -> state.version().matches("0\\.[0-4]\\..*"))
-        .findFirst()
-        .map(
-            state ->
-                "%s runs %s, which cannot tell whether acknowledged events would be lost. Upgrade it first, or add --accept-loss"
-                    .formatted(state.replica(), state.version()));
   }
 
   /** A lane is done once its leader has committed the change, and a majority shows it. */

@@ -1,10 +1,8 @@
 package lantern.node.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.Optional;
 import lantern.base.cluster.ReplicaId;
 import lantern.node.replica.Controls.Change;
 import org.junit.jupiter.api.Test;
@@ -38,20 +36,6 @@ class RolloutTest {
     one.changing = true;
 
     assertEquals(0, Rollout.lanesDone(List.of(one.of(1)), new Change.Remove(FOURTH)));
-  }
-
-  @Test
-  void aReplicaThatCannotCheckAVouchGetsOnlyOneThatAcceptsLoss() {
-    var old = new States("lisbon", 3);
-    old.version = "0.4.0-dev";
-    var mixed = List.of(three.of(1), old.of(2));
-    var vouch = new Change.Vouch(List.of(FOURTH), false);
-
-    assertTrue(Rollout.objection(vouch, () -> mixed).orElseThrow().startsWith("lisbon-2 runs"));
-    assertEquals(Optional.empty(), Rollout.objection(vouch, () -> List.of(three.of(1))));
-    for (var other : List.of(new Change.Vouch(List.of(FOURTH), true), new Change.Add(FOURTH))) {
-      assertEquals(Optional.empty(), Rollout.objection(other, () -> mixed));
-    }
   }
 
   @Test
