@@ -28,6 +28,7 @@ import lantern.lab.dev.wan.DevWan;
 import lantern.node.admin.AdminClient;
 import lantern.node.admin.ClusterView;
 import lantern.node.admin.ReplicaState;
+import lantern.node.admin.UpgradeView;
 
 /** The replicas of a plan and the links between them. Safe on any thread. */
 public final class DevCluster implements AutoCloseable {
@@ -143,7 +144,10 @@ public final class DevCluster implements AutoCloseable {
     await(replica, "did not get ready", () -> isReady(replica));
   }
 
-  /** A replica is ready before it has heard the other regions; this waits for that too. */
+  /**
+   * A replica is ready before it has heard the other regions; this waits for that, and for the
+   * feature level.
+   */
   void awaitFeeds() {
     var token = token();
     try (var admin = new AdminClient(config())) {
@@ -153,6 +157,10 @@ public final class DevCluster implements AutoCloseable {
             "or a neighbour did not hear from every home",
             () -> admin.view(region, token).replicas().stream().allMatch(DevCluster::hearsAll));
       }
+      await(
+          replicas().getFirst(),
+          "or another replica did not reach the newest feature level",
+          () -> isSettled(admin.view(token).upgrade()));
     }
   }
 
@@ -189,6 +197,11 @@ public final class DevCluster implements AutoCloseable {
       if (System.nanoTime() > deadlineNanos) throw failure(replica, otherwise);
       LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
     }
+  }
+
+  /** A folder of an older release has its trial first. */
+  private static boolean isSettled(UpgradeView upgrade) {
+    return upgrade.hasFinished() || upgrade.trialLeftMs() > 0;
   }
 
   private static boolean hearsAll(ClusterView.Answer answer) {
@@ -228,8 +241,9 @@ public final class DevCluster implements AutoCloseable {
 
   private void writeConfig(Region reader) {
     var text = new StringBuilder("# Written by lantern dev, for the replicas of " + reader + ".\n");
-    text.append("cluster: " + name + "\n");
-    new TreeMap<>(plan.settings()).forEach((key, yaml) -> text.append(key + ": " + yaml + "\n"));
+    var settings = new TreeMap<>(plan.settings());
+    settings.putIfAbsent("cluster", name);
+    settings.forEach((key, yaml) -> text.append(key + ": " + yaml + "\n"));
     text.append("regions:\n");
     for (var region : regions()) {
       text.append("  \"" + region + "\":\n");

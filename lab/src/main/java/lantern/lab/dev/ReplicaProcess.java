@@ -29,6 +29,10 @@ public final class ReplicaProcess {
   private static final String TETHERED =
       "exec 3<&0; (trap '' HUP TERM; read _ <&3; kill -9 $$) 2>/dev/null & exec \"$@\" 3<&-";
 
+  /** Many processes share one machine. The launcher chooses the collector. */
+  private static final String LAUNCHER_OPTIONS =
+      "-Xmx512m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1";
+
   public enum State {
     RUNNING,
     PAUSED,
@@ -45,6 +49,7 @@ public final class ReplicaProcess {
   private final Addresses addresses;
   private final DevLayout plan;
   private volatile @Nullable Process process;
+  private volatile @Nullable Path launcher;
   private volatile State wanted = State.DOWN;
 
   ReplicaProcess(ReplicaId id, Region region, Addresses addresses, DevLayout plan) {
@@ -91,12 +96,22 @@ public final class ReplicaProcess {
     return wanted == State.DOWN || isAlive() ? wanted : State.CRASHED;
   }
 
+  /** From its next start it runs this {@code lantern} script, which may be another release's. */
+  public ReplicaProcess runWith(Path script) {
+    launcher = script;
+    return this;
+  }
+
   /** Starts it unless it runs, and does not wait until it is ready. */
   public synchronized void start() {
     if (wanted == State.DOWN && process instanceof Process stopping) stopping.onExit().join();
     if (isAlive()) return;
     var command = new ArrayList<>(List.of("/bin/sh", "-c", TETHERED, "sh"));
-    command.addAll(plan.jvm().command(isGateway() ? "gateway" : "serve"));
+    String verb = isGateway() ? "gateway" : "serve";
+    command.addAll(
+        launcher instanceof Path script
+            ? List.of(script.toString(), verb)
+            : plan.jvm().command(verb));
     command.addAll(List.of("--config", plan.configFile(region).toString()));
     if (isGateway()) {
       command.addAll(List.of("--region", region.name(), "--client", clientUrl().getAuthority()));
@@ -111,6 +126,7 @@ public final class ReplicaProcess {
       Path rollbackGuards = Files.createDirectories(plan.folder().resolve("odometers"));
       builder.environment().put("CACHE_DIRECTORY", rollbackGuards.toString());
       builder.environment().put("LANTERN_FORM", "1");
+      builder.environment().put("JAVA_OPTS", LAUNCHER_OPTIONS);
       process =
           builder
               .redirectErrorStream(true)

@@ -75,6 +75,16 @@ public final class AdminClient implements AutoCloseable {
     return sent.stream().flatMap(reply -> reply.join().stream()).distinct().toList();
   }
 
+  /** Gives every replica the order once. Any one that hears all the others is enough. */
+  public void finishUpgrade(Optional<String> token) {
+    config.replicas().stream()
+        .map(replica -> request(replica, "/v1/upgrade", token))
+        .map(request -> request.header("Content-Type", "application/json"))
+        .map(request -> send(request.POST(BodyPublishers.noBody())).exceptionally(_ -> null))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
   @Override
   public void close() {
     http.shutdownNow();

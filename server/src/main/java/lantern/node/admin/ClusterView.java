@@ -14,7 +14,8 @@ public record ClusterView(
     long atEpochMs,
     List<RegionView> regions,
     List<BottleneckView> bottlenecks,
-    List<Problem> problems) {
+    List<Problem> problems,
+    UpgradeView upgrade) {
   /**
    * @param wholeKeepers for each column; empty if the region has only one
    */
@@ -69,6 +70,10 @@ public record ClusterView(
   public static ClusterView of(Instant at, List<RegionView> regions) {
     var bottlenecks = BottleneckView.of(regions);
     return new ClusterView(
-        at.toEpochMilli(), regions, bottlenecks, Diagnosis.of(regions, bottlenecks, at));
+        at.toEpochMilli(),
+        regions,
+        bottlenecks,
+        Diagnosis.of(regions, bottlenecks, at),
+        UpgradeView.of(regions));
   }
 }

@@ -37,6 +37,10 @@ final class Metrics {
     out.identity("replica", now.replica().id().name(), now.region(), now.notReady().isEmpty());
     out.keys(now.keyTroubles(), now.certificateExpiries());
     out.gauge("gateways", "Gateways that use it.", now.gateways().size());
+    out.gauge(
+        "feature_level",
+        "The feature level that is in force.",
+        now.replica().upgrade().inForce().number());
     var sicknesses = new HashMap<Labels, Integer>();
     for (var cause : EnumSet.complementOf(EnumSet.of(Stall.NONE))) {
       var labels = Labels.of("cause", cause.name().toLowerCase(Locale.ROOT));

@@ -126,7 +126,18 @@ record Reading(
         departedGateways,
         bottlenecks(),
         column(),
-        SourceState.all(otherColumns));
+        SourceState.all(otherColumns),
+        upgrade());
+  }
+
+  private ReplicaState.Upgrade upgrade() {
+    var its = replica.upgrade();
+    return new ReplicaState.Upgrade(
+        its.inForce().number(),
+        its.floor().number(),
+        its.newest().number(),
+        its.olderPeer() == null ? null : its.olderPeer().name(),
+        its.trialLeft().toMillis());
   }
 
   ReplicaState.@Nullable Column column() {

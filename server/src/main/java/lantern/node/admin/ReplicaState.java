@@ -53,7 +53,8 @@ public record ReplicaState(
     List<Gateway> departedGateways,
     List<Bottleneck> bottlenecks,
     @Nullable Column column,
-    List<SourceState> sources) {
+    List<SourceState> sources,
+    Upgrade upgrade) {
 
   /** Older releases report none of these lists. */
   public ReplicaState {
@@ -63,6 +64,7 @@ public record ReplicaState(
     departedGateways = Objects.requireNonNullElse(departedGateways, List.of());
     bottlenecks = Objects.requireNonNullElse(bottlenecks, List.of());
     sources = Objects.requireNonNullElse(sources, List.of());
+    upgrade = Objects.requireNonNullElse(upgrade, Upgrade.OF_050);
     refused = Objects.requireNonNullElse(refused, List.of());
   }
 
@@ -102,6 +104,13 @@ public record ReplicaState(
    */
   public record Column(
       int number, int count, boolean whole, int surplusLanes, List<Integer> wholeKeepers) {}
+
+  /** Feature levels by number; see {@link lantern.node.replica.UpgradeReport}. */
+  public record Upgrade(
+      int level, int floor, int newestLevel, @Nullable String olderPeer, long trialLeftMs) {
+    /** That release reports none. */
+    static final Upgrade OF_050 = new Upgrade(1, 1, 1, null, 0);
+  }
 
   public record Feed(String home, int lane, String parent) {}
 

@@ -3,6 +3,7 @@ package lantern.node.admin;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import lantern.base.cluster.ReplicaId;
@@ -17,6 +18,9 @@ final class Routes implements Guard.Router {
 
   /** Each holds a connection to every replica. */
   private static final int VIEWS_MAX_AT_ONCE = 4;
+
+  private static final AdminReply NOT_FROM_TOOL =
+      AdminReply.error(403, "forbidden", "send application/json, and not from a web page");
 
   private final Config config;
   private final ReplicaId self;
@@ -60,7 +64,8 @@ final class Routes implements Guard.Router {
           case "GET /metrics" -> Metrics.of(probe.read());
           case "GET /v1/state" -> AdminReply.json(200, probe.read().state());
           case "GET /v1/cluster" -> cluster(Guard.bearer(exchange.getRequestHeaders()));
-          case "POST /v1/members" -> change(exchange);
+          case "POST /v1/members" -> isFromTool(exchange) ? change(exchange) : NOT_FROM_TOOL;
+          case "POST /v1/upgrade" -> isFromTool(exchange) ? finishUpgrade() : NOT_FROM_TOOL;
           default -> method.equals("GET") ? ConsoleFiles.find(path).orElse(null) : null;
         });
   }
@@ -80,13 +85,21 @@ final class Routes implements Guard.Router {
     }
   }
 
-  private AdminReply change(HttpExchange exchange) throws IOException, ReplicaProbe.Stuck {
-    // Browsers put an Origin on every POST, even to a host whose name the page has rebound to ours.
+  /**
+   * Browsers put an Origin on every POST, even to a host whose name the page has rebound to ours.
+   */
+  private static boolean isFromTool(HttpExchange exchange) {
     Headers headers = exchange.getRequestHeaders();
     String type = headers.getFirst("Content-Type");
-    if (headers.containsKey("Origin") || type == null || !type.startsWith("application/json")) {
-      return AdminReply.error(403, "forbidden", "send application/json, and not from a web page");
-    }
+    return !headers.containsKey("Origin") && type != null && type.startsWith("application/json");
+  }
+
+  private AdminReply finishUpgrade() {
+    controls.finishUpgrade();
+    return AdminReply.json(202, Map.of());
+  }
+
+  private AdminReply change(HttpExchange exchange) throws IOException, ReplicaProbe.Stuck {
     ChangeRequest request;
     Change change;
     try {

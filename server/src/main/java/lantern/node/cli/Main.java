@@ -43,6 +43,7 @@ public final class Main {
           StatusCommand.class,
           MembersCommand.class,
           VouchCommand.class,
+          UpgradeCommand.class,
           PrepareCommand.class);
 
   private Main() {}

@@ -30,6 +30,7 @@ final class StatusScreen {
             columns(view),
             lags(view),
             bottlenecks(view.bottlenecks()),
+            view.upgrade().hasFinished() ? "" : Terminal.oneLine(view.upgrade().describe()),
             problems(view.problems()))
         .filter(part -> !part.isEmpty())
         .collect(joining("\n\n"));
@@ -37,7 +38,14 @@ final class StatusScreen {
 
   private static String regions(ClusterView view) {
     var header =
-        List.of("REGION", "READY", "LANES LED", "GATEWAYS", "CONNECTIONS", "LEAST DISK FREE");
+        List.of(
+            "REGION",
+            "READY",
+            "LANES LED",
+            "GATEWAYS",
+            "CONNECTIONS",
+            "LEAST DISK FREE",
+            "FEATURE LEVEL");
     return table(header, view.regions().stream().map(StatusScreen::regionRow));
   }
 
@@ -46,13 +54,15 @@ final class StatusScreen {
     long ready = states.stream().filter(state -> state.notReady() == null).count();
     long led = states.stream().flatMap(state -> state.leads().stream()).distinct().count();
     var free = states.stream().mapToLong(state -> state.disk().freeBytes()).min();
+    var level = states.stream().mapToInt(state -> state.upgrade().level()).min();
     return List.of(
         region.region(),
         ready + "/" + region.replicas().size(),
         led + "/" + Topology.LANES_PER_HOME,
         gateways(region),
         String.format(Locale.ROOT, "%,d", sum(states, StatusScreen::connections)),
-        free.isEmpty() ? "-" : String.format(Locale.ROOT, "%.1f GB", free.getAsLong() / 1e9));
+        free.isEmpty() ? "-" : String.format(Locale.ROOT, "%.1f GB", free.getAsLong() / 1e9),
+        level.isEmpty() ? "-" : String.valueOf(level.getAsInt()));
   }
 
   private static String gateways(RegionView region) {

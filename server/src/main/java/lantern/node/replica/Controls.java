@@ -19,6 +19,9 @@ public interface Controls {
    */
   CompletableFuture<Optional<String>> change(Change change);
 
+  /** Lets the feature level rise with no trial, for a few seconds. Repeat it until that shows. */
+  void finishUpgrade();
+
   /** A change to the region's voters. */
   sealed interface Change {
     /**

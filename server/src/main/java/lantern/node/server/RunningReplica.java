@@ -231,6 +231,11 @@ final class RunningReplica implements PublishService, Freshness, Controls {
     return core.ask(nowNanos -> replica.change(change, nowNanos));
   }
 
+  @Override
+  public void finishUpgrade() {
+    core.execute(replica::finishUpgrade);
+  }
+
   NetworkReport network() {
     return network.report();
   }

@@ -221,6 +221,18 @@ class AdminTest {
   }
 
   @Test
+  void onlyAnAdminsToolCanFinishAnUpgrade() throws Exception {
+    var url = post(adminToken, "").build().uri().resolve("/v1/upgrade");
+    assertEquals(403, send(post(userToken, "").uri(url)).statusCode());
+    assertEquals(
+        403, send(post(adminToken, "").uri(url).header("Origin", "http://127.0.0.1")).statusCode());
+    assertEquals(0, replica.ordersToFinish.get());
+
+    assertEquals(202, send(post(adminToken, "").uri(url)).statusCode());
+    assertEquals(1, replica.ordersToFinish.get());
+  }
+
+  @Test
   void aMalformedChangeChangesNothing() throws Exception {
     for (String body :
         List.of(

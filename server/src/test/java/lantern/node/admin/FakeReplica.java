@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import lantern.base.access.Security;
 import lantern.base.cluster.Column;
@@ -41,6 +42,7 @@ import lantern.storage.index.IndexReport;
 
 /** Lisbon's only voter, which leads every lane and has never heard Sydney, behind a real port. */
 final class FakeReplica implements Controls, Freshness, AutoCloseable {
+  final AtomicInteger ordersToFinish = new AtomicInteger();
   static final ReplicaId ID = new ReplicaId("lisbon-1");
   private static final Region SYDNEY = new Region("sydney");
 
@@ -132,6 +134,11 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
   public CompletableFuture<Optional<String>> change(Change change) {
     changes.add(change);
     return CompletableFuture.completedFuture(Optional.ofNullable(refusal));
+  }
+
+  @Override
+  public void finishUpgrade() {
+    ordersToFinish.incrementAndGet();
   }
 
   @Override

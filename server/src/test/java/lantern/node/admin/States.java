@@ -24,6 +24,7 @@ public final class States {
   public List<ReplicaState.Bottleneck> bottlenecks = List.of();
   public List<String> detouredHomes = List.of();
   public ReplicaState.Column column;
+  public ReplicaState.Upgrade upgrade = new ReplicaState.Upgrade(2, 2, 2, null, 0);
   public long uptimeMs = 60_000;
   public List<String> silentNeighbours = List.of();
   public String version = "1.0";
@@ -75,7 +76,8 @@ public final class States {
         number == 2 ? departedFromSecond : List.of(),
         bottlenecks,
         column,
-        List.of());
+        List.of(),
+        upgrade);
   }
 
   /** The last {@code down} replicas do not answer. */

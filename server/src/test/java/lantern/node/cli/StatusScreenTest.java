@@ -33,9 +33,9 @@ class StatusScreenTest {
 
     assertEquals(
         """
-        REGION   READY   LANES LED   GATEWAYS   CONNECTIONS   LEAST DISK FREE
-        lisbon   39/40   8/8         0          390,000       50.0 GB
-        sydney   19/40   0/8         0          190,000       50.0 GB
+        REGION   READY   LANES LED   GATEWAYS   CONNECTIONS   LEAST DISK FREE   FEATURE LEVEL
+        lisbon   39/40   8/8         0          390,000       50.0 GB           2
+        sydney   19/40   0/8         0          190,000       50.0 GB           2
 
         WORST LAG FROM   lisbon               sydney
         in lisbon        12 ms                cut off

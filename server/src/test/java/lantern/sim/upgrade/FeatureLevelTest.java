@@ -204,7 +204,7 @@ class FeatureLevelTest {
           case 2 -> machine.kill();
           default ->
               world.machines.stream()
-                  .filter(it -> !it.isUp() || it.release != NEW)
+                  .filter(it -> !it.isUp() || !it.release.equals(NEW))
                   .forEach(it -> restart(it, NEW));
         }
         insist(world, ofMillis(world.random.nextInt(2500)));
@@ -233,7 +233,9 @@ class FeatureLevelTest {
   }
 
   private static void upgradeAllBut(World world, Machine left) {
-    world.machines.stream().filter(it -> it != left).forEach(machine -> restart(machine, NEW));
+    world.machines.stream()
+        .filter(it -> !it.equals(left))
+        .forEach(machine -> restart(machine, NEW));
   }
 
   private static void takeBack(World world) {

@@ -2,6 +2,8 @@ package lantern.lab.dev.cluster;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -9,13 +11,34 @@ import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.base.meter.Usage;
 import lantern.lab.dev.DevCluster;
+import lantern.lab.dev.Jvm;
 import lantern.lab.dev.ReplicaProcess;
 import lantern.node.admin.AdminClient;
 import lantern.node.admin.ClusterView;
 import lantern.node.admin.ReplicaState;
+import lantern.node.admin.UpgradeView;
 
 /** Asks the admin ports what an operator would. */
 record Inspector(DevCluster cluster, Optional<String> token) {
+  record Result(int exitCode, String output) {}
+
+  /** Runs a command of {@code lantern} with a region's config file. */
+  Result run(Region region, String... arguments) throws IOException, InterruptedException {
+    var command = new ArrayList<>(Jvm.LIGHT.command(arguments));
+    command.addAll(List.of("--config", cluster.plan().configFile(region).toString()));
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    token.ifPresent(it -> builder.environment().put("LANTERN_TOKEN", it));
+    var process = builder.start();
+    String output = process.inputReader().readAllAsString().strip();
+    return new Result(process.waitFor(), output);
+  }
+
+  UpgradeView upgrade() {
+    try (var admin = admin()) {
+      return admin.view(token).upgrade();
+    }
+  }
+
   /** The replica that leads the most lanes. */
   ReplicaProcess leader(Region region) {
     var busiest =
@@ -65,7 +88,7 @@ record Inspector(DevCluster cluster, Optional<String> token) {
     Await.until(() -> "an end to " + problems(), () -> problems().isEmpty());
   }
 
-  private List<ClusterView.Problem> problems() {
+  List<ClusterView.Problem> problems() {
     try (var admin = admin()) {
       return admin.view(token).problems();
     }

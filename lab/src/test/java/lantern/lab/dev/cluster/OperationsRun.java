@@ -188,13 +188,8 @@ class OperationsRun {
 
   private void members(String verb, ReplicaProcess replica)
       throws IOException, InterruptedException {
-    var config = cluster.plan().configFile(LISBON).toString();
-    var command = Jvm.LIGHT.command("members", verb, replica.id().name(), "--config", config);
-    var builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().put("LANTERN_TOKEN", signing.token());
-    var process = builder.start();
-    var output = process.inputReader().readAllAsString();
-    assertEquals(0, process.waitFor(), output);
+    var result = inspector().run(LISBON, "members", verb, replica.id().name());
+    assertEquals(0, result.exitCode(), result.output());
   }
 
   private Inspector inspector() {

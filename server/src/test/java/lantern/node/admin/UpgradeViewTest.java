@@ -1,0 +1,68 @@
+package lantern.node.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.util.List;
+import lantern.node.admin.ReplicaState.Upgrade;
+import org.junit.jupiter.api.Test;
+
+class UpgradeViewTest {
+  private final States lisbon = new States("lisbon", 3);
+  private final States sydney = new States("sydney", 1);
+
+  private UpgradeView view(int downInLisbon) {
+    return UpgradeView.of(List.of(lisbon.view(downInLisbon), sydney.view(0)));
+  }
+
+  @Test
+  void aFinishedUpgradeIsOneLineWhoeverIsDown() {
+    assertTrue(view(1).hasFinished());
+    assertEquals("Feature level 2.", view(1).describe());
+  }
+
+  @Test
+  void namesTheReplicasAndGatewaysThatHoldTheLevelBack() {
+    lisbon.upgrade = new Upgrade(1, 1, 2, "10.0.0.8:9400", 3_600_000);
+    sydney.upgrade = null;
+    sydney.version = "0.5.0";
+    assertEquals(
+        List.of(
+            "lisbon-3 does not answer",
+            "sydney-1 runs 0.5.0",
+            "the gateway 10.0.0.8:9400 runs an older release"),
+        view(1).waitsFor());
+    assertTrue(view(1).canGoBack());
+  }
+
+  @Test
+  void givesTheLongestTrialThatIsLeft() {
+    lisbon.upgrade = new Upgrade(1, 1, 2, null, 0);
+    sydney.upgrade = new Upgrade(1, 1, 2, null, 61_000);
+    assertEquals(
+        "Feature level 1 of 2. It rises by itself in 2 min, or on `lantern upgrade finish`. Until then the upgrade can be taken back.",
+        view(0).describe());
+  }
+
+  @Test
+  void oneRaisedFloorEndsTheWayBack() {
+    lisbon.upgrade = new Upgrade(1, 1, 2, null, 0);
+    sydney.upgrade = new Upgrade(1, 2, 2, null, 0);
+    assertFalse(view(0).canGoBack() || view(0).hasFinished());
+  }
+
+  @Test
+  void aClusterThatIsDownHasNotFinished() {
+    assertFalse(UpgradeView.of(List.of(lisbon.view(3))).hasFinished());
+  }
+
+  @Test
+  void aStateKeepsTheFieldThatTheToolsOf050Need() throws IOException {
+    String json = Json.write(lisbon.of(1));
+    assertTrue(json.contains("\"other_formats\":{}"), json);
+    assertEquals(lisbon.of(1), Json.read(json.getBytes(UTF_8), ReplicaState.class));
+  }
+}
