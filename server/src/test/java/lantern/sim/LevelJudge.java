@@ -13,6 +13,7 @@ final class LevelJudge implements Watcher {
   /** The highest floor that each machine has had on its disk. */
   private final Map<ReplicaId, FeatureLevel> floors = new HashMap<>();
 
+  private final Map<ReplicaId, Instance> started = new HashMap<>();
   private FeatureLevel inForce = FeatureLevel.BASE;
 
   @Override
@@ -25,8 +26,11 @@ final class LevelJudge implements Watcher {
     if (inForce == FeatureLevel.NEWEST) return;
     noteFloor(process);
     var level = process.replica.levels().inForce();
+    boolean isFromItsLog = !process.equals(started.put(process.machine.id, process));
     if (!inForce.isBelow(level)) return;
     inForce = level;
+    // A folder from another world, such as a drill, rose there.
+    if (isFromItsLog) return;
     for (var region : process.topology.regions()) {
       for (var id : process.topology.replicas(region)) {
         require(

@@ -214,7 +214,7 @@ public final class Wires {
 
     private void read(byte[] frame) {
       if (frame.length == 0) reset();
-      if (!closed && !process.admits(other.process)) close();
+      if (!closed && service != Service.ROLL_CALL && !process.admits(other.process)) close();
       if (closed) return;
       heardAtNanos = process.nowNanos();
       if (remote instanceof Machine from && process.host instanceof Machine to)

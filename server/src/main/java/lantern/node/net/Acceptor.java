@@ -140,7 +140,7 @@ final class Acceptor {
     var releases = channels.releases;
     channels.attach(channel, connection, framesOf.apply(connection));
     connection.connected(channel);
-    var answer = greeting.answer(releases.own(), self, channels.cluster);
+    var answer = greeting.answer(releases.own(greeting.purpose()), self, channels.cluster);
     connection.send(releases.explained(answer, greeting).encode(), new byte[0]);
     connection.flush();
     return connection;

@@ -70,7 +70,8 @@ final class Dialler {
     if (connection.isClosed()) return;
     long purpose = Greeting.purposeOf(Optional.ofNullable(service));
     var greeting =
-        new Greeting(channels.releases.own(), self, connection.peer(), channels.cluster, purpose);
+        new Greeting(
+            channels.releases.own(purpose), self, connection.peer(), channels.cluster, purpose);
     var client = new Bootstrap().group(loop).channel(Sockets.channel());
     client.option(
         ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) NANOSECONDS.toMillis(Pipes.ANSWER_NANOS));

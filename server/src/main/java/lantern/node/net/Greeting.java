@@ -65,7 +65,11 @@ record Greeting(Range levels, ReplicaId from, ReplicaId to, String cluster, long
   }
 
   boolean isRollCall() {
-    return service().equals(Optional.of(Service.ROLL_CALL));
+    return isRollCall(purpose);
+  }
+
+  static boolean isRollCall(long purpose) {
+    return purpose == purposeOf(Optional.of(Service.ROLL_CALL));
   }
 
   Greeting answer(Range own, ReplicaId self, String ownCluster) {

@@ -14,16 +14,19 @@ final class Releases {
     levels = own;
   }
 
-  Greeting.Range own() {
-    return new Greeting.Range(levels.floor().number(), levels.release().newest().number());
+  /** A roll call knows no floor. It stops a machine from an old image, which has an old release. */
+  Greeting.Range own(long purpose) {
+    var floor = Greeting.isRollCall(purpose) ? FeatureLevel.BASE : levels.floor();
+    return new Greeting.Range(floor.number(), levels.release().newest().number());
   }
 
   /** If not, operators are told. */
   boolean fits(Greeting greeting, String address) {
     var theirs = greeting.levels();
-    if (theirs.overlaps(own())) return true;
+    var own = own(greeting.purpose());
+    if (theirs.overlaps(own)) return true;
     String why =
-        theirs.floor() > own().newest()
+        theirs.floor() > own.newest()
             ? "which needs feature level %d. This process is too old for that; upgrade it"
                 .formatted(theirs.floor())
             : "which is too old: " + wayUp(theirs);
@@ -37,9 +40,10 @@ final class Releases {
    */
   Greeting explained(Greeting answer, Greeting caller) {
     var theirs = caller.levels();
-    if (theirs.overlaps(own()) || theirs.newest() > FeatureLevel.BASE.number()) return answer;
+    if (theirs.overlaps(answer.levels()) || theirs.newest() > FeatureLevel.BASE.number())
+      return answer;
     return new Greeting(
-        new Greeting.Range(FeatureLevel.BASE.number(), own().newest()),
+        new Greeting.Range(FeatureLevel.BASE.number(), answer.levels().newest()),
         answer.from(),
         answer.to(),
         "in fact the same cluster, but THIS PROCESS IS TOO OLD: " + wayUp(theirs),
@@ -49,7 +53,7 @@ final class Releases {
   /** Passes a peer's frames on, until the floor rises past its release. */
   Consumer<ByteBuffer> guard(Greeting peer, Connection connection, Consumer<ByteBuffer> frames) {
     var theirs = FeatureLevel.nearest(peer.levels().newest());
-    if (theirs == FeatureLevel.NEWEST) return frames;
+    if (theirs == FeatureLevel.NEWEST || peer.isRollCall()) return frames;
     return frame -> {
       if (levels.admits(peer.from(), theirs, System.nanoTime())) frames.accept(frame);
       else connection.close();

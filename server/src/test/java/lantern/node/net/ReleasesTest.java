@@ -117,6 +117,19 @@ class ReleasesTest {
   }
 
   @Test
+  void butARollCallStillReachesAnOldImageOf050() throws Exception {
+    levels.raiseFloor(FeatureLevel.SEALS_AND_OWNERS);
+    b.loop.submit(() -> b.network.dial(A, Service.ROLL_CALL)).get();
+    try (var called = portOfA.accept()) {
+      assertEquals(cluster, nameAsOldReleasesReadIt(called));
+      long rollCall = Greeting.purposeOf(Optional.of(Service.ROLL_CALL));
+      send(called, withSender(start(3).text(cluster).number(rollCall)).toBytes());
+      send(called, new byte[16]);
+      while (b.frames.get() == 0) Thread.onSpinWait();
+    }
+  }
+
+  @Test
   void thisReleaseSaysWhenItIsTheOneThatIsTooOld() throws IOException {
     int next = FeatureLevel.NEWEST.number() + 1;
     try (var caller = call(withSender(start(2 + next).text(cluster).number(RELAY)).number(next))) {
