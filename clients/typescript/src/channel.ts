@@ -27,6 +27,8 @@ export interface Host {
  * cursor, so one that stays ahead of a `live` replica is reset here.
  */
 export class Channel {
+  /** The last epoch in which the topic is known to have had an event. */
+  editedEpoch: string | undefined;
   readonly #topic: string;
   readonly #host: Host;
   readonly #subscribers = new Set<Subscriber>();
@@ -68,6 +70,7 @@ export class Channel {
   }
 
   receive(frame: TopicFrame, text: string): void {
+    if ('edited_in_epoch' in frame && frame.edited_in_epoch) this.editedEpoch = frame.epoch;
     switch (frame.type) {
       case 'event':
         this.#deliver(frame, text);
@@ -169,6 +172,7 @@ export class Channel {
     const previous = this.#cursor;
     const event = eventOf(`${stream.epoch}-${frame.seq}`, frame, text);
     stream.seq = frame.seq;
+    if (frame.seq > stream.head) this.editedEpoch = stream.epoch;
     this.#cursor = event.cursor;
     for (const subscriber of this.#subscribers) {
       if (subscriber.cursor !== previous || this.#phase !== 'streaming') continue;

@@ -48,6 +48,8 @@ export interface FollowerHost {
   readonly subscribe: Subscribe;
   /** The most that a frame of this topic's home can have been on its way; `null` if unknown. */
   delayMs(topic: string): number | null;
+  /** The last epoch in which a topic that is being read is known to have had an event. */
+  editedEpoch(topic: string): string | undefined;
   report(error: LanternError): void;
   forget(follower: Follower): void;
 }
@@ -89,7 +91,7 @@ export class Follower {
   #loadedAtMs = Number.POSITIVE_INFINITY;
   /** The last snapshot that was ahead of the replica, with the epoch that the topic then had. */
   #ahead: { readonly epoch: string; readonly seq: number } | undefined;
-  /** The last epoch in which the topic was seen to get an event. */
+  /** The last epoch in which the topic is known to have had an event. */
   #editedEpoch: string | undefined;
   #lastReset: Position | undefined;
   /** The last snapshot's generation, while none has had the board since its topic was empty. */
@@ -158,6 +160,7 @@ export class Follower {
   }
 
   async #load(latest: Position): Promise<void> {
+    this.#editedEpoch = this.#host.editedEpoch(this.#topic) ?? this.#editedEpoch;
     const step = this.#leave();
     const askedAt = now();
     const reset = this.#lastReset;

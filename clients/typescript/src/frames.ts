@@ -7,11 +7,14 @@ export type Request =
 
 export type EventFrame = { type: 'event'; topic: string; seq: number; data: unknown };
 
+/** Where a stream stands. Release 0.5.0 never says that the topic has had an event in the epoch. */
+type Placed = { topic: string; epoch: string; seq: number; edited_in_epoch?: boolean };
+
 /** What a replica says about one subscription. */
 export type TopicFrame =
-  | { type: 'subscribed'; topic: string; epoch: string; seq: number; head: number }
+  | ({ type: 'subscribed'; head: number } & Placed)
   | EventFrame
-  | { type: 'reset'; topic: string; epoch: string; seq: number; reason: ResetReason }
+  | ({ type: 'reset'; reason: ResetReason } & Placed)
   | { type: 'error'; topic?: string; error: string; message: string };
 
 /** What a replica may send. Later versions may add types and fields, which are ignored. */

@@ -174,7 +174,7 @@ test('shows a snapshot while Lantern is unreachable, and loads another when it a
 });
 
 /** A board whose backend stores each receipt's number, and a live replica that has the topic up to 5. */
-async function board(t: TestContext, snapshot: Snapshot) {
+async function board(t: TestContext, snapshot: Snapshot, alsoSaid = {}) {
   const { lantern, accepted, idle, pass, seen, handlers } = scene(t);
   const page = { loads: 0, state: '' };
   lantern.follow(TOPIC, {
@@ -191,7 +191,11 @@ async function board(t: TestContext, snapshot: Snapshot) {
     for (let asked = socket.requests(); asked.length > 0; asked = socket.requests()) {
       for (const { type } of asked) {
         if (type === 'unsubscribe') socket.say(UNSUBSCRIBED);
-        else socket.say(subscribed(head), { type: 'status', home: 'lisbon', state: 'live' });
+        else
+          socket.say(
+            { ...subscribed(head), ...alsoSaid },
+            { type: 'status', home: 'lisbon', state: 'live' },
+          );
       }
       await pass();
     }
@@ -306,11 +310,19 @@ test('nor if the topic has moved between a reset and the next load', async (t) =
   deepEqual([socket.requests(), seen], [[UNSUBSCRIBE], []]);
 });
 
-test('a cached snapshot of a lost history is not believed, though it is level with the topic', {
-  todo: 'known bug stale-snapshot-believed',
-}, async (t) => {
-  // The backend has had five new edits. To a new page that is the same as the quiet board above.
-  const { page, serve } = await board(t, { seq: 5, cursor: 'old-5' });
+test('a cached snapshot of a lost history is not believed, though it is level with the topic', async (t) => {
+  // The backend has had five new edits. Only the replica can tell that from the quiet board above.
+  const snapshot = { seq: 5, cursor: 'old-5' };
+  const { page, serve } = await board(t, snapshot, { edited_in_epoch: true });
   await serve(5);
   equal(page.state, 'catching_up');
+  snapshot.cursor = 'e-5';
+  await serve(12);
+  equal(page.state, 'live');
+});
+
+test('with no cursor it is believed, since a fresh one is the very same', async (t) => {
+  const { page, serve } = await board(t, { seq: 5 }, { edited_in_epoch: true });
+  await serve(5);
+  deepEqual(page, { loads: 1, state: 'live' });
 });

@@ -29,8 +29,12 @@ public interface AppliedLane {
   /** Empty without a {@link #tip}, or if the topic has to be {@link #fetch fetched} first. */
   Optional<Head> head(TopicDigest topic);
 
-  /** A topic's last number as of one entry of its lane. */
-  record Head(long seq, LogId at) {}
+  /**
+   * A topic's last number as of one entry of its lane.
+   *
+   * @param isOfEpoch see {@link lantern.base.topic.Topics#hasEventIn}
+   */
+  record Head(long seq, LogId at, boolean isOfEpoch) {}
 
   /** Committed entries from a position on, as far as they are in memory. Perhaps none. */
   List<Parsed> recent(long fromPosition, int maxBytes);

@@ -15,6 +15,14 @@ public interface Topics {
   Optional<Cursor> head(Topic topic);
 
   /**
+   * Whether the topic is known to have had an event in the epoch of a head that it has had. If not,
+   * all its events may be from earlier epochs.
+   */
+  default boolean hasEventIn(Topic topic, Cursor head) {
+    return false;
+  }
+
+  /**
    * Reads the events that follow a cursor, at least one if there is any. {@code answer} is called
    * once, on any thread, perhaps before this returns.
    */

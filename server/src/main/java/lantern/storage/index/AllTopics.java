@@ -35,6 +35,12 @@ record AllTopics(
   }
 
   @Override
+  public boolean hasEventIn(Topic topic, Cursor head) {
+    return laneOf(topic) instanceof Indexer lane
+        && lane.history().epochMarks.hasEvent(TopicDigest.of(topic), head.epoch(), head.seq());
+  }
+
+  @Override
   public boolean fetch(Topic topic, Runnable then) {
     var lane = laneOf(topic);
     return lane == null || !fetcher.start(lane.history(), TopicDigest.of(topic), then);

@@ -47,12 +47,27 @@ record FoundIndex(History history, long checkpointedThrough) {
       from = Math.min(from, recent.firstPosition());
       keys.expect(recent.postings());
     }
+    if (committed.isPresent() && lacksEpochMarks(laneFiles, checkpoint, committed.get())) {
+      from = Math.min(from, checkpoint.fromPosition());
+    }
     long headsThrough = Math.max(runsThrough, checkpoint.fromPosition());
     var history =
         new History(heads, headsThrough, runs, keys, Math.max(from, log.firstPosition()) - 1);
     history.expect(checkpoint.mark());
     runsEnd.ifPresent(history::expect);
     return Optional.of(new FoundIndex(history, checkpoint.fromPosition()));
+  }
+
+  /** Whether entries after the checkpoint make {@link EpochMarks}, which runs do not hold. */
+  private static boolean lacksEpochMarks(
+      LaneFiles laneFiles, HeadsReader.Copy checkpoint, Entry committed) {
+    long position = Math.max(checkpoint.fromPosition(), laneFiles.log().firstPosition());
+    var oldest = entryAt(laneFiles, position).orElse(null);
+    if (oldest == null) return false;
+    var marks = new EpochMarks(checkpoint.heads());
+    var start = marks.startOf(oldest, Entry.NONE);
+    marks.add(start, null);
+    return start.hasInherited() || !start.epoch().equals(committed.epoch());
   }
 
   /**

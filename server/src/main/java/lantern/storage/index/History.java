@@ -49,6 +49,7 @@ final class History implements AutoCloseable {
   }
 
   final TopicHeads heads;
+  final EpochMarks epochMarks;
   final Runs runs;
   final @Nullable IdempotencyKeys keys;
 
@@ -85,6 +86,7 @@ final class History implements AutoCloseable {
       long appliedThrough) {
     this.headsThrough = headsThrough;
     this.heads = heads;
+    this.epochMarks = new EpochMarks(heads);
     this.runs = runs;
     this.keys = keys;
     this.appliedThrough = appliedThrough;
@@ -121,7 +123,12 @@ final class History implements AutoCloseable {
   }
 
   /** False, with nothing shown, if it is closed or unfit, or if this entry shows it to be. */
-  synchronized boolean apply(Entry entry, @Nullable Batch batch) {
+  boolean apply(Entry entry, @Nullable Batch batch) {
+    // That may wait for the disk, so no lock is held.
+    return isInUse() && apply(entry, batch, epochMarks.startOf(entry, last));
+  }
+
+  private synchronized boolean apply(Entry entry, @Nullable Batch batch, EpochMarks.Start epoch) {
     if (!isInUse()) return false;
     check(entry.position() == appliedThrough + 1, "entries are applied in order");
     if (!expected.isEmpty() && expected.stream().anyMatch(mark -> rulesOut(entry, mark))) {
@@ -139,6 +146,7 @@ final class History implements AutoCloseable {
     expected.removeIf(mark -> mark.position() == entry.position());
     if (keys != null) keys.advanceTo(entry.clockMillis());
     if (batch != null && keys != null) keys.rememberAll(batch.keys());
+    epochMarks.add(epoch, batch);
     runs.add(entry, batch);
     last = entry;
     appliedThrough = entry.position();
@@ -201,12 +209,16 @@ final class History implements AutoCloseable {
   synchronized Optional<AppliedLane.Head> peek(TopicDigest topic) {
     var seq = isServing() && isInUse() ? heads.peek(topic) : OptionalLong.empty();
     if (seq.isEmpty()) return Optional.empty();
-    return Optional.of(new AppliedLane.Head(seq.getAsLong(), last.logId()));
+    boolean isOfEpoch = epochMarks.hasEvent(topic, last.epoch(), seq.getAsLong());
+    return Optional.of(new AppliedLane.Head(seq.getAsLong(), last.logId(), isOfEpoch));
   }
 
   /** Whether {@link #view} needs no read. */
   boolean isFetched(TopicDigest topic) {
-    return !isInUse() || (heads.peek(topic).isPresent() && heads.peek(topic.resets()).isPresent());
+    return !isInUse()
+        || (heads.peek(topic).isPresent()
+            && heads.peek(topic.resets()).isPresent()
+            && epochMarks.isFetched(topic));
   }
 
   /** May wait for the disk. False if it cannot be read. */
@@ -214,6 +226,7 @@ final class History implements AutoCloseable {
     try {
       heads.fetch(topic);
       heads.fetch(topic.resets());
+      epochMarks.fetch(topic);
       return true;
     } catch (UncheckedIOException unreadable) {
       return false;

@@ -210,7 +210,7 @@ public final class Indexes implements AutoCloseable {
     long bytes = 0;
     for (var lane : lanes.values()) {
       var history = lane.history();
-      heads += history.heads.size();
+      heads += history.heads.size() - history.epochMarks.ofLane();
       bytes += history.heads.recent.sizeBytes();
       if (history.keys == null) continue;
       keys += history.keys.size();

@@ -96,7 +96,8 @@ final class MemoryLane implements AppliedLane {
 
   @Override
   public Optional<Head> head(TopicDigest topic) {
-    return tip().map(tip -> new Head(heads.getOrDefault(topic, 0L), tip.id()));
+    return tip()
+        .map(tip -> new Head(heads.getOrDefault(topic, 0L), tip.id(), heads.containsKey(topic)));
   }
 
   @Override
