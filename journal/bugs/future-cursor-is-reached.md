@@ -1,4 +1,4 @@
-# A cursor from the future passes if its topic soon reaches it (open)
+# A cursor from the future passes if its topic soon reaches it (left to the user)
 
 **Found by** a model testing the clients. It is what [an earlier fix](shared-topic-future-cursor.md) left.
 
@@ -11,4 +11,4 @@ The 2 s of a shared topic could shrink, but neither of these was built. A lower 
 | Ask for the stream with the suspect cursor at once | A receipt's cursor is often ahead for a moment. Each would stall the topic's other subscriptions, and hide from them the events up to it until the stream went back |
 | Ask `/v1/history` | It is one more request for each such receipt, and the race remains |
 
-**Test.** The last in `sharing.test.ts`, marked as expected to fail.
+**Test.** The last in `sharing.test.ts`, which asserts this. Lantern never gave that cursor, so the manual lists it under what is left to the user.

@@ -10,6 +10,6 @@
 
 **Tests.** `HalfCloseTest.aReplyThatFillsTheSocketArrivesWhole`. On a real replica, 0 of 20 pages of 500 kB came whole before, and 20 of 20 after, with and without TLS.
 
-**Limit.** TLS's own `close_notify` ends both directions in Netty's engine, as TLS 1.2 requires, so nothing is answered after it.
+**Limit.** TLS's own `close_notify` ends both directions in Netty's engine, as TLS 1.2 requires, so nothing was answered after it. That is [mended for TLS 1.3](close-notify-drops-answers.md).
 
 **Cost.** None for other clients.

@@ -6,7 +6,7 @@
 
 **Fix.** The client port mixes the topic's digest into a [dated epoch](../dated-epochs.md) as it prints it, and again as it reads it. Another topic's cursor then names an unknown epoch. Nothing behind the port sees the mixed name. The outbox stores no epoch.
 
-**Still open** [in an epoch that an earlier release drew](old-epoch-takes-other-topics-cursor.md).
+**Left to the user** [in an epoch that an earlier release drew](old-epoch-takes-other-topics-cursor.md).
 
 **Cost.** If an epoch changes in the middle of the upgrade, old and new processes name it differently. A client that moves between them is then reset.
 

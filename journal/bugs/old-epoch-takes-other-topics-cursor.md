@@ -11,4 +11,4 @@
 | Put the topic into the number, as leading zeros | Clients build cursors from an epoch and a number, and would drop them |
 | Start a new epoch after the upgrade | That resets every viewer, which an upgrade must not. An operator who prefers that can [mark every folder](../../docs/guides/restore.md) |
 
-**Test.** In `EpochTest`, marked as a known bug.
+**Test.** `EpochTest.anUndatedEpochHasOneNameSoItTakesAnotherTopicsCursor` asserts this. Lantern never gave that cursor for that topic, so the manual lists it under what is left to the user.

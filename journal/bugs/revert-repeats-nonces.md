@@ -8,7 +8,7 @@
 
 A receiver says that it reads salts by giving a key whose id has zeros there. An older sender then sends the salt 0, and an older receiver's ids get none, so the two releases work together.
 
-**What is left.** TLS numbers its records in the same way. A reverted machine may write some to a TCP connection from before the snapshot, until the peer resets it. That [stays open](revert-repeats-tls-nonces.md).
+**What is left.** TLS numbers its records in the same way. A reverted machine may write some to a TCP connection from before the snapshot, until the peer resets it. That [cannot be mended](revert-repeats-tls-nonces.md).
 
 **Tests.** `RevertedSenderTest`, `DatagramKeyTest`.
 

@@ -1,4 +1,4 @@
-# A reverted machine repeats TLS nonces (open)
+# A reverted machine repeats TLS nonces (true of any TLS program)
 
 **Found by** a model fixing [the same bug for UDP](revert-repeats-nonces.md).
 
@@ -16,4 +16,4 @@
 | A cipher that survives a repeated nonce | TLS offers none |
 | Seal peers' frames a second time, as datagrams are | This would work between replicas and gateways, with a new format and a second pass over every byte. It cannot help on the client port, where the other end is a browser |
 
-**Test.** `TlsTest.aSenderThatGoesBackToASnapshotOfItsMemoryUsesNoKeystreamTwice`, which is marked. It forks the JVM, so it runs only with `-DknownBugs=fail`.
+**Test.** `TlsTest.aSenderThatGoesBackToASnapshotOfItsMemoryUsesAKeystreamTwice` asserts this, and `SECURITY.md` warns of it. It forks the JVM, so it runs only with `-DmayFork=true`.

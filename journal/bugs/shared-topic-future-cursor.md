@@ -8,7 +8,7 @@
 
 **Fix.** If a cursor is past the head for 2 s while the home is `live`, the client asks for the stream again. The replica then has all that the home had when the cursor was given, so a lower head in its answer proves the cursor wrong. Asking with the suspect cursor was passed over: a replica never says that a cursor is good, so the other subscriptions would wait with no end.
 
-**What is left.** If the topic reaches the wrong cursor within those 2 s, nothing shows it. A replica has the same limit, with a shorter time. It cannot be none: until the home has answered, the cursor looks like a right one from a replica that is further on, and by then the home may have passed it. That is [still open](future-cursor-is-reached.md).
+**What is left.** If the topic reaches the wrong cursor within those 2 s, nothing shows it. A replica has the same limit, with a shorter time. It cannot be none: until the home has answered, the cursor looks like a right one from a replica that is further on, and by then the home may have passed it. That is [left to the user](future-cursor-is-reached.md).
 
 **Tests.** "a cursor past the home's last number is reset", and the two after it, in `sharing.test.ts`.
 

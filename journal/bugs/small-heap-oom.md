@@ -1,4 +1,4 @@
-# Buffers of a fixed size end a process with a small heap (partly open)
+# Buffers of a fixed size end a process with a small heap
 
 **Found by** a model reading the code for heap that no budget counts. Another then tried each place on real processes.
 
@@ -16,7 +16,7 @@ The replay threads' cache and their budget for pages follow the heap too, and so
 
 **Not chosen.** Credit between a gateway and its replica could count dictionaries, but both ends must work it out alike, and 0.4.0 does not.
 
-**What is left.** Each budget is now a part of the heap, but the parts still add up to more than the whole (`budgets-have-no-total`, marked in `HeapBudgetsTest`). They were not lowered, since each sets how many viewers or how much backlog a heap carries, and no run has filled them all at once. An entry is held whole even if it is larger than its lane's window. A gateway's own 8 MiB buffers do not shrink.
+**What was left.** Each budget was then a part of the heap, but [the parts added up to more than the whole](budgets-have-no-total.md). An entry is held whole even if it is larger than its lane's window.
 
 **Tests.** The three classes named `SmallHeapTest`, `KeptBytesTest.manyCoresDoNotMultiplyWhatHalfSentRequestsMayTakeOfASmallHeap`, and the case with many cores in `held-bytes.test.ts`. Each Java test of a fix has been seen to fail without it. The simulator's random faults on small heaps, and its region with 512 MiB, test no fix: they check that smaller windows break nothing.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The replica keeps its departed gateways in the file `gateways`, which it writes within a second of a change and when it stops.
 
-**Not chosen.** Writing down the gateways that are attached would also show one that dies together with its replica. But a replica that came back after a long time would then call gateways lost that were retired meanwhile. `LanternGatewayOut` catches that case.
+**Not chosen.** Writing down the gateways that are attached would also show one that dies together with its replica. But a replica that came back after a long time would then call gateways lost that were retired meanwhile. `LanternGatewayOut` catches that case. This was [built later](status-misses-a-gateway-that-died-with-its-replica.md).
 
 **Cost.** A thread, and one small file.
 
