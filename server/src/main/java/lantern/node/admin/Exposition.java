@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import lantern.base.cluster.Region;
@@ -93,6 +94,10 @@ public final class Exposition {
     counter("resets", "Subscribers that missed events for good.", by("reason", port.resets()));
     counter("publishes", "Events offered through this process.", by("result", port.publishes()));
     counter("refusals", "Clients told to come back later.", by("limit", port.refusals()));
+    counter("seals_shown", "Seals that clients brought.", port.seals().shown());
+    var judged = new HashMap<String, Long>();
+    port.seals().judged().forEach((it, n) -> judged.put(it.name().toLowerCase(Locale.ROOT), n));
+    counter("seals_judged", "Seals of its own home that it judged.", by("verdict", judged));
   }
 
   void meters(Meters.Snapshot meters) {

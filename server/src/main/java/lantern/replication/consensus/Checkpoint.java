@@ -5,7 +5,8 @@ import lantern.base.log.Lane;
 
 /**
  * The entry of a lane to seal: the first that has committed in the latest second of the lane's
- * clock. Every replica chooses the same ones, so a process knows the seals that others gave out.
+ * clock, or in its latest term or epoch. Every replica chooses the same ones, so a process knows
+ * the seals that others gave out.
  */
 final class Checkpoint {
   private final Lane lane;
@@ -28,7 +29,7 @@ final class Checkpoint {
     if (log.recent(position).isEmpty()) position = seenThrough;
     for (; position <= seenThrough; position++) {
       var next = log.recent(position).orElse(entry);
-      if (secondOf(next) != secondOf(entry) || !next.epoch().equals(entry.epoch())) entry = next;
+      if (!isAlike(entry, next)) entry = next;
     }
   }
 
@@ -38,7 +39,9 @@ final class Checkpoint {
     seenThrough = 0;
   }
 
-  private static long secondOf(Entry entry) {
-    return entry.clockMillis() / 1000;
+  private static boolean isAlike(Entry one, Entry other) {
+    return one.clockMillis() / 1000 == other.clockMillis() / 1000
+        && one.term() == other.term()
+        && one.epoch().equals(other.epoch());
   }
 }
