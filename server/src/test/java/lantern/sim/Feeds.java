@@ -44,6 +44,17 @@ public final class Feeds {
    */
   public Feeds(Settings settings, int... places) {
     this(1L, settings, places);
+    settle();
+  }
+
+  /** As the constructor, from another seed. */
+  public static Feeds settled(Settings settings, long seed, int... places) {
+    var feeds = new Feeds(seed, settings, places);
+    feeds.settle();
+    return feeds;
+  }
+
+  private void settle() {
     world.settle().runFor(Duration.ofSeconds(8));
   }
 

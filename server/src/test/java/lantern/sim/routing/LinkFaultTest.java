@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import lantern.sim.Delays;
 import lantern.sim.Feeds;
+import lantern.sim.Figures;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
 import lantern.sim.SharedCap;
@@ -36,6 +37,7 @@ class LinkFaultTest {
   private int replicas = 3;
 
   private int feed = FEED;
+  private long seed = 1;
 
   @Test
   void calm() {
@@ -127,10 +129,14 @@ class LinkFaultTest {
 
   @Test
   void theOnlyLinkLosesOneInTwoHundred() {
+    assertBelow(300, Figures.medianOf(5, this::p99WithLoss));
+  }
+
+  private long p99WithLoss(long seed) {
+    this.seed = seed;
     start(LISBON, SYDNEY).change(LISBON, far, path -> path.loss = 0.005);
     feeds.change(far, LISBON, path -> path.loss = 0.005);
-
-    assertBelow(300, worstP99(15));
+    return worstP99(15);
   }
 
   @Test
@@ -227,7 +233,7 @@ class LinkFaultTest {
 
   private Feeds start(int... places) {
     var sizes = Collections.nCopies(places.length, replicas).toArray(Integer[]::new);
-    feeds = new Feeds(Settings.of(sizes).withLanes(8), places);
+    feeds = Feeds.settled(Settings.of(sizes).withLanes(8), seed, places);
     delays = new Delays(feeds.world, feeds.home);
     far = places.length - 1;
     return feeds.loadUnevenly(feed);

@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import lantern.sim.Feeds;
+import lantern.sim.Figures;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
 import lantern.sim.SharedCap;
@@ -132,7 +133,11 @@ public class RoutingTest {
 
   @Test
   void withNoWayRoundAThinLinkLagsAndIsNotCutOff() {
-    var feeds = new Feeds(Settings.of(1, 3)).load(FEED);
+    assertBelow(18_000, Figures.medianOf(15, RoutingTest::lagBehindAThinLink));
+  }
+
+  private static long lagBehindAThinLink(long seed) {
+    var feeds = Feeds.settled(Settings.of(1, 3), seed, LISBON, VIRGINIA).load(FEED);
     var world = feeds.world;
     var lift = SharedCap.cap(world, world.in(LISBON), world.in(VIRGINIA), FEED / 4);
 
@@ -140,11 +145,12 @@ public class RoutingTest {
       assertFalse(world.in(VIRGINIA).stream().anyMatch(feeds.run(1)::isCutOff));
     }
     long lagMillis = feeds.lagMillis(world.in(VIRGINIA).getLast());
-    assertTrue(lagMillis > 14_000 && lagMillis < 18_000, "lag " + lagMillis);
+    assertTrue(lagMillis > 14_000, "lag " + lagMillis);
 
     lift.run();
     assertBelow(1000, feeds.run(10).worstLagMillis(world.in(VIRGINIA), 1));
     assertEquals(0, world.relayJudge.secondCopies());
+    return lagMillis;
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.stream.Stream;
 import lantern.KnownBug;
 import lantern.sim.Feeds;
+import lantern.sim.Figures;
 import lantern.sim.Settings;
 import lantern.sim.SharedCap;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,13 @@ class SharedEgressTest {
   }
 
   private static void assertOthersStayLive(long egressRate) {
-    var feeds = new Feeds(Settings.of(3, 2, 2, 2).withLanes(4), LISBON, VIRGINIA, OREGON, SYDNEY);
+    long lagMillis = Figures.medianOf(5, seed -> worstLagOfOthers(seed, egressRate));
+    assertTrue(lagMillis < 1250, lagMillis + " ms behind");
+  }
+
+  private static long worstLagOfOthers(long seed, long egressRate) {
+    var feeds =
+        Feeds.settled(Settings.of(3, 2, 2, 2).withLanes(4), seed, LISBON, VIRGINIA, OREGON, SYDNEY);
     try (var world = feeds.world) {
       feeds.loadUnevenly(FEED);
       for (int region = 0; region < 4; region++)
@@ -40,8 +47,7 @@ class SharedEgressTest {
       heal.run();
 
       var others = Stream.concat(world.in(1).stream(), world.in(2).stream()).toList();
-      long lagMillis = feeds.worstLagMillis(others, 15);
-      assertTrue(lagMillis < 1250, lagMillis + " ms behind");
+      return feeds.worstLagMillis(others, 15);
     }
   }
 }
