@@ -118,7 +118,7 @@ public final class Publisher implements AutoCloseable {
             seq,
             json == null,
             Moment.now().plus(timeoutMillis));
-    if (pending.json.length > Backlog.BATCH_MAX_BYTES) {
+    if (pending.json.length > PendingEvents.BATCH_MAX_BYTES) {
       throw refusal("too_large", topic + ": data is over 256 KiB");
     }
     var homeName = topic.substring(0, Math.max(0, topic.indexOf('/')));
@@ -174,7 +174,7 @@ public final class Publisher implements AutoCloseable {
   private final class Home {
     private final String name;
     private final Route route;
-    private final Backlog backlog;
+    private final PendingEvents backlog;
     private int requests;
 
     /** A thread has been started and has not yet taken its batch, which new events can join. */
@@ -183,7 +183,7 @@ public final class Publisher implements AutoCloseable {
     Home(String name) {
       this.name = name;
       this.route = sender.routeTo(name);
-      this.backlog = new Backlog(route.budget, new SplittableRandom(), this::settled);
+      this.backlog = new PendingEvents(route.budget, new SplittableRandom(), this::settled);
     }
 
     void wake() {
@@ -225,7 +225,8 @@ public final class Publisher implements AutoCloseable {
       return null;
     }
 
-    private Backlog.GivenUp failInTime(Backlog.GivenUp topic) throws InterruptedException {
+    private PendingEvents.GivenUp failInTime(PendingEvents.GivenUp topic)
+        throws InterruptedException {
       Thread.sleep(Math.max(0, topic.untilMillis() - Moment.now().steadyMillis()));
       return step(
           () -> {
@@ -234,7 +235,7 @@ public final class Publisher implements AutoCloseable {
           });
     }
 
-    private Backlog.Hold resume(Backlog.Hold hold, boolean keepsSlot) {
+    private PendingEvents.Hold resume(PendingEvents.Hold hold, boolean keepsSlot) {
       return step(
           () -> {
             var rest = backlog.resume(hold, Moment.now());

@@ -32,7 +32,7 @@ final class Route {
   private final int replicas;
   private @Nullable Pause pause;
   private int replica;
-  private int windowBytes = Backlog.BATCH_MAX_BYTES;
+  private int windowBytes = PendingEvents.BATCH_MAX_BYTES;
 
   Route(String home, int replicas) {
     this.seal = new HeldSeal(home);
@@ -75,6 +75,6 @@ final class Route {
 
   synchronized void answered(int bytes, long tookMillis) {
     long fitsInHalfTheTime = bytes * (TIMEOUT_MILLIS / 2) / Math.max(1, tookMillis);
-    windowBytes = Math.clamp(fitsInHalfTheTime, windowBytes, Backlog.BATCH_MAX_BYTES);
+    windowBytes = Math.clamp(fitsInHalfTheTime, windowBytes, PendingEvents.BATCH_MAX_BYTES);
   }
 }

@@ -1,8 +1,8 @@
 /**
  * Publishes to Lantern from Java. Start with {@link lantern.client.Publisher}.
  *
- * <p>{@code Backlog} decides what is sent, retried and given up, with no I/O, clock or threads;
- * {@code Sender} makes one HTTP attempt. Nothing here depends on the server's code.
+ * <p>{@code PendingEvents} decides what is sent, retried and given up, with no I/O, clock or
+ * threads; {@code Sender} makes one HTTP attempt. Nothing here depends on the server's code.
  */
 @NullMarked
 package lantern.client;

@@ -56,7 +56,7 @@ public final class Mint {
 
   public String token(Grant grant) {
     var header = new JWSHeader.Builder(algorithm).type(JOSEObjectType.JWT).build();
-    var token = new JWSObject(header, new Payload(Claims.of(grant, parties)));
+    var token = new JWSObject(header, new Payload(TokenClaims.of(grant, parties)));
     try {
       token.sign(signer);
     } catch (JOSEException e) {

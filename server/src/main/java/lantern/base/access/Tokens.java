@@ -87,7 +87,7 @@ final class Tokens implements Access {
       }
       Map<String, Object> claims = parsed.getPayload().toJSONObject();
       if (claims == null) return new Refused("the token's payload is not a JSON object");
-      return Claims.judge(parsed.getSigningInput(), claims, parties, nowMillis);
+      return TokenClaims.judge(parsed.getSigningInput(), claims, parties, nowMillis);
     } catch (ParseException | JOSEException | RuntimeException e) {
       // The library throws unchecked exceptions for some malformed headers.
       return new Refused("the token is not a signed JWT: three base64url parts, joined by dots");

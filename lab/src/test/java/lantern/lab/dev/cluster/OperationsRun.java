@@ -40,7 +40,7 @@ class OperationsRun {
 
   private final Keys oldKeys;
   private final Keys newKeys;
-  private final List<Writer.Setback> failedPublishes = new ArrayList<>();
+  private final List<SteadyPublisher.Setback> failedPublishes = new ArrayList<>();
   private volatile Keys signing;
   @AutoClose private final DevCluster cluster;
   @AutoClose private final Traffic traffic;

@@ -33,7 +33,7 @@ final class Traffic implements AutoCloseable {
 
   private final DevCluster cluster;
   private final String board;
-  private final List<Writer> writers = new ArrayList<>();
+  private final List<SteadyPublisher> writers = new ArrayList<>();
   private final List<SocketViewer> viewers = new ArrayList<>();
   private volatile List<ReplicaProcess> inService;
 
@@ -50,7 +50,8 @@ final class Traffic implements AutoCloseable {
 
   /** Publishes to each of a home's topics through another region, or its own, until closed. */
   void publish(Region home, Region through) {
-    writers.add(new Writer(this, "w" + writers.size(), topics(home), () -> anyIn(through)));
+    writers.add(
+        new SteadyPublisher(this, "w" + writers.size(), topics(home), () -> anyIn(through)));
   }
 
   /** Reads all topics of these homes, on some replica of a region. */
@@ -77,7 +78,7 @@ final class Traffic implements AutoCloseable {
 
   /** Waits until every writer has had new events acknowledged, and every viewer has them. */
   void awaitProgress() {
-    var marks = writers.stream().map(Writer::acknowledged).toList();
+    var marks = writers.stream().map(SteadyPublisher::acknowledged).toList();
     for (int i = 0; i < writers.size(); i++) {
       var writer = writers.get(i);
       long wanted = marks.get(i) + 3 * TOPICS_PER_HOME;
@@ -88,12 +89,12 @@ final class Traffic implements AutoCloseable {
   }
 
   /** Takes the attempts that have failed since the last call. Each was retried. */
-  List<Writer.Setback> takeSetbacks() {
+  List<SteadyPublisher.Setback> takeSetbacks() {
     return writers.stream().flatMap(writer -> writer.takeSetbacks().stream()).toList();
   }
 
   long acknowledged() {
-    return writers.stream().mapToLong(Writer::acknowledged).sum();
+    return writers.stream().mapToLong(SteadyPublisher::acknowledged).sum();
   }
 
   long delivered() {
@@ -103,7 +104,7 @@ final class Traffic implements AutoCloseable {
   /** Stops publishing, lets the viewers catch up, and fails on any broken promise. */
   void judge() {
     awaitProgress();
-    writers.forEach(Writer::finish);
+    writers.forEach(SteadyPublisher::finish);
     Await.until(() -> "the viewers to catch up: " + violations(), history::caughtUp);
     assertEquals(List.of(), violations());
     for (var viewer : viewers) assertEquals(List.of(), viewer.errors(), viewer.toString());
@@ -114,7 +115,7 @@ final class Traffic implements AutoCloseable {
 
   @Override
   public void close() {
-    writers.forEach(Writer::abandon);
+    writers.forEach(SteadyPublisher::abandon);
     viewers.forEach(SocketViewer::leave);
     http.shutdownNow();
   }

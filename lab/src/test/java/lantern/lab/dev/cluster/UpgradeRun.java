@@ -38,7 +38,7 @@ class UpgradeRun {
   private static final Region LISBON = new Region("lisbon");
   private static final String TOO_OLD = "THIS PROCESS IS TOO OLD";
 
-  private final List<Writer.Setback> failed = new ArrayList<>();
+  private final List<SteadyPublisher.Setback> failed = new ArrayList<>();
   private final Inspector inspector;
   @AutoClose private final DevCluster cluster;
   @AutoClose private final Traffic traffic;

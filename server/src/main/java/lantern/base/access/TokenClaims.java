@@ -16,7 +16,7 @@ import lantern.base.topic.Topic;
 import org.jspecify.annotations.Nullable;
 
 /** A grant as the claims of a JWT (RFC 7519). A claim of the wrong shape voids the token. */
-final class Claims {
+final class TokenClaims {
   /** Many issuers set {@code nbf} to their own clock's now, which may be ahead of ours. */
   private static final long NOT_BEFORE_LEEWAY_MILLIS = 5000;
 
@@ -29,7 +29,7 @@ final class Claims {
   /** A token that names this too is good both before and after {@code auth.audience} is set. */
   private static final String DEFAULT_AUDIENCE = "lantern";
 
-  private Claims() {}
+  private TokenClaims() {}
 
   static Map<String, Object> of(Grant grant, Parties parties) {
     var rights = new LinkedHashMap<String, Object>();

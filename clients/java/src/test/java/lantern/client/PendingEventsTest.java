@@ -18,12 +18,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BacklogTest {
+class PendingEventsTest {
   private static final long DEADLINE = 60_000;
 
   private final Map<Pending, Result> outcomes = new HashMap<>();
-  private final Backlog backlog =
-      new Backlog(
+  private final PendingEvents backlog =
+      new PendingEvents(
           new RetryBudget(),
           new Random(1),
           (event, result) -> assertEquals(null, outcomes.put(event, result)));
@@ -155,7 +155,7 @@ class BacklogTest {
     assertEquals(1, backlog.take(at(0), route.windowBytes()).events().size());
     assertEquals(53, route.timeoutMillis(250_000) / 1_000);
     route.answered(37_000, 10);
-    assertEquals(Backlog.BATCH_MAX_BYTES, route.windowBytes());
+    assertEquals(PendingEvents.BATCH_MAX_BYTES, route.windowBytes());
   }
 
   @Test
@@ -172,7 +172,7 @@ class BacklogTest {
     var random = new Random(1);
     var waits = List.of(new ArrayList<Long>(), new ArrayList<Long>());
     for (int publisher = 0; publisher < 100; publisher++) {
-      var own = new Backlog(new RetryBudget(), random, (event, result) -> {});
+      var own = new PendingEvents(new RetryBudget(), random, (event, result) -> {});
       own.add("a/x", new Pending(new byte[10], null, false, at(DEADLINE)));
       for (int attempt = 0; attempt < 5; attempt++) {
         var hold = own.settle(own.take(at(0), 1_000), reply, at(0));
@@ -190,14 +190,14 @@ class BacklogTest {
 
   @Test
   void retriesKeepToABudgetAndDrainSoonAfterTheOverload() {
-    record Waiting(long untilMillis, Backlog.Hold hold) {}
+    record Waiting(long untilMillis, PendingEvents.Hold hold) {}
     for (int i = 0; i < 20_000; i++) add("a/" + i, 10);
     var waiting = new ArrayList<Waiting>();
     int refused = 0;
     long now = 0;
     for (; !backlog.isEmpty(); now += 50) {
       boolean overloaded = now < 20_000;
-      var holds = new ArrayList<Backlog.Hold>();
+      var holds = new ArrayList<PendingEvents.Hold>();
       for (var one : List.copyOf(waiting)) {
         if (one.untilMillis() <= now && waiting.remove(one))
           holds.add(backlog.resume(one.hold(), at(now)));
@@ -261,7 +261,7 @@ class BacklogTest {
     return event;
   }
 
-  private Reply store(Backlog.Batch batch, Predicate<String> overloaded) {
+  private Reply store(PendingEvents.Batch batch, Predicate<String> overloaded) {
     var refused = new HashMap<String, Boolean>();
     var results = new ArrayList<Result>();
     for (var event : batch.events()) {
@@ -289,8 +289,8 @@ class BacklogTest {
         .toList();
   }
 
-  private Backlog.Batch take(long nowMillis) {
-    return backlog.take(at(nowMillis), Backlog.BATCH_MAX_BYTES);
+  private PendingEvents.Batch take(long nowMillis) {
+    return backlog.take(at(nowMillis), PendingEvents.BATCH_MAX_BYTES);
   }
 
   private static Moment at(long millis) {

@@ -19,7 +19,7 @@ import lantern.lab.dev.ReplicaProcess;
 import lantern.node.admin.Json;
 
 /** Publishes one event to each of its topics, again and again, and retries by key. */
-final class Writer {
+final class SteadyPublisher {
   /** Longer than the 5 s within which every publish is answered. */
   private static final Duration TIMEOUT = Duration.ofSeconds(7);
 
@@ -38,7 +38,8 @@ final class Writer {
   private final Thread thread;
   private volatile boolean finishing;
 
-  Writer(Traffic traffic, String name, List<String> topics, Supplier<ReplicaProcess> replicas) {
+  SteadyPublisher(
+      Traffic traffic, String name, List<String> topics, Supplier<ReplicaProcess> replicas) {
     this.traffic = traffic;
     this.name = name;
     this.topics = topics;

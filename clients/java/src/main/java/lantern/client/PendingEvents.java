@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * at a time, and that request holds its oldest events. One that went unanswered is harmless once
  * its events are stored, and is waited out if they are given up.
  */
-final class Backlog {
+final class PendingEvents {
   static final int BATCH_MAX_EVENTS = 1_000;
 
   /** A quarter of what a replica takes, and just inside what a stock nginx does. */
@@ -59,7 +59,7 @@ final class Backlog {
   private final RandomGenerator random;
   private final BiConsumer<Pending, Result> settled;
 
-  Backlog(RetryBudget budget, RandomGenerator random, BiConsumer<Pending, Result> settled) {
+  PendingEvents(RetryBudget budget, RandomGenerator random, BiConsumer<Pending, Result> settled) {
     this.budget = budget;
     this.random = random;
     this.settled = settled;
