@@ -3,15 +3,20 @@ package lantern.sim;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import lantern.base.cluster.LaneId;
+import lantern.base.log.LaneLog;
 import lantern.base.topic.Epoch;
 
 /**
  * Now and then gives one replica of three the copy of a folder that ran apart, with a later term
  * than the region's. The other two disks stay sound, so the judge excuses no loss and no new epoch.
+ * It also strikes while the region forms, when only some lanes have their first entry.
  */
-final class Strays {
+final class Strays implements Watcher {
   /**
    * @param ranAlone its config file listed no other replica
    */
@@ -21,7 +26,7 @@ final class Strays {
   private final Machine victim;
   private final List<Folder> folders;
   private boolean active = true;
-  private boolean hasFormed;
+  private boolean awaitsForming;
 
   /** One region of three, since an empty replica elsewhere could copy what the judge never saw. */
   static Settings draw(RandomGenerator random) {
@@ -35,7 +40,9 @@ final class Strays {
     this.victim = world.any(world.machines);
     this.folders = List.of(runApart(false), runApart(true));
     folders.forEach(folder -> folder.epochs.forEach(world.judge::ignore));
-    later(this::strike);
+    awaitsForming = world.random.nextBoolean();
+    world.watchers.add(this);
+    later(this::strikeAgainAndAgain);
   }
 
   private Folder runApart(boolean alone) {
@@ -51,10 +58,14 @@ final class Strays {
     }
   }
 
-  /** A folder that ran alone holds a recovery up, so it is emptied, as its message advises. */
+  /**
+   * A folder that ran alone holds a recovery up, and any holds up a lane that is yet to form. It is
+   * then emptied, as the message advises.
+   */
   void finish() {
     active = false;
-    if (folders.stream().anyMatch(folder -> folder.ranAlone && holds(folder)))
+    boolean isPartlyFormed = world.topology.lanes().stream().anyMatch(this::isEmptyOnOthers);
+    if (folders.stream().anyMatch(folder -> (folder.ranAlone || isPartlyFormed) && holds(folder)))
       victim.wipe().start();
   }
 
@@ -63,22 +74,68 @@ final class Strays {
         .anyMatch(log -> folder.epochs.contains(log.last().epoch()));
   }
 
-  private void strike() {
-    if (!active) return;
-    // Beside two empty disks it is no stray: the region rightly forms on the only history it has.
-    hasFormed |= world.machines.stream().anyMatch(Strays::hasCommitted);
-    if (hasFormed
-        && world.machines.stream().noneMatch(it -> !it.equals(victim) && it.mayBeSuspect())) {
-      world.trace("a folder that ran apart at " + victim);
-      world.count("folders that ran apart");
-      victim.restore(world.any(folders).files).start();
-    }
-    later(this::strike);
+  /** Forming takes a moment, which strikes at random times would seldom meet. */
+  @Override
+  public void turned(Instance process) {
+    if (!awaitsForming || !mayStrike()) return;
+    awaitsForming = false;
+    world.time.after(
+        world.random.nextBoolean() ? 0 : MILLISECONDS.toNanos(world.random.nextInt(250)),
+        () -> {
+          if (strike() && world.random.nextBoolean()) others().forEach(it -> it.cutPower().start());
+        });
   }
 
-  private static boolean hasCommitted(Machine machine) {
-    return machine.isUp()
-        && machine.logs.values().stream().anyMatch(log -> log.committedThrough() > 0);
+  private void strikeAgainAndAgain() {
+    strike();
+    if (active) later(this::strikeAgainAndAgain);
+  }
+
+  private boolean strike() {
+    if (!active || !mayStrike()) return false;
+    world.trace("a folder that ran apart at " + victim);
+    world.count("folders that ran apart");
+    if (!others().stream().allMatch(Strays::hasCommittedAll))
+      world.count("of those, in a region that was forming");
+    var copy = world.any(folders).files;
+    // Both worlds count births from 1. On a real disk, no copied file gets its original's.
+    do victim.restore(copy);
+    while (!Collections.disjoint(victim.disk.volume.births().entrySet(), copy.births().entrySet()));
+    victim.start();
+    return true;
+  }
+
+  /**
+   * The other disks must have lost nothing, and hold some lane. Beside two empty disks the folder
+   * is no stray, but the only backup of a region that has lost the rest.
+   */
+  private boolean mayStrike() {
+    var lanes = world.topology.lanes();
+    if (!lanes.stream().anyMatch(this::isJoinedByOthers)) return false;
+    return others().stream().noneMatch(Machine::mayBeSuspect)
+        || (others().stream().noneMatch(it -> it.wasReplaced || it.wasDamaged)
+            && lanes.stream().allMatch(lane -> isJoinedByOthers(lane) || isEmptyOnOthers(lane)));
+  }
+
+  private boolean isJoinedByOthers(LaneId lane) {
+    return holdsOnOthers(lane, log -> log.hardState().joinToken() > 0 && log.isHardStateSynced());
+  }
+
+  private boolean isEmptyOnOthers(LaneId lane) {
+    return holdsOnOthers(lane, log -> log.last().position() == 0);
+  }
+
+  private boolean holdsOnOthers(LaneId lane, Predicate<LaneLog> test) {
+    return others().stream()
+        .allMatch(it -> it.logs.get(lane) instanceof LaneLog log && test.test(log));
+  }
+
+  private static boolean hasCommittedAll(Machine machine) {
+    return machine.logs.values().stream().allMatch(log -> log.committedThrough() > 0);
+  }
+
+  private List<Machine> others() {
+    return world.machines.stream().filter(it -> !it.equals(victim)).toList();
   }
 
   private void later(Runnable step) {

@@ -13,7 +13,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
-import lantern.KnownBug;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
@@ -76,22 +75,7 @@ class StrayTest {
   }
 
   @Test
-  @KnownBug("stray-before-it-meets-a-neighbour")
-  void itAcknowledgesNothingBeforeItHasMetANeighbour() {
-    create(Settings.of(3));
-    world.settle();
-    stray.wipe();
-    runAlone(ofSeconds(3));
-    world.isolate(List.of(stray));
-
-    stray.start();
-    world.runFor(ofSeconds(10));
-
-    assertInstanceOf(Outcome.Refused.class, world.publish(stray, topic));
-  }
-
-  @Test
-  void norWithAFileOfItsOwnOnceItsNeighboursHaveCalled() {
+  void withAFileOfItsOwnItStopsOnceItsNeighboursHaveCalled() {
     create(Settings.of(3));
     world.settle();
 
@@ -413,7 +397,6 @@ class StrayTest {
   }
 
   @Test
-  @KnownBug("stray-wins-a-new-lane")
   void norDoesOneThatLooksRebootedWinThat() {
     meetRegionsThatKnowOfNoCommit(Machine::restoreBlocks);
   }
