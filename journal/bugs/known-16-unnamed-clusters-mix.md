@@ -17,3 +17,5 @@
 **Still open.** Gateways have [a rule of their own](unnamed-gateway-takes-a-stranger.md), with its gaps. Callers of the last release do not say where they are, and are let in.
 
 **Test.** `UnnamedClustersTest`.
+
+**Since then** [a name is required](../forming-on-an-order.md), and this rule and its tests are deleted.

@@ -1,4 +1,4 @@
-# A machine that runs apart acknowledges its own clients' publishes (partly fixed)
+# A machine that runs apart acknowledges its own clients' publishes
 
 **Found by** a model reading [the fix for strays](restarted-stray-takes-publishes.md), and since shown in the simulator.
 
@@ -14,4 +14,6 @@
 
 **Considered.** Such a voter could wait until it has heard most of its file. That stops publishing in both of those steps, and a rollout that waits for the replica never gets to the step that would end it. Other regions cannot be asked instead: a home that is cut off must go on, and they already refuse such a replica.
 
-**Test.** `StrayTest#norWithAFileOfItsOwnOnceItsNeighboursHaveCalled` and the four after it. `#itAcknowledgesNothingBeforeItHasMetANeighbour` is marked as a known bug.
+**Fixed at the root, later.** All the above guesses at what the operator meant. Now [an empty region forms only on an order](../forming-on-an-order.md), so such a machine never has a log. It also no longer counts as its region's majority for other homes. An operator who orders the lone machine itself to form, out of its region's reach, still gets a region of one. That is [left to the user](../../docs/left-to-you.md#in-operations).
+
+**Test.** `FormationTest#aMachineThatListsOnlyItselfAcknowledgesNothingBeforeItHasMetANeighbour` and the four after it, and `forming.test.ts`, which on 0.5.0 gets 200 from the lone machine. For the roll call, `StrayTest#withAFileOfItsOwnItStopsOnceItsNeighboursHaveCalled`.

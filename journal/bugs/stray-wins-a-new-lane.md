@@ -1,4 +1,4 @@
-# A stray copy won the lanes of a region that had only just formed (partly open)
+# A stray copy won the lanes of a region that had only just formed
 
 **Found by** the simulator's `strays`, seed 9200059. A model first made the fault spare such regions, and another, reading that change, saw that it had weakened the test.
 
@@ -10,8 +10,10 @@
 
 **Not chosen.** The judge could have excused lanes with no commit. But most disks were sound, so the promises allow no new epoch. The two voters could have refused a log that parts from their uncommitted entry, but a first leader's failure leaves just such logs, and the region would never form.
 
-**What is left.** A stray that is not seen as a copy can still win such a lane. The same rule for sound disks would stop a region whose replicas all hold different histories, where the latest now wins.
+**What was left.** A stray that was not seen as a copy could still win such a lane, and any stray could win a lane that had yet to get its first entry.
 
-**Test.** `StrayTest.norTheFirstRecoveryOfARegionThatHasJustFormed`, with a mutant. `norDoesOneThatLooksRebootedWinThat` is marked.
+**Second fix.** [Each formation has a root](../forming-on-an-order.md#telling-formations-apart), and a lane with no commit elects no log from another. The fear above was wrong for the first entry itself, which no sound replica can differ on.
 
-**Cost.** None known: such a copy already gave way to those voters.
+**Test.** `StrayTest.norTheFirstRecoveryOfARegionThatHasJustFormed` and `norDoesOneThatLooksRebootedWinThat`; for empty lanes, `FormationTest.aStrayCopyWinsNoLaneThatItsRegionHasYetToForm` and the next. Each rule has a mutant.
+
+**Cost.** Such a stray holds the lane up until an operator empties it.

@@ -22,3 +22,5 @@
 - Where two files agree on half of the other addresses, or list no other, every input is that of one cluster whose machines were replaced or moved. Only a name can tell them apart.
 
 **Test.** `UnnamedClustersTest#itServesOnlyAGatewayWhoseFileAgreesOnHalfOfTheOthers`. It replaces the marked test, whose case is its first row.
+
+**Since then** [a name is required](../forming-on-an-order.md), and this rule and its tests are deleted.

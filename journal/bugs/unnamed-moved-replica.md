@@ -9,3 +9,5 @@
 **Cost.** A moved replica waits for one call to fail, for up to 7 s. Two unnamed clusters that share two addresses mix again while the caller's namesake is down. In a cluster of two there is no third replica, so the other needs the new file first.
 
 **Test.** `UnnamedClustersTest.aReplicaThatHasMovedIsTakenBeforeTheOthersHaveTheNewFile`, and the two cases after it.
+
+**Since then** [a name is required](../forming-on-an-order.md), and this rule and its tests are deleted.

@@ -16,3 +16,5 @@
 **Cost.** Up to 600 bytes in each first frame of a cluster with no name.
 
 **Test.** `UnnamedClustersTest#andOneWhoseFileHasARegionMoreOrLess`, and the case after it.
+
+**Since then** [a name is required](../forming-on-an-order.md), and this rule and its tests are deleted.

@@ -1,8 +1,8 @@
-# A gateway behind NAT uses another unnamed cluster's replica (no fix is possible)
+# A gateway behind NAT uses another unnamed cluster's replica
 
 **Found by** the model that wrote [the rule for gateways](unnamed-gateway-takes-a-stranger.md), as a gap in it.
 
-**Why it stays.** A gateway starts with a file of outside addresses, and only B answers, from a file of inside ones. In one run B is its own cluster's, and the rest are down. In the other, B's outside address now leads to a namesake in another cluster. The gateway has no disk, its file shares nothing with either B's but ids, and neither cluster has a name. So each end gets the same bytes in both runs. In the first the gateway must serve, since it reaches a replica of its region, and 0.4.0 does.
+**Why no detector could end it.** A gateway starts with a file of outside addresses, and only B answers, from a file of inside ones. In one run B is its own cluster's, and the rest are down. In the other, B's outside address now leads to a namesake in another cluster. The gateway has no disk, its file shares nothing with either B's but ids, and neither cluster has a name. So each end gets the same bytes in both runs. In the first the gateway must serve, since it reaches a replica of its region, and 0.4.0 does.
 
 Some cases have more evidence. None was built, since each strands a sound gateway and leaves the case above:
 
@@ -12,6 +12,6 @@ Some cases have more evidence. None was built, since each strands a sound gatewa
 | B's file differs from those of the replicas that the gateway has used | The region's machines were replaced, and the outside addresses kept |
 | B's epoch differs from the last that the gateway heard | The region was rebuilt or restored |
 
-Refusing to start with no `cluster` would end it, and would break config files that 0.4.0 accepts. Peer TLS with a CA for each cluster ends it too.
+**Fix.** [`cluster` is required](../forming-on-an-order.md), and the code that judged callers by their addresses is deleted. That breaks config files which earlier releases accept.
 
-**Test.** `UnnamedClustersTest#butNotAnotherClustersThatDoes`, marked as a known bug.
+**Test.** `ConfigTest` and `forming.test.ts` for the missing name, and `PeerNetworkTest` for peers of another name or none.
