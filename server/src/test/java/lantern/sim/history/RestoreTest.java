@@ -263,6 +263,58 @@ class RestoreTest {
     assertEquals(epoch, firstAcknowledged().epoch());
   }
 
+  /** Both histories come from one formation, so only their terms tell them apart. */
+  @Test
+  void norOverTheStartOfAnEpochThatBeganOnBackups() {
+    begin(3);
+    var lane = world.topology.lanes().getFirst();
+    var backups = home.stream().map(Machine::snapshot).toList();
+    var backupEpoch = store().epoch();
+    world.runFor(ofSeconds(3)).judge.excuseLoss(lane.home());
+    var beforeTheLoss = home.getLast().snapshot();
+    home.forEach(machine -> machine.restore(backups.get(machine.number)));
+    home.forEach(Machine::start);
+    assertTrue(
+        world.time.run(
+            ofSeconds(5).toNanos(),
+            () ->
+                home.stream()
+                    .map(it -> it.process.lane(lane).committed().epoch())
+                    .noneMatch(backupEpoch::equals)));
+    var epoch = home.getFirst().logs.get(lane).last().epoch();
+    home.forEach(Machine::cutPower);
+
+    home.getLast().restore(beforeTheLoss).start();
+    for (var other : home.subList(0, 2)) {
+      other.start();
+      world.runFor(ofSeconds(3));
+      other.kill();
+    }
+
+    assertEquals(epoch, firstAcknowledged().epoch());
+  }
+
+  @Test
+  void amongBackupsTheLatestRecoveryWinsOverMoreElections() {
+    begin(3);
+    var early = home.stream().map(Machine::snapshot).toList();
+    for (int round = 0; round < 5; round++) {
+      home.forEach(Machine::kill);
+      world.settle();
+    }
+    var afterElections = home.getLast().snapshot();
+    world.judge.historyIsLost = true;
+    home.forEach(machine -> machine.restore(early.get(machine.number)));
+    for (int i = 0; i < 20; i++) firstAcknowledged();
+    var acknowledged = firstAcknowledged();
+    world.runFor(ofSeconds(1));
+
+    home.forEach(machine -> machine.restore(machine.snapshot()));
+    home.getLast().restore(afterElections);
+
+    assertTrue(firstAcknowledged().seq() > acknowledged.seq());
+  }
+
   @Test
   void norDoesItsHigherTermWinARecoveryFromTheNewHistory() {
     begin(3);
