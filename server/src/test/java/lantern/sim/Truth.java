@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import lantern.base.cluster.Region;
 import lantern.base.log.Entry;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.base.topic.Writer;
 
@@ -45,6 +46,11 @@ public final class Truth {
   public Stored event(Topic topic, long seq) {
     Judge.require(seq <= head(topic), "an event that a client sees has committed in its epoch");
     return events(topic).get((int) seq - 1);
+  }
+
+  boolean hasEventIn(Epoch epoch, Topic topic) {
+    return head(topic) > 0
+        && entries.get((int) events(topic).getLast().position - 1).epoch().equals(epoch);
   }
 
   /** The number of the last reset up to this one, or 0. */

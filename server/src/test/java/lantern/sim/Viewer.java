@@ -12,6 +12,7 @@ import java.util.Set;
 import lantern.base.cluster.Region;
 import lantern.base.seal.Seal;
 import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.Frame;
 import lantern.edge.delivery.Outlet;
@@ -152,12 +153,19 @@ public final class Viewer implements Outlet {
     return !stalled;
   }
 
+  private void requireEventIn(Epoch epoch, Topic topic) {
+    Judge.require(
+        world.judge.historyIsLost || world.judge.truth(topic, epoch).hasEventIn(epoch, topic),
+        "a topic is said to have been edited in an epoch only if it was");
+  }
+
   @Override
   public void send(Frame frame) {
     framesThisTurn++;
     var judge = world.judge;
     switch (frame) {
-      case Frame.Subscribed(Topic topic, Cursor at, long head) -> {
+      case Frame.Subscribed(Topic topic, Cursor at, long head, boolean isEditedInEpoch) -> {
+        if (isEditedInEpoch) requireEventIn(at.epoch(), topic);
         Judge.require(
             subscribed.add(topic) && at.seq() == seq(topic), "a subscription starts at its cursor");
         Judge.require(
@@ -182,6 +190,7 @@ public final class Viewer implements Outlet {
         world.count("events delivered");
       }
       case Frame.Reset reset -> {
+        if (reset.isEditedInEpoch()) requireEventIn(reset.at().epoch(), reset.topic());
         Judge.require(
             judge.historyIsLost || isJust(reset), "a cursor is reset only for the reason given");
         boolean wasSubscribed = !subscribed.add(reset.topic());

@@ -19,6 +19,9 @@ public final class Visitor implements Outlet {
   /** Null until it has come. */
   public Answer answer;
 
+  /** What that answer said. */
+  public boolean isEditedInEpoch;
+
   private final Program process;
   private final Session session;
   private boolean isStalled;
@@ -64,11 +67,14 @@ public final class Visitor implements Outlet {
   @Override
   public void send(Frame frame) {
     if (answer != null) return;
+    isEditedInEpoch =
+        (frame instanceof Frame.Subscribed subscribed && subscribed.isEditedInEpoch())
+            || (frame instanceof Frame.Reset reset && reset.isEditedInEpoch());
     answer =
         switch (frame) {
-          case Frame.Subscribed(_, var at, long head) ->
+          case Frame.Subscribed(_, var at, long head, _) ->
               new Answer("SUBSCRIBED", new Cursor(at.epoch(), head));
-          case Frame.Reset(_, var at, var reason) -> new Answer(reason.name(), at);
+          case Frame.Reset(_, var at, var reason, _) -> new Answer(reason.name(), at);
           case Frame.Failure failure -> new Answer(failure.code().name(), null);
           default -> null;
         };

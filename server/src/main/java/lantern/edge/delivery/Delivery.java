@@ -55,7 +55,7 @@ public final class Delivery {
   private final List<Bag<Session>> rounds =
       Stream.generate(Bag<Session>::new).limit(TICKS_PER_REVIEW).toList();
 
-  private final Topics topics;
+  final Topics topics;
   private final Inbox inbox;
   private final Tails tails;
   private final Lines lines;

@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What a subscriber is sent, whatever the transport. */
 public sealed interface Frame {
-  /** The next event follows {@code at}, and the replay ends at {@code head}. */
-  record Subscribed(Topic topic, Cursor at, long head) implements Frame {}
+  /**
+   * The next event follows {@code at}, and the replay ends at {@code head}.
+   *
+   * @param isEditedInEpoch the topic is known to have had an event in that cursor's epoch
+   */
+  record Subscribed(Topic topic, Cursor at, long head, boolean isEditedInEpoch) implements Frame {}
 
   /** Events were missed for good. The next one follows {@code at}. */
-  record Reset(Topic topic, Cursor at, Reason reason) implements Frame {}
+  record Reset(Topic topic, Cursor at, Reason reason, boolean isEditedInEpoch) implements Frame {}
 
   record Unsubscribed(String topic) implements Frame {
     /** Every page unsubscribes from no topic every few seconds, to prove that it keeps up. */

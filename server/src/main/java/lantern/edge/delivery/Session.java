@@ -257,6 +257,10 @@ public final class Session extends Bag.Member {
     return user instanceof String name ? name : null;
   }
 
+  Topics topics() {
+    return delivery.topics;
+  }
+
   Topics.Asker asker() {
     return new Topics.Asker(user, this);
   }

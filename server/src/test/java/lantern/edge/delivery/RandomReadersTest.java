@@ -107,11 +107,11 @@ class RandomReadersTest {
           assertEquals(Long.toString(cursor.seq() + 1), new String(event.data(), UTF_8));
           cursors.put(event.topic(), new Cursor(cursor.epoch(), event.seq()));
         }
-        case Frame.Subscribed(Topic topic, Cursor at, _) -> {
+        case Frame.Subscribed(Topic topic, Cursor at, _, _) -> {
           assertEquals(true, asked.get(topic).poll());
           assertEquals(null, cursors.put(topic, at));
         }
-        case Frame.Reset(Topic topic, Cursor at, _) -> {
+        case Frame.Reset(Topic topic, Cursor at, _, _) -> {
           if (cursors.put(topic, at) == null) assertEquals(true, asked.get(topic).poll());
         }
         case Frame.Unsubscribed(String name) -> {

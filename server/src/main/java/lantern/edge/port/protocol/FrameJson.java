@@ -32,10 +32,10 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
     return switch (frame) {
       case Frame.Published published ->
           new FrameJson(published.opening(FrameJson::opening), published.seq(), published.data());
-      case Frame.Subscribed(Topic topic, Cursor at, long head) ->
-          withoutData(positioned("subscribed", topic, at).member("head", head));
-      case Frame.Reset(Topic topic, Cursor at, Frame.Reason reason) ->
-          withoutData(positioned("reset", topic, at).member("reason", reason));
+      case Frame.Subscribed(Topic topic, Cursor at, long head, boolean isEdited) ->
+          noting(isEdited, positioned("subscribed", topic, at).member("head", head));
+      case Frame.Reset(Topic topic, Cursor at, Frame.Reason reason, boolean isEdited) ->
+          noting(isEdited, positioned("reset", topic, at).member("reason", reason));
       case Frame.Unsubscribed(String topic) -> topic.isEmpty() ? ROUND_TRIP : unsubscribed(topic);
       case Frame.Status(Region home, Frame.State state, OptionalLong lagMillis) ->
           lagMillis.isPresent()
@@ -102,6 +102,10 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
         .member("topic", topic.name())
         .member("epoch", at.epoch().renamedFor(topic).toString())
         .member("seq", at.seq());
+  }
+
+  private static FrameJson noting(boolean isEditedInEpoch, JsonWriter json) {
+    return withoutData(isEditedInEpoch ? json.member("edited_in_epoch", true) : json);
   }
 
   private static JsonWriter typed(String type) {
