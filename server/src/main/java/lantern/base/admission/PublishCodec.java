@@ -29,8 +29,7 @@ public final class PublishCodec {
             in.bytes(),
             in.flag() ? in.bytes() : null,
             in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty());
-    // A peer that sends no flag has not checked the token's reset grant.
-    if (draft.isReset() && in.hasMore() && in.flag()) draft = draft.allowedToSkip();
+    if (draft.isReset() && in.flag()) draft = draft.allowedToSkip();
     return in.hasMore() ? draft.by(new Writer(in.int32())) : draft;
   }
 

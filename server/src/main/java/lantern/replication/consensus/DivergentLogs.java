@@ -267,7 +267,7 @@ final class DivergentLogs {
     return host.reaches(id) && !has(id);
   }
 
-  /** Empty for a neighbour that is out of reach, or whose release does not say. */
+  /** Empty for a neighbour that is out of reach, or has yet to say. */
   private Optional<History> current(ReplicaId id) {
     return Optional.ofNullable(heard.get(id))
         .filter(it -> it.link.equals(host.mesh.link(id)))

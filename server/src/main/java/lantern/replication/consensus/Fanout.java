@@ -159,13 +159,11 @@ final class Fanout {
   }
 
   private static boolean mayShare(FollowerStream stream, long nowNanos) {
-    return stream.ack().lanesSent().isPresent()
-        && stream.isFit(nowNanos)
-        && nowNanos - stream.pace().lateAtNanos() > REMEMBER_NANOS;
+    return stream.isFit(nowNanos) && nowNanos - stream.pace().lateAtNanos() > REMEMBER_NANOS;
   }
 
   private static int lanesSent(FollowerStream stream) {
-    return stream.ack().lanesSent().orElse(0);
+    return stream.ack().lanesSent();
   }
 
   private static boolean isSteady(FollowerStream stream, long nowNanos) {

@@ -2,7 +2,6 @@ package lantern.replication.consensus;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.OptionalInt;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
 import lantern.base.log.LaneLog;
@@ -283,7 +282,7 @@ final class Follower implements Role {
             synced,
             group.lane.isStuck() ? Room.FULL : host.room.get(),
             host.willingToLead && group.hasMetAll(),
-            OptionalInt.of(host.lanesSent));
+            host.lanesSent);
     ackedAtNanos = nowNanos;
     unanswered = false;
     group.send(leader.peer(), acked, nowNanos);

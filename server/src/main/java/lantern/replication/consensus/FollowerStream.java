@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
@@ -46,8 +45,7 @@ final class FollowerStream {
   /** It is behind and getting no further, perhaps because it holds another history. */
   private boolean isStuck;
 
-  private Ack ack =
-      new Ack(0, Incarnation.UNKNOWN, false, 1, 0, Room.PLENTY, false, OptionalInt.empty());
+  private Ack ack = new Ack(0, Incarnation.UNKNOWN, false, 1, 0, Room.PLENTY, false, 0);
   private long heardAtNanos;
   private long fitSinceNanos;
   private int others;

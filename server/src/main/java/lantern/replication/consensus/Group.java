@@ -2,7 +2,6 @@ package lantern.replication.consensus;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -352,7 +351,7 @@ final class Group {
     return lost >= configuration.majority();
   }
 
-  /** A leader of the last release takes a removed voter back like any newcomer. */
+  /** Logs of 0.4.0 may show it: its leaders took a removed voter back like any newcomer. */
   private boolean mayBeAddedUnseen(ReplicaId id) {
     boolean isRemovalKept = configurationEntry.term() == last.term();
     return !configuration.has(id) && !(isRemovalKept && configuration.removed().contains(id));
@@ -447,6 +446,6 @@ final class Group {
 
   /** Tells a leader of an earlier term that it is over. */
   private Ack refusal() {
-    return new Ack(term(), incarnation(), false, 1, 0, host.room.get(), false, OptionalInt.empty());
+    return new Ack(term(), incarnation(), false, 1, 0, host.room.get(), false, 0);
   }
 }

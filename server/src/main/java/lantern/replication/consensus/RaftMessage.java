@@ -1,7 +1,6 @@
 package lantern.replication.consensus;
 
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import lantern.base.cluster.ReplicaId;
@@ -72,7 +71,7 @@ sealed interface RaftMessage {
           in.flag(),
           in.below(Integer.MAX_VALUE),
           in.count(),
-          in.hasMore() && in.flag());
+          in.flag());
     }
   }
 
@@ -88,8 +87,7 @@ sealed interface RaftMessage {
    * @param inStep the latest append fitted its log. If not, it needs those from {@code
    *     nextPosition}.
    * @param syncedThrough it has this leader's entries on disk through here
-   * @param lanesSent how many it leads or passes on. Empty from a release that has no {@link
-   *     Forward} or {@link Forwarded}.
+   * @param lanesSent how many it leads or passes on. 0.5.0 leaves it out of a refusal.
    */
   record Ack(
       long term,
@@ -99,7 +97,7 @@ sealed interface RaftMessage {
       long syncedThrough,
       Room room,
       boolean willingToLead,
-      OptionalInt lanesSent)
+      int lanesSent)
       implements RaftMessage {}
 
   /**
@@ -156,7 +154,7 @@ sealed interface RaftMessage {
         m.incarnation.write(out.number(1).number(m.term));
         out.flag(m.inStep).number(m.nextPosition).number(m.syncedThrough);
         out.choice(m.room).flag(m.willingToLead);
-        m.lanesSent.ifPresent(out::number);
+        out.number(m.lanesSent);
       }
       case RequestVote m -> {
         out.number(2).number(m.term).flag(m.preVote).int64(m.round);
@@ -193,7 +191,7 @@ sealed interface RaftMessage {
               in.count(),
               in.choice(Room.values()),
               in.flag(),
-              in.hasMore() ? OptionalInt.of(in.below(Integer.MAX_VALUE)) : OptionalInt.empty());
+              in.hasMore() ? in.below(Integer.MAX_VALUE) : 0);
       case 2 ->
           new RequestVote(in.count(), in.flag(), in.int64(), in.count(), in.count(), in.count());
       case 3 -> new RequestVoteReply(in.count(), in.int64(), Incarnation.read(in), in.flag());

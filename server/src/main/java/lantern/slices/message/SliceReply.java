@@ -184,7 +184,7 @@ public sealed interface SliceReply extends SliceMessage {
               in.logId(),
               in.flag() ? OptionalLong.of(in.int64()) : OptionalLong.empty(),
               in.flag(),
-              in.hasMore() ? in.count() : 0);
+              in.count());
       case 4 -> new Paged(in.count(), readPage(in, parts));
       case 5 -> new Outcomes(in.count(), in.list(() -> PublishCodec.readOutcome(in)));
       case 6 -> readStatus(in);
@@ -226,24 +226,16 @@ public sealed interface SliceReply extends SliceMessage {
     var fitness = in.choice(Fitness.values());
     int gateways = in.below(Integer.MAX_VALUE);
     var homes = new LinkedHashMap<Region, Home>();
-    in.list(() -> Map.entry(new Region(in.text()), readHome(in, fitness)))
+    in.list(() -> Map.entry(new Region(in.text()), readHome(in)))
         .forEach(named -> homes.put(named.getKey(), named.getValue()));
-    var status = new Status(fitness, gateways, homes);
-    if (in.hasMore()) status = status.withRoomFor(in.count());
-    if (in.hasMore()) {
-      status =
-          status.with(
-              new Electorate(
-                  in.below(Integer.MAX_VALUE),
-                  new Voters(in.below(Integer.MAX_VALUE), in.count()),
-                  new Epoch(in.int64())));
-    }
+    var status = new Status(fitness, gateways, homes).withRoomFor(in.count());
+    int listed = in.below(Integer.MAX_VALUE);
+    var voters = new Voters(in.below(Integer.MAX_VALUE), in.count());
+    status = status.with(new Electorate(listed, voters, new Epoch(in.int64())));
     return status.withReadsWriters(in.hasMore() && in.flag());
   }
 
-  /** A replica that names no lanes knows of no columns, and serves them all while it is ready. */
-  private static Home readHome(WireReader in, Fitness fitness) {
-    int unnamed = fitness == Fitness.NOT_READY ? 0 : -1;
-    return new Home(in.count(), in.flag(), in.flag(), in.hasMore() ? in.int32() : unnamed);
+  private static Home readHome(WireReader in) {
+    return new Home(in.count(), in.flag(), in.flag(), in.int32());
   }
 }

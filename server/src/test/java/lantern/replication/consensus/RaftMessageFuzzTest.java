@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import lantern.base.cluster.ReplicaId;
@@ -26,8 +25,7 @@ class RaftMessageFuzzTest {
             append,
             new RaftMessage.Forward(List.of(new ReplicaId("b"), new ReplicaId("c")), append),
             new RaftMessage.Forwarded(new ReplicaId("a"), append),
-            new RaftMessage.Ack(
-                1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true, OptionalInt.of(2)),
+            new RaftMessage.Ack(1, new Incarnation(2, 3), true, 4, 3, Room.SHORT, true, 2),
             new RaftMessage.Committed(2, entry.logId()),
             new RaftMessage.RequestVote(2, true, -9, 1, 300, 2),
             new RaftMessage.RequestVoteReply(2, -9, new Incarnation(2, 0), true),

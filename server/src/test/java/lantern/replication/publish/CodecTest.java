@@ -21,12 +21,6 @@ class CodecTest {
     assertTrue(acrossALink(reset.allowedToSkip()).maySkip());
   }
 
-  @Test
-  void aResetFromAPeerThatPredatesTheGrantMayNotSkip() {
-    var old = new WireWriter().text("lisbon/a").bytes(new byte[0]).flag(false).flag(true).number(7);
-    assertFalse(PublishCodec.readDraft(new WireReader(old.toBytes())).maySkip());
-  }
-
   private static Draft acrossALink(Draft draft) {
     var out = new WireWriter();
     PublishCodec.write(draft, out);

@@ -30,9 +30,6 @@ import org.junit.jupiter.api.Test;
 class ForwardingTest {
   private static final int EVENT_BYTES = 4000;
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(200);
-  private static final int CLOCK_BYTES = 16;
-  private static final int CONSENSUS_CHANNEL = 2;
-  private static final int ACK = 1;
 
   private record Copy(Machine from, Machine to) {}
 
@@ -166,23 +163,6 @@ class ForwardingTest {
         });
   }
 
-  @Test
-  void aFollowerOfTheLastReleaseIsSentToDirectly() {
-    try (var _ = start(16)) {
-      var old = world.machines.stream().filter(it -> !it.equals(leader)).limit(5).toList();
-      world.wires.rewrite =
-          (from, frame, _) -> {
-            boolean isOldAck = old.contains(from.process.host) && isAck(from.service, frame);
-            return List.of(isOldAck ? Arrays.copyOf(frame, frame.length - 1) : frame);
-          };
-      world.runFor(ofSeconds(1));
-      publish();
-      assertTrue(sentToBy(leader).containsAll(old));
-      assertTrue(forwarders().stream().noneMatch(old::contains));
-      assertEquals(15, copies.size());
-    }
-  }
-
   /** The judge holds every turn's claim of lag against the truth. */
   @Test
   void lagIncludesTheTimeOnBothLinks() {
@@ -208,12 +188,6 @@ class ForwardingTest {
 
   private void delay(Machine from, Machine... to) {
     for (var each : to) world.wires.path(from, each).extraNanos = DELAY_NANOS;
-  }
-
-  private static boolean isAck(Service service, byte[] frame) {
-    return service == Service.CONTROL
-        && frame[CLOCK_BYTES] == CONSENSUS_CHANNEL
-        && frame[CLOCK_BYTES + 2] == ACK;
   }
 
   private World start(int replicas) {
