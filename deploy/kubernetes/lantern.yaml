@@ -6,6 +6,9 @@
 #   kubectl -n lantern create secret generic lantern-keys --from-file=jwt.key --from-file=ca.pem \
 #     --from-file=peer-cert.pem --from-file=peer-key.pem \
 #     --from-file=client-cert.pem --from-file=client-key.pem
+#
+# Then apply this file, with your image's version put in:
+#   sed s/VERSION/0.6.0/ lantern.yaml | kubectl apply -f -
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: lantern, namespace: lantern}
@@ -114,6 +117,8 @@ spec:
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            # The rollback guard's place. It shows that the data volume has gone back to a snapshot.
+            - {name: CACHE_DIRECTORY, value: /guard}
             # With no CPU limit, the JVM would size its threads for the whole node. Keep this equal
             # to the CPU request.
             - {name: JAVA_OPTS, value: "-XX:ActiveProcessorCount=2"}
@@ -167,6 +172,7 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: guard, mountPath: /guard}
             - {name: config, mountPath: /config}
             # No subPath, so that rotated keys arrive.
             - {name: keys, mountPath: /keys}
@@ -184,3 +190,50 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources: {requests: {storage: 100Gi}}
+    # It must outlive the pod, and must never go back to a snapshot: leave it out of backups.
+    - metadata: {name: guard}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: 1Gi}}
+---
+# Orders the region to form, once. It does nothing to a region that has formed. Keep the finished
+# job, so that applying this file again gives no second order, and never make it an init container.
+# A job's image cannot change, so each version has a job of its own.
+apiVersion: batch/v1
+kind: Job
+metadata: {name: lisbon-form-VERSION, namespace: lantern}
+spec:
+  backoffLimit: 2
+  template:
+    metadata:
+      labels: {app: lantern-form, region: lisbon}
+    spec:
+      restartPolicy: Never
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 10001
+        fsGroup: 10001
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: form
+          image: lantern:VERSION
+          args: [form, --config=/config/lantern.yaml, --region=lisbon, --timeout=20m]
+          resources:
+            requests: {cpu: 100m, memory: 512Mi}
+            limits: {memory: 512Mi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: config, mountPath: /config}
+            - {name: keys, mountPath: /keys}
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - {name: config, configMap: {name: lantern}}
+        # It signs an admin token of its own.
+        - name: keys
+          secret: {secretName: lantern-keys, defaultMode: 0440, items: [{key: jwt.key, path: jwt.key}]}
+        - {name: tmp, emptyDir: {}}

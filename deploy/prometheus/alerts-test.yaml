@@ -40,6 +40,19 @@ tests:
           - exp_labels: {severity: page, region: lisbon}
             exp_annotations: {summary: lisbon has no replica to spare}
 
+  - name: a rollback guard that is off opens a ticket, unless the machine has just one disk
+    interval: 1m
+    input_series:
+      - {series: 'lantern_rollback_guard{region="lisbon",instance="a",state="unwritable"}', values: 1x20}
+      - {series: 'lantern_rollback_guard{region="sydney",instance="b",state="unwritable"}', values: 0x20}
+      - {series: 'lantern_rollback_guard{region="sydney",instance="b",state="on_data_volume"}', values: 1x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: LanternRollbackGuardOff
+        exp_alerts:
+          - exp_labels: {severity: ticket, region: lisbon}
+            exp_annotations: {summary: Replicas of lisbon would not notice a data volume that goes back}
+
   - name: a column is short only if no replica hears three of its keepers
     interval: 1m
     input_series:

@@ -136,6 +136,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} damaged or refused data; replace it"
 
+      - alert: LanternRollbackGuardOff
+        expr: count by (region) (lantern_rollback_guard{state=~"unwritable|in_memory"} == 1)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replicas of {{ $labels.region }} would not notice a data volume that goes back"
+
       - alert: LanternKeysNotLoaded
         expr: count by (region) (lantern_key_troubles > 0)
         for: 10m

@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import lantern.replication.consensus.GroupReport;
 import lantern.replication.health.Stall;
 import lantern.replication.relay.state.RelayReport.Totals;
+import lantern.storage.disk.GuardState;
 
 /** A replica's reading as metrics. */
 final class Metrics {
@@ -141,6 +142,11 @@ final class Metrics {
     out.counter("disk_write_failures", "Writes that failed.", disk.writeFailures());
     out.counter("disk_damaged_reads", "Stretches of a log found damaged.", disk.damagedReads());
     out.counter("disk_repairs", "Damaged stretches fetched again from a peer.", disk.repairs());
+    var guard = new HashMap<Labels, Integer>();
+    for (var state : GuardState.values()) {
+      guard.put(Labels.of("state", state.label()), disk.rollbackGuard() == state ? 1 : 0);
+    }
+    out.gauge("rollback_guard", "1 for the state that its rollback guard is in.", guard);
     var index = now.index();
     out.gauge("topics", "Topics whose last number it keeps.", index.topics());
     out.gauge("publish_keys", "Keys remembered for safe retries.", index.keys());

@@ -8,6 +8,7 @@ import lantern.base.meter.Refusals;
 import lantern.base.meter.Usage;
 import lantern.node.net.NetworkReport;
 import lantern.slices.message.Census;
+import lantern.storage.disk.GuardState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,6 +191,16 @@ public record ReplicaState(
   /**
    * @param room {@code plenty}, {@code short} or {@code full}
    * @param refusesWrites so it counts as full, whatever is free
+   * @param rollbackGuard a {@link GuardState#label}; null from 0.5.0
    */
-  public record Disk(String room, long usedBytes, long freeBytes, boolean refusesWrites) {}
+  public record Disk(
+      String room,
+      long usedBytes,
+      long freeBytes,
+      boolean refusesWrites,
+      @Nullable String rollbackGuard) {
+    public boolean hasGuard(GuardState state) {
+      return state.label().equals(rollbackGuard);
+    }
+  }
 }

@@ -15,6 +15,7 @@ import lantern.node.admin.ClusterView.Problem;
 import lantern.node.admin.ClusterView.RegionView;
 import lantern.node.admin.GatewayView.Standing;
 import lantern.node.admin.ReplicaState;
+import lantern.storage.disk.GuardState;
 
 /** A cluster as text whose size follows the number of regions, not of replicas. */
 final class StatusScreen {
@@ -31,6 +32,7 @@ final class StatusScreen {
             lags(view),
             bottlenecks(view.bottlenecks()),
             view.upgrade().hasFinished() ? "" : Terminal.oneLine(view.upgrade().describe()),
+            guardsOnDataVolumes(view),
             problems(view.problems()))
         .filter(part -> !part.isEmpty())
         .collect(joining("\n\n"));
@@ -149,6 +151,18 @@ final class StatusScreen {
     return all.size() > shown
         ? "\nand " + (all.size() - shown) + " more; --json lists them all"
         : "";
+  }
+
+  private static String guardsOnDataVolumes(ClusterView view) {
+    var replicas =
+        view.regions().stream()
+            .flatMap(region -> region.states().stream())
+            .filter(state -> state.disk().hasGuard(GuardState.ON_DATA_VOLUME))
+            .map(ReplicaState::replica)
+            .toList();
+    if (replicas.isEmpty()) return "";
+    return Terminal.oneLine(
+        "Note on " + names(replicas) + ": " + GuardState.ON_DATA_VOLUME.advice());
   }
 
   private static String problems(List<Problem> problems) {

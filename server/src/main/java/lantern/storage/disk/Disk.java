@@ -1,6 +1,7 @@
 package lantern.storage.disk;
 
 import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static lantern.storage.disk.Worker.Next.AFTER_A_PAUSE;
@@ -134,7 +135,7 @@ public final class Disk implements AutoCloseable {
   /**
    * Opens a folder, creating it if need be.
    *
-   * @param cluster the cluster's name, or empty. A folder keeps the first name that it is given.
+   * @param cluster the cluster's name. A folder keeps the first name that it is given.
    * @param wakeCore called from any thread, this one too, when the core should have a turn
    * @throws IOException with a message for the operator
    */
@@ -293,13 +294,17 @@ public final class Disk implements AutoCloseable {
 
   private static RollbackGuard rollbackGuard(
       Path place, Path folder, ReplicaId self, Path ownFile) {
+    var guard = RollbackGuard.ABSENT;
+    Object detail = place;
     try {
-      return RollbackGuardFile.open(place, folder, self, ownFile);
+      guard = RollbackGuardFile.open(place, folder, self, ownFile);
     } catch (IOException absent) {
-      DiskHealth.LOG.log(
-          INFO, "No odometer, so a snapshot of the data volume passes for a reboot: " + absent);
-      return RollbackGuard.ABSENT;
+      detail = absent;
     }
+    if (guard.state() != GuardState.ON) {
+      DiskHealth.LOG.log(WARNING, "This replica {0} ({1})", guard.state().advice(), detail);
+    }
+    return guard;
   }
 
   private static <T extends Closeable> T hold(T resource, Deque<Closeable> held) {

@@ -53,7 +53,7 @@ final class DiskHealth {
     repairs.increment();
   }
 
-  DiskReport report(long usedBytes, long freeBytes) {
+  DiskReport report(long usedBytes, long freeBytes, GuardState rollbackGuard) {
     return new DiskReport(
         usedBytes,
         freeBytes,
@@ -61,6 +61,7 @@ final class DiskHealth {
         writeFailures.sum(),
         isFailing(),
         damagedReads.sum(),
-        repairs.sum());
+        repairs.sum(),
+        rollbackGuard);
   }
 }

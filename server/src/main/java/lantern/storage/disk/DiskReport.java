@@ -18,4 +18,5 @@ public record DiskReport(
     long writeFailures,
     boolean refusesWrites,
     long damagedReads,
-    long repairs) {}
+    long repairs,
+    GuardState rollbackGuard) {}

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import lantern.base.cluster.FeatureLevel;
@@ -14,26 +13,19 @@ import lantern.base.cluster.Topology;
 /**
  * Whose data a folder holds. It is stored twice, so that either copy may be torn or damaged.
  *
- * @param cluster the cluster's name, or empty if it has none
- * @param peers the other replicas that the config file listed at the last start
+ * @param cluster the cluster's name. A folder from before 0.6.0 may have none, and then takes the
+ *     first that it is opened with.
  */
-record Identity(
-    int format, String cluster, String region, String replica, int lanes, List<String> peers) {
+record Identity(int format, String cluster, String region, String replica, int lanes) {
   /** The newest that this release reads. */
   static final int FORMAT = formatOf(FeatureLevel.NEWEST);
 
   static final List<String> FILES = List.of("identity-a", "identity-b");
 
   static Identity of(String cluster, ReplicaId self, Topology topology) {
-    List<String> peers =
-        topology.regions().stream()
-            .flatMap(region -> topology.replicas(region).stream())
-            .filter(replica -> !replica.equals(self))
-            .map(ReplicaId::name)
-            .toList();
     String region = topology.regionOf(self).name();
     int format = formatOf(FeatureLevel.BASE);
-    return new Identity(format, cluster, region, self.name(), topology.lanesPerHome(), peers);
+    return new Identity(format, cluster, region, self.name(), topology.lanesPerHome());
   }
 
   /** Format 1 is from before feature levels, and becomes the first level's as it is opened. */
@@ -46,7 +38,7 @@ record Identity(
   }
 
   Identity inFormat(int other) {
-    return new Identity(other, cluster, region, replica, lanes, peers);
+    return new Identity(other, cluster, region, replica, lanes);
   }
 
   /**
@@ -97,13 +89,6 @@ record Identity(
     if (!stored.cluster.isEmpty() && !stored.cluster.equals(cluster)) {
       throw refusal("it belongs to cluster \"%s\", not \"%s\"".formatted(stored.cluster, cluster));
     }
-    boolean sharesNoPeer =
-        !stored.peers.isEmpty() && !peers.isEmpty() && Collections.disjoint(stored.peers, peers);
-    if (stored.cluster.isEmpty() && sharesNoPeer) {
-      throw refusal(
-          "it belongs to another cluster: the config lists none of its former peers, such as "
-              + stored.peers.getFirst());
-    }
     if (stored.lanes != lanes) {
       throw refusal("it has %d lanes a home, not %d".formatted(stored.lanes, lanes));
     }
@@ -114,7 +99,7 @@ record Identity(
   }
 
   ByteBuffer encode() {
-    String names = String.join("\n", cluster, region, replica, String.join("\n", peers));
+    String names = String.join("\n", cluster, region, replica);
     byte[] text = names.getBytes(UTF_8);
     return Envelope.wrap(8 + text.length, out -> out.putInt(format).putInt(lanes).put(text));
   }
@@ -129,9 +114,8 @@ record Identity(
               .formatted(format, FORMAT));
     }
     int lanes = body.get().getInt();
+    // Releases before 0.6.0 list the other replicas after these three names.
     List<String> names = UTF_8.decode(body.get()).toString().lines().toList();
-    List<String> peers = names.subList(3, names.size());
-    return Optional.of(
-        new Identity(format, names.get(0), names.get(1), names.get(2), lanes, peers));
+    return Optional.of(new Identity(format, names.get(0), names.get(1), names.get(2), lanes));
   }
 }

@@ -21,6 +21,11 @@ interface RollbackGuard extends Closeable {
 
         @Override
         public void set(History history, Reading reading) {}
+
+        @Override
+        public GuardState state() {
+          return GuardState.UNWRITABLE;
+        }
       };
 
   /** Its epoch is random, so no other folder's log is mistaken for it, wherever either lies. */
@@ -45,6 +50,11 @@ interface RollbackGuard extends Closeable {
   }
 
   Reading reading(History history);
+
+  /** Any thread. */
+  default GuardState state() {
+    return GuardState.ON;
+  }
 
   /** It neither waits nor fails. */
   void set(History history, Reading reading);

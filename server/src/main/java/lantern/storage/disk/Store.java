@@ -128,7 +128,7 @@ final class Store {
   }
 
   DiskReport report() {
-    return health.report(usedBytes(), space.freeBytes());
+    return health.report(usedBytes(), space.freeBytes(), rollbackGuard.state());
   }
 
   private long usedBytes() {

@@ -38,6 +38,7 @@ import lantern.replication.plan.RoutePlan;
 import lantern.replication.relay.state.RelayReport;
 import lantern.slices.consume.UpstreamReport;
 import lantern.storage.disk.DiskReport;
+import lantern.storage.disk.GuardState;
 import lantern.storage.index.IndexReport;
 
 /** Lisbon's only voter, which leads every lane and has never heard Sydney, behind a real port. */
@@ -84,7 +85,8 @@ final class FakeReplica implements Controls, Freshness, AutoCloseable {
                 this,
                 this,
                 () -> clients,
-                () -> new DiskReport(1, 2, new Histogram().snapshot(), 0, false, 0, 0),
+                () ->
+                    new DiskReport(1, 2, new Histogram().snapshot(), 0, false, 0, 0, GuardState.ON),
                 () -> new IndexReport(1, 2, 3, 4, 5),
                 () -> new NetworkReport(Map.of(), List.of(), List.of(), List.of()),
                 List::of,

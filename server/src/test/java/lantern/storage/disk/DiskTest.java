@@ -129,7 +129,6 @@ class DiskTest {
   void refusesTheFolderOfAnotherReplicaOrCluster() throws IOException {
     open().close();
     assertRefused("belongs to replica lisbon-1", "", new ReplicaId("lisbon-2"), TOPOLOGY);
-    assertRefused("another cluster", "", SELF, topology("lisbon-1", "lisbon-7"));
     Disks.open(folder, "staging", SELF, TOPOLOGY, () -> {}).close();
     assertRefused("belongs to cluster \"staging\"", "production", SELF, TOPOLOGY);
   }
@@ -146,7 +145,7 @@ class DiskTest {
   @Test
   void refusesANewerFormat() throws IOException {
     open().close();
-    var newer = new Identity(Identity.FORMAT + 1, "", "lisbon", "lisbon-1", 2, List.of());
+    var newer = new Identity(Identity.FORMAT + 1, "", "lisbon", "lisbon-1", 2);
     Files.write(identityFile(1), newer.encode().array());
     assertRefused("Run a newer Lantern", "", SELF, TOPOLOGY);
   }

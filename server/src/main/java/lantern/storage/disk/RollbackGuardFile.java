@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import lantern.base.cluster.ReplicaId;
@@ -53,9 +54,12 @@ final class RollbackGuardFile implements RollbackGuard {
   /** With a tenth more, by which a sync may be late, a power cut takes under 10 s of readings. */
   private static final Duration SYNC_EVERY = Duration.ofSeconds(9);
 
+  private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
+
   private static final Duration CLOSE_WITHIN = Duration.ofSeconds(2);
 
   private final Output output;
+  private final GuardState ofPlace;
   private final long syncEveryNanos;
   private final Map<History, Reading> elsewhere;
   private final Thread writer;
@@ -71,15 +75,17 @@ final class RollbackGuardFile implements RollbackGuard {
   /** It takes the output over. */
   RollbackGuardFile(
       Output output,
+      GuardState ofPlace,
       SequencedMap<History, Reading> own,
       Map<History, Reading> elsewhere,
       Duration syncEvery) {
     this.output = output;
+    this.ofPlace = ofPlace;
     this.own = own;
     this.elsewhere = elsewhere;
     this.syncEveryNanos = syncEvery.toNanos();
     ByteBuffer found = encode();
-    writer = Thread.ofPlatform().name("disk-odometer").daemon().start(() -> follow(found));
+    writer = Thread.ofPlatform().name("disk-rollback-guard").daemon().start(() -> follow(found));
   }
 
   /**
@@ -91,11 +97,23 @@ final class RollbackGuardFile implements RollbackGuard {
     var channel = PrivateFile.open(path, ownFile);
     try {
       return new RollbackGuardFile(
-          new ChannelOutput(channel), read(channel), readOthers(path, self, ownFile), SYNC_EVERY);
+          new ChannelOutput(channel),
+          judge(place, folder),
+          read(channel),
+          readOthers(path, self, ownFile),
+          SYNC_EVERY);
     } catch (IOException failure) {
       channel.close();
       throw failure;
     }
+  }
+
+  /** The file is of use only if it outlives a reboot, and does not go back with the data. */
+  private static GuardState judge(Path place, Path folder) throws IOException {
+    if (IN_MEMORY.contains(Files.getFileStore(place).type())) return GuardState.IN_MEMORY;
+    return Files.getAttribute(place, "unix:dev").equals(Files.getAttribute(folder, "unix:dev"))
+        ? GuardState.ON_DATA_VOLUME
+        : GuardState.ON;
   }
 
   static Path path(Path place, Path folder, ReplicaId self) throws IOException {
@@ -118,11 +136,11 @@ final class RollbackGuardFile implements RollbackGuard {
         try (var channel = PrivateFile.open(file, ownFile)) {
           read(channel).forEach((history, it) -> furthest.merge(history, it, Reading::orFurther));
         } catch (IOException failure) {
-          DiskHealth.LOG.log(DEBUG, "Cannot read the odometer {0}: {1}", file, failure);
+          DiskHealth.LOG.log(DEBUG, "Cannot read the rollback guard {0}: {1}", file, failure);
         }
       }
     } catch (IOException | DirectoryIteratorException failure) {
-      DiskHealth.LOG.log(DEBUG, "Cannot list the odometers: {0}", failure);
+      DiskHealth.LOG.log(DEBUG, "Cannot list the rollback guards: {0}", failure);
     }
     return furthest;
   }
@@ -147,6 +165,11 @@ final class RollbackGuardFile implements RollbackGuard {
   public synchronized Reading reading(History history) {
     return own.getOrDefault(history, Reading.NONE)
         .orFurther(elsewhere.getOrDefault(history, Reading.NONE));
+  }
+
+  @Override
+  public GuardState state() {
+    return health.isFailing() ? GuardState.UNWRITABLE : ofPlace;
   }
 
   @Override
@@ -193,7 +216,8 @@ final class RollbackGuardFile implements RollbackGuard {
         ByteBuffer next = encode();
         boolean sync = isLast || System.nanoTime() - syncAtNanos >= 0;
         if (!next.equals(sync ? synced : written)
-            && health.attempt("write the odometer", () -> output.write(next.duplicate(), sync))) {
+            && health.attempt(
+                "write the rollback guard", () -> output.write(next.duplicate(), sync))) {
           written = next;
           if (sync) {
             synced = next;
@@ -203,7 +227,7 @@ final class RollbackGuardFile implements RollbackGuard {
         if (!isLast) LockSupport.parkNanos(syncEveryNanos / 10);
       }
     } catch (IOException failure) {
-      DiskHealth.LOG.log(DEBUG, "Cannot close the odometer", failure);
+      DiskHealth.LOG.log(DEBUG, "Cannot close the rollback guard", failure);
     }
   }
 }

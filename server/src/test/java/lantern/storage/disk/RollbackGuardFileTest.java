@@ -32,6 +32,20 @@ class RollbackGuardFileTest {
   }
 
   @Test
+  void andUntilThenItSaysThatItIsOff() throws InterruptedException {
+    failuresLeft.set(Integer.MAX_VALUE);
+    try (var rollbackGuard = open(Duration.ofMillis(100))) {
+      rollbackGuard.set(HISTORY, new RollbackGuard.Reading(1, 1, 1));
+      while (rollbackGuard.state() != GuardState.UNWRITABLE) Thread.sleep(10);
+
+      failuresLeft.set(0);
+
+      awaitSync();
+      while (rollbackGuard.state() != GuardState.ON) Thread.sleep(10);
+    }
+  }
+
+  @Test
   void ifItComesJustAfterASync() throws InterruptedException {
     try (var rollbackGuard = open(Duration.ofMillis(300))) {
       setOneOnEachSideOfASync(rollbackGuard);
@@ -71,6 +85,6 @@ class RollbackGuardFileTest {
           @Override
           public void close() {}
         };
-    return new RollbackGuardFile(output, new LinkedHashMap<>(), Map.of(), syncEvery);
+    return new RollbackGuardFile(output, GuardState.ON, new LinkedHashMap<>(), Map.of(), syncEvery);
   }
 }
