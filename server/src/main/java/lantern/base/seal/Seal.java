@@ -15,28 +15,24 @@ import org.jspecify.annotations.Nullable;
  * {@link SealKey} can tell whether its home made it.
  */
 public final class Seal {
-  /** Far more than eight lanes take. */
-  private static final int MAX_BYTES = 600;
+  /** Eight lanes take about 200, and under 400 after a new epoch. */
+  private static final int MAX_BYTES = 448;
 
   private static final int FORMAT = 1;
 
   private final Region home;
+
+  /** Each connection may hold a seal for a while, so nothing is kept unpacked. */
   private final byte[] bytes;
-  private final List<SealedEntry> entries;
-  private final byte[] signature;
 
   /** Made when it is first asked for. Threads that race make the same. */
   private @Nullable String text;
 
   private Seal(Region home, byte[] bytes) {
-    var in = new WireReader(bytes);
-    if (bytes.length > MAX_BYTES || in.number() != FORMAT) {
-      throw new WireReader.Malformed("a seal is of an unknown form");
-    }
+    if (bytes.length > MAX_BYTES) throw new WireReader.Malformed("a seal is too long");
     this.home = home;
     this.bytes = bytes;
-    this.entries = List.copyOf(in.packed(() -> SealedEntry.read(in)));
-    this.signature = in.bytes();
+    if (signature().length == 0) throw new WireReader.Malformed("a seal has no signature");
   }
 
   public static Seal of(Region home, List<SealedEntry> entries, byte[] signature) {
@@ -71,12 +67,18 @@ public final class Seal {
 
   /** By lane number. */
   public List<SealedEntry> entries() {
-    return entries;
+    return readEntries(new WireReader(bytes));
   }
 
-  /** Never modify it. */
   public byte[] signature() {
-    return signature;
+    var in = new WireReader(bytes);
+    readEntries(in);
+    return in.bytes();
+  }
+
+  private static List<SealedEntry> readEntries(WireReader in) {
+    if (in.number() != FORMAT) throw new WireReader.Malformed("a seal is of an unknown form");
+    return in.packed(() -> SealedEntry.read(in));
   }
 
   /** Stands for the seal in answers. Nobody can make another seal that has the same. */
@@ -106,6 +108,6 @@ public final class Seal {
 
   @Override
   public String toString() {
-    return home + " " + entries;
+    return home + " " + entries();
   }
 }
