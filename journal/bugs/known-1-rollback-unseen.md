@@ -1,4 +1,4 @@
-# A rollback that goes unseen gives numbers out again (partly open)
+# A rollback that goes unseen gives numbers out again
 
 **Found by** a model testing lost histories, from a caveat in the manual. It gave 24 of 24 cursors out twice in each of two ways.
 
@@ -38,8 +38,16 @@ Take three replicas, with C down. A is snapshotted, A and B commit an event, B s
 
 **Test.** `RollbackTest.aGatewayThatIsAheadOfSuchAHomeEndsItsEpoch`, and the one after it.
 
+## Whole machines go back, and only clients outlive them (fixed)
+
+**Cause.** Nothing that a client held could prove a loss, and a claim with no proof would have let any reader reset a home.
+
+**Fix.** [Seals](../seals.md). They also show a machine that was reverted with its memory, and a data volume whose rollback guard stopped at the snapshot.
+
+**Test.** `SealTest`, the simulator's `rollbacks` worlds, and `clients/test/seals.test.ts` on real processes.
+
 ## Whole machines go back, and nothing outlives them (no fix is possible)
 
-To the home this is a power cut at the moment of the snapshots. An epoch at every recovery [was tried](../an-epoch-at-every-recovery.md). While clients of 0.4.0 must keep working, any scheme either leaves this bug or resets them after every power cut.
+To the home this is a power cut at the moment of the snapshots. An epoch at every recovery [was tried](../an-epoch-at-every-recovery.md). Any scheme either leaves this case or resets every viewer after every power cut. The same holds for the time until the first witness returns. The manual lists it under what is left to the user.
 
-**Test.** `RollbackTest.noCursorIsGivenTwiceAfterEveryDiskGoesBackToABlockSnapshot`, marked as a known bug.
+**Test.** `RollbackTest.withNoWitnessACursorIsGivenTwiceAfterEveryDiskGoesBackToABlockSnapshot` and `RollbackGuardTest.butNotOneWhoseRollbackGuardStoppedAtTheSnapshot` assert that behaviour.

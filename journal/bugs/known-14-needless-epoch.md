@@ -13,6 +13,7 @@
 | Honour the old epoch's cursors up to each topic's head | [Tried](../an-epoch-at-every-recovery.md): a client of 0.4.0 changes its epoch only by a reset. The API also says that another epoch's cursor gets `unknown_cursor` |
 | Ask a neighbour whether the machine's uptime fell behind its own, as a revert makes it and a step does not | The clock may be set days after the revert, so the neighbour must have watched since the machine booted. One rolling restart ends that |
 | Ignore a leap of the wall clock if the hardware clock has none | A hypervisor that restores the hardware clock too would then hide a revert |
+| Let clients prove that nothing was lost, by a hash in the cursor or by [a seal](../seals.md) | Either shows that what one client saw still exists. An event that was acknowledged later, to a client that never returns, leaves the same bytes everywhere |
 
 [Moving folders away and back](moved-back-changes-epoch.md) had another cause, and is fixed.
 
@@ -37,4 +38,4 @@ One change would part them: to acknowledge only under a lease from a process out
 
 A machine that suspends itself should not be affected: Linux counts that time in `/proc/uptime`, so nothing leaps. That was not tried.
 
-**Test.** `RollbackTest.copyingMostOfTheFoldersResetsNobody` and `norDoesALeapOfEveryClock`, marked as a known bug. `butAfterARevertThatLooksTheSameNoCursorIsGivenTwice` is the second run.
+**Test.** The manual lists this under what is left to the user. `RollbackTest.copyingMostOfTheFoldersResetsViewersOnceAndLosesNothing` and `soDoesALeapOfEveryClock` assert it. `butAfterARevertThatLooksTheSameNoCursorIsGivenTwice` is the second run.
