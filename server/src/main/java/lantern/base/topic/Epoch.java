@@ -4,7 +4,7 @@ package lantern.base.topic;
  * Names one unbroken history of a lane.
  *
  * <p>A dated epoch is a set top bit, 33 bits of the wall clock's second, and 30 random ones. Those
- * that earlier releases drew are positive, and all random.
+ * that 0.4.0 and earlier drew are positive, and all random.
  */
 public record Epoch(long value) {
   public static final Epoch NONE = new Epoch(0);
@@ -22,13 +22,9 @@ public record Epoch(long value) {
   }
 
   /**
-   * By the clocks of those who drew them, which may have been wrong. An undated one has no order.
+   * By the clocks of those who drew them, which may have been wrong. An undated one counts as
+   * earlier.
    */
-  public boolean seemsLaterThan(Epoch other) {
-    return other.value < 0 && isLikelyLaterThan(other);
-  }
-
-  /** The same, but an undated one counts as earlier, though an older release may draw one yet. */
   public boolean isLikelyLaterThan(Epoch other) {
     return second() > other.second();
   }

@@ -191,16 +191,12 @@ final class DivergentLogs {
    * for a later one. A copy needs just one of the two. Neither goes over to strangers.
    *
    * @param isLater the rival leads, or its log has the later term
-   * @param followers how many other voters commit its entries. Neighbours of the last release show
-   *     that they have left in no other way.
    */
-  boolean givesWayTo(ReplicaId rival, boolean isLater, int followers) {
+  boolean givesWayTo(ReplicaId rival, boolean isLater) {
     var own = group.configuration();
     var theirVoters = current(rival).map(History::voters).orElse(own.ids());
     if (!own.holdsForMajority(theirVoters::contains)) return false;
-    boolean haveMostLeft =
-        own.holdsForMajority(this::hasLeft)
-            || (followers >= own.majority() && theirVoters.equals(own.ids()));
+    boolean haveMostLeft = own.holdsForMajority(this::hasLeft);
     return version.isSuspect ? isLater || haveMostLeft : isLater && haveMostLeft;
   }
 

@@ -128,8 +128,7 @@ final class Group {
     boolean wasDeposed = append.term() < term() && append.asOfNanos().isEmpty();
     if (wasDeposed) {
       send(leader, refusal(), nowNanos);
-    } else if (rivals.givesWayTo(
-        leader, true, append.asOfNanos().isPresent() ? append.others() : 0)) {
+    } else if (rivals.givesWayTo(leader, true)) {
       send(leader, new Dispute(lane.committed().logId()), nowNanos);
       lane.yieldToOtherHistory();
       refresh(nowNanos);
@@ -146,7 +145,7 @@ final class Group {
   boolean accepts(ReplicaId candidate, RequestVote request) {
     if (lane.awaitsItsEnd() || rivals.isOfAnotherFormation(candidate)) return false;
     boolean isAsNew = request.isAsNewAs(log.last());
-    return rivals.hasNow(candidate) ? rivals.givesWayTo(candidate, isAsNew, 0) : isAsNew;
+    return rivals.hasNow(candidate) ? rivals.givesWayTo(candidate, isAsNew) : isAsNew;
   }
 
   /** What is dropped here is sent again by the leader, which misses its acknowledgement. */
@@ -368,7 +367,7 @@ final class Group {
    */
   boolean hasReplaced(Epoch theirs) {
     return !knows(theirs)
-        && last.epoch().seemsLaterThan(theirs)
+        && last.epoch().isLikelyLaterThan(theirs)
         && !last.epoch().isDatedAfter(host.wallMillis.getAsLong());
   }
 

@@ -32,11 +32,10 @@ class EpochTest {
 
   @Test
   void onlyALaterSecondMakesAnEpochSeemLater() {
-    assertTrue(Epoch.dated(NOW_MILLIS + 1000, 0).seemsLaterThan(DATED));
-    assertFalse(DATED.seemsLaterThan(Epoch.dated(NOW_MILLIS, 0)));
-    assertFalse(DATED.seemsLaterThan(UNDATED), "an older release may have drawn it since");
+    assertTrue(Epoch.dated(NOW_MILLIS + 1000, 0).isLikelyLaterThan(DATED));
+    assertFalse(DATED.isLikelyLaterThan(Epoch.dated(NOW_MILLIS, 0)));
     assertTrue(DATED.isLikelyLaterThan(UNDATED));
-    assertFalse(UNDATED.seemsLaterThan(new Epoch(1)));
+    assertFalse(UNDATED.isLikelyLaterThan(new Epoch(1)));
   }
 
   @Test

@@ -25,6 +25,7 @@ import lantern.base.log.MemoryLog;
 import lantern.base.log.Room;
 import lantern.base.peer.Tape;
 import lantern.base.peer.WireReader;
+import lantern.base.topic.Epoch;
 import lantern.replication.consensus.RaftMessage.RequestVote;
 import lantern.replication.consensus.RaftMessage.RequestVoteReply;
 import lantern.replication.health.Health;
@@ -42,10 +43,20 @@ class ElectionTest {
   /** What B and C vote with. */
   private long joinToken;
 
+  private long wallMillis;
+
   @Test
   void aRecoveryElectsWithTheIncarnationsThatWerePolled() {
     recoverWithIncarnations(2, 2);
     assertTrue(a.asLeader().isPresent());
+  }
+
+  /** No process draws undated epochs any more, so a region that shows one is merely stale. */
+  @Test
+  void aHomeThatWasRebuiltHasReplacedAnUndatedEpoch() {
+    wallMillis = 1_800_000_000_000L;
+    recoverWithIncarnations(2, 2);
+    assertTrue(a.hasReplaced(new Epoch(7)));
   }
 
   @Test
@@ -146,7 +157,7 @@ class ElectionTest {
             new Levels(Levels.Release.THIS, Levels.Folder.NONE),
             () -> Room.PLENTY,
             new SplittableRandom(1),
-            () -> 0);
+            () -> wallMillis);
     var group = new Group(host, lane, 0);
     host.formation.add(group);
     host.formation.waiveOrder();

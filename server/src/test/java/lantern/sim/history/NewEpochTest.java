@@ -280,7 +280,7 @@ class NewEpochTest {
     }
   }
 
-  /** The last release does not tell its neighbours which history it holds. */
+  /** The entries alone must give another history away, if no neighbour has said which it holds. */
   private static void withAndWithoutLineages(Consumer<Wires.Rewrite> scenario) {
     scenario.accept((_, frame, _) -> List.of(frame));
     scenario.accept(NewEpochTest::withoutLineages);

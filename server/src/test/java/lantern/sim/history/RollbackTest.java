@@ -441,7 +441,7 @@ class RollbackTest {
     assertEquals(new Visitor.Answer("SUBSCRIBED", new Cursor(epoch, 1)), answer);
   }
 
-  /** The lost epoch's date does not rank it. Neither does that of an epoch of 0.4.0, with none. */
+  /** The lost epoch's date does not rank it. */
   @Test
   @KnownBug("unranked-epoch-resets-twice")
   void aRegionWithALostEpochThatHasNoEarlierDateDoesNotEndTheNewOne() {

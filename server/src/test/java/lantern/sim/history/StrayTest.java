@@ -515,20 +515,6 @@ class StrayTest {
   }
 
   @Test
-  void aSoundDiskOfADeadEpochRejoinsNeighboursOfTheLastRelease() {
-    create(Settings.of(3));
-    var dead = world.settle().runFor(ofSeconds(3)).machines.getFirst().snapshot();
-    home.forEach(Machine::wipe);
-    world.wires.rewrite = NewEpochTest::withoutLineages;
-    var acknowledged = store(world.settle().machines.getLast());
-
-    stray.cutPower().restoreBlocks(dead);
-    world.settle();
-
-    assertGoesOnFrom(acknowledged);
-  }
-
-  @Test
   void oneSoundDiskIsNotOutvotedByAStrayAndAnEmptyOne() {
     create(Settings.of(3));
     world.settle();
