@@ -119,7 +119,7 @@ final class Filter {
         laneOf(position).receive(position, from);
         yield false;
       }
-      case SliceReply.Head(TopicDigest topic, _) -> !answered(topic).lane.awaitsSetback();
+      case SliceReply.Head(TopicDigest topic, _, _) -> !answered(topic).lane.awaitsSetback();
       case SliceReply.NoHead _ -> true;
     };
   }
@@ -131,12 +131,12 @@ final class Filter {
         return take(slice, unpacker);
       }
       case SliceReply.Position position -> take(position, from, nowNanos);
-      case SliceReply.Head(TopicDigest topic, long seq) -> {
+      case SliceReply.Head(TopicDigest topic, long seq, boolean isOfEpoch) -> {
         var watch = answered(topic);
         var head = new Cursor(watch.lane.epoch(), seq);
         if (watch.item.hasHead()) watch.lane.countStaleHeads(-1);
         watch.state = State.CURRENT;
-        mirror.jump(watch.item, head);
+        mirror.jump(watch.item, head, isOfEpoch);
       }
       case SliceReply.NoHead(TopicDigest topic) -> {
         var watch = answered(topic);

@@ -50,6 +50,9 @@ final class Mirror {
 
     private long seq;
 
+    /** See {@link Topics#hasEventIn}. */
+    private boolean isEditedInEpoch;
+
     // See KnownHead.
     private long resetSeq;
     private long unbrokenAfterSeq;
@@ -126,6 +129,12 @@ final class Mirror {
     return item.head();
   }
 
+  synchronized boolean hasEventIn(Topic topic, Epoch epoch) {
+    return items.get(topic) instanceof Item item
+        && item.isEditedInEpoch
+        && epoch.equals(item.epoch);
+  }
+
   synchronized @Nullable KnownHead known(Topic topic) {
     var item = items.get(topic);
     if (item == null || item.epoch == null) return null;
@@ -159,8 +168,10 @@ final class Mirror {
   }
 
   /** Moves a head with no event passing, unless it is there or further already. */
-  synchronized void jump(Item item, Cursor head) {
-    if (!head.epoch().equals(item.epoch)) item.resetSeq = 0;
+  synchronized void jump(Item item, Cursor head, boolean isOfEpoch) {
+    boolean isSameEpoch = head.epoch().equals(item.epoch);
+    item.isEditedInEpoch = isOfEpoch || (isSameEpoch && item.isEditedInEpoch);
+    if (!isSameEpoch) item.resetSeq = 0;
     else if (head.seq() <= item.seq) return;
     item.epoch = head.epoch();
     item.seq = head.seq();
@@ -171,7 +182,7 @@ final class Mirror {
 
   /** Takes a publisher's reset, which is past the head. */
   synchronized void reset(Item item, Cursor at) {
-    jump(item, at);
+    jump(item, at, true);
     item.resetSeq = at.seq();
   }
 
@@ -180,6 +191,7 @@ final class Mirror {
         epoch.equals(item.epoch) && event.seq() == item.seq + 1,
         "a gateway is sent every event after the head that it was given");
     item.seq++;
+    item.isEditedInEpoch = true;
     tell(item, new Change.Published(epoch, event));
   }
 

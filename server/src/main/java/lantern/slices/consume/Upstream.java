@@ -208,6 +208,11 @@ public final class Upstream implements Endpoint, Topics, Freshness {
   }
 
   @Override
+  public boolean hasEventIn(Topic topic, Cursor head) {
+    return mirror.hasEventIn(topic, head.epoch());
+  }
+
+  @Override
   public void read(Read read, Consumer<Page> answer) {
     inbox.add(nowNanos -> sourceOf(read.topic()).reads.read(read, answer, nowNanos));
   }

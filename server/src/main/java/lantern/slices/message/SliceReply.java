@@ -106,8 +106,12 @@ public sealed interface SliceReply extends SliceMessage {
       LaneId lane, LogId at, OptionalLong asOfNanos, boolean isRestart, long epochAgeNanos)
       implements Streamed {}
 
-  /** Answers a watch, in the epoch of the lane's position and as of that position or later. */
-  record Head(TopicDigest topic, long seq) implements Streamed {}
+  /**
+   * Answers a watch, in the epoch of the lane's position and as of that position or later.
+   *
+   * @param isOfEpoch see {@link Topics#hasEventIn}
+   */
+  record Head(TopicDigest topic, long seq, boolean isOfEpoch) implements Streamed {}
 
   /** Answers a watch: the replica has no room for the topic, or cannot answer for it just now. */
   record NoHead(TopicDigest topic) implements Streamed {}
@@ -137,8 +141,8 @@ public sealed interface SliceReply extends SliceMessage {
       case GiveSeals(SealAnswer answer) -> answer.write(out.number(7));
       case Slice(TopicDigest topic, long firstSeq, Part part) ->
           parts.write(part, SliceMessage.write(topic, out.number(0)).number(firstSeq));
-      case Head(TopicDigest topic, long seq) ->
-          SliceMessage.write(topic, out.number(1)).number(seq);
+      case Head(TopicDigest topic, long seq, boolean isOfEpoch) ->
+          SliceMessage.write(topic, out.number(1)).number(seq).flag(isOfEpoch);
       case NoHead(TopicDigest topic) -> SliceMessage.write(topic, out.number(2));
       case Position(
               LaneId lane,
@@ -176,7 +180,7 @@ public sealed interface SliceReply extends SliceMessage {
   static SliceReply readFrom(WireReader in, PartCodec parts) {
     return switch (in.kind(8)) {
       case 0 -> new Slice(SliceMessage.readDigest(in), in.count(), parts.read(in));
-      case 1 -> new Head(SliceMessage.readDigest(in), in.count());
+      case 1 -> new Head(SliceMessage.readDigest(in), in.count(), in.hasMore() && in.flag());
       case 2 -> new NoHead(SliceMessage.readDigest(in));
       case 3 ->
           new Position(

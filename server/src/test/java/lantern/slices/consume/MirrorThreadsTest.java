@@ -25,7 +25,7 @@ class MirrorThreadsTest {
   void aWatcherGetsTheEventAfterTheHeadThatItWasGiven() {
     mirror.fetch(null, BOARD, () -> {});
     var item = mirror.takeAdded().getFirst();
-    mirror.jump(item, new Cursor(EPOCH, 0));
+    mirror.jump(item, new Cursor(EPOCH, 0), false);
     Race.during(
         () -> Race.run(this::watchAgainAndAgain, this::watchAgainAndAgain),
         () -> {

@@ -1,0 +1,67 @@
+package lantern.sim.history;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import java.util.List;
+import lantern.base.admission.Outcome;
+import lantern.base.topic.Topic;
+import lantern.edge.delivery.Start;
+import lantern.sim.Machine;
+import lantern.sim.Settings;
+import lantern.sim.Visitor;
+import lantern.sim.World;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What lets a page tell a stale snapshot of an earlier epoch from a quiet board's. */
+class EditedInEpochTest {
+  @AutoClose private final World world = World.running(Settings.of(3, 3).withLanes(1), 1);
+  private final List<Machine> home = world.in(0);
+
+  // The world's own checks publish to none of these.
+  private final Topic quiet = Topic.parse("lisbon/quiet").orElseThrow();
+  private final Topic edited = Topic.parse("lisbon/edited").orElseThrow();
+
+  @Test
+  void everyReplicaAndGatewaySaysWhichTopicsWereEditedSinceARestore() {
+    world.topology.regions().forEach(world::addGateway);
+    world.runFor(ofSeconds(3));
+    List.of(quiet, edited).forEach(this::store);
+    // This gateway watches both throughout, and the other asks afresh each time.
+    world.view(List.of(quiet, edited), List.of(world.gateways.getLast()));
+    assertEveryHostSays(quiet, true);
+
+    world.judge.excuseLoss(quiet.home());
+    home.forEach(Machine::kill);
+    home.forEach(it -> it.restore(it.snapshot()));
+    world.settle();
+    assertEveryHostSays(edited, false);
+
+    store(edited);
+    assertEveryHostSays(edited, true);
+    assertEveryHostSays(quiet, false);
+
+    world.runFor(ofSeconds(120));
+    home.getLast().kill().wipe();
+    world.settle();
+    world.machines.forEach(Machine::cutPower);
+    world.settle();
+    assertEveryHostSays(edited, true);
+    assertEveryHostSays(quiet, false);
+  }
+
+  private void store(Topic topic) {
+    assertInstanceOf(Outcome.Stored.class, world.publish(home.getFirst(), topic));
+  }
+
+  private void assertEveryHostSays(Topic topic, boolean isEdited) {
+    world.runFor(ofSeconds(5));
+    for (var host : world.hosts()) {
+      var visitor = new Visitor(host).ask(topic, new Start.Latest());
+      assertEquals("SUBSCRIBED", visitor.awaitAnswer().kind());
+      assertEquals(isEdited, visitor.isEditedInEpoch, topic + " on " + host);
+    }
+  }
+}
