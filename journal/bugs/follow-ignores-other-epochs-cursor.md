@@ -8,7 +8,7 @@
 
 **Fix.** A snapshot of another epoch that is behind the topic is loaded again until the backend has caught up.
 
-**What is left.** If its number is level with the topic or above, a stale snapshot looks exactly like a quiet board after a restore, which keeps its old cursor. It is believed, and so is a stale one with no `cursor`. To doubt it would keep every quiet board from `live` until its next edit, and a second load gets the same answer from the cache. That is [still open](stale-snapshot-believed.md) for a page that has seen no event of the new epoch.
+**What is left.** If its number is level with the topic or above, a stale snapshot looks exactly like a quiet board after a restore, which keeps its old cursor. It is believed, and so is a stale one with no `cursor`. To doubt it would keep every quiet board from `live` until its next edit, and a second load gets the same answer from the cache. A replica now [says which of the two it is](stale-snapshot-believed.md).
 
 **Tests.** "a snapshot of another epoch that is behind the topic", and the next, in `follow.test.ts`.
 
