@@ -10,7 +10,7 @@ import { answers, Cluster, end, freePort, LAUNCHER, ROOT, until } from './cluste
 import { Postgres } from './postgres.ts';
 import { launchChromium } from './web.ts';
 
-test('two pages of the example follow moves, a freeze, a lost network and a restore', async (t) => {
+test('two pages of the example follow moves, a freeze, a lost network, a restore and a wrong event', async (t) => {
   const [cluster, postgres, browser, port] = await Promise.all([
     Cluster.start('--regions', 'lisbon', '--replicas', '3'),
     Postgres.create(),
@@ -81,5 +81,19 @@ test('two pages of the example follow moves, a freeze, a lost network and a rest
     await page.getByText('The board was reloaded.').waitFor();
   }
   await status('live');
+
+  // The first edit of a generation is a reset, which would mend the pages anyway.
+  await card(one, 'todo', 'Ship').click();
+  await card(two, 'doing', 'Ship').waitFor();
+  await status('live');
+  await postgres.pool.query(`with board as (
+      update boards set seq = seq + 1, cards = cards || '{"Ship": "done"}' returning *)
+    insert into outbox select topic, seq,
+      json_build_object('card', 'Ship', 'column', 'todo', 'checksum', md5(cards::text)) from board`);
+  await card(two, 'done', 'Ship').waitFor();
+
+  const pulse = `select from public_lantern.lantern_generations
+    where home = '/pulse' and written_at > now() - interval '3 s'`;
+  await until('the app has a pulse', async () => (await postgres.pool.query(pulse)).rowCount);
   deepEqual(errors, []);
 });

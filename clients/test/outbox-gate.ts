@@ -8,7 +8,7 @@ export const FULL_SCAN = 'enable_indexscan = off';
 export const READ = 'row_number()';
 
 /** Only its request for resets, after it has claimed some boards, sends this. */
-export const ASK_FOR_RESETS = 'and head > (select seq from boards';
+export const ASK_FOR_RESETS = '- head, ';
 
 /** Stands between a relay and a server on this machine, to hold requests or to change the server. */
 export class Gate {

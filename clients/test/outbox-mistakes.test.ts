@@ -351,8 +351,8 @@ test('waits for Retry-After from an overloaded home, and then sends its rows', a
   const port = await freePort();
   t.after(() => proxy.close());
   proxy.listen(port, '127.0.0.1');
-  startRelay(t, { replicas: `http://127.0.0.1:${port}` });
-  await rig.heartbeat();
+  const relay = startRelay(t, { replicas: `http://127.0.0.1:${port}` });
+  await until('no claim can name the board', () => /claimed the boards of lisbon/.test(relay.log));
   await query(`insert into boards values ('${newTopic()}', 0, '{}')`);
   await rig.drained();
   const [refusedAtMs = 0, nextAtMs = 0] = sentAtMs;

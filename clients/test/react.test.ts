@@ -51,6 +51,24 @@ test("the docs' component shows the docs' fetchBoard, through a failing server a
   deepEqual((await live.allTextContents()).sort(), ['Design: done', 'Ship: done']);
 });
 
+test("useBoard shows nothing of another topic's snapshot, and says whose it is", async (t) => {
+  const { shows } = await render(
+    t,
+    rig.cluster,
+    `${HOOKS}
+    function App() {
+      const lantern = useLantern({ addresses, user: 'ann', token: () => get('/token') });
+      const { board = 'nothing', status, error } = useBoard(lantern, 'lisbon/acme/old', {
+        load: async () => ({ board: 'cards', seq: 0, ofTopic: 'sydney/acme/new' }),
+        apply: (board) => board,
+      });
+      return <p>{board} {status} {error?.message.includes('sydney/acme/new') && 'moved'}</p>;
+    }`,
+    { '/token': () => rig.cluster.token(600, ['lisbon/acme/*'], 'ann') },
+  );
+  await shows('nothing catching_up moved');
+});
+
 const TOKENS = {
   'a function from useCallback': `useCallback(() => get('/' + session.user), [session])`,
   'an inline function': `() => get('/' + session.user)`,

@@ -30,12 +30,16 @@ final class Claims {
    * Heads are read before boards, so an edit that is on its way cannot look foreign. Pages ignore
    * numbers up to the generation, so those need no reset.
    */
-  private static final String RESET_THOSE_BEHIND =
+  private static final String BEHIND =
       """
-      insert into outbox (topic, seq, data)
-      select topic, ? - head, '{"lantern": "reset"}' from unnest(?, ?) given (topic, head)
-      where head > ? and head > (select seq from boards where topic = given.topic)
-      on conflict do nothing returning topic""";
+      from unnest(?, ?) given (topic, head)
+      where head > ? and head > (select seq from boards where topic = given.topic)""";
+
+  private static final String ASK_FOR_RESETS =
+      """
+      insert into outbox (topic, seq, data) select topic, %s - head, '{"lantern": "reset"}' %s
+      on conflict do nothing returning topic"""
+          .formatted(Row.LEFT, BEHIND);
 
   /** What a pass is made for. */
   private record Pass(long generation, Grant grant) {}
@@ -94,7 +98,10 @@ final class Claims {
     if (!beat.isCurrent(sql)) return false;
     var topics = textArray(heads.entrySet(), Map.Entry::getKey);
     var numbers = numberArray(heads.entrySet(), Map.Entry::getValue);
-    for (var topic : sql.texts(RESET_THOSE_BEHIND, Row.LEFT, topics, numbers, beat.generation())) {
+    // Even an insert of no rows would fire the application's statement triggers.
+    if (!sql.holds("exists (select " + BEHIND + ")", topics, numbers, beat.generation()))
+      return true;
+    for (var topic : sql.texts(ASK_FOR_RESETS, topics, numbers, beat.generation())) {
       LOG.log(WARNING, topic + " has an event or a reset that did not come from this database");
     }
     return true;

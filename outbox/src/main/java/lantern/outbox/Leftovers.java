@@ -14,12 +14,16 @@ final class Leftovers {
         where home = ? and stored_at > clock_timestamp() - interval '15 s')""";
 
   /** A board that leaves its topic marks that with a row at 0 or below. */
+  private static final String LEFT_TOPICS =
+      """
+      select topic from outbox marked where seq <= 0 and split_part(topic, '/', 1) = ?
+        and not exists (select from boards where topic = marked.topic) limit 20000""";
+
+  /** A board may have been made again since. */
   private static final String DELETE =
       """
-      delete from outbox where topic = any (array(
-        select topic from outbox marked where seq <= 0 and split_part(topic, '/', 1) = ?
-          and not exists (select from boards where topic = marked.topic) limit 20000))
-      returning 1""";
+      delete from outbox where topic = any (?)
+        and not exists (select from boards where topic = outbox.topic) returning 1""";
 
   private Leftovers() {}
 
@@ -30,9 +34,9 @@ final class Leftovers {
   static int drop(Sql sql, String home) throws SQLException {
     Beat.lock(sql, home);
     if (sql.holds(IS_SERVED, home)) return 0;
-    int dropped = sql.texts(DELETE, home).size();
-    if (dropped > 0)
-      sql.execute("update lantern_generations set identity = '' where home = ?", home);
-    return dropped;
+    var topics = sql.texts(LEFT_TOPICS, home);
+    if (topics.isEmpty()) return 0;
+    sql.execute("update lantern_generations set identity = '' where home = ?", home);
+    return sql.texts(DELETE, Sql.textArray(topics, topic -> topic)).size();
   }
 }
