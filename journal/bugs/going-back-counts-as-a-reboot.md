@@ -9,3 +9,5 @@ This bug is open. It is a cost of [the marker's change time](known-1-rollback-un
 **Not built.** The marker could hold its token twice, so that a write by 0.4.0 shows as a difference. But so would a backup that was read between the two stores, and it would then prove an old disk current. A needless wait is the lesser harm.
 
 **Test.** `CopiesTest#alsoIfThisReleaseRanBeforeIt`, marked as a known bug.
+
+**Later.** Processes of 0.4.0 are [refused](../feature-level.md), so nobody goes back to that release, and the marked test was deleted. A marker that 0.4.0 wrote still proves its disk: `CopiesTest#theLastReleasesMarkerStillProves`.

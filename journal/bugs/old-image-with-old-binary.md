@@ -19,4 +19,4 @@
 
 **Later.** Processes of 0.4.0 are refused, so no gateway moves to such an image. An image of a later release still acknowledged its own clients' publishes until the first roll call reached it. Now a sole voter that has rebooted waits 1.5 s before it stands. `FormationTest#anImageFromBeforeItsRegionGrewAcknowledgesNothing` and `forming.test.ts` show that. An image that no roll call reaches gets the same inputs as a region of one that has rebooted, so that case is [left to the user](../../docs/left-to-you.md#in-operations).
 
-**Test.** `VettingTest`. The case that is left is marked there.
+**Test.** `ReleasesTest#aReplicaOf040ThatAnswersIsHungUpOn`. The counting rule and its tests in `VettingTest` were deleted.

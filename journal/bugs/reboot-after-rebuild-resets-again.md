@@ -9,3 +9,5 @@
 **Cost.** One case is missed again: a home is rebuilt under a clock that is behind its old epoch's date, and then goes back to unmarked block snapshots of that epoch.
 
 **Test.** `OtherHistoryTest.aRegionWithAWhollyLostHistoryDoesNotEndTheEpochThatReplacedIt` and `norDoesItAsAWitnessOfALaterRecovery`.
+
+**Later.** An undated epoch still ended a dated one, since 0.4.0 might have drawn it afterwards. That release is now [refused](../feature-level.md), so an undated epoch counts as earlier. `ElectionTest#aHomeThatWasRebuiltHasReplacedAnUndatedEpoch` fails on 0.5.0. The price is one more missed case: a home that began an epoch under 0.5.0, lost it under 0.4.0, and now goes back to unmarked block snapshots of it.
