@@ -49,4 +49,8 @@ The plan was that a new cluster starts at the newest level. But a region that fo
 
 ## The run
 
-RUN
+`scripts/upgrade-run` has three regions of three replicas and a gateway, with tokens and TLS, on four cores. It upgrades from the real 0.5.0, is refused a finish by old gateways and by a stopped replica, goes back, upgrades again, finishes, and then starts 0.5.0 three ways. A process leaves its load balancer before it stops, and any failed attempt to publish counts.
+
+| Build | Acknowledged | Delivered | Failed publishes | Resets |
+|---|---|---|---|---|
+| Before owners and seals were whole | 1,159,840 | 10,438,227 | 0 | 0 |

@@ -16,16 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.LongStream;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
-import lantern.base.log.Entry;
 import lantern.base.log.HardState;
 import lantern.base.log.Lane;
-import lantern.base.log.LaneIndex.Numbered;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Epoch;
 import lantern.base.topic.KeyDigest;
@@ -35,10 +31,10 @@ import lantern.storage.index.IndexLimits;
 import lantern.storage.index.Indexes;
 
 /**
- * What the sample folders hold. When the format changes, run this with a new folder's path, and
- * keep the result beside the older samples, which must never be written again.
+ * What the sample folders of formats 1 and 2 hold, and an open copy of any sample. Later samples
+ * come from {@code scripts/write-sample}.
  */
-public final class SampleFolder implements AutoCloseable {
+final class SampleFolder implements AutoCloseable {
   static final ReplicaId SELF = new ReplicaId("lisbon-1");
   static final Region HOME = new Region("lisbon");
   static final Topology TOPOLOGY = topology();
@@ -72,15 +68,6 @@ public final class SampleFolder implements AutoCloseable {
     disk = Disks.open(folder, "sample", SELF, TOPOLOGY, () -> {});
     indexes = Indexes.open(disk, HOME, TOPOLOGY, Duration.ofMinutes(10), LIMITS, () -> {});
     for (LaneId id : TOPOLOGY.lanes()) lanes.put(id, new Lane(id, disk.log(id), indexes.of(id)));
-  }
-
-  public static void main(String[] args) throws IOException, InterruptedException {
-    Path folder = Path.of(args[0]);
-    try (var sample = new SampleFolder(folder)) {
-      sample.write();
-    }
-    Files.delete(folder.resolve("lanes").resolve(FreeSpace.RESERVE_FILE));
-    Files.delete(folder.resolve("lock"));
   }
 
   static byte[] data(Topic topic, long seq) {
@@ -129,59 +116,6 @@ public final class SampleFolder implements AutoCloseable {
     indexes.close();
     disk.close();
     Files.deleteIfExists(Marker.path(Disk.MEMORY, folder, SELF));
-  }
-
-  private void write() throws InterruptedException {
-    for (Topic topic : EXPIRED) {
-      Lane lane = laneOf(topic);
-      publish(topic, EXPIRED_EVENTS);
-      long expiredThrough = lane.committed().position();
-      while (lane.log().firstPosition() <= expiredThrough + 1) {
-        commit(lane, List.of(), 20_000, lane.committed().position());
-        Thread.sleep(600);
-      }
-    }
-    commit(laneOf(RESET), List.of(new Numbered(RESET, RESET_SEQ, null, new byte[0])), 200, 0);
-    for (Topic topic : RETAINED) {
-      for (int sent = 0; sent < RETAINED_EVENTS; sent += 50) {
-        publish(topic, 50);
-        Thread.sleep(20);
-      }
-    }
-    Lane home = laneOf(RETAINED.getFirst());
-    home.log().store(HARD_STATE);
-    home.put(next(home, List.of(), 1, 0));
-  }
-
-  private void publish(Topic topic, int count) {
-    long head = laneOf(topic).index().lastSeq(topic);
-    List<Numbered> events =
-        LongStream.rangeClosed(head + 1, head + count)
-            .mapToObj(
-                seq ->
-                    new Numbered(
-                        topic, seq, seq % 100 == 0 ? key(topic, seq) : null, data(topic, seq)))
-            .toList();
-    commit(laneOf(topic), events, 200, 0);
-  }
-
-  private void commit(Lane lane, List<Numbered> events, long laterMillis, long expiredThrough) {
-    lane.adopt(next(lane, events, laterMillis, expiredThrough));
-    for (lane.apply(); lane.index().isApplying(); lane.apply()) {
-      indexes.flush();
-      LockSupport.parkNanos(100_000);
-    }
-    disk.flush();
-  }
-
-  private static Entry next(
-      Lane lane, List<Numbered> events, long laterMillis, long expiredThrough) {
-    Entry last = lane.committed();
-    long expired = Math.max(expiredThrough, last.expiredThrough());
-    long clockMillis = last.clockMillis() + laterMillis;
-    var stamp = new Entry.Stamp(EPOCH, 4, clockMillis, last.position(), last.position(), expired);
-    if (events.isEmpty()) return last.next(Entry.Kind.NO_OP, stamp, 0, new byte[0]);
-    return last.next(Entry.Kind.BATCH, stamp, events.size(), lane.index().encode(events));
   }
 
   private static List<Topic> topics(String... names) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,9 +145,24 @@ class UpgradeRun {
 
   private void finish() throws Exception {
     assertEquals(1, inspector.upgrade().level());
+    for (var process : cluster.processes())
+      assertEquals(503, claimThrough(process), process + " before");
     var result = inspector.run(LISBON, "upgrade", "finish");
     assertEquals(0, result.exitCode(), result.output());
     inspector.awaitNoProblem();
+    for (var process : cluster.processes())
+      assertEquals(200, claimThrough(process), process + " after");
+  }
+
+  /** A publish that names a writer needs level 2. Gives its status. */
+  private int claimThrough(ReplicaProcess process) throws IOException, InterruptedException {
+    var request =
+        HttpRequest.newBuilder(process.clientUrl().resolve("/v1/publish"))
+            .header("Authorization", "Bearer " + traffic.token.get().orElseThrow())
+            .POST(
+                BodyPublishers.ofString(
+                    "{\"topic\":\"lisbon/owned\",\"data\":1,\"writer\":\"w\"}"));
+    return traffic.http.send(request.build(), BodyHandlers.discarding()).statusCode();
   }
 
   private void refuseGateway(ReplicaProcess gateway) {
