@@ -26,6 +26,9 @@ import lantern.storage.index.IndexLimits;
 
 /** A whole cluster and its clients, run in simulated time from one seed. */
 public final class World implements AutoCloseable {
+  /** Plays every scenario from another seed, to find those that pass by luck. */
+  private static final long SEED_SHIFT = Long.getLong("seedShift", 0);
+
   static final boolean TRACING = Boolean.getBoolean("trace");
 
   private static final int TOPICS_PER_LANE = 2;
@@ -70,7 +73,7 @@ public final class World implements AutoCloseable {
   /** No machine runs yet. */
   public World(Settings settings, long seed) {
     this.settings = settings;
-    this.random = new SplittableRandom(seed);
+    this.random = new SplittableRandom(seed + SEED_SHIFT);
     var regions = new LinkedHashMap<Region, List<ReplicaId>>();
     for (int count : settings.replicas()) {
       String name = Settings.REGIONS.get(regions.size());
