@@ -34,8 +34,14 @@ An empty lane uses the root only to refuse a vote, or a copy with no leader. Mak
 - A stray that meets a half-formed region now holds its empty lanes up until an operator empties it. Before, it won them.
 - The check for `--accept-loss` asks the other regions for up to 3 s. One that is out of reach cannot object.
 
+## A wrong guess
+
+An unformed machine still pulls other homes' lanes, so it seemed that its receipts could end the hold for its real region. A rule against that was written, and its mutant was never caught. An older rule already covers the case: a side with no ready replica reports that it has received nothing. The new rule was dropped.
+
 ## The simulator
 
 `Orders` requires that no first entry is written without an order. In two seeds of five, replicas run without `--form`, and a careless operator repeats `lantern form --accept-loss` every few seconds through all the faults.
 
-The `strays` fault had been limited to regions with a commit. It now also aims at the moment of forming. Its first run showed a new epoch that looked like a product bug, in seed 5610032. The copy had passed for the original: both worlds count their files' births from 1, and the stamp's had matched by chance. That may be why the fault was limited at first, though nobody checked. `Strays` now copies again until no birth matches.
+The `strays` fault had been limited to regions with a commit. It now also aims at the moment of forming. Its first run showed a new epoch that looked like a product bug, in seed 5610032. The copy had passed for the original: both worlds count their files' births from 1, and the stamp's had matched by chance. That may be why the fault was limited at first, though nobody checked. `Strays` now copies again until no birth matches. Seeds 5610000 to 5610199 then passed, with 848 strikes, of which 246 met a region that was forming.
+
+Roots also hid three older mutants, whose scenarios used histories of two formations. Each now has a scenario with backups of one formation.

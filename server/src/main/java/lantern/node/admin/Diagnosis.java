@@ -27,6 +27,7 @@ import lantern.node.admin.ClusterView.Problem;
 import lantern.node.admin.ClusterView.RegionView;
 import lantern.node.admin.GatewayView.Standing;
 import lantern.node.admin.ReplicaState.Lane;
+import lantern.storage.disk.GuardState;
 
 /** Says what is wrong and what to do. A region's replicas that say the same share one line. */
 final class Diagnosis {
@@ -61,6 +62,7 @@ final class Diagnosis {
     everyone.forEach(diagnosis::checkDetours);
     regions.forEach(diagnosis::checkNeighbours);
     regions.forEach(diagnosis::checkVoters);
+    everyone.forEach(diagnosis::checkRollbackGuard);
     everyone.forEach(diagnosis::checkUdp);
     everyone.forEach(state -> diagnosis.checkKeys(state, now));
     diagnosis.checkRollout(everyone, ReplicaState::configId, "config file");
@@ -283,6 +285,13 @@ final class Diagnosis {
         state,
         (room.equals("full") ? "the disk is full" : "the disk is nearly full")
             + ", so publishes may be refused; free some space, or shorten retention");
+  }
+
+  /** A guard on the data volume is only a note, since a machine may have no other disk. */
+  private void checkRollbackGuard(ReplicaState state) {
+    for (var off : List.of(GuardState.UNWRITABLE, GuardState.IN_MEMORY)) {
+      if (state.disk().hasGuard(off)) note(state, off.advice());
+    }
   }
 
   private void checkNeighbours(RegionView region) {

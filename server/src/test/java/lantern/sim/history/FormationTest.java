@@ -171,7 +171,7 @@ class FormationTest {
     var viewer = world.view(List.of(board), rest);
     world.runFor(ofSeconds(1)).cut(List.of(first), rest);
     first.wipe().listing(List.of(first)).start();
-    var heal = world.runFor(ofSeconds(5)).cutOneWay(List.of(far), rest);
+    var heal = world.runFor(ofSeconds(5)).cut(List.of(far), rest);
 
     for (int i = 0; i < 35; i++) {
       world.publish(far, board);

@@ -401,6 +401,34 @@ class StrayTest {
     meetRegionsThatKnowOfNoCommit(Machine::restoreBlocks);
   }
 
+  /** A drill on the same backups has the same root, and parts only from an unproven entry. */
+  @Test
+  void norTheSecondRecoveryOfARegionThatHasJustBeenRestored() {
+    for (int headStartMillis = 1000; headStartMillis < 1125; headStartMillis += 25) {
+      if (world != null) world.close();
+      create(Settings.of(3));
+      var backups = world.settle().machines.stream().map(Machine::snapshot).toList();
+      var backupEpoch = last(stray).epoch();
+      home.forEach(it -> it.restore(backups.get(it.number)).wallBehindMillis = -3_600_000);
+      world.settle();
+      var drilled = stray.kill().snapshot();
+      home.forEach(it -> it.restore(backups.get(it.number)).wallBehindMillis = 0);
+      home.forEach(Machine::start);
+      var lane = topic.lane(world.topology);
+      world.time.run(
+          ofSeconds(10).toNanos(),
+          () -> rest.stream().allMatch(it -> hasJoined(it.logs.get(lane))));
+      var epoch = last(rest.getFirst()).epoch();
+      assertNotEquals(backupEpoch, epoch);
+
+      home.forEach(Machine::cutPower);
+      stray.restore(drilled).start();
+      world.runFor(ofMillis(headStartMillis));
+
+      assertEquals(epoch, last(world.settle().machines.getLast()).epoch());
+    }
+  }
+
   /** The head starts cover its round of retries, so that in some it is the first to stand. */
   private void meetRegionsThatKnowOfNoCommit(BiConsumer<Machine, Machine.Snapshot> restore) {
     for (int headStartMillis = 1000; headStartMillis < 1125; headStartMillis += 25) {
