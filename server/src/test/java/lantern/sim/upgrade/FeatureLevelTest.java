@@ -43,6 +43,19 @@ class FeatureLevelTest {
     }
   }
 
+  /** Its polls are further apart than a notice lasts. */
+  @Test
+  void aLargeClusterRisesOverLinksThatLoseDatagrams() {
+    try (var world = new World(Settings.of(14, 14, 14, 14, 14).withLanes(1), 1)) {
+      for (var from : world.machines) {
+        for (var to : world.machines)
+          if (!from.region.equals(to.region)) world.wires.path(from, to).loss = 0.02;
+      }
+      world.machines.forEach(Machine::start);
+      awaitRise(world);
+    }
+  }
+
   @Test
   void itRisesByItselfAfterTheTrialAndNotBefore() {
     try (var world = onOldRelease(1)) {
