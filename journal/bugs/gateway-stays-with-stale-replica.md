@@ -10,4 +10,6 @@
 
 **Wrong guess.** The first test restored a backup that had lost nothing. The stale copy was then a start of the new history, and simply caught up.
 
+After a restore, [a stale replica now takes the new epoch from a neighbour](unranked-epoch-resets-twice.md). So this rule matters after a rebuild, and its tests rebuild the home.
+
 **Test.** `RollbackTest.aReplicaWithADeadEpochTakesNoClientsThoughTheHomeIsUnheard`, and the one after it.

@@ -38,4 +38,4 @@ One change would part them: to acknowledge only under a lease from a process out
 
 A machine that suspends itself should not be affected: Linux counts that time in `/proc/uptime`, so nothing leaps. That was not tried.
 
-**Test.** The manual lists this under what is left to the user. `RollbackTest.copyingMostOfTheFoldersResetsViewersOnceAndLosesNothing` and `soDoesALeapOfEveryClock` assert it. `butAfterARevertThatLooksTheSameNoCursorIsGivenTwice` is the second run.
+**Test.** The manual lists this under what is left to the user. `RollbackTest.copyingMostOfTheFoldersResetsViewersOnceAndLosesNothing` and `soDoesALeapOfEveryClock` assert it. `sinceAfterARevertThatLooksTheSameNoCursorIsGivenTwice` is the second run.

@@ -12,6 +12,6 @@
 
 **Cost.** Another topic's cursor decodes to a random date, mostly a later one. Its reset now comes after half a second and the region's lag, and not while the home is unheard.
 
-**What is left.** An epoch that was drawn under a clock that was behind, or by 0.4.0, does not look later. Its cursors are still reset by a replica that has yet to hear of it. That is part of `unranked-epoch-resets-twice`.
+**What is left.** An epoch that was drawn under a clock that was behind, or by 0.4.0, does not look later. Its cursors are still reset by a replica that has yet to hear of it. The manual [leaves the clocks to the operator](unranked-epoch-resets-twice.md).
 
 **Test.** Four cases in `DeliveryTest`, from `aCursorOfALaterEpochWaitsForALaggingReplica` on, and `HttpTest#historyIsNotReadyForALaterEpochWhileItsHomeIsUnheard`.

@@ -33,17 +33,17 @@ final class CommittedHistory {
   CommittedHistory(Lane lane) {
     this.log = lane.log();
     this.last = lane.committed();
-    this.lineage = Configuration.committedIn(lane).lineage().with(last);
+    this.lineage = lineageOf(lane);
+  }
+
+  static Lineage lineageOf(Lane lane) {
+    return Configuration.committedIn(lane).lineage().with(lane.committed());
   }
 
   /** The entry must be of the present epoch. */
   SealedEntry seal(Entry entry) {
-    var former =
-        lineage.landmarks().reversed().stream()
-            .filter(it -> it.position() > 0 && !it.epoch().equals(entry.epoch()))
-            .map(it -> new EpochEnd(it.epoch(), it.position(), it.term()))
-            .findFirst();
-    return SealedEntry.of(entry, former.orElse(EpochEnd.NONE));
+    var end = lineage.endOfFormerEpoch().end();
+    return SealedEntry.of(entry, new EpochEnd(end.epoch(), end.position(), end.term()));
   }
 
   /** Reads no disk. This finds any rollback that a recovery followed, however long ago. */

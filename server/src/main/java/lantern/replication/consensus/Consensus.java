@@ -28,6 +28,7 @@ import lantern.base.peer.Network;
 import lantern.base.peer.WireReader;
 import lantern.base.seal.SealDesk;
 import lantern.replication.health.Health;
+import lantern.replication.history.Lineage;
 import lantern.replication.history.Mandates;
 import lantern.replication.relay.state.HomeLanes;
 
@@ -204,7 +205,12 @@ public final class Consensus implements Endpoint, HomeLanes, Leaders {
   @Override
   public boolean contradicts(Lane copy, Entry first, Entry configuration) {
     var theirs = Configuration.decode(configuration).lineage().with(first);
-    return Configuration.committedIn(copy).lineage().with(copy.committed()).partsFrom(theirs);
+    return lineageOf(copy).partsFrom(theirs);
+  }
+
+  @Override
+  public Lineage lineageOf(Lane copy) {
+    return CommittedHistory.lineageOf(copy);
   }
 
   @Override

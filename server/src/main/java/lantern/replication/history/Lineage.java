@@ -77,6 +77,12 @@ public record Lineage(List<Landmark> landmarks) {
     return landmarks.isEmpty() ? Landmark.of(Entry.NONE) : landmarks.getLast();
   }
 
+  /** Only the last entry of the epoch before the present one, if that is remembered. */
+  public Lineage endOfFormerEpoch() {
+    var former = landmarks.stream().filter(it -> it.position > 0 && !it.epoch.equals(end().epoch));
+    return new Lineage(former.toList()).newest(1);
+  }
+
   /** Whether neither history is the start of the other. */
   public boolean partsFrom(Lineage other) {
     var all = mergedWith(other.landmarks);

@@ -10,6 +10,7 @@ import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.peer.Link;
 import lantern.base.topic.Epoch;
+import lantern.replication.history.Lineage;
 import lantern.replication.plan.LaneFeed;
 import lantern.replication.relay.copy.Copier;
 import lantern.replication.relay.copy.CopySenders;
@@ -332,7 +333,10 @@ final class LaneRelay implements Children.Host {
         !localLane.lane().index().isWhole(),
         reclaimer.expiredThrough(),
         ownPath(),
-        localLane.lane().index().isReplayingExpired());
+        localLane.lane().index().isReplayingExpired(),
+        DeadEpoch.isUnheard(localLane, nowNanos) && localLane.lane().index().isWhole()
+            ? context.home().lineageOf(localLane.lane()).endOfFormerEpoch()
+            : Lineage.NONE);
   }
 
   private Path ownPath() {

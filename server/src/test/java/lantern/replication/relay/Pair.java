@@ -204,6 +204,11 @@ public final class Pair {
     }
 
     @Override
+    public Lineage lineageOf(Lane copy) {
+      return Lineage.NONE;
+    }
+
+    @Override
     public boolean contradicts(Lane copy, Entry first, Entry configuration) {
       return false;
     }

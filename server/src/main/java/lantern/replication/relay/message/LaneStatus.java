@@ -4,6 +4,7 @@ import java.util.List;
 import lantern.base.cluster.LaneId;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.LogId;
+import lantern.replication.history.Lineage;
 import lantern.replication.relay.message.WanMessage.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiredThrough how far its copy has expired, for a neighbour with no room for entries
  * @param path how the lane reaches it from other regions, for a neighbour that stands in for it
  * @param isReplayingExpired a replay reads expired events there, and may move to a neighbour
+ * @param formerEnd while it does not hear the home, where its copy's previous epoch ended
  */
 public record LaneStatus(
     LaneId lane,
@@ -36,7 +38,8 @@ public record LaneStatus(
     boolean isRefilling,
     long expiredThrough,
     Path path,
-    boolean isReplayingExpired) {
+    boolean isReplayingExpired,
+    Lineage formerEnd) {
 
   /** How good a puller it would make, best first. The order is part of the peer format. */
   public enum Fitness {

@@ -10,6 +10,7 @@ import lantern.base.log.Room;
 import lantern.base.peer.WireReader;
 import lantern.base.peer.WireWriter;
 import lantern.base.topic.Epoch;
+import lantern.replication.history.Lineage;
 import lantern.replication.relay.message.LaneStatus.Claim;
 import lantern.replication.relay.message.LaneStatus.Fitness;
 import lantern.replication.relay.message.RelayMessage.Accept;
@@ -155,8 +156,9 @@ public final class RelayCodec {
     out.number(status.turn()).choice(status.claim());
     write(write(out, status.puller()).flag(status.disputed()), status.bulletins());
     write(out, status.piecesWith()).flag(status.isRefilling()).number(status.expiredThrough());
-    if (!status.path().equals(Path.NONE) || status.isReplayingExpired()) write(out, status.path());
-    if (status.isReplayingExpired()) out.flag(true);
+    boolean isUsual = !status.isReplayingExpired() && status.formerEnd().equals(Lineage.NONE);
+    if (!status.path().equals(Path.NONE) || !isUsual) write(out, status.path());
+    if (!isUsual) status.formerEnd().write(out.flag(status.isReplayingExpired()));
   }
 
   private static LaneStatus laneStatus(WireReader in) {
@@ -174,7 +176,8 @@ public final class RelayCodec {
         in.flag(),
         in.count(),
         in.hasMore() ? path(in) : Path.NONE,
-        in.hasMore() && in.flag());
+        in.hasMore() && in.flag(),
+        in.hasMore() ? Lineage.read(in) : Lineage.NONE);
   }
 
   static void write(WireWriter out, Path path) {

@@ -9,6 +9,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 import lantern.base.log.LogId;
 import lantern.base.log.RegionRoom;
+import lantern.replication.history.Lineage;
 import lantern.replication.history.Mandates;
 
 /** What the relay asks of, and tells, the part of the replica that writes its own home's lanes. */
@@ -49,6 +50,9 @@ public interface HomeLanes {
    * Whether a snapshot that starts with these entries lacks what a copy of any lane has committed.
    */
   boolean contradicts(Lane copy, Entry first, Entry configuration);
+
+  /** That of what has committed in a copy of any lane. */
+  Lineage lineageOf(Lane copy);
 
   /** Another region holds a mark that is not in this lane. If that is so, the epoch changes. */
   void dispute(LaneId lane, LogId theirs, long nowNanos);

@@ -7,6 +7,7 @@ import lantern.base.cluster.LaneId;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.log.Entry;
+import lantern.replication.history.Lineage;
 import lantern.replication.relay.message.LaneStatus;
 import lantern.replication.relay.message.LaneStatus.Claim;
 import lantern.replication.relay.message.LaneStatus.Fitness;
@@ -64,7 +65,8 @@ class DutyTest {
             false,
             0,
             WanMessage.Path.NONE,
-            false);
+            false,
+            Lineage.NONE);
     var neighbour =
         new Peer(null, new Peer.Rank(true, Fitness.FIT, 1, new ReplicaId("sydney-2")), status);
     duty.review(

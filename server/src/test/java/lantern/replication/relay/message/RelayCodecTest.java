@@ -16,6 +16,7 @@ import lantern.base.log.Entry;
 import lantern.base.log.RegionRoom;
 import lantern.base.log.Room;
 import lantern.base.peer.WireReader;
+import lantern.replication.history.Lineage;
 import lantern.replication.relay.Pair;
 import lantern.replication.relay.message.LaneStatus.Claim;
 import lantern.replication.relay.message.LaneStatus.Fitness;
@@ -50,7 +51,8 @@ class RelayCodecTest {
                       true,
                       7,
                       new WanMessage.Path(List.of(REGION), 4),
-                      true))),
+                      true,
+                      Lineage.NONE.with(ENTRY)))),
           new RelayMessage.Held(
               LANE, ENTRY.epoch(), 9, new WanMessage.Piece(0, 3, 8, new byte[] {1, 2}, 0, 2)),
           new RelayMessage.Clear(List.of(REGION)),
