@@ -13,6 +13,8 @@ import lantern.sim.Settings;
 import lantern.sim.World;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A region is fed over any path that there is, whichever of the replicas it runs through. */
 class WayOutTest {
@@ -28,9 +30,10 @@ class WayOutTest {
     assertEveryLaneReaches(feeds, world.machines.getLast());
   }
 
-  @Test
-  void itOutlivesThePullerAndThenReturnsToIt() {
-    var feeds = new Feeds(Settings.of(1, 3, 1).withLanes(4), LISBON, VIRGINIA, SYDNEY);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void itOutlivesThePullerAndThenReturnsToIt(long seed) {
+    var feeds = Feeds.settled(Settings.of(1, 3, 1).withLanes(4), seed, LISBON, VIRGINIA, SYDNEY);
     world = feeds.world;
     feeds.load(100_000).cut(0, 2);
     var mend = world.cut(world.in(1).subList(0, 1), world.in(2));

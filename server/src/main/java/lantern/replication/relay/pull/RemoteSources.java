@@ -313,7 +313,7 @@ final class RemoteSources {
     if (preference.size() == 1 || (found && !wantsSecond)) return;
     var second = preference.get(preference.getFirst().equals(search.puller) ? 1 : 0);
     ids.add(second);
-    if (found && (isHeard(second, nowNanos) || preference.size() == 2)) return;
+    if (preference.size() == 2 || (found && isHeard(second, nowNanos))) return;
     // Those that failed together may stand together in the order, so the scout is drawn.
     var scout = search.scout;
     boolean isOfUse =
@@ -322,7 +322,8 @@ final class RemoteSources {
                 ? !scout.equals(search.puller) && isHeard(scout, nowNanos)
                 : isSound(scout, nowNanos) && !isParent(scout));
     if (scout == null || (nowNanos >= search.scoutUntilNanos && !isOfUse)) {
-      scout = preference.get(context.random().nextInt(preference.size()));
+      var unpolled = preference.stream().filter(id -> !ids.contains(id)).toList();
+      scout = unpolled.get(context.random().nextInt(unpolled.size()));
       search.scout = scout;
       long roundTripNanos = context.wan().link(scout).roundTripNanos();
       search.scoutUntilNanos = nowNanos + roundTripNanos + RelayTiming.POLL_NANOS;
