@@ -12,6 +12,11 @@ public final class Figures {
    * every one, as must the judges' rules.
    */
   public static long medianOf(int seeds, LongUnaryOperator figureOfSeed) {
-    return LongStream.rangeClosed(1, seeds).map(figureOfSeed).sorted().toArray()[seeds / 2];
+    return median(LongStream.rangeClosed(1, seeds).map(figureOfSeed));
+  }
+
+  public static long median(LongStream figures) {
+    long[] sorted = figures.sorted().toArray();
+    return sorted[sorted.length / 2];
   }
 }

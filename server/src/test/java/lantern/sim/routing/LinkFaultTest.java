@@ -177,12 +177,17 @@ class LinkFaultTest {
 
   @Test
   void aVeryThinLinkWithALargeBacklogIsKeptBusy() {
+    assertBelow(Figures.medianOf(7, this::bytesOverAVeryThinLink), 20 * 50_000 / 3);
+  }
+
+  private long bytesOverAVeryThinLink(long seed) {
+    this.seed = seed;
     start(LISBON, SYDNEY);
     cap(LISBON, 50_000, USUAL_QUEUE);
     long admitted = feeds.run(10).bytesReceived(far);
 
-    assertBelow(feeds.run(20).bytesReceived(far) - admitted, 20 * 50_000 / 3);
-    assertFalse(away().stream().anyMatch(feeds::isCutOff));
+    assertFalse(away().stream().anyMatch(feeds.run(20)::isCutOff));
+    return feeds.bytesReceived(far) - admitted;
   }
 
   @Test

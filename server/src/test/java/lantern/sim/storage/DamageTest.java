@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import lantern.base.admission.Outcome;
 import lantern.base.log.Room;
@@ -164,12 +165,17 @@ class DamageTest {
     begin(Settings.of(1).withRetention(ofSeconds(60), ofMinutes(30)));
     world.author.fields = 2_000;
     var cursors = new ArrayList<Cursor>();
-    for (int i = 0; i < 80; i++) {
+    var machine = world.machines.getFirst();
+    // Topics' numbers survive only if the segments that are left reach back to a checkpoint.
+    Supplier<Long> checkpoint =
+        () -> machine.disk.volume.births().get("index/lisbon.0/newer.heads");
+    for (Long last = null; cursors.size() < 80 || Objects.equals(last, checkpoint.get()); ) {
+      assertTrue(cursors.size() < 200, "a checkpoint comes");
+      last = checkpoint.get();
       cursors.add(store());
       world.runFor(ofSeconds(1));
     }
-    var machine = world.machines.getFirst().kill();
-    var segments = segments(machine);
+    var segments = segments(machine.kill());
     segments.subList(0, segments.size() - 4).forEach(machine.disk.volume::unlink);
     world.settle();
 
