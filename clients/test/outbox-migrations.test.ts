@@ -4,7 +4,7 @@ import { deepEqual, equal, match, notEqual, ok } from 'node:assert/strict';
 import { after, before, beforeEach, type TestContext, test } from 'node:test';
 import { end, until } from './cluster.ts';
 import { Gate, READ } from './outbox-gate.ts';
-import { Rig, schemaOf, soon } from './outbox-rig.ts';
+import { Rig, soon } from './outbox-rig.ts';
 
 const BOARDS = 'create table boards (topic text primary key, seq bigint not null, cards jsonb)';
 const OUTBOX = 'create table outbox (topic text, seq bigint, data json, primary key (topic, seq))';
@@ -184,7 +184,7 @@ test("mends the docs' functions if they were made in another schema than they na
     postgres.pool = original;
     return shop.end();
   });
-  await query(schemaOf(rig.cluster));
+  await query(rig.cluster.example('outbox.md', 'outbox.sql'));
   rig.startRelay(t, { url, flags: ['--name', 'shop'] });
   const topic = 'lisbon/shop/board';
   await until('it has started', () => generationIn(shop, topic).catch(() => false));

@@ -9,12 +9,12 @@ import { after, before, beforeEach, type TestContext, test } from 'node:test';
 import { Publisher } from 'lantern-client';
 import { end, freePort, until } from './cluster.ts';
 import { BLINDNESS, UNANNOUNCED } from './outbox-faults.ts';
-import { type RelayOptions, Rig, schemaOf } from './outbox-rig.ts';
+import { type RelayOptions, Rig } from './outbox-rig.ts';
 
 let rig: Rig;
 let count = 0;
 const query = (sql: string) => rig.postgres.pool.query(sql);
-const docsSql = () => schemaOf(rig.cluster);
+const docsSql = () => rig.cluster.example('outbox.md', 'outbox.sql');
 const newTopic = () => `lisbon/mistakes/${++count}`;
 
 before(async () => {
@@ -200,7 +200,7 @@ test('a relay that does not own the boards needs the triggers of the docs, which
   await query(`drop function board_deleted, board_changed cascade;
     alter table boards owner to app; grant select, update on boards to relay`);
   match(await refusal(t), /boards needs the trigger board_deleted/);
-  await query(rig.cluster.example('outbox-triggers.md', 'triggers.sql'));
+  await query(docsSql().replace(/^.*?^--/ms, '--'));
   deepEqual([own.length, await bodies()], [2, own]);
   startRelay(t);
   await openEdited(t);

@@ -15,6 +15,8 @@ const withoutChecksum = (topic: string) => rig.fetchBoard(topic);
 
 before(async () => {
   rig = await Rig.start();
+  await query(`drop table boards, outbox; drop function board_deleted, board_changed;
+    ${rig.cluster.example('outbox.md', 'tables.sql')}`);
 });
 after(() => rig.stop());
 
@@ -44,6 +46,11 @@ function startBackend(t: TestContext, url = rig.postgres.url) {
   t.after(() => pool.ending || pool.end());
   return pool;
 }
+
+test('the tables that open the page are those that it prints with their triggers', () => {
+  const block = (name: string) => rig.cluster.example('outbox.md', name);
+  equal(block('outbox.sql').slice(0, block('tables.sql').length), block('tables.sql'));
+});
 
 test("a page's checksum is PostgreSQL's, for whatever JavaScript wrote", async () => {
   const keys = ['b', 'aa', '', '10', '9', 'é', 'zz', '😀', '\uffee1', 'a"\\\n\u0001\u007f\u2028'];

@@ -31,11 +31,6 @@ export interface RelayOptions {
 // biome-ignore lint/suspicious/noExplicitAny: the docs' examples are plain JavaScript.
 type Examples = any;
 
-/** The docs' tables, with the triggers that a relay would add. */
-export const schemaOf = (cluster: Cluster) =>
-  cluster.example('outbox.md', 'outbox.sql') +
-  cluster.example('outbox-triggers.md', 'triggers.sql');
-
 /** As `until`, where the time matters. */
 export function soon(what: string, holds: () => unknown, limitMs = 15_000): Promise<void> {
   const deadlineMs = Date.now() + limitMs;
@@ -69,7 +64,7 @@ export class Rig {
       Postgres.create(),
     ]);
     await cluster.control('delay', 'lisbon', 'sydney', '20');
-    await postgres.pool.query(schemaOf(cluster));
+    await postgres.pool.query(cluster.example('outbox.md', 'outbox.sql'));
     const file = join(cluster.folder, 'docs.mjs');
     writeFileSync(
       file,
@@ -171,7 +166,7 @@ export class Rig {
   async addDatabase(t: TestContext, name: string) {
     await this.postgres.pool.query(`create database ${name}`);
     const url = this.postgres.url.replace(/postgres$/, name);
-    this.postgres.run('psql', url, '-c', schemaOf(this.cluster));
+    this.postgres.run('psql', url, '-c', this.cluster.example('outbox.md', 'outbox.sql'));
     const pool = this.postgres.connect(url);
     t.after(() => pool.end());
     return { url, pool };

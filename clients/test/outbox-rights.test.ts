@@ -3,7 +3,7 @@
 import { deepEqual, equal, match, notDeepEqual, rejects } from 'node:assert/strict';
 import { after, before, beforeEach, type TestContext, test } from 'node:test';
 import { end, until } from './cluster.ts';
-import { Rig, schemaOf, soon } from './outbox-rig.ts';
+import { Rig, soon } from './outbox-rig.ts';
 
 const FUNCTIONS = ['board_changed', 'board_deleted', 'lantern_purged'];
 const TABLES = `create table boards (topic text primary key, seq bigint not null, cards jsonb not null);
@@ -57,7 +57,7 @@ async function guest(t: TestContext) {
 
 for (const [maker, sql] of Object.entries({
   relay: (): string => TABLES,
-  manual: () => schemaOf(rig.cluster),
+  manual: () => rig.cluster.example('outbox.md', 'outbox.sql'),
 })) {
   test(`no other login can use the functions that the ${maker} makes`, async (t) => {
     await query(`set local role relay; ${sql()}`);
