@@ -26,7 +26,7 @@ The model and a first prototype, with no signature or wire format, came before t
 | Judge by the lineage alone, at the edge | It needs no read, but misses a revert with memory, which leaves no landmark |
 | Seal one lane for the whole home | It is a fifth of the size, but lanes end their epochs separately. A lane that another witness had ended would hide the loss in the others |
 
-Instead all replicas seal the same entries, one for each second of a lane's clock. A server that has held a seal for each second then knows every recent seal by its entries, and clears it with no message and no signature check. A forged seal with known entries gains only what a client with no seal is given.
+Instead all replicas seal the same entries, one for each 2 s of a lane's clock. A server that has held a seal of each period then knows every recent seal by its entries, and clears it with no message and no signature check. A forged seal with known entries gains only what a client with no seal is given.
 
 **One rule on every hop.** A gateway is a client of its replica, and a replica is a client of the home. So there is one class for all three, and no message needs an id, a timeout or a retry. The price is up to 800 ms on each hop.
 
@@ -40,4 +40,5 @@ Instead all replicas seal the same entries, one for each second of a lane's cloc
 - The prototype ended "the leader's epoch". With a new epoch written but not yet committed, a second witness would have ended that one too. A claim is now judged only when all that was written has committed.
 - Answering the `heartbeat` request with its usual `ping` would have sent a returning viewer's first answers before its replay, in a write of their own. A request with `seal` gets no `ping`.
 - The first test on real processes restored a rollback guard that `lantern dev` does not use. The real guard caught the rollback, and one test passed with no seal involved. Each test now asserts first that the home alone gives the lost cursor out again.
+- With a new entry each second, and a question each 800 ms, a desk was expected to miss none. But two such paces in a row skip some, and up to 5 of 90 returning clients had to wait for the home. The period is now 2 s.
 - A seal kept its entries unpacked, at up to 4 KiB for a forged one. A connection holds its seals until they are cleared, so they are now kept as bytes.

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * overwritten.
  */
 public final class HomeSeals {
-  /** About four minutes of seals. A crowd that returns within that time asks the home nothing. */
+  /** About eight minutes of seals. A crowd that returns within that time asks the home nothing. */
   public static final int REMEMBERED_ENTRIES = 2048;
 
-  /** A home seals a new entry of each lane every second, and this pace misses none of them. */
+  /** A home seals a new entry of each lane every 2 s, and this pace seldom misses one. */
   private static final long ASK_EVERY_NANOS = MILLISECONDS.toNanos(800);
 
   private static final int MAX_WAITING = 1024;

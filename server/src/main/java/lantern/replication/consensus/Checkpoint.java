@@ -4,11 +4,14 @@ import lantern.base.log.Entry;
 import lantern.base.log.Lane;
 
 /**
- * The entry of a lane to seal: the first that has committed in the latest second of the lane's
+ * The entry of a lane to seal: the first that has committed in the latest period of the lane's
  * clock, or in its latest term or epoch. Every replica chooses the same ones, so a process knows
  * the seals that others gave out.
  */
 final class Checkpoint {
+  /** Long enough for a desk that is two steps away to see each one. */
+  private static final long PERIOD_MILLIS = 2_000;
+
   private final Lane lane;
   private Entry entry = Entry.NONE;
   private long seenThrough;
@@ -40,7 +43,7 @@ final class Checkpoint {
   }
 
   private static boolean isAlike(Entry one, Entry other) {
-    return one.clockMillis() / 1000 == other.clockMillis() / 1000
+    return one.clockMillis() / PERIOD_MILLIS == other.clockMillis() / PERIOD_MILLIS
         && one.term() == other.term()
         && one.epoch().equals(other.epoch());
   }

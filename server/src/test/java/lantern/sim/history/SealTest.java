@@ -231,7 +231,8 @@ class SealTest {
   void aCrowdThatMovesToAnotherRegionIsGivenNewSealsAtOnce() {
     begin(3, 1);
     var abroad = world.in(1).getFirst();
-    witness.exchangeAt(abroad);
+    world.machines.forEach(witness::exchangeAt);
+    world.runFor(ofSeconds(5));
     var crowd = Stream.generate(() -> new SealBearer(world, topic.home())).limit(90).toList();
     for (int i = 0; i < crowd.size(); i++) {
       crowd.get(i).exchangeAt(home.get(i % 3));
