@@ -14,6 +14,8 @@
 
 **Wrong guess.** The first fix passed every test that waited before it sent the alert, and failed the one that did not. A connection's first `POST` moves it to a publishers' thread, and no reply is owed until it has arrived. No record is now opened during that move.
 
+**A second fault.** On a real replica, Node's client still lost 10 of 60 answers. Its FIN had come in the same read, and the end of the pause asked Netty for a read, which closes a socket whose input has ended. With that mended, 720 of 720 publishes were answered, alone and in pipelines. Release 0.5.0 answered 0 of 240.
+
 **Limits.** An alert that is padded past 64 bytes still ends both directions, as every alert of TLS 1.2 must. If a pipelined request ends in so short a record, and a bare FIN follows before the earlier replies have left, it gets a 400 and is not stored.
 
 **Tests.** `CloseNotifyTest`, with and without a FIN after the alert.

@@ -57,6 +57,22 @@ class CloseNotifyTest {
     }
   }
 
+  /**
+   * The end of its input is then known before it has moved, and Netty must not be asked to read.
+   */
+  @Test
+  void andOneWhoseFinComesInThatReadToo() throws Exception {
+    for (int seq = 1; seq <= 20; seq++) {
+      var caller = port.connect().post(EVENT);
+      caller.finishSending();
+      Runnable answer = answers.take();
+      letThePortRead();
+      answer.run();
+
+      caller.expect(200, "'seq':" + seq + ",");
+    }
+  }
+
   @Test
   void aLargePageArrivesWhole() throws Exception {
     for (int i = 0; i < 2; i++)

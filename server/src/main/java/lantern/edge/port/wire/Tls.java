@@ -85,7 +85,10 @@ public final class Tls extends SslHandler {
   /** Opens the records that have waited. */
   public void resume() {
     isPaused = false;
-    channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete();
+    channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER);
+    // From the pipeline's head this would ask for a read, which closes a socket whose input ended.
+    if (channel.pipeline().context(this) instanceof ChannelHandlerContext own)
+      own.fireChannelReadComplete();
     if (hasInputEndedInPause)
       channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
   }
