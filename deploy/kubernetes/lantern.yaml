@@ -8,7 +8,7 @@
 #     --from-file=client-cert.pem --from-file=client-key.pem
 #
 # Then apply this file, with your image's version put in:
-#   sed s/VERSION/0.6.0/ lantern.yaml | kubectl apply -f -
+#   sed 's/:VERSION/:0.6.0/; s/-VERSION/-0-6-0/' lantern.yaml | kubectl apply -f -
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: lantern, namespace: lantern}

@@ -57,7 +57,7 @@ final class FormCommand implements Callable<Integer> {
 
   private int form(Config config, Region region) throws InterruptedException {
     if (hasFormed(config, region)) {
-      System.out.println(region + " has formed already.");
+      System.out.println(region + " has formed already; `lantern status` shows how it is.");
       return 0;
     }
     System.out.println("Forming " + region + ", as soon as all its replicas are up.");

@@ -18,6 +18,7 @@ import lantern.base.cluster.Levels;
 import lantern.base.cluster.Region;
 import lantern.base.cluster.ReplicaId;
 import lantern.base.cluster.Topology;
+import lantern.base.log.Entry;
 import lantern.base.log.HardState;
 import lantern.base.log.Lane;
 import lantern.base.log.LaneIndex;
@@ -29,6 +30,7 @@ import lantern.base.topic.Epoch;
 import lantern.replication.consensus.RaftMessage.RequestVote;
 import lantern.replication.consensus.RaftMessage.RequestVoteReply;
 import lantern.replication.health.Health;
+import lantern.replication.history.Lineage;
 import org.junit.jupiter.api.Test;
 
 /** Orders of messages that TCP makes too rare for the simulator, played by hand to replica A. */
@@ -102,6 +104,22 @@ class ElectionTest {
       assertTrue(a.asLeader().isPresent());
       assertEquals(List.of(), warnings.messages);
     }
+  }
+
+  /** A folder that 0.5.0 formed has no root to tell it by. */
+  @Test
+  void aLogWithAnotherFirstEntryIsARivalBeforeAnyCommit() {
+    recoverWithIncarnations(2, 2);
+    a.advance(NOW);
+    var rootless = Lineage.NONE.branching(Entry.NONE, a.term() + 9, new Epoch(5));
+
+    a.receive(
+        a.host.mesh.link(b.peer()),
+        new RaftMessage.History(rootless, a.configuration().ids(), false, 9),
+        NOW);
+
+    assertEquals(0, log.committedThrough());
+    assertTrue(a.rivals.has(b.peer()));
   }
 
   private void recoverWithIncarnations(long preVotingIncarnation, long votingIncarnation) {

@@ -200,6 +200,7 @@ class RestoreTest {
     begin(3);
     var snapshot = home.get(1).snapshot();
     home.getLast().kill();
+    world.runFor(ofSeconds(1)); // It may have led.
     var acknowledged = store();
     home.getFirst().kill();
     goBack.accept(home.get(1), snapshot);

@@ -552,6 +552,8 @@ class StrayTest {
 
     stray.restore(drilled);
     rest.getFirst().wipe();
+    // If it still led, the copy would give way at once, and a recovery start a new epoch.
+    rest.getLast().kill();
     home.forEach(Machine::start);
     world.runFor(ofSeconds(15));
 
