@@ -70,10 +70,7 @@ class OperationsRun {
     step("replace a machine", this::replaceMachine);
     step("add Oregon", this::addRegion);
     step("rotate all keys", this::rotateKeys);
-    traffic.judge();
-    System.out.printf(
-        "%,d events acknowledged, %,d delivered: none lost, repeated or out of order; no reset%n",
-        traffic.acknowledged(), traffic.delivered());
+    traffic.judgeAloud();
     assertEquals(List.of(), failedPublishes, "publishes that failed on replicas left running");
   }
 

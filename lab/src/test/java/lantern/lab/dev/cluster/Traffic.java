@@ -113,6 +113,14 @@ final class Traffic implements AutoCloseable {
     assertEquals(List.of(), crashed.toList(), "replicas that ended by themselves");
   }
 
+  /** As {@link #judge}, and prints the totals. */
+  void judgeAloud() {
+    judge();
+    System.out.printf(
+        "%,d events acknowledged, %,d delivered: none lost, repeated or out of order; no reset%n",
+        acknowledged(), delivered());
+  }
+
   @Override
   public void close() {
     writers.forEach(SteadyPublisher::abandon);

@@ -72,10 +72,7 @@ class UpgradeRun {
     step("an old gateway is refused", () -> refuseGateway(gateway));
     step("an old replica is refused", () -> refuseReplica(replica));
     for (var region : cluster.regions()) traffic.watch(cluster.regions(), region, FIRST_EVENT);
-    traffic.judge();
-    System.out.printf(
-        "%,d events acknowledged, %,d delivered: none lost, repeated or out of order; no reset%n",
-        traffic.acknowledged(), traffic.delivered());
+    traffic.judgeAloud();
     assertEquals(List.of(), failed, "publishes that failed");
   }
 
