@@ -66,8 +66,9 @@ public final class SpillFile implements Closeable {
   /** When the last write ended, or the first came after a quiet spell. */
   private volatile long progressNanos;
 
-  /** The file is made when it is first needed. */
   /**
+   * The file is made when it is first needed.
+   *
    * @param unwrittenMaxBytes past this an array is not kept. Past a quarter of it the disk is
    *     behind, and callers should wait for it while it makes progress
    */
