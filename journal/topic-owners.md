@@ -41,3 +41,13 @@ Each relay makes one pass when it starts, and one in each new generation. It kee
 A process of 0.5.0 drops a draft's trailing field, and its leader knows no owners. A check at the leader is therefore too late: an old hop would have stored the event with no owner, and a claim would have been answered as if it had worked. So the replica that a publish enters refuses a writer until the feature level has risen. A gateway refuses one unless its replica says that it knows writers.
 
 A replica of 0.5.0 answers the new field with `bad_request`. The relay took that code for bad data, and would have replaced each board's waiting rows with a reset. It now knows that message, keeps the rows, and says what to do (`TooEarly`).
+
+**Tried on real processes,** once, with three replicas of 0.5.0, its relay and its client, and ten edits a second. A new gateway on the old replicas refused a writer with 503. A new relay ran alone for 25 s, kept 249 rows, and named the cause. The old relay then sent them. The replicas were upgraded one at a time, the level was raised, and the old relay was stopped 20 s later. All 890 edits arrived in order, with no reset and no reload, and a stranger was refused on an idle board. While the early relay ran beside the old one, the busy board's page said `lagging`: the early relay's heartbeats called its rows late.
+
+## Cost
+
+Each publish looks up one more digest in the lane's heads, and each owned topic takes two more. Neither was measured.
+
+## What went wrong on the way
+
+The claim asked for resets with one `insert … select`. With nothing to reset, that still fired the application's statement triggers, which a test of an idle relay caught. It now looks first.
