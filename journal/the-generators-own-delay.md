@@ -47,6 +47,19 @@ The old figures in the first second are the ordinary churn.
 - **Part of the gain when starved is only more threads,** which Linux gives a larger share of a contended core.
 - **The reported share is an upper estimate.** Starved, the storm grew by about 2 s, and the generator claimed all 6. On two cores it claimed up to 1.9 s of a storm that was no longer than on four. It cannot know whether the server was idle while it was late. A false alarm costs a rerun with more cores, and a missed one costs a wrong figure, so this was left.
 
+## The compiler's share
+
+The new generator on four cores, under four sets of JVM options side by side, three times. The host was contended, and each set kept the same cores, so small differences mean nothing. Figures are the generator's seconds of processor time.
+
+| | The whole run | The storm's 8 s | A calm 8 s |
+|---|---|---|---|
+| As it was | 88, 80, 81 | 12.1, 11.6, 11.8 | 7.5, 6.4, 6.3 |
+| The first compiler alone | 81, 77, 75 | 14.5, 13.7, 13.6 | 10.0, 9.4, 8.9 |
+| **Less inlining, as in a replica** | 78, 70, 69 | 10.8, 10.7, 10.2 | 8.3, 6.5, 6.8 |
+| That, and Netty's pooled allocator | 77, 70, 69 | 9.4, 10.6, 10.3 | 8.8, 6.4, 6.7 |
+
+Less inlining was kept. The comparison with the old generator was made before it.
+
 ## How lateness is known
 
 | Option | Verdict |

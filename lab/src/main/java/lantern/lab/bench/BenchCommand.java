@@ -56,6 +56,9 @@ public final class BenchCommand implements Subcommand, Callable<Integer> {
           "-XX:ActiveProcessorCount=4",
           "-XX:+PerfDisableSharedMem",
           "-XX:+ExitOnOutOfMemoryError",
+          // The compiler runs during the first storm, and inlining less ends that sooner.
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000",
           "-Xms512m",
           // Or one viewer would resume with the TLS ticket of another.
           "-Dio.netty.handler.ssl.openssl.sessionCacheClient=false",
