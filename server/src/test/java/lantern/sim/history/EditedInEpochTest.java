@@ -1,5 +1,6 @@
 package lantern.sim.history;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** What lets a page tell a stale snapshot of an earlier epoch from a quiet board's. */
 class EditedInEpochTest {
   @AutoClose private final World world = World.running(Settings.of(3, 3).withLanes(1), 1);
+
   private final List<Machine> home = world.in(0);
 
   // The world's own checks publish to none of these.
@@ -43,7 +45,7 @@ class EditedInEpochTest {
     assertEveryHostSays(edited, true);
     assertEveryHostSays(quiet, false);
 
-    world.runFor(ofSeconds(120));
+    world.runFor(ofMinutes(2));
     home.getLast().kill().wipe();
     world.settle();
     world.machines.forEach(Machine::cutPower);
