@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import lantern.KnownBug;
+import lantern.base.log.LaneLog;
 import lantern.base.log.Room;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
@@ -128,13 +129,22 @@ class CrowdedDiskTest {
       world.runFor(ofMillis(20));
     }
     var log = via.process.lanes.getFirst().log();
-    world.runFor(ofMinutes(3)); // By then most of the reserve has gone the same way.
-    long stalledAt = log.committedThrough();
-    world.runFor(ofSeconds(20));
-    assertEquals(stalledAt, log.committedThrough(), "nothing commits");
+    long wellByNanos = world.time.nowNanos() + ofSeconds(280).toNanos();
+    world.runFor(ofMinutes(2)); // By then most of the reserve has gone the same way.
+    awaitStall(log);
     assertEquals(0, via.process.lanes.getFirst().index().expiredThrough(), "nothing has expired");
 
-    world.runFor(ofSeconds(80)).settle();
+    world.runFor(Duration.ofNanos(wellByNanos - world.time.nowNanos())).settle();
+  }
+
+  /** Runs until nothing has committed for 20 s. Each drop of the reserve may let an entry in. */
+  private void awaitStall(LaneLog log) {
+    for (int seconds = 0, stillSeconds = 0; stillSeconds < 20; seconds++) {
+      assertTrue(seconds < 100, "nothing commits");
+      long before = log.committedThrough();
+      world.runFor(ofSeconds(1));
+      stillSeconds = log.committedThrough() == before ? stillSeconds + 1 : 0;
+    }
   }
 
   @Test
