@@ -25,6 +25,7 @@ public final class HomeSeals {
   private static final long ASK_EVERY_NANOS = MILLISECONDS.toNanos(800);
 
   private static final int MAX_WAITING = 1024;
+  private static final int REMEMBERED_TEXTS = 256;
 
   /** A place in one peer's questions. */
   private record Slot(Object peer, int index) {}
@@ -36,6 +37,9 @@ public final class HomeSeals {
 
   /** Other seals, whole, since the entries of a forged one say nothing. */
   private final NewestSet<Long> cleared = new NewestSet<>(MAX_WAITING);
+
+  /** Of cleared seals. A storm brings the same few, which then need no decoding. */
+  private final NewestSet<String> clearedTexts = new NewestSet<>(REMEMBERED_TEXTS);
 
   /** One for each holder, so that a user who floods it with forgeries keeps no witness out. */
   private final SequencedMap<Object, Seal> waiting = new LinkedHashMap<>();
@@ -59,6 +63,15 @@ public final class HomeSeals {
     if (shown == null || isCleared(shown)) return Optional.ofNullable(newest);
     if (waiting.size() < MAX_WAITING) waiting.putIfAbsent(holder == null ? shown : holder, shown);
     return Optional.empty();
+  }
+
+  /** The seal that this base64 stands for. Null if it is none, or any other may replace it. */
+  synchronized @Nullable Seal unlessCleared(String base64) {
+    if (clearedTexts.contains(base64)) return null;
+    var seal = Seal.parse(home, base64).orElse(null);
+    if (seal == null || !isCleared(seal)) return seal;
+    clearedTexts.add(base64);
+    return null;
   }
 
   /** Treats a peer as so many clients. */
@@ -94,6 +107,7 @@ public final class HomeSeals {
       // A snapshot may bring the former epochs back, and their seals must then be judged again.
       held.clear();
       cleared.clear();
+      clearedTexts.clear();
     }
     newest = answer.newest();
     newest.entries().forEach(held::add);
@@ -101,7 +115,10 @@ public final class HomeSeals {
   }
 
   private boolean isCleared(Seal seal) {
-    return seal.entries().stream().allMatch(held::contains) || cleared.contains(seal.digest());
+    for (var entry : seal.entries()) {
+      if (!held.contains(entry)) return cleared.contains(seal.digest());
+    }
+    return true;
   }
 
   private static List<Epoch> epochsOf(Seal seal) {

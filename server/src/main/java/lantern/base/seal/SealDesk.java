@@ -2,9 +2,9 @@ package lantern.base.seal;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,8 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Where one process's clients and peers exchange their seals, for every home. */
 public final class SealDesk {
-  /** What a client brings for one home. With no seal, it asks for its first. */
-  public record Shown(Region home, @Nullable Seal seal) {}
+  /**
+   * What a client brings for one home.
+   *
+   * @param seal null if it has none that must be cleared
+   */
+  public record Shown(Region home, @Nullable Seal seal) {
+    public static boolean hasHome(List<Shown> all, Region home) {
+      for (var one : all) if (one.home.equals(home)) return true;
+      return false;
+    }
+  }
 
   /** What a replica of the home makes of a seal. */
   public enum Verdict {
@@ -47,16 +56,16 @@ public final class SealDesk {
    * counts. A client cannot mend a seal that is garbled, so that is taken for none.
    */
   public List<Shown> read(String list) {
-    var byHome = new LinkedHashMap<Region, Shown>();
+    var all = new ArrayList<Shown>(1);
     for (String item : list.split(",", -1)) {
-      String[] parts = item.strip().split(":", 2);
-      var home = new Region(parts[0]);
-      if (!homes.containsKey(home) || byHome.containsKey(home)) continue;
-      var seal = parts.length == 1 ? null : Seal.parse(home, parts[1]).orElse(null);
-      if (seal != null) shown.increment();
-      byHome.put(home, new Shown(home, seal));
+      int colon = item.indexOf(':');
+      var home = new Region((colon < 0 ? item : item.substring(0, colon)).strip());
+      if (!homes.containsKey(home) || Shown.hasHome(all, home)) continue;
+      if (colon >= 0) shown.increment();
+      var seal = colon < 0 ? null : of(home).unlessCleared(item.substring(colon + 1).strip());
+      all.add(new Shown(home, seal));
     }
-    return List.copyOf(byHome.values());
+    return all;
   }
 
   /** See {@link HomeSeals#exchange}. */

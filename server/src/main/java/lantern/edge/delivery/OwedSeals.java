@@ -33,7 +33,7 @@ final class OwedSeals {
 
   /** A home whose seal has yet to be cleared keeps its place. */
   void owe(Region home) {
-    for (var shown : owed) if (shown.home().equals(home)) return;
+    if (Shown.hasHome(owed, home)) return;
     owed = Stream.concat(owed.stream(), Stream.of(new Shown(home, null))).toList();
   }
 

@@ -115,9 +115,12 @@ class SealDeskTest {
 
   @Test
   void theSealsOfAnEpochThatComesBackAreJudgedAgain() {
-    List.of(at(1, 99), at(2, 1), at(1, 10)).forEach(this::advanceTo);
+    advanceTo(at(1, 99));
+    assertEquals(List.of(new Shown(LISBON, null)), desk.read(at(1, 99).text()));
 
-    assertEquals(Optional.empty(), home.exchange(at(1, 99), "ann"));
+    List.of(at(2, 1), at(1, 10)).forEach(this::advanceTo);
+
+    assertEquals(Optional.empty(), desk.exchange(desk.read(at(1, 99).text()).getFirst(), "ann"));
   }
 
   @Test

@@ -62,9 +62,9 @@ class SealTest {
     loseAnEventSeenAt(home.getFirst(), Machine::restoreBlocks);
     var evidence = witness.seal;
 
-    for (var machine : Stream.concat(home.stream(), home.stream()).toList()) {
+    for (int i = 0; i < 2 * home.size(); i++) {
       witness.seal = evidence;
-      witness.exchangeAt(machine);
+      witness.exchangeAt(home.get(i % home.size()));
     }
 
     assertEquals(world.topology.lanesPerHome(), world.counts.get("epochs ended by a witness"));

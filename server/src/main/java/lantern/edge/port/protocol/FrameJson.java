@@ -6,11 +6,13 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import lantern.base.cluster.Region;
+import lantern.base.seal.Seal;
 import lantern.base.topic.Cursor;
 import lantern.base.topic.Topic;
 import lantern.edge.delivery.ErrorCode;
 import lantern.edge.delivery.Frame;
 import lantern.edge.port.wire.ClientWire;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A frame's JSON text, in parts, so that an event's data goes to each socket straight from the
@@ -27,6 +29,11 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
   private record StatusKind(Region home, Frame.State state) {}
 
   private static final Map<StatusKind, byte[]> STATUS_OPENINGS = new ConcurrentHashMap<>();
+
+  private record SealFrame(Seal seal, FrameJson json) {}
+
+  /** Each home's latest, which a whole storm of viewers is sent. */
+  private static final Map<Region, SealFrame> SEALS = new ConcurrentHashMap<>();
 
   public static FrameJson of(Frame frame) {
     return switch (frame) {
@@ -51,7 +58,7 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
       }
       case Frame.Ping() -> PING;
       case Frame.NewSeal(var seal) ->
-          withoutData(typed("seal").member("home", seal.home().name()).member("seal", seal.text()));
+          SEALS.compute(seal.home(), (_, last) -> sealed(seal, last)).json;
     };
   }
 
@@ -73,6 +80,12 @@ public record FrameJson(byte[] opening, long number, byte[] data) {
       wire.put(data);
     }
     wire.put('}');
+  }
+
+  private static SealFrame sealed(Seal seal, @Nullable SealFrame last) {
+    if (last != null && last.seal.equals(seal)) return last;
+    var json = typed("seal").member("home", seal.home().name()).member("seal", seal.text());
+    return new SealFrame(seal, withoutData(json));
   }
 
   private static FrameJson unsubscribed(String topic) {
