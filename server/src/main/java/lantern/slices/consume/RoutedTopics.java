@@ -29,6 +29,11 @@ public record RoutedTopics(Topics kept, Freshness keptFreshness, Upstream taken)
   }
 
   @Override
+  public boolean hasEventIn(Topic topic, Cursor head) {
+    return routeOf(topic).hasEventIn(topic, head);
+  }
+
+  @Override
   public boolean fetch(Topic topic, Runnable then) {
     return routeOf(topic).fetch(topic, then);
   }

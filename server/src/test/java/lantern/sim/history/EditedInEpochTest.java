@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** What lets a page tell a stale snapshot of an earlier epoch from a quiet board's. */
 class EditedInEpochTest {
-  @AutoClose private final World world = World.running(Settings.of(3, 3).withLanes(1), 1);
+  @AutoClose
+  private final World world = World.running(Settings.of(3, 4).withLanes(2).inColumns(), 1);
 
   private final List<Machine> home = world.in(0);
 
