@@ -72,11 +72,20 @@ record Identity(int format, String cluster, String region, String replica, int l
 
   /** A copy that can be read goes last, so that a whole one exists at every moment. */
   void store(Volume volume) throws IOException {
-    for (String file : read(volume, FILES.getFirst()).isPresent() ? FILES.reversed() : FILES) {
+    for (String file : isWhole(volume, FILES.getFirst()) ? FILES.reversed() : FILES) {
       volume.write(file, 0, encode());
       volume.sync(file);
       volume.release(file);
       volume.syncNames();
+    }
+  }
+
+  /** A bad sector fails every read until it is written again. */
+  private static boolean isWhole(Volume volume, String file) {
+    try {
+      return read(volume, file).isPresent();
+    } catch (IOException unreadable) {
+      return false;
     }
   }
 

@@ -67,6 +67,18 @@ class FeatureLevelTest {
   }
 
   @Test
+  void aBadSectorInOneReplicasIdentityDoesNotHoldItBack() {
+    try (var world = onOldRelease(1)) {
+      world.machines.forEach(machine -> restart(machine, NEW));
+      var volume = world.machines.getFirst().disk.volume;
+      var copies = volume.paths().stream().filter(path -> path.contains("identity")).toList();
+      volume.spoilSector(copies.getFirst(), 0);
+
+      awaitRise(world);
+    }
+  }
+
+  @Test
   void theTrialCountsFromTheLastReplicaToBeUpgraded() {
     try (var world = onOldRelease(1)) {
       var last = world.in(1).getFirst();
