@@ -173,14 +173,7 @@ class FormationTest {
     first.wipe().listing(List.of(first)).start();
     var heal = world.runFor(ofSeconds(5)).cut(List.of(far), rest);
 
-    for (int i = 0; i < 35; i++) {
-      world.publish(far, board);
-      world.runFor(ofSeconds(1));
-    }
-    heal.run();
-    world.runFor(ofSeconds(10));
-
-    assertEquals(List.of(), viewer.resets);
+    StrayTest.assertHoldOutlastsRetention(world, board, heal, viewer);
   }
 
   @Test

@@ -251,17 +251,7 @@ class RestoreTest {
         world.time.run(
             ofSeconds(5).toNanos(),
             () -> home.stream().allMatch(it -> it.logs.get(lane).committedThrough() == 1)));
-    var epoch = home.getFirst().logs.get(lane).last().epoch();
-    home.forEach(Machine::cutPower);
-
-    home.getLast().restore(beforeTheLoss).start();
-    for (var other : home.subList(0, 2)) {
-      other.start();
-      world.runFor(ofSeconds(3));
-      other.kill();
-    }
-
-    assertEquals(epoch, firstAcknowledged().epoch());
+    assertNewEpochOutlastsAPowerCutBeside(beforeTheLoss);
   }
 
   /** Both histories come from one formation, so only their terms tell them apart. */
@@ -282,6 +272,11 @@ class RestoreTest {
                 home.stream()
                     .map(it -> it.process.lane(lane).committed().epoch())
                     .noneMatch(backupEpoch::equals)));
+    assertNewEpochOutlastsAPowerCutBeside(beforeTheLoss);
+  }
+
+  private void assertNewEpochOutlastsAPowerCutBeside(Machine.Snapshot beforeTheLoss) {
+    var lane = world.topology.lanes().getFirst();
     var epoch = home.getFirst().logs.get(lane).last().epoch();
     home.forEach(Machine::cutPower);
 

@@ -22,6 +22,7 @@ import lantern.node.replica.Controls.Change;
 import lantern.sim.Host;
 import lantern.sim.Machine;
 import lantern.sim.Settings;
+import lantern.sim.Viewer;
 import lantern.sim.World;
 import lantern.sim.consensus.FailoverTest;
 import org.junit.jupiter.api.AfterEach;
@@ -102,8 +103,13 @@ class StrayTest {
     meet.run();
     var heal = world.runFor(ofSeconds(5)).cutOneWay(List.of(far), rest);
 
+    assertHoldOutlastsRetention(world, board, heal, viewer);
+  }
+
+  /** The board's home is the last machine, which is cut off from the viewer until it is healed. */
+  static void assertHoldOutlastsRetention(World world, Topic board, Runnable heal, Viewer viewer) {
     for (int i = 0; i < 35; i++) {
-      world.publish(far, board);
+      world.publish(world.machines.getLast(), board);
       world.runFor(ofSeconds(1));
     }
     heal.run();
