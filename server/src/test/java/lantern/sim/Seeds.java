@@ -138,6 +138,7 @@ public final class Seeds {
           case "recovery" -> seed -> Recovery.run(seed, false);
           case "tight" -> seed -> Recovery.run(seed, true);
           case "overload" -> Overload::run;
+          case "spike" -> Spike::run;
           case "strain" -> Strain.named(args[3])::figures;
           default -> throw new IllegalArgumentException("no such kind of world: " + args[2]);
         };

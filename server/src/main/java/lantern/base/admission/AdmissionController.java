@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import lantern.base.admission.AdmissionWindow.Entry;
 import lantern.base.admission.Line.Waiter;
 import lantern.base.cluster.Region;
 import lantern.base.topic.Topic;
@@ -40,9 +41,6 @@ public final class AdmissionController {
       answer(Collections.nCopies(drafts.size(), Outcome.Refused.OVERLOADED));
     }
   }
-
-  /** How a request went in. */
-  private record Entry(long atNanos, long waitedNanos, long aheadBytes) {}
 
   private final PublishService inside;
   private final InFlight memory;
@@ -135,18 +133,14 @@ public final class AdmissionController {
     if (!hasWaiting()) return nextNanos;
     // Letting a request in may open another home's line.
     for (var line : List.copyOf(lines.values())) {
-      for (var waiter : line.takeOverdue(nowNanos)) {
-        memory.giveBack(waiter.party(), waiter.bytes());
-        if (line.window.isOverloaded(nowNanos)) {
-          line.window.noteRefused(waiter.bytes());
-          waiter.caller().refuse();
-        } else {
-          letIn(waiter, line, nowNanos);
-        }
-      }
       while (line.takeNext(nowNanos) instanceof Waiter waiter) {
         memory.giveBack(waiter.party(), waiter.bytes());
         letIn(waiter, line, nowNanos);
+      }
+      for (var waiter : line.takeOverdue(nowNanos)) {
+        memory.giveBack(waiter.party(), waiter.bytes());
+        line.window.noteRefused(waiter.bytes(), nowNanos);
+        waiter.caller().refuse();
       }
     }
     for (var line : lines.values()) {
@@ -170,13 +164,14 @@ public final class AdmissionController {
       refuseForMemory(new Parsed(drafts, caller::answer), line, nowNanos);
       return;
     }
-    boolean isLight = line.noteIn(waiter, bytes, nowNanos);
-    var entry = new Entry(nowNanos, nowNanos - waiter.cameAtNanos(), line.insideBytes());
+    var entry = line.window.noteIn(bytes, nowNanos);
+    boolean isLight = line.noteIn(waiter, bytes);
     inside.publish(
         drafts,
         waiter.askedAtNanos(),
         outcomes -> {
           memory.giveBack(party, bytes);
+          line.window.noteOut(bytes);
           line.noteOut(party, bytes, isLight);
           measure(line, drafts, outcomes, entry);
           caller.answer(outcomes);
@@ -191,10 +186,8 @@ public final class AdmissionController {
       else if (outcomes.get(i) == Outcome.Refused.OVERLOADED) refused += drafts.get(i).sizeBytes();
     }
     long nowNanos = clock.getAsLong();
-    if (stored > 0)
-      line.noteStored(
-          stored, entry.aheadBytes, entry.waitedNanos, nowNanos - entry.atNanos, nowNanos);
-    if (refused > 0) line.window.noteRefusedInside(refused, nowNanos);
+    if (stored > 0) line.window.noteStored(stored, entry, nowNanos);
+    if (refused > 0) line.window.noteRefusedInside(refused, entry, nowNanos);
   }
 
   /** A home that holds less than another is not the one that is short of time. */

@@ -10,28 +10,11 @@ import org.jspecify.annotations.Nullable;
  * The requests that wait at one door for one home's {@link AdmissionWindow}. Projects take turns.
  */
 final class Line {
-  /** While the home is overloaded, a request that has waited this long is refused. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(80);
+  /** An overloaded home's line holds one slack of work. Who has waited for two is refused. */
+  private static final long OVERDUE_NANOS = 2 * AdmissionWindow.SLACK_NANOS;
 
-  /** The line is full once it holds what the home stores in this time. */
-  private static final long FULL_NANOS = MILLISECONDS.toNanos(20);
-
-  /** A light party has the next turn, so it waits only if the whole home does. */
-  private static final long LIGHT_PATIENCE_NANOS = MILLISECONDS.toNanos(700);
-
-  /**
-   * With no overload, only a stall keeps one waiting this long. It goes in, to be answered there.
-   */
-  private static final long STALL_NANOS = MILLISECONDS.toNanos(1000);
-
-  /** A home that has stored nothing for this long may be lost, and should be free to say so. */
-  private static final long SILENT_NANOS = MILLISECONDS.toNanos(1500);
-
-  /** Retries get their turn once first attempts have all found room for this long. */
-  private static final long RETRIES_WAIT_NANOS = MILLISECONDS.toNanos(100);
-
-  /** A project that has had the line to itself for this long delays nobody. */
-  private static final long ALONE_NANOS = MILLISECONDS.toNanos(1000);
+  /** The far home may still refuse it, a round trip later. */
+  private static final long PATIENCE_ABROAD_NANOS = MILLISECONDS.toNanos(450);
 
   /**
    * Light parties may have this much inside however full the window is. A flood's bytes can fill it
@@ -56,21 +39,19 @@ final class Line {
 
   private final FairQueue<Party, Waiter> waiters = new FairQueue<>();
   private final Demand demand;
-  private long insideBytes;
+  private final long patienceNanos;
   private long insideLightBytes;
 
-  /** When something was last stored, or went in while nothing was inside. */
-  private long movedAtNanos;
-
   private long sweepAtNanos;
+
+  /** Retries get their turn once first attempts have all found room for a round. */
   private long retriesFromNanos;
-  private long sharedUntilNanos;
-  private @Nullable Party lastIn;
 
   Line(boolean isAbroad, long nowNanos) {
-    this.window = new AdmissionWindow(isAbroad, waiters::size, () -> insideBytes, nowNanos);
+    this.window = new AdmissionWindow(isAbroad, nowNanos);
+    this.patienceNanos = isAbroad ? PATIENCE_ABROAD_NANOS : AdmissionWindow.PATIENCE_NANOS;
     this.demand = new Demand(nowNanos);
-    this.sweepAtNanos = this.retriesFromNanos = this.sharedUntilNanos = nowNanos;
+    this.sweepAtNanos = this.retriesFromNanos = nowNanos;
   }
 
   boolean isEmpty() {
@@ -79,7 +60,7 @@ final class Line {
 
   /** Any party's request would go straight in. */
   boolean isOpen(long nowNanos) {
-    return isEmpty() && insideBytes < window.bytes(1, nowNanos);
+    return isEmpty() && window.hasRoom(nowNanos);
   }
 
   /**
@@ -92,19 +73,15 @@ final class Line {
     demand.advanceTo(nowNanos);
     var own = demand.of(party);
     if (demand.isLight(own)) return false;
-    long fullBytes = window.bytesStoredIn(FULL_NANOS);
+    long fullBytes = window.lineBytes(nowNanos);
     boolean isRefused =
-        nowNanos - cameAtNanos > PATIENCE_NANOS
+        nowNanos - cameAtNanos > OVERDUE_NANOS
             || (isRetry && !hasRoomForRetries(nowNanos))
             || (waiters.size() > fullBytes && own.waiting * demand.parties() > fullBytes);
     if (!isRefused) return false;
     demand.noteOffered(own, bytes);
-    if (isRetry) {
-      window.noteRetryRefused(bytes);
-    } else {
-      window.noteRefused(bytes);
-      retriesFromNanos = nowNanos + RETRIES_WAIT_NANOS;
-    }
+    window.noteRefused(bytes, nowNanos);
+    if (!isRetry) retriesFromNanos = nowNanos + window.roundNanos();
     return true;
   }
 
@@ -146,58 +123,37 @@ final class Line {
    * @param bytes as parsed, which is more than the waiter's text
    * @return whether its party is light, for {@link #noteOut}
    */
-  boolean noteIn(Waiter waiter, long bytes, long nowNanos) {
-    if (lastIn != null && !lastIn.equals(waiter.party)) sharedUntilNanos = nowNanos + ALONE_NANOS;
-    lastIn = waiter.party;
+  boolean noteIn(Waiter waiter, long bytes) {
     var own = demand.of(waiter.party);
     boolean isLight = demand.isLight(own);
     demand.noteAdmitted(own, waiter.bytes);
     own.inside += bytes;
-    if (insideBytes == 0) movedAtNanos = nowNanos;
-    insideBytes += bytes;
     if (isLight) insideLightBytes += bytes;
     return isLight;
   }
 
   void noteOut(Party party, long bytes, boolean wasLight) {
     demand.of(party).inside -= bytes;
-    insideBytes -= bytes;
     if (wasLight) insideLightBytes -= bytes;
-  }
-
-  void noteStored(long bytes, long aheadBytes, long waitedNanos, long insideNanos, long nowNanos) {
-    movedAtNanos = nowNanos;
-    window.noteStored(bytes, aheadBytes, waitedNanos, insideNanos, nowNanos);
-  }
-
-  long insideBytes() {
-    return insideBytes;
   }
 
   /** Waiting or inside. */
   long heldBytes() {
-    return waiters.size() + insideBytes;
+    return waiters.size() + window.insideBytes();
   }
 
   private boolean isOverdue(Waiter waiter, long nowNanos) {
-    long waitedNanos = nowNanos - waiter.cameAtNanos;
-    if (!window.isOverloaded(nowNanos)) return waitedNanos > STALL_NANOS;
-    if (waitedNanos <= PATIENCE_NANOS) return false;
-    return waitedNanos > LIGHT_PATIENCE_NANOS || !demand.isLight(demand.of(waiter.party));
+    if (nowNanos - waiter.cameAtNanos <= OVERDUE_NANOS) return false;
+    return nowNanos - waiter.askedAtNanos > patienceNanos
+        || (window.isOverloaded(nowNanos) && !demand.isLight(demand.of(waiter.party)));
   }
 
-  /** They leave some of the window free, or first attempts would be refused for their sake. */
   private boolean hasRoomForRetries(long nowNanos) {
-    return isEmpty()
-        && nowNanos - retriesFromNanos >= 0
-        && insideBytes < window.bytesForRetries(nowNanos);
+    return isEmpty() && nowNanos - retriesFromNanos >= 0 && window.hasRoomForRetries(nowNanos);
   }
 
   private boolean hasRoomFor(Party party, long nowNanos) {
-    if (nowNanos - movedAtNanos > SILENT_NANOS && !window.isOverloaded(nowNanos)) return true;
-    boolean mayDelayOthers = insideBytes > 0 && !party.isMixed() && nowNanos - sharedUntilNanos < 0;
-    double share = mayDelayOthers ? (double) demand.of(party).inside / insideBytes : 0;
-    return insideBytes < window.bytes(share, nowNanos)
+    return window.hasRoom(nowNanos)
         || (insideLightBytes < LIGHT_RESERVE_BYTES && demand.isLight(demand.of(party)));
   }
 }

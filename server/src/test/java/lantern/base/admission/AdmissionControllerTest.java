@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A door in front of a home that stores so many events a millisecond, in the order they come. */
-final class DoorTest {
+final class AdmissionControllerTest {
   private static final Draft FLOOD = draft("lisbon/flood/a");
   private static final Draft QUIET = draft("lisbon/quiet/a");
   private static final Outcome STORED = new Outcome.Stored(new Cursor(new Epoch(1), 1), false);

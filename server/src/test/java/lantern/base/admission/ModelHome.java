@@ -1,0 +1,198 @@
+package lantern.base.admission;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import lantern.base.cluster.Region;
+import lantern.base.topic.Cursor;
+import lantern.base.topic.Epoch;
+import lantern.base.topic.Topic;
+
+/**
+ * Doors in front of a model of a home, quick enough to sweep. Each lane commits one batch at a
+ * time. Batches cross one network in turn, and then share the next fsync.
+ */
+final class ModelHome {
+  private static final Outcome STORED = new Outcome.Stored(new Cursor(new Epoch(1), 1), false);
+  private static final int BATCH_BYTES_OF_ALL_LANES = 8 << 20;
+
+  /** What became of the publishes that were first sent in one stretch of time. */
+  static final class Stretch {
+    long refused;
+    long slowestRefusalMillis;
+    final List<Long> storedMillis = new ArrayList<>();
+
+    long medianMillis() {
+      return storedMillis.stream().sorted().toList().get(storedMillis.size() / 2);
+    }
+  }
+
+  private record Event(long atNanos, long order, Runnable action) {}
+
+  private static final class Lane {
+    final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    boolean isCommitting;
+    long stoppedUntilNanos;
+  }
+
+  final Draft draft;
+  double syncMillis;
+
+  /** How often a client sends a publish that is refused, a second apart. */
+  int tries = 1;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Lane> lanes = new ArrayList<>();
+  private final List<AdmissionController> doors = new ArrayList<>();
+  private final int oneWayMillis;
+  private final double capacity;
+  private List<Runnable> unsynced = new ArrayList<>();
+  private Stretch stretch = new Stretch();
+  private double perSecond = 1;
+  private boolean isSyncing;
+  private long networkFreeAtNanos;
+  private long nowNanos;
+  private long order;
+
+  /**
+   * @param capacity the events a second that its network carries
+   */
+  ModelHome(double syncMillis, int oneWayMillis, int laneCount, int doorCount, double capacity) {
+    this.syncMillis = syncMillis;
+    this.oneWayMillis = oneWayMillis;
+    this.capacity = capacity;
+    var topic = Topic.parse(oneWayMillis == 0 ? "lisbon/a/b" : "sydney/a/b").orElseThrow();
+    this.draft = new Draft(topic, new byte[10_000], null, OptionalLong.empty());
+    for (int i = 0; i < laneCount; i++) lanes.add(new Lane());
+    for (int i = 0; i < doorCount; i++) {
+      doors.add(
+          new AdmissionController(
+              (_, _, answer) -> store(answer),
+              new InFlight(32 << 20),
+              new Region("lisbon"),
+              () -> nowNanos));
+    }
+    turnDoors();
+    commitNoOps();
+    offer();
+  }
+
+  Stretch run(double eventsPerSecond, double seconds) {
+    perSecond = eventsPerSecond;
+    stretch = new Stretch();
+    long endNanos = nowNanos + (long) (seconds * 1e9);
+    while (events.element().atNanos < endNanos) {
+      var next = events.remove();
+      nowNanos = next.atNanos;
+      next.action.run();
+    }
+    nowNanos = endNanos;
+    return stretch;
+  }
+
+  /** As when their leaders die. */
+  void stopLanes(int count, int millis) {
+    for (var lane : lanes.subList(0, count)) {
+      lane.stoppedUntilNanos = nowNanos + millis * 1_000_000L;
+      after(millis, () -> commit(lane));
+    }
+  }
+
+  private void offer() {
+    after(1, this::offer);
+    double leftMillis = 1;
+    while ((leftMillis -= random.nextExponential() * 1000 / perSecond) > 0) attempt(stretch, 1);
+  }
+
+  private void attempt(Stretch began, int number) {
+    long askedAtNanos = nowNanos;
+    Consumer<List<Outcome>> answer =
+        outcomes -> {
+          long millis = (nowNanos - askedAtNanos) / 1_000_000;
+          if (outcomes.contains(STORED)) {
+            began.storedMillis.add(millis);
+            return;
+          }
+          began.refused++;
+          began.slowestRefusalMillis = Math.max(began.slowestRefusalMillis, millis);
+          if (number < tries) after(1000, () -> attempt(began, number + 1));
+        };
+    var door = doors.get(random.nextInt(doors.size()));
+    var drafts = List.of(draft);
+    if (door.turnsAway(Party.of(drafts), draft.sizeBytes(), number > 1, nowNanos)) {
+      answer.accept(List.of(Outcome.Refused.OVERLOADED));
+    } else {
+      door.publish(drafts, nowNanos, answer);
+    }
+  }
+
+  private void store(Consumer<List<Outcome>> answer) {
+    var lane = lanes.get(random.nextInt(lanes.size()));
+    after(
+        oneWayMillis,
+        () -> {
+          lane.waiting.add(() -> after(oneWayMillis, () -> answer.accept(List.of(STORED))));
+          commit(lane);
+        });
+  }
+
+  private void commitNoOps() {
+    after(100, this::commitNoOps);
+    for (var lane : lanes) {
+      if (!lane.isCommitting && lane.waiting.isEmpty()) lane.waiting.add(() -> {});
+      commit(lane);
+    }
+  }
+
+  private void commit(Lane lane) {
+    if (lane.isCommitting || lane.waiting.isEmpty() || nowNanos < lane.stoppedUntilNanos) return;
+    lane.isCommitting = true;
+    var batch = new ArrayList<Runnable>();
+    int most = BATCH_BYTES_OF_ALL_LANES / lanes.size() / draft.sizeBytes();
+    while (batch.size() < most && !lane.waiting.isEmpty()) batch.add(lane.waiting.remove());
+    Runnable committed =
+        () -> {
+          batch.forEach(Runnable::run);
+          lane.isCommitting = false;
+          commit(lane);
+        };
+    networkFreeAtNanos =
+        Math.max(networkFreeAtNanos, nowNanos) + (long) (batch.size() * 1e9 / capacity);
+    after(
+        (networkFreeAtNanos - nowNanos) / 1e6,
+        () -> {
+          unsynced.add(committed);
+          sync();
+        });
+  }
+
+  private void sync() {
+    if (isSyncing || unsynced.isEmpty()) return;
+    isSyncing = true;
+    var covered = unsynced;
+    unsynced = new ArrayList<>();
+    after(
+        syncMillis * random.nextDouble(0.8, 1.2),
+        () -> {
+          isSyncing = false;
+          covered.forEach(Runnable::run);
+          sync();
+        });
+  }
+
+  private void turnDoors() {
+    doors.forEach(door -> door.turn(nowNanos));
+    after(2, this::turnDoors);
+  }
+
+  private void after(double millis, Runnable action) {
+    events.add(new Event(nowNanos + (long) (millis * 1e6), order++, action));
+  }
+}
