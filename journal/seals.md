@@ -42,3 +42,18 @@ Instead all replicas seal the same entries, one for each 2 s of a lane's clock. 
 - The first test on real processes restored a rollback guard that `lantern dev` does not use. The real guard caught the rollback, and one test passed with no seal involved. Each test now asserts first that the home alone gives the lost cursor out again.
 - With a new entry each second, and a question each 800 ms, a desk was expected to miss none. But two such paces in a row skip some, and up to 5 of 90 returning clients had to wait for the home. The period is now 2 s.
 - A seal kept its entries unpacked, at up to 4 KiB for a forged one. A connection holds its seals until they are cleared, so they are now kept as bytes.
+
+## What it costs
+
+`clients/bench/seals.ts` gives the client port's CPU time with a seal, against without. Each row is one run of 60 alternating rounds, as median and quartiles. The machine's load was over 100, so rows differ by about as much as the effect. TLS was off, and would add to both sides of a reconnect.
+
+| Build, and clients | A reconnect | A publish with the header |
+|---|---|---|
+| The first, no tokens, each frame in a packet of its own | 1.10 (1.02 to 1.16) | 1.22 |
+| The frame is encoded once for each seal; a viewer's frames come together | 1.07 (1.01 to 1.13) | 1.24 |
+| The same, with tokens | 1.09 (1.03 to 1.14) | 1.27 |
+| A desk also remembers the texts that it has cleared; with tokens | 1.04 (0.93 to 1.13) | 1.19 |
+
+A publisher sends the header once a second, so that is about 10 µs a second for each. An event costs nothing more. A viewer gets about 320 bytes for each home every 25 s. A replica whose clients take seals exchanges two messages of about 230 bytes with each other home every 800 ms.
+
+The load generator's clients carry no seals yet, so no storm at scale has been run with them.
