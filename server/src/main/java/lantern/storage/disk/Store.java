@@ -338,9 +338,10 @@ final class Store {
   private boolean needsCheckpoint() {
     long bytes = 0;
     for (DiskLog lane : homeLanes) bytes += lane.unsyncedBytes();
-    // What is unsynced counts against the room, so it must not wait for more that cannot come.
+    // What is unsynced counts against the backlog and the room, so it must not wait for more that
+    // cannot come.
     return isCheckpointOwed
-        || bytes >= limits.checkpointBytes()
+        || bytes >= Math.min(limits.checkpointBytes(), limits.backlogBytes() / 2)
         || (bytes > 0 && !hasRoom(true) && space.hasRoom(true, 0));
   }
 
