@@ -96,6 +96,14 @@ test('a snapshot that fails its checksum is loaded again, but not for ever', asy
   equal(page.state, 'live');
 });
 
+const todo = 'known bug cached-torn-snapshot';
+test('a torn snapshot that a cache serves twice is not believed', { todo }, async (t) => {
+  const { page, pass, load } = await open(t, { checksum: checksum(['an edit that it lacks']) });
+  await pass(500);
+  await load();
+  equal(page.state, 'catching_up');
+});
+
 const generationOf = (board: string) =>
   JSON.stringify({ topic: 'lisbon/_outbox/app', board, number: 0, run: 'a', beat: 1, ageMs: 0 });
 
